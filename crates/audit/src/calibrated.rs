@@ -4,10 +4,13 @@ use std::{fs::File, io::Read, path::Path, sync::Arc};
 
 use hearthmesh_model::{
     Language, Model, ModelError,
-    language::{self, Gguf},
+    language::{
+        self, Gguf,
+        convert::{Options, Quality, Weights, is_hub_folder, open_hub_folder},
+    },
 };
 
-use crate::{Block, StandIn, Transformer, calibration};
+use crate::{Block, StandIn, Transformer, calibration, converted::Converted};
 
 /// What a [`Model`] can do with the help of shadows. Splitting one measures each stage's usual error.
 pub trait Calibrated: Sized {
@@ -20,11 +23,15 @@ pub trait Calibrated: Sized {
     /// As [`Model::open`], but a GGUF file, or the word `tiny`, is split into `stages` stages.
     fn open_or_split(path: &Path, stages: usize) -> Result<Self, ModelError>;
 
+    /// Converts a GGUF file, a folder of safetensors, or the word `tiny`, to integers in `stages` stages.
+    fn convert(path: &Path, stages: usize, weights: Weights)
+    -> Result<(Self, Quality), ModelError>;
+
     /// The block at `position`, which counts from 0. Panics past the last, or if a language
-    /// model's stage cannot be read: [`Model::layers`] says why.
+    /// model's stage cannot be read: [`Model::exact`] says why.
     fn block(&self, position: usize) -> Arc<dyn Block>;
 
-    /// The same for a language model, with what only its blocks have.
+    /// A language model's stage in `f32`, with what only such blocks have.
     fn transformer(&self, position: usize) -> Transformer;
 }
 
@@ -41,9 +48,11 @@ impl Calibrated for Model {
         if path == Path::new("tiny") {
             return Self::split(language::tiny(), stages);
         }
-        let mut magic = [0; 4];
-        let begun = File::open(path).and_then(|mut file| file.read_exact(&mut magic));
-        if begun.is_ok() && magic == *b"GGUF" || path.extension().is_some_and(|it| it == "gguf") {
+        if is_hub_folder(path) {
+            let why = "a folder of safetensors is served converted; give `init` --weights w8";
+            return Err(ModelError::Unsupported(why.into()));
+        }
+        if is_gguf(path) {
             let path = path.to_owned();
             return Ok(
                 Language::split(move || Gguf::open(&path), stages, calibration::measure)?.into()
@@ -52,8 +61,30 @@ impl Calibrated for Model {
         Self::open(path)
     }
 
+    fn convert(
+        path: &Path,
+        stages: usize,
+        weights: Weights,
+    ) -> Result<(Self, Quality), ModelError> {
+        let whole = match path {
+            _ if path == Path::new("tiny") => language::tiny(),
+            _ if is_hub_folder(path) => open_hub_folder(path)?,
+            _ if is_gguf(path) || !path.exists() => Gguf::open(path)?,
+            _ => {
+                return Err(ModelError::Unsupported(
+                    "only a GGUF file or a folder of safetensors can be converted".into(),
+                ));
+            }
+        };
+        let options = Options { weights, ..Options::default() };
+        let (language, quality) =
+            Language::convert(&whole, stages, &options, calibration::measure)?;
+        Ok((language.into(), quality))
+    }
+
     fn block(&self, position: usize) -> Arc<dyn Block> {
         match self.language() {
+            Some(_) if self.is_converted() => Arc::new(Converted::new(self.clone(), position)),
             Some(_) => Arc::new(self.transformer(position)),
             None => Arc::new(StandIn::new(self.weights(position).clone())),
         }
@@ -64,4 +95,10 @@ impl Calibrated for Model {
         let layers = language.layers(position).expect("a stage's file").clone();
         Transformer::new(layers, language.manifest().calibration[position].clone())
     }
+}
+
+fn is_gguf(path: &Path) -> bool {
+    let mut magic = [0; 4];
+    let begun = File::open(path).and_then(|mut file| file.read_exact(&mut magic));
+    begun.is_ok() && magic == *b"GGUF" || path.extension().is_some_and(|it| it == "gguf")
 }

@@ -11,6 +11,7 @@ mod bound;
 mod calibrated;
 mod calibration;
 mod confirm;
+mod converted;
 mod direction;
 mod dither;
 mod expected;

@@ -2,13 +2,17 @@
 //!
 //! A [`Backend`] computes one stage, a [`Step`] of each session at a time. It is the built-in engine
 //! ([`open`]) or a server ([`Remote`]). [`test_stage`] finds the coarse class that it may declare. It
-//! then serves behind [`Guarded`] and [`Checked`], beside [`open_exact`]'s.
+//! then serves behind [`Guarded`] and [`Checked`], beside [`open_exact`]'s. A converted model has only that
+//! one, on the device that a [`DeviceChoice`] opens.
 
 mod backend;
+mod booking;
 mod checked;
+mod devices;
 mod exact;
 mod ggml;
 mod guarded;
+mod integers;
 mod open;
 mod options;
 mod remote;
@@ -17,10 +21,13 @@ mod self_test;
 mod sessions;
 
 pub use backend::{Backend, BackendError, Computed, Step};
+pub use booking::Booking;
 pub use checked::Checked;
+pub use devices::{DEVICES, DeviceChoice, DeviceKind, Guard, NoDevice};
 pub use guarded::Guarded;
+pub use hearthmesh_exact::Device;
 pub use open::{classes, default_class, open, open_exact};
 pub use options::{OpenError, Options};
 pub use remote::{Remote, read_answer as read_backend_answer};
-pub use room::{PLANNED_ROWS, cache_rows};
-pub use self_test::{Finding, affordable_rows, test_stage};
+pub use room::PLANNED_ROWS;
+pub use self_test::{DeviceReport, Finding, affordable_rows, test_device, test_stage};

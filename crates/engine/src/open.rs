@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use hearthmesh_model::{Class, Element, Model, Tensor, language::Architecture};
+use hearthmesh_model::{Class, Element, ExactStage, Model, Tensor, language::Architecture};
 
 use crate::{
     Backend, OpenError, Options,
     exact::Exact,
     ggml::Ggml,
+    integers::Integers,
     room::{PLANNED_ROWS, Room, Workers},
     sessions::Engine,
 };
@@ -22,17 +23,21 @@ pub fn classes(model: &Model) -> Vec<Class> {
 pub fn default_class(model: &Model, options: &Options) -> Class {
     let has_gpu = || hearthmesh_ggml::Device::gpu().is_ok_and(|gpu| gpu.is_some());
     let on_gpu = options.gpu_layers.map_or_else(has_gpu, |layers| layers > 0);
-    if on_gpu && model.language().is_some() { Class::Q8 } else { Class::Exact }
+    if on_gpu && model.classes().contains(&Class::Q8) { Class::Q8 } else { Class::Exact }
 }
 
-/// The reference as a backend, to serve beside a coarse one that takes so many `sessions`.
+/// The reference as a backend, to serve beside a coarse one that takes so many `sessions`. A converted
+/// model takes its threads and its cache from [`Model::compute_on`], and not from `options`.
 pub fn open_exact(
     model: &Model,
     position: usize,
     options: &Options,
     sessions: u32,
 ) -> Result<Arc<dyn Backend>, OpenError> {
-    let layers = model.layers(position)?.clone();
+    let layers = match model.exact(position)? {
+        ExactStage::Integers(stage) => return Ok(Arc::new(Integers::new(stage)?)),
+        ExactStage::Floats(layers) => layers,
+    };
     if model.language().is_none() {
         let reference =
             move |x: &Tensor| Ok(Tensor::round(&layers.reference(&x.unpack()), Element::F32));

@@ -3,7 +3,7 @@
 use std::thread::available_parallelism;
 
 use hearthmesh_model::language::{Architecture, Layers};
-use hearthmesh_system::others_running;
+use hearthmesh_system::IdleProcessors;
 
 use crate::{OpenError, Options};
 
@@ -18,12 +18,6 @@ const DEFAULT_CACHE_BYTES: usize = 1 << 30;
 const PRODUCTS_PER_THREAD: usize = 4 << 20;
 /// More seldom help: a step waits for memory, and for its slowest thread.
 const CHOSEN_THREADS_MAX: usize = 8;
-
-/// The rows of a volunteer's caches that a session takes if it grows to `rows`. A volunteer takes on
-/// no more sessions than fit at the planned length, so a shorter one counts for that.
-pub fn cache_rows(rows: usize) -> usize {
-    Room::needed(rows).max(PLANNED_ROWS)
-}
 
 /// What all KV caches together may hold.
 pub(crate) struct Room {
@@ -58,13 +52,19 @@ impl Room {
 pub(crate) struct Workers {
     wanted: Option<usize>,
     processors: usize,
+    idle: IdleProcessors,
     products_per_row: usize,
 }
 
 impl Workers {
     pub fn new(layers: &Layers, options: &Options) -> Self {
         let processors = available_parallelism().map_or(1, usize::from);
-        Self { wanted: options.threads, processors, products_per_row: layers.weights() }
+        Self {
+            wanted: options.threads,
+            processors,
+            idle: IdleProcessors::default(),
+            products_per_row: layers.weights(),
+        }
     }
 
     /// For ggml, whose threads are started anew for each pass and meet after every operator.
@@ -82,6 +82,6 @@ impl Workers {
         if useful == 1 || self.wanted.is_some() {
             return useful;
         }
-        (self.processors.saturating_sub(others_running().unwrap_or(0)) / 2).clamp(1, useful)
+        (self.idle.count(self.processors) / 2).clamp(1, useful)
     }
 }

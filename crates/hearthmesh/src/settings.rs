@@ -43,7 +43,14 @@ impl PoolArgs {
         let shown = path.display();
         let model = Model::open_or_split(&path, pool.stages)
             .with_context(|| format!("cannot use {shown}; give --model the pool's model file"))?;
-        ensure!(model.id() == pool.model, "{shown} holds other weights; copy the pool's again");
+        let advice = match model.language().filter(|it| it.folder().is_none()) {
+            Some(_) => "; if the pool's model was converted, only its folder `model` will do",
+            None => "",
+        };
+        ensure!(
+            model.id() == pool.model,
+            "{shown} holds other weights; copy the pool's again{advice}"
+        );
         // The id leaves out the calibration, which sets the noise bound. Splitting makes that anew.
         if let Some(language) = model.language().filter(|it| it.folder().is_some()) {
             let is_whole = language.manifest().hash()[..] == pool.manifest;

@@ -53,7 +53,7 @@ impl KnownAnswers {
 }
 
 fn answer(model: &Model, position: usize) -> Result<String, ModelError> {
-    let mut y = model.layers(position)?.reference(&model.known_input());
+    let mut y = model.exact(position)?.reference(&model.known_input());
     // Zero, unless some library has told the processor to flush denormals.
     y.values_mut()[0] += f32::from(black_box(black_box(f32::MIN_POSITIVE) / 2.0) * 2.0 == 0.0);
     Ok(blake3::hash(Tensor::round(&y, Element::F32).bytes()).to_string())

@@ -1,10 +1,11 @@
 //! Model files, text, hardware classes and the reference.
 //!
 //! A [`Model`] is a [`Language`] model or the stand-in, cut into stages. The *reference* of a stage is
-//! its result in `f32`, with the same bits on every processor.
+//! its result in `f32`, or in integers if the model was converted, with the same bits on every processor.
 
 mod class;
 mod error;
+mod exact_stage;
 pub mod format;
 mod known;
 pub mod lanes;
@@ -19,6 +20,7 @@ pub mod text;
 
 pub use class::Class;
 pub use error::ModelError;
+pub use exact_stage::{ExactSession, ExactStage};
 pub use format::Element;
 pub use known::KnownAnswers;
 pub use language::Language;

@@ -3,8 +3,8 @@
 use std::{io::Write, path::Path, sync::Arc, time::Duration};
 
 use crate::{
-    Class, Language, Matrix, ModelError, STAGES_DEFAULT, Weights,
-    language::{Layers, Manifest, replace},
+    Class, ExactStage, Language, Matrix, ModelError, STAGES_DEFAULT, Weights,
+    language::{Compute, Layers, Manifest, replace},
     stand_in,
 };
 
@@ -70,9 +70,24 @@ impl Model {
         self.language.as_deref()
     }
 
+    /// Whether its `exact` is the integer arithmetic.
+    pub fn is_converted(&self) -> bool {
+        self.language().is_some_and(|it| it.manifest().weights.is_some())
+    }
+
+    /// See [`Language::compute_on`]. Nothing changes for a model that was not converted.
+    pub fn compute_on(&self, compute: Compute) {
+        self.language().inspect(|it| it.compute_on(compute));
+    }
+
     /// The coarse classes that its volunteers may have.
     pub fn classes(&self) -> &'static [Class] {
-        if self.language.is_some() { &Class::LANGUAGE } else { &Class::ALL }
+        match self.language() {
+            // A route that mixed integers with a coarse class could fail a full check.
+            Some(_) if self.is_converted() => &[],
+            Some(_) => &Class::LANGUAGE,
+            None => &Class::ALL,
+        }
     }
 
     /// Whether a hop of it may be in `class`.
@@ -108,15 +123,21 @@ impl Model {
         self.language().map_or(self.stand_in.len(), |it| it.manifest().stages.len())
     }
 
-    /// The layers of the stage at `position`. Panics past the last.
+    /// The layers of the stage at `position`, for the `f32` reference and the coarse classes. Panics past the last.
     pub fn layers(&self, position: usize) -> Result<&Arc<Layers>, ModelError> {
         self.language()
             .map_or_else(|| Ok(self.weights(position).layers()), |it| it.layers(position))
     }
 
-    /// That stage's exact output for a whole session. Panics unless it has [`Self::layers`].
+    /// That stage in the class `exact`. It is loaded at the first call.
+    pub fn exact(&self, position: usize) -> Result<ExactStage, ModelError> {
+        let stand_in = || Ok(ExactStage::Floats(self.weights(position).layers().clone()));
+        self.language().map_or_else(stand_in, |it| it.exact(position))
+    }
+
+    /// That stage's exact output for a whole session. Panics unless it has [`Self::exact`].
     pub fn reference(&self, position: usize, x: &Matrix) -> Matrix {
-        self.layers(position).expect("a stage's file").reference(x)
+        self.exact(position).expect("a stage's file").reference(x)
     }
 
     /// The stand-in's weights at `position`.

@@ -1,8 +1,12 @@
 //! All that a volunteer asks of Linux in particular. It is meant to go without them elsewhere.
 
+mod idle;
+
 use std::{fs, io};
 
 use socket2::SockRef;
+
+pub use self::idle::IdleProcessors;
 
 /// Lowers the calling thread's priority. Elsewhere that would lower the whole process's.
 pub fn give_way(niceness: i32) {
@@ -10,12 +14,6 @@ pub fn give_way(niceness: i32) {
         // SAFETY: it takes no pointer.
         unsafe { libc::nice(niceness) };
     }
-}
-
-/// How many threads, besides this one, want a processor now.
-pub fn others_running() -> Option<usize> {
-    let load = fs::read_to_string("/proc/loadavg").ok()?;
-    load.split([' ', '/']).nth(3)?.parse::<usize>().ok()?.checked_sub(1)
 }
 
 /// Left alone, TCP would wait about as long after a partition as the partition lasted.

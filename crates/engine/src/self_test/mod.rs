@@ -3,6 +3,7 @@
 //! Invariant: a class suits only if the auditors' own test passes every row of the short sessions
 //! with its error multiplied by [`MARGIN`], and most rows in each part of the longest one.
 
+mod integers;
 mod stand_in;
 
 use std::{
@@ -19,6 +20,7 @@ use hearthmesh_model::{
 };
 use rand::{SeedableRng, rngs::StdRng};
 
+pub use self::integers::{DeviceReport, test_device};
 use crate::{Backend, BackendError, BackendError::BadAnswer, Step, backend::usable};
 
 /// Room for the volunteer's dither, and for inputs that are less kind than these.

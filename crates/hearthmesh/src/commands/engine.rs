@@ -1,15 +1,18 @@
 //! What `volunteer` and `self-test` do to make a stage ready to serve.
 
-use std::{num::NonZero, sync::Arc};
+use std::{num::NonZero, sync::Arc, thread};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Calibrated;
 use hearthmesh_engine::{
-    Backend, BackendError, Finding, Guarded, OpenError, Options, Remote, affordable_rows,
-    default_class, test_stage,
+    Backend, BackendError, Device, Finding, Guard, Guarded, OpenError, Options, Remote,
+    affordable_rows, default_class, test_stage,
 };
 use hearthmesh_model::{Class, Model};
+use hearthmesh_node::volunteer::NICENESS;
 use hearthmesh_protocol::Stage;
+
+use super::device::DeviceArgs;
 
 /// The multiply-adds of the longest session, before joining and in a self-test for its own sake.
 /// A core does some 30 billion a second, and both the backend and the reference must do them.
@@ -35,9 +38,32 @@ pub struct ComputeArgs {
     pub class: Option<Class>,
     #[command(flatten)]
     pub engine: EngineArgs,
+    #[command(flatten)]
+    pub device: DeviceArgs,
 }
 
 impl ComputeArgs {
+    /// The device for a converted model, which is served in no other way. None for any other model.
+    pub fn open_device(&self, model: &Model) -> Result<Option<Arc<dyn Device>>> {
+        if !self.device.apply_to(model)? {
+            return Ok(None);
+        }
+        let is_coarse = self.class.is_some_and(|class| class != Class::Exact)
+            || self.backend.is_some()
+            || self.engine.gpu_layers.is_some();
+        ensure!(
+            !is_coarse,
+            "this model was converted to integers, and is served only in the class exact, by the \
+             built-in engine; leave out --class, --backend and --gpu-layers, and choose a GPU with --device"
+        );
+        // The device's threads take their priority from the one that starts them.
+        let open = || {
+            hearthmesh_system::give_way(NICENESS);
+            self.device.open(self.engine.options().threads, Guard::OnGpus).map(Some)
+        };
+        thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process"))
+    }
+
     /// Whether the class to declare is `exact`, which needs neither a self-test nor a `--backend`.
     pub fn is_exact(&self, model: &Model) -> bool {
         let default =
@@ -60,7 +86,7 @@ impl ComputeArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "For a language model")]
 pub struct EngineArgs {
-    /// The most threads for the built-in engine [default: half the idle processors, up to 8]
+    /// The most threads for the built-in engine [default: half the idle processors, up to 8; for a converted model all, up to 16]
     #[arg(long, env = "HEARTHMESH_THREADS", value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// The most memory for KV caches, taken only as needed [default: 1024 in exact and 3072 in other classes, or one whole context]

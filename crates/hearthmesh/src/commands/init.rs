@@ -1,10 +1,10 @@
 //! `hearthmesh init`: the files of a new pool.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Calibrated;
-use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
+use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN, language::convert::Weights};
 use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
 
 use super::Outcome;
@@ -36,10 +36,18 @@ pub struct Args {
     // trust. Its one known weakness is in journal/bug-52-tls-hellos.md.
     #[arg(long)]
     https: bool,
-    /// A GGUF file, `tiny` for a built-in model with random weights, or a stand-in's file
+    /// A GGUF file, `tiny` for a built-in model with random weights, or a stand-in's file. With
+    /// --weights, also a folder of safetensors
     /// [default: a new stand-in]
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
+    /// Convert the model to integers of 8 or 4 bits, which are fast in `exact` on any device. Implies --exact
+    // Makes `exact` the fastest arithmetic, lets GPUs serve and audit in it, and books KV caches by
+    // the page. Not yet the default, since such a pool has no coarse classes, and the fault tests
+    // and the measures of canaries' secrecy have not run on one. Turn it on for a new pool that
+    // needs no `--backend`. journal/integer-pools.md has the figures, and what is left.
+    #[arg(long, value_name = "w8|w4", requires = "model")]
+    weights: Option<Weights>,
     /// Volunteers in a pipeline, from 2 to 16 [default: 8, or what a stand-in's file holds]
     #[arg(long)]
     stages: Option<usize>,
@@ -80,8 +88,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let auditors = place(&args.auditors, 7200, "http")?;
     let verifiers = place(&args.verifiers, 7300, "http")?;
     let model = match &args.model {
-        Some(path) => Model::open_or_split(path, stages)
-            .and_then(|model| model.check_weights().map(|()| model))
+        Some(path) => open(path, stages, args.weights)
             .with_context(|| format!("cannot use {}", path.display()))?,
         None => Model::generate_stages(rand::random(), STAND_IN_WIDTH, stages),
     };
@@ -124,6 +131,18 @@ pub fn run(args: Args) -> Result<Outcome> {
     println!("To change a port, edit the pool file, and `hearthmesh publish --offline`.");
     println!("Next: docs/operating.md");
     Ok(Outcome::Fine)
+}
+
+/// The model at `path`, converted if there are `weights`.
+fn open(path: &Path, stages: usize, weights: Option<Weights>) -> Result<Model> {
+    let Some(weights) = weights else {
+        let model = Model::open_or_split(path, stages)?;
+        model.check_weights()?;
+        return Ok(model);
+    };
+    let (model, quality) = Model::convert(path, stages, weights)?;
+    println!("Converted to {weights}, with {quality}.");
+    Ok(model)
 }
 
 /// A host that is named again gets the next ports.

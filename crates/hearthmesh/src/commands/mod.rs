@@ -1,6 +1,7 @@
 //! The commands. Each builds the runtime that suits it.
 
 mod backup;
+mod device;
 mod engine;
 mod evidence;
 mod init;

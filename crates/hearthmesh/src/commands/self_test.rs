@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Calibrated;
-use hearthmesh_engine::affordable_rows;
-use hearthmesh_model::Model;
+use hearthmesh_engine::{Device, affordable_rows, test_device};
+use hearthmesh_model::{Language, Model, language::convert::read_stage};
 use hearthmesh_protocol::Stage;
 
 use super::{
@@ -29,15 +29,22 @@ pub struct Args {
     /// Into how many stages to split a whole GGUF file
     #[arg(long, default_value = "8", value_name = "N")]
     stages: usize,
+    /// For a converted model: print the result as JSON
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     compute: ComputeArgs,
 }
 
-pub fn run(Args { model, stage, stages, mut compute }: Args) -> Result<Outcome> {
+pub fn run(Args { model, stage, stages, json, mut compute }: Args) -> Result<Outcome> {
     let model = Model::open_or_split(&model, stages).with_context(|| {
         format!("cannot use {}; give --model the pool's model file", model.display())
     })?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
+    if let Some((device, language)) = compute.open_device(&model)?.zip(model.language()) {
+        return test_converted(&*device, language, stage, json);
+    }
+    ensure!(!json, "--json is for a converted model; `hearthmesh init --weights w8` converts one");
     let layers = model.layers(stage.position())?;
     if compute.is_exact(&model) {
         println!("Its known answer is in the pool file, and is checked by `hearthmesh volunteer`.");
@@ -45,4 +52,26 @@ pub fn run(Args { model, stage, stages, mut compute }: Args) -> Result<Outcome> 
     }
     compute.engine.test_rows.get_or_insert(affordable_rows(layers, engine::BILLIONS_ALONE));
     Ok(Outcome::of(engine::ready(&compute, &model, stage, false)?.is_some()))
+}
+
+fn test_converted(
+    device: &dyn Device,
+    language: &Language,
+    stage: Stage,
+    json: bool,
+) -> Result<Outcome> {
+    let weights = read_stage(&language.file(&language.manifest().stages[stage.position()])?)?;
+    let report = test_device(device, &weights).context("the self-test could not run")?;
+    if json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        let verb = if report.matches { "gives" } else { "does NOT give" };
+        println!("{} {verb} the exact bits of stage {stage}.", report.device);
+        println!("SHA-256 of its outputs: {}", report.sha256);
+        println!(
+            "Rows a second: {} in a prompt, and {} in one stream.",
+            report.prompt_rows_per_s, report.step_rows_per_s
+        );
+    }
+    Ok(Outcome::of(report.matches))
 }

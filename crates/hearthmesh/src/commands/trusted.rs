@@ -3,11 +3,12 @@
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use hearthmesh_engine::Guard;
 use hearthmesh_model::text::Template;
 use hearthmesh_node::{auditor, gateway, http, operator::Role, verifier};
 use hearthmesh_protocol::{Stage, StageSet};
 
-use super::{Outcome, run_node};
+use super::{Outcome, device::DeviceArgs, run_node};
 use crate::settings::TrustedArgs;
 
 #[derive(clap::Args)]
@@ -37,12 +38,15 @@ pub struct GatewayArgs {
     /// Threads for requests; one costs the least for each
     #[arg(long, default_value_t = 1)]
     threads: usize,
+    #[command(flatten)]
+    device: DeviceArgs,
 }
 
 pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     ensure!((0.0..=1.0).contains(&args.canary_share), "--canary-share must be from 0 to 1");
     // A user who comes while the weights are being read, from a disk that may hang, waits for that.
     let (node, port) = args.node.load_after(Role::Gateway, http::reserve)?;
+    args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
     // Without canaries it keeps none of them until it has a hit to confirm, and stops if it then cannot read that one.
     if let Some(language) = node.model.language() {
         let each = language.manifest().stages.iter().try_for_each(|it| language.file(it).map(drop));
@@ -74,11 +78,15 @@ pub struct AuditorArgs {
     // the model does not fit one machine. See journal/audits-in-parts.md.
     #[arg(long, env = "HEARTHMESH_STAGES", value_delimiter = ',', value_name = "STAGE,..")]
     stages: Vec<Stage>,
+    #[command(flatten)]
+    device: DeviceArgs,
 }
 
 /// One thread serves the links; the arithmetic takes as many more as it needs.
 pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     let node = args.node.load(Role::Auditor)?;
+    // A hit is computed again before it counts, so an auditor's flipped bit blames nobody.
+    args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::Never)?;
     let (model, all) = (&node.model, StageSet::first(node.model.stages()));
     let stages = if args.stages.is_empty() { all } else { args.stages.into_iter().collect() };
     ensure!(stages.without(all).is_empty(), "the model has {} stages", model.stages());

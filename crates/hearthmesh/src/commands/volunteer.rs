@@ -13,8 +13,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Calibrated;
-use hearthmesh_engine::{Backend, Checked, default_class, open_exact};
-use hearthmesh_model::{Class, Model, Tensor};
+use hearthmesh_engine::{Backend, Booking, Checked, default_class, open_exact};
+use hearthmesh_model::{Class, Model, Tensor, language::Compute};
 use hearthmesh_node::{
     disk,
     operator::{read_secret, write_secret},
@@ -115,11 +115,19 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     let stage = invitation.terms.stage;
     let model = args.pool.model(&pool, args.model.as_ref())?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
-    pool.reference.check(&model, stage.position()).context("this machine cannot serve the pool")?;
     if pool.exact {
         args.compute.class.get_or_insert(Class::Exact);
     }
+    let device = args.compute.open_device(&model)?;
     args.compute.engine.cache_mib = cache_mib(&args, &pool, &model, stage)?;
+    if let Some(device) = device {
+        let (cache_bytes, cache_rows_min) = match args.compute.engine.cache_mib {
+            Some(mib) => (mib.saturating_mul(1 << 20), model.known_input().rows()),
+            None => (Compute::CACHE_BYTES, pool.max_rows),
+        };
+        model.compute_on(Compute { device, cache_bytes, cache_rows_min });
+    }
+    pool.reference.check(&model, stage.position()).context("this machine cannot serve the pool")?;
     let Some((class, backends)) = ready(&args, &model, stage)? else { return Ok(Outcome::Failed) };
     let is_timed = class != Class::Exact && !args.skip_self_test;
     let exact_speed = is_timed.then(|| exact_speed(&backends, &model)).flatten().unwrap_or(1.0);
@@ -136,6 +144,7 @@ pub fn run(mut args: Args) -> Result<Outcome> {
             hops_dir: Some(home.hops_dir()),
             binding_file: Some(home.binding_file()),
             pool_file: Some(args.pool.pool.clone()),
+            booking: Booking::of(&model),
             exact_speed,
             slow_row_time: model.slow_row_time(),
             job_bytes: pool.max_job_bytes(&model),
@@ -165,11 +174,13 @@ fn cache_mib(args: &Args, pool: &Pool, model: &Model, stage: Stage) -> Result<Op
         return Ok(options.cache_mib);
     };
     let file = language.manifest().stages[position].bytes as usize;
-    let weights = model.layers(position)?.weights();
+    let weights = || model.layers(position).map(|layers| layers.weights());
     let unpacked = match args.compute.class.unwrap_or(default_class(model, &options)) {
+        // While it loads, the device's copy is beside the weights that were read.
+        Class::Exact if model.is_converted() => file,
         Class::Exact => 0,
-        Class::Q8 => file + weights / 2,
-        class => weights * class.element().size(),
+        Class::Q8 => file + weights()? / 2,
+        class => weights()? * class.element().size(),
     };
     // An opening of the longest hop is read, joined and encoded.
     let fixed_mib = (BASE_BYTES + file + unpacked + 3 * pool.max_message_bytes(2)) >> 20;

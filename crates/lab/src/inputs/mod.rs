@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 pub use answer::answer_error;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_model::{Class, Matrix, Model, text::Text};
+use hearthmesh_model::{Class, Matrix, Model};
 pub use prompts::{Prompt, Prompts};
 use rand::{
     Rng, SeedableRng,
@@ -56,7 +56,7 @@ impl Inputs {
     /// For any model. A language model's inputs are the prompts of `traffic`, whatever their kind.
     pub fn for_traffic(model: &Model, traffic: &Traffic) -> anyhow::Result<Self> {
         let Some(language) = model.language() else { return Ok(Self::new(model)) };
-        let prompts = Prompts::new(Text::of(language.ends()?)?, traffic);
+        let prompts = Prompts::new(language.text()?, traffic);
         Ok(Self { prompts: Some(prompts), ..Self::new(model) })
     }
 

@@ -42,7 +42,9 @@ impl From<String> for ModelSource {
 pub(super) fn apply_defaults(scenario: &mut Scenario, source: &str) {
     let is_given = |path: &str| Flaw::new(path, "").is_given(source);
     if !is_given("pool.classes") {
-        scenario.pool.classes = CLASSES.into();
+        let is_converted = scenario.pool.weights.is_some();
+        scenario.pool.classes =
+            if is_converted { [(Class::Exact, 1.0)].into() } else { CLASSES.into() };
     }
     let traffic = &mut scenario.traffic;
     for (key, sizes, usual) in [

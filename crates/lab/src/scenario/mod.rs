@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, path::Path, path::PathBuf, sync::Arc};
 
 pub use events::{Attack, Chaos, CheaterPlan, Evasion, Fault, Harm, Quirk, QuirkChange};
 pub use events::{OneWay, Schedule};
-use hearthmesh_model::Class;
+use hearthmesh_model::{Class, language::convert::Weights};
 use hearthmesh_protocol::Name;
 pub use language::ModelSource;
 pub use model::fetch;
@@ -117,6 +117,10 @@ pub struct PoolPlan {
     pub churn_per_hour: f64,
     /// The language model; none for the stand-in.
     pub model: Option<ModelSource>,
+    /// What the language model is converted to. Then everybody serves in `exact`, in integers.
+    // Off, as in `hearthmesh init`, which says what it gains and why. Turn it on to drill such a
+    // pool. See journal/integer-pools.md.
+    pub weights: Option<Weights>,
     /// Values in a row of the stand-in.
     #[default(256)]
     pub width: usize,

@@ -15,7 +15,7 @@ use super::{ModelSource, Scenario};
 const FETCH_MODELS: &str = include_str!("../../../../scripts/fetch-models");
 
 impl Scenario {
-    /// Makes its model, or splits it. One that is published is downloaded first, if need be.
+    /// Makes its model, or splits or converts it. One that is published is downloaded first, if need be.
     pub fn model(&self) -> Result<Model> {
         let path = match &self.pool.model {
             None => {
@@ -26,7 +26,15 @@ impl Scenario {
             Some(ModelSource::File(path)) => path.clone(),
         };
         let flaw = |why| self.flaw("pool.model", format!("cannot use {}: {why}", path.display()));
-        let model = Model::open_or_split(&path, self.pool.stages);
+        let model = match self.pool.weights {
+            Some(weights) => {
+                Model::convert(&path, self.pool.stages, weights).map(|(model, quality)| {
+                    tracing::info!("converted to {weights}, with {quality}");
+                    model
+                })
+            }
+            None => Model::open_or_split(&path, self.pool.stages),
+        };
         let model = model.map_err(|error| flaw(error.to_string()))?;
         let language = model.language().ok_or_else(|| flaw("it is no language model".into()))?;
         // An answer may take half of the context.

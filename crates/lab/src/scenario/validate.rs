@@ -95,6 +95,7 @@ fn sizes(sizes: Rows, path: &str) -> Checked {
 
 fn class(pool: &PoolPlan, class: Class, path: &str) -> Checked {
     let (has, model): (&[Class], _) = match pool.model {
+        Some(_) if pool.weights.is_some() => (&[], "a converted model"),
         Some(_) => (&Class::LANGUAGE, "a language model"),
         None => (&Class::ALL, "the stand-in"),
     };
@@ -161,6 +162,7 @@ fn pool(pool: &PoolPlan) -> Checked {
     // In narrower rows a single rounding can decide a whole error, and the noise bound fails.
     let rule = format!("must be from {WIDTH_MIN} to 16384");
     require((WIDTH_MIN..=16_384).contains(&pool.width), "pool.width", &rule)?;
+    require(pool.weights.is_none() || pool.model.is_some(), "pool.weights", "needs a `model`")?;
     shares(&pool.classes, "pool.classes")?;
     pool.classes.keys().try_for_each(|it| class(pool, *it, "pool.classes"))?;
     let [least, most] = pool.link_delay_ms;

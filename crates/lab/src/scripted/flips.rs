@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
+use hearthmesh_batching::Twice;
 use hearthmesh_engine::{Backend, BackendError, Step};
+use hearthmesh_exact::{
+    Chunk, Device, DeviceError, Head, HeadKernel, Rows, Stage, StageKernel,
+    cpu::{Cpu, CpuOptions},
+};
 use hearthmesh_model::Tensor;
 
 /// Flips one bit of the output in some passes over a hop's first step. Every later step and turn is signed
@@ -45,6 +50,46 @@ impl Backend for Flipping {
 
     fn sessions_max(&self) -> u32 {
         self.backend.sessions_max()
+    }
+}
+
+/// Such a card for a converted model, behind the guard that a volunteer gives a GPU.
+pub fn guarded_card(rate: f64) -> Result<Arc<dyn Device>, DeviceError> {
+    let inner = Cpu::new(CpuOptions { threads: 1, ..CpuOptions::default() })?;
+    Ok(Arc::new(Twice(Arc::new(Card { inner, rate }))))
+}
+
+/// A device, or one of its kernels, that flips bits as [`Flipping`] does.
+struct Card<Inner> {
+    inner: Inner,
+    rate: f64,
+}
+
+impl Device for Card<Cpu> {
+    fn name(&self) -> String {
+        format!("{} that flips bits", self.inner.name())
+    }
+
+    fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        Ok(Box::new(Card { inner: self.inner.load_stage(stage, pages)?, rate: self.rate }))
+    }
+
+    fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+        self.inner.load_head(head)
+    }
+}
+
+impl StageKernel for Card<Box<dyn StageKernel>> {
+    fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
+        let (mut output, mut first) = (self.inner.run(chunks, input)?, 0);
+        for chunk in chunks {
+            let values = first..first + chunk.rows * input.width;
+            first = values.end;
+            if chunk.position == 0 && rand::random_bool(self.rate) {
+                output.values[rand::random_range(values)] ^= 1 << rand::random_range(0..8);
+            }
+        }
+        Ok(output)
     }
 }
 

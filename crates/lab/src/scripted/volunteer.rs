@@ -5,8 +5,8 @@ use std::{fs, path::PathBuf, sync::Arc};
 use anyhow::{Result, bail};
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_engine::{Backend, Checked, Guarded, Options};
-use hearthmesh_model::{Class, Model};
+use hearthmesh_engine::{Backend, Booking, Checked, Guarded, Options};
+use hearthmesh_model::{Class, Model, language::Compute};
 use hearthmesh_node::volunteer::{Config, Volunteer};
 use hearthmesh_protocol::{Identity, Pool, message::Refusal};
 use hearthmesh_transport::Listen;
@@ -20,7 +20,7 @@ use super::{
     conduct::Scripted,
     control,
     emulated::Emulated,
-    flips::Flipping,
+    flips::{Flipping, guarded_card},
     line::{Line, Place},
     quirks::Quirky,
     script::{Cheat, ORDER, Script},
@@ -58,12 +58,17 @@ pub async fn run(
         Some(Line::of_volunteer(&place, script.clone(), pool.clone(), conduct.sent.clone())?);
     tokio::spawn(conduct.sent.clone().keep_saving(script.clone()));
     let position = name.stage.position();
+    if model.is_converted() && script.flip_rate > 0.0 {
+        let (device, cache_rows_min) = (guarded_card(script.flip_rate)?, pool.max_rows);
+        model.compute_on(Compute { device, cache_bytes: Compute::CACHE_BYTES, cache_rows_min });
+    }
     pool.reference.check(&model, position)?;
     let coarse = (arithmetic.class != Class::Exact).then(|| backends(&model, &script.machine));
     let coarse = coarse.transpose()?;
     let sessions = coarse.as_ref().map_or(0, |[usual, _]| usual.sessions_max());
     let exact = hearthmesh_engine::open_exact(&model, position, &Options::default(), sessions)?;
-    let exact = Flipping::around(exact, script.flip_rate);
+    let exact =
+        if model.is_converted() { exact } else { Flipping::around(exact, script.flip_rate) };
     let checked = |coarse| {
         let coarse = Flipping::around(coarse, script.flip_rate);
         Arc::new(Checked::new(coarse, exact.clone(), model.block(position), arithmetic.class)) as _
@@ -76,6 +81,7 @@ pub async fn run(
         listen: if quic { Listen::Quic(script.listen) } else { Listen::Tcp(script.listen) },
         hops_dir: Some(hops_dir),
         conduct: conduct.clone(),
+        booking: Booking::of(&model),
         slow_row_time: model.slow_row_time(),
         job_bytes: pool.max_job_bytes(&model),
         wire,

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::usual::Calibration;
+use super::{convert::Weights, usual::Calibration};
 use crate::{ModelError, STAGES_MAX, STAGES_MIN};
 
 /// What `manifest.json` holds.
@@ -18,6 +18,10 @@ pub struct Manifest {
     pub width: usize,
     /// The most rows in a session.
     pub context_length: usize,
+    /// What its files were converted to, if they were. Then `exact` is the integer arithmetic.
+    // Left out otherwise, so that such a manifest keeps its hash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weights: Option<Weights>,
     /// The embedding, the final norm, the head and the tokenizer.
     pub ends: Part,
     /// In their order.

@@ -2,12 +2,14 @@
 //!
 //! Invariants:
 //! - A file is opened only when it is first needed, so each role needs only its own.
+//! - A converted model is computed in integers. Its `f32` reference is made only for whoever asks for that.
 //! - A file of a pool's folder is used only if it has the hash that the manifest gives it.
 
 pub mod convert;
 mod ends;
 mod family;
 mod gguf;
+mod integers;
 mod layer;
 mod manifest;
 mod reference;
@@ -17,6 +19,7 @@ mod usual;
 mod weights;
 
 use std::{
+    collections::HashMap,
     fmt::Display,
     fs::{self, File},
     io::{self, BufWriter, Write},
@@ -28,6 +31,7 @@ use bytes::Bytes;
 pub use ends::Ends;
 pub use family::{Activation, Architecture, Attention, Pairing};
 pub use gguf::{Gguf, Metadata, Quantisation, Stored};
+pub use integers::{Compute, IntegerStage};
 pub(crate) use layer::FEED_FORWARD;
 pub use layer::{Chain, Operator};
 pub use manifest::{Manifest, Part};
@@ -37,17 +41,24 @@ pub use tiny::tiny;
 pub use usual::{Calibration, Channels};
 pub use weights::LayerWeights;
 
-use crate::{Matrix, ModelError, progress::Progress, sealed};
+use self::{
+    convert::{Options, Quality},
+    integers::IntegerEnds,
+};
+use crate::{ExactStage, Matrix, ModelError, progress::Progress, sealed, text::Text};
 
 /// A split language model.
 ///
 /// A method that returns no error panics if a file that it needs cannot be used. So a role calls
-/// [`ends`](Self::ends) or [`layers`](Self::layers) for its files when it starts.
+/// [`load_ends`](Self::load_ends) or [`exact`](Self::exact) for its files when it starts.
 pub struct Language {
     manifest: Manifest,
     source: Source,
     ends: OnceLock<Ends>,
     stages: Vec<OnceLock<Arc<Layers>>>,
+    compute: OnceLock<Compute>,
+    integer_ends: OnceLock<IntegerEnds>,
+    integer_stages: Vec<OnceLock<Arc<IntegerStage>>>,
 }
 
 enum Source {
@@ -55,6 +66,8 @@ enum Source {
     Folder(PathBuf),
     /// What gives the original file.
     Whole(Box<dyn Fn() -> Result<Gguf, ModelError> + Send + Sync>),
+    /// The files that conversion has just made, by their names.
+    Converted(HashMap<String, Gguf>),
 }
 
 impl Language {
@@ -73,9 +86,38 @@ impl Language {
         Ok(Self::new(split::manifest(&open, stages, calibrate)?, Source::Whole(Box::new(open))))
     }
 
+    /// Converts `whole` to integers and splits it, and says how near to it the result is. Nothing is
+    /// written until [`save`](Self::save).
+    pub fn convert(
+        whole: &Gguf,
+        stages: usize,
+        options: &Options,
+        calibrate: Calibrate,
+    ) -> Result<(Self, Quality), ModelError> {
+        let made = split::converted(whole, stages, options, calibrate)?;
+        Ok((Self::new(made.manifest, Source::Converted(made.files)), made.quality))
+    }
+
     fn new(manifest: Manifest, source: Source) -> Self {
-        let stages = manifest.stages.iter().map(|_| OnceLock::new()).collect();
-        Self { manifest, source, ends: OnceLock::new(), stages }
+        Self {
+            stages: manifest.stages.iter().map(|_| OnceLock::new()).collect(),
+            integer_stages: manifest.stages.iter().map(|_| OnceLock::new()).collect(),
+            ends: OnceLock::new(),
+            integer_ends: OnceLock::new(),
+            compute: OnceLock::new(),
+            manifest,
+            source,
+        }
+    }
+
+    /// Says where a converted model is to be computed, if not on one thread of the processor. Panics
+    /// if any of it is loaded already.
+    pub fn compute_on(&self, compute: Compute) {
+        assert!(self.compute.set(compute).is_ok(), "the device is chosen before it is used");
+    }
+
+    fn compute(&self) -> &Compute {
+        self.compute.get_or_init(|| Compute::plain(self.manifest.context_length))
     }
 
     /// Writes a pool's model folder, one file at a time and the manifest last.
@@ -86,7 +128,7 @@ impl Language {
             progress.reach(done, part.file.clone());
             let file = match &self.source {
                 Source::Whole(open) => split::part_of(&open()?, part)?,
-                Source::Folder(_) => self.file(part)?,
+                Source::Folder(_) | Source::Converted(_) => self.file(part)?,
             };
             replace(&folder.join(&part.file), |to| file.write(to).map(drop))?;
         }
@@ -107,6 +149,7 @@ impl Language {
     pub fn file(&self, part: &Part) -> Result<Gguf, ModelError> {
         match &self.source {
             Source::Folder(folder) => read(&folder.join(&part.file), part),
+            Source::Converted(files) => Ok(files[&part.file].clone()),
             Source::Whole(open) => {
                 let file = split::part_of(&open()?, part)?;
                 let copy =
@@ -116,31 +159,75 @@ impl Language {
         }
     }
 
-    /// What a gateway computes.
-    pub fn ends(&self) -> Result<&Ends, ModelError> {
-        load(&self.ends, || Ends::new(self.file(&self.manifest.ends)?))
+    /// That file as the `f32` reference reads it.
+    fn float_file(&self, part: &Part) -> Result<Gguf, ModelError> {
+        let file = self.file(part)?;
+        match self.manifest.weights {
+            Some(_) => convert::ordinary(&file, Quantisation::F32),
+            None => Ok(file),
+        }
     }
 
-    /// The stage at `position`, which counts from 0. Panics past the last.
-    pub fn layers(&self, position: usize) -> Result<&Arc<Layers>, ModelError> {
+    /// The ends in `f32`.
+    pub fn ends(&self) -> Result<&Ends, ModelError> {
+        load(&self.ends, || Ends::new(self.float_file(&self.manifest.ends)?))
+    }
+
+    /// None unless it was converted.
+    fn integer_ends(&self) -> Result<Option<&IntegerEnds>, ModelError> {
+        let make = || IntegerEnds::load(self.file(&self.manifest.ends)?, self.compute());
+        self.manifest.weights.map(|_| load(&self.integer_ends, make)).transpose()
+    }
+
+    /// Loads what [`embed`](Self::embed) and [`logits`](Self::logits) need.
+    pub fn load_ends(&self) -> Result<(), ModelError> {
+        self.integer_ends()?.map_or_else(|| self.ends().map(drop), |_| Ok(()))
+    }
+
+    /// Its tokenizer and chat template. Loads the ends.
+    pub fn text(&self) -> Result<Text, ModelError> {
+        Ok(match self.integer_ends()? {
+            Some(ends) => Text::new(&ends.metadata)?,
+            None => Text::of(self.ends()?)?,
+        })
+    }
+
+    /// The stage at `position` in the class `exact`. Panics past the last.
+    pub fn exact(&self, position: usize) -> Result<ExactStage, ModelError> {
+        if self.manifest.weights.is_none() {
+            return Ok(ExactStage::Floats(self.layers(position)?.clone()));
+        }
         let file = || self.file(&self.manifest.stages[position]);
+        let make = || IntegerStage::load(file()?, self.compute()).map(Arc::new);
+        Ok(ExactStage::Integers(load(&self.integer_stages[position], make)?.clone()))
+    }
+
+    /// The stage at `position` in `f32`. Positions count from 0. Panics past the last.
+    pub fn layers(&self, position: usize) -> Result<&Arc<Layers>, ModelError> {
+        let file = || self.float_file(&self.manifest.stages[position]);
         load(&self.stages[position], || Layers::new(&file()?).map(Arc::new))
     }
 
     /// See [`Ends::embed`].
     pub fn embed(&self, tokens: &[u32]) -> Matrix {
-        self.ends().expect("the model's ends").embed(tokens)
+        match self.integer_ends().expect("the model's ends") {
+            Some(ends) => ends.embed(tokens),
+            None => self.ends().expect("the model's ends").embed(tokens),
+        }
     }
 
     /// See [`Ends::logits`].
     pub fn logits(&self, y: &Matrix) -> Matrix {
-        self.ends().expect("the model's ends").logits(y)
+        match self.integer_ends().expect("the model's ends") {
+            Some(ends) => ends.logits(y),
+            None => self.ends().expect("the model's ends").logits(y),
+        }
     }
 
     /// The last stage's exact output, for a session whose input at `position` is `x`.
     pub fn reference_from(&self, position: usize, x: &Matrix) -> Matrix {
         let stages =
-            (position..self.stages.len()).map(|at| self.layers(at).expect("a stage's file"));
+            (position..self.stages.len()).map(|at| self.exact(at).expect("a stage's file"));
         stages.fold(x.clone(), |x, stage| stage.reference(&x))
     }
 }

@@ -1,16 +1,17 @@
-//! Cuts a whole model's file into its ends and its stages. No weight is copied or changed.
+//! Cuts a whole model's file into its ends and its stages, as they are or converted to integers.
 
-use std::{ops::Range, thread};
+use std::{collections::HashMap, ops::Range, thread};
 
 use super::{
+    convert::{self, Options, Quality},
     ends::{self, Ends},
     family::{Architecture, FIRST_LAYER_KEY, MODEL_LAYERS_KEY, ROTARY_FACTORS},
-    gguf::Gguf,
+    gguf::{Gguf, Quantisation},
     manifest::{Manifest, Part},
     reference::Layers,
     usual::{self, Calibration},
 };
-use crate::{Matrix, ModelError, STAGES_MAX, STAGES_MIN, progress::Progress};
+use crate::{Matrix, ModelError, STAGES_MAX, STAGES_MIN, progress::Progress, text::Text};
 
 /// Measures layers on an input, and gives their exact output too.
 pub type Calibrate = fn(&Layers, &Matrix) -> Result<(Calibration, Matrix), ModelError>;
@@ -23,20 +24,12 @@ pub(super) fn manifest(
     calibrate: Calibrate,
 ) -> Result<Manifest, ModelError> {
     let (model, mut x) = usual_input(&open()?)?;
-    let count = model.layers.len();
-    if !(STAGES_MIN..=count.min(STAGES_MAX)).contains(&stages) {
-        let range = format!("{STAGES_MIN} to {}", count.min(STAGES_MAX));
-        return Err(ModelError::Unsupported(format!("its {count} layers make {range} stages")));
-    }
-    let name = open()?.metadata.text("general.name").unwrap_or(&model.family).to_owned();
+    let cuts = cut(model.layers.len(), stages)?;
     let progress = Progress::new("Splitting the model", stages as u64);
     let ends = describe(&ends_of(&open()?), 0..0, None)?;
     let (mut parts, mut calibrations) = (Vec::new(), Vec::new());
-    // The earlier stages take the layers that are left over.
-    let first = |position: usize| position * (count / stages) + position.min(count % stages);
-    for position in 0..stages {
+    for (position, layers) in cuts.into_iter().enumerate() {
         progress.reach(position, format!("calibrating stage {} of {stages}", position + 1));
-        let layers = first(position)..first(position + 1);
         let file = stage_of(&open()?, layers.clone())?;
         let (calibration, y) = thread::scope(|scope| {
             scope.spawn(|| parts.push(describe(&file, layers, Some(position))));
@@ -45,16 +38,64 @@ pub(super) fn manifest(
         calibrations.push(calibration.into());
         x = y;
     }
+    let stages = parts.into_iter().collect::<Result<_, _>>()?;
+    Ok(Manifest { stages, calibration: calibrations, ..bare_manifest(&open()?, model, ends) })
+}
+
+/// What conversion gives.
+pub(super) struct Conversion {
+    pub manifest: Manifest,
+    /// Each file, by its name.
+    pub files: HashMap<String, Gguf>,
+    pub quality: Quality,
+}
+
+/// Converts `whole`, and calibrates the `f32` reference on the converted weights.
+pub(super) fn converted(
+    whole: &Gguf,
+    stages: usize,
+    options: &Options,
+    calibrate: Calibrate,
+) -> Result<Conversion, ModelError> {
+    let (model, mut x) = usual_input(whole)?;
+    let cuts = cut(model.layers.len(), stages)?;
+    Text::of(&Ends::new(whole.clone())?)?;
+    let (mut parts, mut calibration, mut files) = (Vec::new(), Vec::new(), HashMap::new());
+    let quality = convert::convert(whole, &cuts, options, |position, file| {
+        if position.is_some() {
+            let layers = Layers::new(&convert::ordinary(&file, Quantisation::F32)?)?;
+            let (usual, y) = calibrate(&layers, &x)?;
+            calibration.push(usual.into());
+            x = y;
+        }
+        parts.push(describe(&file, position.map_or(0..0, |at| cuts[at].clone()), position)?);
+        files.insert(Part::name(position), file);
+        Ok(())
+    })?;
+    let ends = parts.pop().expect("the ends come last");
+    let weights = Some(options.weights);
+    let manifest =
+        Manifest { weights, stages: parts, calibration, ..bare_manifest(whole, model, ends) };
+    Ok(Conversion { manifest, files, quality })
+}
+
+/// The layers of each stage, of so many in all.
+fn cut(count: usize, stages: usize) -> Result<Vec<Range<usize>>, ModelError> {
+    if !(STAGES_MIN..=count.min(STAGES_MAX)).contains(&stages) {
+        let range = format!("{STAGES_MIN} to {}", count.min(STAGES_MAX));
+        return Err(ModelError::Unsupported(format!("its {count} layers make {range} stages")));
+    }
+    // The earlier stages take the layers that are left over.
+    let first = |position: usize| position * (count / stages) + position.min(count % stages);
+    Ok((0..stages).map(|position| first(position)..first(position + 1)).collect())
+}
+
+/// The manifest of `whole`, with no stages yet.
+fn bare_manifest(whole: &Gguf, model: Architecture, ends: Part) -> Manifest {
     let Architecture { family, width, context_length, .. } = model;
-    Ok(Manifest {
-        name,
-        family,
-        width,
-        context_length,
-        ends,
-        stages: parts.into_iter().collect::<Result<_, _>>()?,
-        calibration: calibrations,
-    })
+    let name = whole.metadata.text("general.name").unwrap_or(&family).to_owned();
+    let (stages, calibration) = Default::default();
+    Manifest { name, family, width, context_length, weights: None, ends, stages, calibration }
 }
 
 /// Checks that all of `whole` can be served, and embeds the session that calibrates it.

@@ -78,9 +78,9 @@ pub(super) fn arithmetic_bytes(
     (first, stages): (usize, usize),
     rows: usize,
 ) -> usize {
-    let values = model.language().and_then(|it| it.layers(first).ok()).map_or(0, |stage| {
+    let values = model.language().and_then(|it| it.exact(first).ok()).map_or(0, |stage| {
         let shape = stage.architecture();
-        2 * stage.layers.len() * shape.kv_heads * shape.head_size + 3 * shape.hidden
+        2 * shape.layers.len() * shape.kv_heads * shape.head_size + 3 * shape.hidden
     });
     tensor_bytes(model, stages + WORKING_TENSORS, rows) + values * rows * size_of::<f32>()
 }

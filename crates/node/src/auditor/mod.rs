@@ -95,7 +95,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         .node
         .model
         .language()
-        .map(|it| it.ends())
+        .map(|it| it.load_ends())
         .transpose()
         .context("an auditor needs the model's head")?;
     auditor.endpoint.serve(Arc::new(LinkHandler(auditor.clone())));

@@ -24,10 +24,7 @@ use std::{
 use anyhow::Result;
 use futures::future::join_all;
 use hearthmesh_dispatch::SessionError;
-use hearthmesh_model::{
-    Element, Matrix, Model, Tensor,
-    language::{Cache, Exact, Layers},
-};
+use hearthmesh_model::{Element, ExactSession, ExactStage, Matrix, Model, Tensor};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
@@ -71,7 +68,7 @@ const PROBE_EVERY_S: f64 = 0.5;
 const PROBE_EVERY_TIMES: f64 = 8.0;
 
 pub(super) struct Reference {
-    stages: Vec<Arc<Layers>>,
+    stages: Vec<ExactStage>,
     pub(super) costs: Costs,
     pub(super) pace: Arc<Pace>,
     /// In rows.
@@ -112,7 +109,7 @@ struct Taken {
     given: usize,
     held: usize,
     /// With the rows in them. None while they are in use, and once they have given way.
-    caches: Option<(Vec<Cache>, usize)>,
+    caches: Option<(Vec<ExactSession>, usize)>,
     /// On its user's clock.
     due: f64,
     /// It keeps its thread between two steps, or the more urgent would have only every other turn.
@@ -137,10 +134,11 @@ impl Reference {
     /// Loads every stage of `model` and times them, for this `share` of sessions of up to `context` rows.
     /// Blocks.
     pub(super) fn open(model: &Model, context: usize, share: f64) -> Result<Arc<Self>> {
-        let stages = (0..model.stages()).map(|position| model.layers(position).cloned());
+        let stages = (0..model.stages()).map(|position| model.exact(position));
         let stages = stages.collect::<Result<Vec<_>, _>>()?;
-        let kept = |it: &Arc<Layers>| {
-            2 * it.layers.len() * it.architecture().kv_heads * it.architecture().head_size
+        let kept = |it: &ExactStage| {
+            let shape = it.architecture();
+            2 * shape.layers.len() * shape.kv_heads * shape.head_size
         };
         let row_bytes = size_of::<f32>() * stages.iter().map(kept).sum::<usize>();
         let threads = (available_parallelism()?.get() / 2).clamp(THREADS.0, THREADS.1);
@@ -219,8 +217,13 @@ impl Reference {
 }
 
 /// The last stage's output for the rows `x`, which follow those in `caches`. Blocks.
-fn forward(stages: &[Arc<Layers>], x: Matrix, caches: &mut [Cache]) -> Matrix {
-    stages.iter().zip(caches).fold(x, |x, (layers, cache)| layers.forward(&x, cache, &mut Exact))
+fn forward(x: Matrix, caches: &mut [ExactSession]) -> Matrix {
+    caches.iter_mut().fold(x, |x, cache| cache.forward(&x))
+}
+
+/// The caches of an answer that has no rows yet.
+fn begin(stages: &[ExactStage]) -> Vec<ExactSession> {
+    stages.iter().map(ExactStage::begin).collect()
 }
 
 /// These `rows` of an answer, a step's at a time.
@@ -233,30 +236,32 @@ fn chunks(rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
 }
 
 /// Only takes the time that the rows `x` do, after no others.
-fn forward_alone(stages: &[Arc<Layers>], x: &Matrix) {
-    forward(stages, x.clone(), &mut vec![Cache::default(); stages.len()]);
+fn forward_alone(stages: &[ExactStage], x: &Matrix) {
+    forward(x.clone(), &mut begin(stages));
 }
 
 impl Costs {
     /// Also gives the steps of a probe.
-    fn measure(stages: &[Arc<Layers>], model: &Model) -> (Self, Vec<Matrix>) {
+    fn measure(stages: &[ExactStage], model: &Model) -> (Self, Vec<Matrix>) {
+        // A busy machine does not move a thread's own clock. But nor does the work of a device.
+        let clock = if model.is_converted() { ClockId::Monotonic } else { ClockId::ThreadCPUTime };
         let x = |rows| {
             let mut x = Matrix::zeros(rows, model.width());
             x.values_mut().iter_mut().zip(0..).for_each(|(it, at)| *it = (at % 7 - 3) as f32);
             x
         };
-        let of = |rows| time(|| forward_alone(stages, &x(rows)));
+        let of = |rows| time(clock, || forward_alone(stages, &x(rows)));
         let (lone_row, row) = (of(1), of(CHUNK_ROWS) / CHUNK_ROWS as f64);
         let (mut weights, mut products) = (0, 0);
         for stage in stages {
             let shape = stage.architecture();
             weights += stage.weights();
-            products += 2 * stage.layers.len() * shape.heads * shape.head_size;
+            products += 2 * shape.layers.len() * shape.heads * shape.head_size;
         }
-        let head = model.language().map_or(0.0, |it| time(|| _ = it.logits(&x(1))));
+        let head = model.language().map_or(0.0, |it| time(clock, || _ = it.logits(&x(1))));
         let mut steps = vec![x(1); ((PROBE_PART_S / lone_row) as usize).clamp(1, PROBE_ROWS)];
         steps.push(x(((PROBE_PART_S / row) as usize).clamp(PROBE_ROWS, CHUNK_ROWS)));
-        let probe = time(|| steps.iter().for_each(|x| forward_alone(stages, x)))
+        let probe = time(clock, || steps.iter().for_each(|x| forward_alone(stages, x)))
             + WAKING_S * steps.len() as f64;
         let attention = row * products as f64 / weights as f64;
         (Self { row, lone_row, attention, head, probe }, steps)
@@ -289,9 +294,9 @@ impl Costs {
     }
 }
 
-/// By the thread's own clock, which a busy machine does not move.
-fn time(work: impl Fn()) -> f64 {
-    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+/// The least seconds that `work` takes by `clock`.
+fn time(clock: ClockId, work: impl Fn()) -> f64 {
+    let now = || Duration::try_from(clock_gettime(clock)).unwrap_or_default();
     let began = now();
     let timings = (0..TIMINGS).take_while(|count| *count == 0 || now() - began < TIMING_MAX);
     let timings = timings.map(|_| {
@@ -369,18 +374,15 @@ impl Seat {
     /// The output for `x`, which follows so many `earlier` rows. None if its caches lack some of those,
     /// which it then has a chunk more of.
     async fn step(&self, earlier: usize, x: &Tensor) -> Option<Tensor> {
-        let (claim, stages) = (&self.claim, self.claim.reference.stages.clone());
+        let claim = &self.claim;
         claim.wait_for_thread().await;
         let kept = claim.change(|it| it.caches.take());
-        let (mut caches, cached) =
-            kept.unwrap_or_else(|| (vec![Cache::default(); stages.len()], 0));
+        let (mut caches, cached) = kept.unwrap_or_else(|| (begin(&claim.reference.stages), 0));
         let lacking = chunks(cached..earlier).next();
         let x =
             lacking.and_then(|rows| Tensor::join(&self.input, rows)).unwrap_or_else(|| x.clone());
         let (rows, work) = (cached + x.rows(), claim.reference.costs.step(cached, x.rows()));
-        let step = move || {
-            (Tensor::round(&forward(&stages, x.unpack(), &mut caches), Element::F32), caches)
-        };
+        let step = move || (Tensor::round(&forward(x.unpack(), &mut caches), Element::F32), caches);
         let (output, caches) = claim.run(step).await;
         claim.change(|it| it.caches = (it.held > 0).then_some((caches, rows)));
         if cached < earlier {

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_model::{KnownAnswers, Model, language::Manifest, text::Text};
+use hearthmesh_model::{KnownAnswers, Model, language::Manifest};
 use hearthmesh_protocol::{Identity, Peer, Pool, Relay, RoleSecret};
 
 use super::{Issuer, read_secret, write_secret};
@@ -112,7 +112,7 @@ impl PoolDir {
         self.check_vacant()?;
         self.check_room_for(&plan.model)?;
         if let Some(language) = plan.model.language() {
-            Text::of(language.ends()?)?;
+            language.text()?;
         }
 
         let [root, issuer, relay] = [(); 3].map(|()| Identity::generate());
@@ -140,7 +140,7 @@ impl PoolDir {
             width: plan.model.width(),
             max_rows: plan.max_rows,
             verification: plan.verification,
-            exact: plan.exact,
+            exact: plan.exact || plan.model.is_converted(),
             two_auditors: plan.two_auditors,
             reference: KnownAnswers::of(&plan.model)?,
             relay: plan.relay.clone().map(|address| Relay { key: relay.public_key(), address }),

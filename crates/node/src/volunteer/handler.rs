@@ -10,7 +10,6 @@ use std::{
 
 use bytes::Bytes;
 use hearthmesh_dispatch::Steps;
-use hearthmesh_engine::cache_rows;
 use hearthmesh_protocol::{
     PublicKey, SignedPool, Ticket, decode, encode,
     message::{Failure, Job, Open, Opening, Resume, ToGateway, ToVolunteer},
@@ -157,9 +156,8 @@ impl LinkHandler {
             // A user who hangs up leaves a step on its way, which must not cost the cache.
             return if sessions.is_parked(ticket.request) { Ok(()) } else { fail(Failure::BadHop) };
         };
-        if ticket.position == 0
-            || cache_rows(ticket.rows as usize) > cache_rows(ticket.position as usize)
-        {
+        let room = |rows| config.booking.cache_rows(rows as usize);
+        if ticket.position == 0 || room(ticket.rows) > room(ticket.position) {
             queue.free(sessions.make_room(config.backend.sessions_max()));
         }
         let has_room = ticket.position != session.reused || self.pace_itself(ticket, at);

@@ -28,7 +28,7 @@ use std::{
 };
 
 pub use conduct::{Arrival, Conduct, Honest};
-use hearthmesh_engine::Backend;
+use hearthmesh_engine::{Backend, Booking};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Address, Identity, Invitation, MacKey, Pool, PublicKey, RequestId, STEP_ROWS_MAX, Stage,
@@ -40,6 +40,7 @@ pub use home::{Home, fetch_stage};
 use parking_lot::Mutex;
 pub use ram_folder::RamFolder;
 use tokio::task::JoinSet;
+pub use worker::NICENESS;
 
 use self::{
     handler::LinkHandler, membership::Membership, sessions::Sessions, store::Store, upload::Upload,
@@ -70,6 +71,8 @@ pub struct Config {
     pub backend: Arc<dyn Backend>,
     /// What computes it in `exact`, for the tickets that ask for that.
     pub exact: Arc<dyn Backend>,
+    /// How the pool counts sessions' KV caches.
+    pub booking: Booking,
     /// The speed of that, as a share of the speed of `backend`.
     pub exact_speed: f32,
     /// See `Model::slow_row_time`. Sessions and tickets last longer on a large model.
@@ -120,6 +123,7 @@ impl Config {
             class,
             backend,
             exact,
+            booking: Booking::Doubling,
             exact_speed: 1.0,
             slow_row_time: Duration::ZERO,
             listen: Listen::Tcp(([127, 0, 0, 1], 0).into()),
@@ -229,7 +233,7 @@ impl Volunteer {
                 config.kept_bytes,
                 config.pool.gateways.len(),
             )?,
-            sessions: Sessions::default(),
+            sessions: Sessions::new(config.booking),
             queue,
             hops_served: AtomicU64::new(0),
             rows_served: AtomicU64::new(0),

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_engine::cache_rows;
+use hearthmesh_engine::Booking;
 use hearthmesh_model::{Class, Rewinds, Tensor};
 use hearthmesh_protocol::{Digest, MacKey, RequestId, RunningDigest, Ticket, message::Resume};
 use parking_lot::Mutex;
@@ -105,18 +105,23 @@ struct Open {
     used: Instant,
 }
 
-#[derive(Default)]
 pub struct Sessions {
+    booking: Booking,
     open: Mutex<HashMap<RequestId, Open>>,
     /// The recent mean of the time between two steps of one session.
     gap: Mutex<Duration>,
 }
 
 impl Sessions {
+    pub fn new(booking: Booking) -> Self {
+        Self { booking, open: Mutex::default(), gap: Mutex::default() }
+    }
+
     /// The session of the step that `ticket` orders. None unless that is its first or its next.
     pub fn take_step(&self, ticket: &Ticket, class: Class, key: MacKey) -> Option<Arc<Session>> {
         let Ticket { request, gateway, position, rows, .. } = *ticket;
-        let (mut all, room, used) = (self.open.lock(), cache_rows(rows as usize), Instant::now());
+        let room = self.booking.cache_rows(rows as usize);
+        let (mut all, used) = (self.open.lock(), Instant::now());
         if position > 0 {
             let is_next =
                 |it: &&mut Open| (it.rows, it.gateway) == (position, gateway) && !it.is_parked;
@@ -144,7 +149,7 @@ impl Sessions {
         let mut all = self.open.lock();
         let evict = || {
             let taken: usize = all.values().map(|open| open.room).sum();
-            (taken > sessions_max as usize * cache_rows(0)).then_some(())?;
+            (taken > sessions_max as usize * self.booking.planned_rows()).then_some(())?;
             let parked = all.values().filter(|open| open.is_parked);
             let oldest = parked.min_by_key(|open| open.used)?.session.request;
             Some(all.remove(&oldest)?.session)

@@ -41,7 +41,7 @@ const TICKET_AND_HOPS_UNITS: usize = 2;
 const BACKLOG_INPUTS: usize = 64;
 /// Arithmetic gives way to pings and openings, to the machine's owner, and to any trusted node on
 /// the same machine, which would otherwise lose its lease just when the pool is busiest.
-const NICENESS: i32 = 5;
+pub const NICENESS: i32 = 5;
 /// A batch always has room for so many tokens. Fewer cost nearly as much, since the weights are read once.
 const BATCH_TOKENS_MIN: usize = 4;
 /// Seconds of work for the busiest volunteer, so more than pass before a step is late.

@@ -17,7 +17,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::http::StatusCode;
 use hearthmesh_dispatch::SessionError::Overloaded;
-use hearthmesh_engine::{PLANNED_ROWS, cache_rows};
+use hearthmesh_engine::{Booking, PLANNED_ROWS};
 use hearthmesh_protocol::STEP_ROWS_MAX;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -39,6 +39,9 @@ const HELD_FOR_EACH_FREE: usize = 4;
 const SHORT_SESSIONS: usize = 64;
 /// All users' together fit in the quarter of the caches that is kept for retries.
 const SHORT_ROWS: usize = PLANNED_ROWS / 8;
+/// Where caches are paged, a user's only session books so many rows for its answer at most. Few answers are
+/// longer, and a request that names no `max_tokens` would otherwise book the whole context.
+const LIKELY_ANSWER_ROWS: usize = 1_024;
 /// The stand-in's largest request is so much [`Resource::Work`], and its smallest is 1.
 pub const LARGEST_WORK: usize = 16;
 /// Of each kind of memory, a request may have a third and a user a half.
@@ -102,9 +105,18 @@ impl Resource {
 #[derive(Clone, Copy)]
 pub struct Needs {
     pub work: usize,
-    /// The most that its cache may grow to, if it has one.
-    pub rows: Option<usize>,
+    /// None if it has no cache.
+    pub rows: Option<Growth>,
     pub input_bytes: usize,
+}
+
+/// The rows of a session's cache.
+#[derive(Clone, Copy)]
+pub struct Growth {
+    /// Those that it is sure to have.
+    pub prompt: usize,
+    /// The most that it may come to have.
+    pub most: usize,
 }
 
 type Amounts = [usize; Resource::CacheRows as usize + 1];
@@ -115,8 +127,10 @@ pub struct Room {
     pub pipelines: usize,
     /// Those of all stages that can be reached, in whole pipelines.
     pub volunteers: usize,
-    /// The sessions of [`PLANNED_ROWS`] that the tightest stage has caches for.
+    /// The sessions of the planned length that the tightest stage has caches for.
     pub sessions: usize,
+    /// What that length is, and what any other counts for.
+    pub booking: Booking,
     /// The bytes of the largest input that the model takes.
     pub input_bytes: usize,
     /// All the memory of the gateway's machine.
@@ -127,6 +141,7 @@ impl Room {
     /// The most of `what` for one user, and for all together.
     fn limits(self, what: Resource, has_sessions: bool) -> (usize, usize) {
         const ANY: usize = usize::MAX;
+        let cache_rows = self.sessions.saturating_mul(self.booking.planned_rows());
         let memory = |all: usize| (all / USERS_IN_MEMORY, all);
         match what {
             Resource::Requests => (2_048, KEPT_OPEN_MAX),
@@ -150,8 +165,8 @@ impl Room {
             Resource::Caches => {
                 (self.sessions - self.sessions.div_ceil(HELD_FOR_EACH_FREE + 1), ANY)
             }
-            Resource::ShortSessions => (SHORT_SESSIONS, self.sessions),
-            Resource::CacheRows => (ANY, self.sessions.saturating_mul(PLANNED_ROWS)),
+            Resource::ShortSessions => (SHORT_SESSIONS, cache_rows / PLANNED_ROWS),
+            Resource::CacheRows => (ANY, cache_rows),
         }
     }
 }
@@ -352,6 +367,14 @@ impl Admission {
         Ok(())
     }
 
+    /// What the pool had room for a moment ago.
+    fn room(&self) -> Room {
+        let (room, now) = (&mut self.state.lock().room, Instant::now());
+        // A pool that was down has no limits, and that must not outlast its return.
+        room.take_if(|(it, at)| now >= *at + RECHECK || (self.has_sessions && it.volunteers == 0));
+        room.get_or_insert_with(|| ((self.look_up)(), now)).0
+    }
+
     /// The refusal of a user who has too much already. The stand-in's clients know that as a 503.
     fn over_share(&self) -> Problem {
         let why = "your requests fill your share of the pool; ask for less at once";
@@ -362,12 +385,9 @@ impl Admission {
 impl Slot {
     /// Takes all that is `wanted`, or nothing.
     pub fn take(&self, wanted: &[(Resource, usize)]) -> Result<(), Problem> {
-        let Admission { has_sessions, look_up, state, .. } = &*self.admission;
-        let (mut held, now) = (self.held.lock(), Instant::now());
-        let State { room, used, users } = &mut *state.lock();
-        // A pool that was down has no limits, and that must not outlast its return.
-        room.take_if(|(room, at)| now >= *at + RECHECK || (*has_sessions && room.volunteers == 0));
-        let room = room.get_or_insert_with(|| (look_up(), now)).0;
+        let Admission { has_sessions, state, .. } = &*self.admission;
+        let (mut held, room) = (self.held.lock(), self.admission.room());
+        let State { used, users, .. } = &mut *state.lock();
         let own = &mut users.get_mut(&self.user).expect("kept while it has a slot").held;
         let mut taken = Amounts::default();
         for &(what, more) in wanted.iter().filter(|(_, more)| *more > 0) {
@@ -453,13 +473,13 @@ impl Slot {
         whole: &[(Resource, usize)],
         (sessions, needs): (usize, Needs),
     ) -> Result<usize, Problem> {
-        let is_short = sessions == 1 && needs.rows.is_some_and(|rows| rows <= SHORT_ROWS);
+        let is_short = sessions == 1 && needs.rows.is_some_and(|rows| rows.most <= SHORT_ROWS);
         let session = [
             (Resource::Sessions, 1),
             (Resource::InputBytes, needs.input_bytes),
             (Resource::Work, needs.work),
             (Resource::Caches, usize::from(needs.rows.is_some())),
-            (Resource::CacheRows, needs.rows.map_or(0, cache_rows)),
+            (Resource::CacheRows, needs.rows.map_or(0, |rows| self.rows_to_book(rows, sessions))),
         ];
         let with_rows = [whole, &session].concat();
         let without = [whole, &session[..4], &[(Resource::ShortSessions, 1)]].concat();
@@ -471,6 +491,14 @@ impl Slot {
         self.wait_until(turn, take).await?;
         self.release(&[Resource::BodyBytes]);
         Ok(1 + (1..sessions).take_while(|_| self.take(&session).is_ok()).count())
+    }
+
+    /// What each of a request's `sessions` books of the caches.
+    fn rows_to_book(&self, Growth { prompt, most }: Growth, sessions: usize) -> usize {
+        let booking = self.admission.room().booking;
+        let held = self.admission.state.lock().users[&self.user].held[Resource::CacheRows as usize];
+        let books_likely = booking == Booking::Paged && held == 0 && sessions == 1;
+        booking.cache_rows(if books_likely { most.min(prompt + LIKELY_ANSWER_ROWS) } else { most })
     }
 
     /// Pays for so many of the model's `tokens` ahead.
@@ -517,6 +545,7 @@ mod tests {
         pipelines: 2,
         volunteers: 16,
         sessions: 100,
+        booking: Booking::Doubling,
         input_bytes: 4 << 30,
         machine_bytes: 0,
     };
@@ -538,7 +567,7 @@ mod tests {
     ) -> Result<(Slot, usize), Problem> {
         let slot = open(admission, user, 0)?;
         let turn = slot.turn(1).await?;
-        let needs = Needs { work, rows: Some(rows), input_bytes: 1 };
+        let needs = Needs { work, rows: Some(Growth { prompt: work, most: rows }), input_bytes: 1 };
         let at_once = slot.start(&turn, &[], (choices, needs)).await?;
         Ok((slot, at_once))
     }
@@ -682,6 +711,21 @@ mod tests {
                 assert_eq!(running.iter().flatten().count(), (sessions * 4 / 5).max(1), "{rows:?}");
             }
         }
+    }
+
+    /// The room is that of a pipeline of SmolLM2 1.7B, with default settings.
+    #[tokio::test]
+    async fn paged_caches_take_thirty_users_who_name_no_limit_and_book_a_second_request_in_full() {
+        let room = Room { sessions: 240, booking: Booking::Paged, ..ROOM };
+        let admission = Admission::new(true, move || room);
+        let mut running = Vec::new();
+        for user in 0..30 {
+            running.push(ask(&admission, user, (100, 1, 8_192)).await.unwrap());
+        }
+        assert_eq!(used(&admission, Resource::CacheRows), 30 * 1_152);
+        running.push(ask(&admission, 0, (100, 1, 8_192)).await.unwrap());
+        running.push(ask(&admission, 1, (100, 1, 300)).await.unwrap());
+        assert_eq!(used(&admission, Resource::CacheRows), 30 * 1_152 + 8_192 + 320);
     }
 
     #[tokio::test]

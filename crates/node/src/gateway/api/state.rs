@@ -9,6 +9,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use hearthmesh_dispatch::SessionError;
+use hearthmesh_engine::Booking;
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -71,11 +72,12 @@ impl Api {
         let (has_sessions, gateway) = (node.model.language().is_some(), core.clone());
         let (input_bytes, machine_bytes) =
             (node.pool.max_rows * node.pool.width * size_of::<f32>(), machine_bytes());
+        let booking = Booking::of(&node.model);
         let admission = Admission::new(has_sessions, move || {
             let (health, seated) = (gateway.health(), gateway.roster().pipelines());
             let volunteers = health.reachable.len() * health.reachable.iter().min().unwrap_or(&0);
             let sessions = health.sessions_max;
-            Room { pipelines: seated, volunteers, sessions, input_bytes, machine_bytes }
+            Room { pipelines: seated, volunteers, sessions, booking, input_bytes, machine_bytes }
         });
         let feed = Feed::new(core.clone(), book.clone(), node.keyring.clone());
         let peers = Arc::new(Peers {

@@ -191,7 +191,7 @@ pub(super) async fn recheck(node: &Trusted, hit: Outcome) -> Option<Outcome> {
 fn await_stage(model: &Model, position: usize) {
     let mut failures = 0;
     while position < model.stages()
-        && let Err(ModelError::Io(error)) = model.layers(position)
+        && let Err(ModelError::Io(error)) = model.exact(position)
         && error.kind() != ErrorKind::NotFound
         && failures < READ_FAILURES_MAX
     {

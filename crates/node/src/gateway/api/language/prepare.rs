@@ -17,7 +17,7 @@ use super::{
 use crate::{
     gateway::{
         api::{
-            admission::{Needs, Resource, Slot, Turn},
+            admission::{Growth, Needs, Resource, Slot, Turn},
             state::MODEL,
         },
         language::{Grammar, Settings, TextModel},
@@ -188,10 +188,11 @@ impl Service {
             ));
         }
         let longest = inputs.iter().map(Vec::len).max().unwrap_or(0);
+        let most = settings.iter().map(|it| it.prompt.len() + it.max_tokens).max();
         let needs = Needs {
             // Each stage has at most one step of a prompt at a time.
             work: longest.min(pool.stages * STEP_ROWS_MAX as usize),
-            rows: settings.iter().map(|it| it.prompt.len() + it.max_tokens).max(),
+            rows: most.map(|most| Growth { prompt: longest, most }),
             input_bytes,
         };
         slot.start(turn, &whole, (choices, needs)).await

@@ -1,0 +1,147 @@
+//! Drives a [`Scheduler`] on a device.
+//!
+//! It has no thread. Whichever caller finds the kernel idle runs the next batch, with everybody's rows. So
+//! a lone caller pays for no wake-up, and many callers share each reading of the weights.
+//!
+//! Invariant: a device that finds its memory damaged ends the process, which loads it anew when it starts again.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use hearthmesh_exact::{BLOCK, Device, DeviceError, PAGE_ROWS, Rows, Stage, StageKernel};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::{Keeping, Scheduler, Step, StepError, StepId};
+
+/// Callers name their sessions below this, and [`Engine::new_session`] from here on.
+const FIRST_OWN_SESSION: u64 = 1 << 62;
+
+/// One stage on a device, with its sessions.
+pub struct Engine {
+    state: Mutex<State>,
+    batch_ended: Condvar,
+    next_session: AtomicU64,
+    width: usize,
+    pages: usize,
+}
+
+struct State {
+    scheduler: Scheduler,
+    /// None while a batch is under way.
+    kernel: Option<Box<dyn StageKernel>>,
+}
+
+impl Engine {
+    /// Loads a [checked](Stage::check) stage, with a KV cache of so many `pages`.
+    pub fn new(device: &dyn Device, stage: &Stage, pages: usize) -> Result<Self, DeviceError> {
+        let (width, kernel) = (stage.shape.width, Some(device.load_stage(stage, pages)?));
+        Ok(Self {
+            state: Mutex::new(State { scheduler: Scheduler::new(width, pages), kernel }),
+            batch_ended: Condvar::new(),
+            next_session: FIRST_OWN_SESSION.into(),
+            width,
+            pages,
+        })
+    }
+
+    /// About what a page of `stage` takes: a byte for each key's and value's number, and a scale for each head.
+    pub fn page_bytes(stage: &Stage) -> usize {
+        let head_bytes = stage.shape.head_size + size_of::<f32>();
+        PAGE_ROWS * stage.layers.len() * 2 * stage.shape.kv_heads * head_bytes
+    }
+
+    /// The rows that all sessions together may have.
+    pub fn cache_rows(&self) -> usize {
+        self.pages * PAGE_ROWS
+    }
+
+    /// A name that no other session has.
+    pub fn new_session(&self) -> u64 {
+        self.next_session.fetch_add(1, Relaxed)
+    }
+
+    /// The output of each step, in order. Blocks.
+    pub fn run(&self, steps: Vec<Step>) -> Vec<Result<Rows, StepError>> {
+        let mut state = self.state.lock();
+        let ids: Vec<_> = steps.into_iter().map(|it| state.scheduler.handle_step(it)).collect();
+        ids.into_iter().map(|id| self.finish(&mut state, id)).collect()
+    }
+
+    /// Frees a session's pages, if it has any.
+    pub fn close(&self, session: u64) {
+        self.state.lock().scheduler.handle_close(session);
+    }
+
+    fn finish(&self, state: &mut MutexGuard<State>, step: StepId) -> Result<Rows, StepError> {
+        loop {
+            if let Some(result) = state.scheduler.poll_result(step) {
+                return result;
+            }
+            let Some(mut kernel) = state.kernel.take() else {
+                self.batch_ended.wait(state);
+                continue;
+            };
+            if let Some(batch) = state.scheduler.poll_batch() {
+                let run = || kernel.run(&batch.chunks(), &batch.input);
+                let output = MutexGuard::unlocked(state, run);
+                if let Err(damage @ DeviceError::Damaged(_)) = &output {
+                    panic!("{damage}");
+                }
+                state.scheduler.handle_output(batch, output);
+            }
+            state.kernel = Some(kernel);
+            self.batch_ended.notify_all();
+        }
+    }
+}
+
+/// A [spare](Keeping::Spare) session that keeps its input, and so outlives the loss of its pages.
+pub struct Transcript {
+    engine: Arc<Engine>,
+    session: u64,
+    input: Rows,
+}
+
+impl Transcript {
+    /// With no rows yet.
+    pub fn new(engine: Arc<Engine>) -> Self {
+        Self { session: engine.new_session(), input: Rows::new(engine.width), engine }
+    }
+
+    /// Its rows so far, which is the position of the next.
+    pub fn rows(&self) -> usize {
+        self.input.count()
+    }
+
+    /// Forgets all but the first `rows` rows. Its next step gives their pages back.
+    pub fn truncate(&mut self, rows: usize) {
+        self.input.values.truncate(rows * self.input.width);
+        self.input.scales.truncate(rows * self.input.width / BLOCK);
+    }
+
+    /// The output for `input`, which replaces all rows from `position` on. Blocks.
+    pub fn forward(&mut self, position: usize, input: Rows) -> Result<Rows, StepError> {
+        assert!(position <= self.rows(), "a gap in a transcript");
+        self.truncate(position);
+        self.input.append(&input);
+        match self.step(position, input) {
+            Err(StepError::MissingRows) => {
+                Ok(self.step(0, self.input.clone())?.slice(position..self.rows()))
+            }
+            output => output,
+        }
+    }
+
+    fn step(&self, position: usize, input: Rows) -> Result<Rows, StepError> {
+        let step = Step { session: self.session, position, input, keeping: Keeping::Spare };
+        self.engine.run(vec![step]).remove(0)
+    }
+}
+
+impl Drop for Transcript {
+    fn drop(&mut self) {
+        self.engine.close(self.session);
+    }
+}

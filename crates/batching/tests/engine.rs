@@ -1,0 +1,249 @@
+//! The scheduler, the engine and the guard, against the definition.
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use hearthmesh_batching::{
+    Engine, Keeping, Scheduler, Step, StepError, Transcript, Twice, to_rows,
+};
+use hearthmesh_exact::{
+    Chunk, Device, DeviceError, Head, HeadKernel, PAGE_ROWS, Rows, Stage, StageKernel,
+    cpu::{Cpu, CpuOptions},
+    definition,
+    samples::Samples,
+};
+use rand::Rng;
+
+const WIDTH: usize = 64;
+
+fn cpu() -> Cpu {
+    Cpu::new(CpuOptions { threads: 1, ..CpuOptions::default() }).unwrap()
+}
+
+fn small_stage(samples: &mut Samples) -> Stage {
+    let shape = samples.shape();
+    samples.varied_stage(shape, 1)
+}
+
+fn firm(session: u64, position: usize, rows: usize) -> Step {
+    let input = Samples::new(session).plain_rows(WIDTH, rows);
+    Step { session, position, input, keeping: Keeping::Firm }
+}
+
+/// Runs a batch on a kernel that changes nothing, and gives its chunks' sizes.
+fn run_batch(scheduler: &mut Scheduler) -> Vec<usize> {
+    let Some(batch) = scheduler.poll_batch() else { return Vec::new() };
+    let (sizes, output) = (batch.chunks().iter().map(|it| it.rows).collect(), batch.input.clone());
+    scheduler.handle_output(batch, Ok(output));
+    sizes
+}
+
+#[test]
+fn steps_rewinds_and_closings_in_any_order_give_the_definitions_bits() {
+    const PAGES: usize = 7;
+    let (mut outputs, mut refusals) = (0, 0);
+    for seed in 0..4 {
+        let mut samples = Samples::new(seed);
+        let stage = small_stage(&mut samples);
+        let width = stage.shape.width;
+        let mut kernel = cpu().load_stage(&stage, PAGES).unwrap();
+        let mut scheduler = Scheduler::new(width, PAGES);
+        let (mut inputs, mut pending) = (HashMap::<u64, Rows>::new(), HashMap::new());
+        for _ in 0..60 {
+            let session = samples.0.random_range(0..5);
+            if samples.0.random_ratio(1, 10) {
+                scheduler.handle_close(session);
+                inputs.remove(&session);
+            } else if let Entry::Vacant(place) = pending.entry(session) {
+                let known = inputs.get(&session).cloned().unwrap_or(Rows::new(width));
+                let back = [0, 0, 2, 70][samples.0.random_range(0..4)];
+                let position = known.count().saturating_sub(back);
+                let rows = [1, 3, 20, 100][samples.0.random_range(0..4)];
+                let (input, mut all) =
+                    (samples.hostile_rows(width, rows), known.slice(0..position));
+                all.append(&input);
+                let step = Step { session, position, input, keeping: Keeping::Firm };
+                place.insert((scheduler.handle_step(step), position, all));
+            }
+            if samples.0.random_bool(0.5)
+                && let Some(batch) = scheduler.poll_batch()
+            {
+                let output = kernel.run(&batch.chunks(), &batch.input);
+                scheduler.handle_output(batch, output);
+            }
+            pending.retain(|session, (id, position, all)| {
+                match scheduler.poll_result(*id) {
+                    None => return true,
+                    Some(Ok(output)) => {
+                        let expected = definition::run_stage(&stage, all);
+                        assert!(output == expected.slice(*position..all.count()), "seed {seed}");
+                        inputs.insert(*session, all.clone());
+                        outputs += 1;
+                    }
+                    Some(Err(StepError::Full)) => refusals += 1,
+                    Some(Err(error)) => assert!(!inputs.contains_key(session), "{error}"),
+                }
+                false
+            });
+        }
+        (0..5).for_each(|session| scheduler.handle_close(session));
+        assert_eq!(scheduler.free_pages(), PAGES);
+    }
+    assert!(outputs > 60 && refusals > 0, "{outputs} outputs and {refusals} refusals");
+}
+
+#[test]
+fn a_session_has_just_the_pages_that_its_rows_fill() {
+    let mut scheduler = Scheduler::new(WIDTH, 32);
+    let mut step = |step| {
+        let id = scheduler.handle_step(step);
+        while !run_batch(&mut scheduler).is_empty() {}
+        (scheduler.poll_result(id).unwrap().err(), scheduler.free_pages())
+    };
+    for session in 0..30 {
+        assert_eq!(step(firm(session, 0, PAGE_ROWS)), (None, 31 - session as usize));
+    }
+    assert_eq!(step(firm(0, PAGE_ROWS, 2 * PAGE_ROWS + 1)), (Some(StepError::Full), 2));
+    assert_eq!(step(firm(0, PAGE_ROWS, PAGE_ROWS + 1)), (None, 0));
+    assert_eq!(step(firm(0, 5, 1)), (None, 2), "a rewind gives pages back");
+    assert_eq!(step(firm(0, 7, 1)), (Some(StepError::MissingRows), 2));
+}
+
+#[test]
+fn a_long_prompt_holds_up_neither_tokens_nor_a_short_prompt() {
+    let mut scheduler = Scheduler::new(WIDTH, 100);
+    scheduler.handle_step(firm(1, 0, 2_000));
+    assert_eq!(run_batch(&mut scheduler), [256]);
+    let tokens = [2, 3].map(|session| scheduler.handle_step(firm(session, 0, 1)));
+    let short = scheduler.handle_step(firm(4, 0, 30));
+    assert_eq!(run_batch(&mut scheduler), [64, 1, 1]);
+    assert!(tokens.iter().all(|id| scheduler.poll_result(*id).is_some()));
+    assert_eq!(run_batch(&mut scheduler), [30, 226]);
+    assert!(scheduler.poll_result(short).is_some());
+}
+
+#[test]
+fn a_spare_step_waits_for_pages_and_never_takes_a_firm_sessions() {
+    let spare = |session, rows| Step { keeping: Keeping::Spare, ..firm(session, 0, rows) };
+    let mut scheduler = Scheduler::new(WIDTH, 8);
+    let steps = [firm(1, 0, 1), spare(2, 400), spare(3, 400), spare(4, 8 * PAGE_ROWS)];
+    let ids = steps.map(|step| scheduler.handle_step(step));
+    while !run_batch(&mut scheduler).is_empty() {}
+    let errors = ids.map(|id| scheduler.poll_result(id).unwrap().err());
+    assert_eq!(errors, [None, None, None, Some(StepError::Full)]);
+}
+
+#[test]
+fn threads_whose_transcripts_take_each_others_pages_all_get_the_definitions_bits() {
+    let stage = small_stage(&mut Samples::new(1));
+    let engine = Arc::new(Engine::new(&cpu(), &stage, 3).unwrap());
+    let check = |seed| {
+        let mut samples = Samples::new(seed);
+        let input = samples.hostile_rows(stage.shape.width, 100);
+        let expected = definition::run_stage(&stage, &input);
+        let mut transcripts = [(); 2].map(|()| Transcript::new(engine.clone()));
+        for rows in [0..70, 70..71, 60..90, 90..100] {
+            for transcript in &mut transcripts {
+                let output = transcript.forward(rows.start, input.slice(rows.clone())).unwrap();
+                assert!(output == expected.slice(rows.clone()));
+            }
+        }
+    };
+    thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || check(seed))));
+}
+
+#[test]
+fn rows_come_back_from_their_floats_with_every_value() {
+    let mut samples = Samples::new(2);
+    for exponent in -70..32 {
+        let values = (0..200 * WIDTH).map(|_| samples.0.random_range(-1.0..1.0f32));
+        let values: Vec<_> =
+            values.map(|it| definition::scalar::tame(it * 2f32.powi(exponent))).collect();
+        let sent = Rows::encode(WIDTH, &values).decode();
+        assert_eq!(to_rows(WIDTH, &sent).decode(), sent, "2^{exponent}");
+    }
+}
+
+#[test]
+fn any_bits_stand_for_rows_near_their_tamed_values() {
+    let mut samples = Samples::new(3);
+    let odd = [f32::NAN, -f32::NAN, f32::INFINITY, f32::MIN, -0.0, 1e-42];
+    for round in 0..2_000 {
+        let mut values =
+            [(); WIDTH].map(|()| f32::from_bits(samples.0.random::<u32>() >> (round % 3)));
+        values[round % WIDTH] = odd[round % odd.len()];
+        let tamed = values.map(|it| if it.is_nan() { 0.0 } else { definition::scalar::tame(it) });
+        let step = definition::scalar::largest(&tamed) / 100.0;
+        let read = to_rows(WIDTH, &values).decode();
+        assert_eq!(read.len(), WIDTH);
+        assert!(read.iter().zip(tamed).all(|(read, tamed)| (read - tamed).abs() <= step));
+    }
+}
+
+/// The processor, but the passes that `flips` picks by their number each have another wrong bit.
+#[derive(Clone)]
+struct Flipping {
+    flips: fn(u64) -> bool,
+    passes: Arc<AtomicU64>,
+}
+
+impl Device for Flipping {
+    fn name(&self) -> String {
+        "flipping".into()
+    }
+
+    fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        Ok(Box::new(FlippingKernel(self.clone(), cpu().load_stage(stage, pages)?)))
+    }
+
+    fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+        cpu().load_head(head)
+    }
+}
+
+struct FlippingKernel(Flipping, Box<dyn StageKernel>);
+
+impl StageKernel for FlippingKernel {
+    fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
+        let (mut output, pass) = (self.1.run(chunks, input)?, self.0.passes.fetch_add(1, Relaxed));
+        if (self.0.flips)(pass) {
+            let at = pass as usize % output.values.len();
+            output.values[at] ^= 1;
+        }
+        Ok(output)
+    }
+}
+
+/// Whether each row of a session, sent alone to a device that `flips`, comes out right, up to the first error.
+fn rows_on(flips: fn(u64) -> bool, is_guarded: bool) -> Result<Vec<bool>, StepError> {
+    let mut samples = Samples::new(4);
+    let stage = small_stage(&mut samples);
+    let input = samples.plain_rows(stage.shape.width, PAGE_ROWS);
+    let expected = definition::run_stage(&stage, &input);
+    let device: Arc<dyn Device> = Arc::new(Flipping { flips, passes: Arc::default() });
+    let device = if is_guarded { Arc::new(Twice(device)) } else { device };
+    let mut transcript = Transcript::new(Engine::new(&*device, &stage, 1).unwrap().into());
+    let is_right =
+        |at| Ok(transcript.forward(at, input.slice(at..at + 1))? == expected.slice(at..at + 1));
+    (0..PAGE_ROWS).map(is_right).collect()
+}
+
+#[test]
+fn the_guard_lets_no_flipped_bit_out_and_loses_no_step_to_a_passing_one() {
+    assert!(rows_on(|pass| pass % 5 == 0, false).unwrap().contains(&false));
+    assert_eq!(rows_on(|pass| pass % 5 == 0, true), Ok(vec![true; PAGE_ROWS]));
+}
+
+#[test]
+fn a_lasting_flip_fails_the_step_and_in_the_weights_stops_the_node() {
+    let in_a_cache = rows_on(|pass| pass > 20 && pass % 2 == 0, true);
+    assert!(matches!(in_a_cache, Err(StepError::Device(_))));
+    assert!(catch_unwind(AssertUnwindSafe(|| rows_on(|pass| pass % 2 == 0, true))).is_err());
+}

@@ -1,0 +1,72 @@
+//! A converted model's stage as a volunteer's backend.
+
+use std::sync::Arc;
+
+use hearthmesh_batching::{Keeping, StepError, to_rows};
+use hearthmesh_exact::PAGE_ROWS;
+use hearthmesh_model::{Matrix, Tensor, language::IntegerStage};
+
+use crate::{Backend, BackendError, Booking, Computed, OpenError, PLANNED_ROWS, Step};
+
+pub(crate) struct Integers(Arc<IntegerStage>);
+
+impl Integers {
+    pub fn new(stage: Arc<IntegerStage>) -> Result<Self, OpenError> {
+        let least = PLANNED_ROWS.min(stage.architecture.context_length);
+        if stage.engine.cache_rows() < least {
+            let mib = (least.div_ceil(PAGE_ROWS) * stage.page_bytes).div_ceil(1 << 20);
+            return Err(OpenError::CacheTooSmall { mib });
+        }
+        Ok(Self(stage))
+    }
+
+    fn fits(&self, step: &Step) -> bool {
+        let model = &self.0.architecture;
+        step.position + step.input.rows() <= model.context_length
+            && step.input.width() == model.width
+    }
+}
+
+impl Backend for Integers {
+    fn run_steps(&self, steps: &[Step]) -> Vec<Computed> {
+        let (engine, mut lone_sessions) = (&self.0.engine, Vec::new());
+        let fitting = steps.iter().filter(|step| self.fits(step)).map(|step| {
+            let mut session = step.session;
+            if session == Step::ALONE {
+                session = engine.new_session();
+                lone_sessions.push(session);
+            }
+            let input = to_rows(step.input.width(), step.input.unpack().values());
+            let (position, keeping) = (step.position, Keeping::Firm);
+            hearthmesh_batching::Step { session, position, input, keeping }
+        });
+        let mut outputs = engine.run(fitting.collect()).into_iter();
+        lone_sessions.into_iter().for_each(|session| engine.close(session));
+        let computed = steps.iter().map(|step| {
+            if !self.fits(step) {
+                return Err(BackendError::Declined("it does not fit the model"));
+            }
+            let rows = outputs.next().expect("one for each step")?;
+            Ok(Tensor::from(Matrix::new(rows.width, rows.decode()).expect("whole rows")))
+        });
+        computed.collect()
+    }
+
+    fn close(&self, session: u64) {
+        self.0.engine.close(session);
+    }
+
+    fn sessions_max(&self) -> u32 {
+        (self.0.engine.cache_rows() / Booking::Paged.planned_rows()).max(1) as u32
+    }
+}
+
+impl From<StepError> for BackendError {
+    fn from(error: StepError) -> Self {
+        match error {
+            StepError::MissingRows => Self::MissingRows,
+            StepError::Full => Self::Full,
+            StepError::Device(why) => Self::Failed(why),
+        }
+    }
+}

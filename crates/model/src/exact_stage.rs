@@ -1,0 +1,86 @@
+//! What the class `exact` means for one stage: the integer arithmetic if the model was converted, and
+//! otherwise the reference in `f32`. Whatever checks a hop in `exact` gets its bits here, and need not know which.
+
+use std::sync::Arc;
+
+use hearthmesh_batching::{Transcript, to_rows};
+
+use crate::{
+    Matrix,
+    language::{Architecture, Cache, Exact, IntegerStage, Layers},
+};
+
+/// A stage that is ready to compute in `exact`. Cheap to clone.
+#[derive(Clone)]
+pub enum ExactStage {
+    /// On the caller's thread.
+    Floats(Arc<Layers>),
+    /// On the process's device, in one batch with other callers' rows.
+    Integers(Arc<IntegerStage>),
+}
+
+/// One session of an [`ExactStage`], with its KV cache.
+pub struct ExactSession(Kept);
+
+enum Kept {
+    Floats(Arc<Layers>, Cache),
+    Integers(Transcript),
+}
+
+impl ExactStage {
+    /// What it computes.
+    pub fn architecture(&self) -> &Architecture {
+        match self {
+            Self::Floats(layers) => layers.architecture(),
+            Self::Integers(stage) => &stage.architecture,
+        }
+    }
+
+    /// How many weights its matrices have.
+    pub fn weights(&self) -> usize {
+        match self {
+            Self::Floats(layers) => layers.weights(),
+            Self::Integers(stage) => stage.weights,
+        }
+    }
+
+    /// A session with no rows yet.
+    pub fn begin(&self) -> ExactSession {
+        ExactSession(match self {
+            Self::Floats(layers) => Kept::Floats(layers.clone(), Cache::default()),
+            Self::Integers(stage) => Kept::Integers(Transcript::new(stage.engine.clone())),
+        })
+    }
+
+    /// The output for a whole session. Blocks.
+    pub fn reference(&self, x: &Matrix) -> Matrix {
+        self.begin().forward(x)
+    }
+}
+
+impl ExactSession {
+    /// Forgets all but the first `rows` rows.
+    pub fn truncate(&mut self, rows: usize) {
+        match &mut self.0 {
+            Kept::Floats(_, cache) => cache.truncate(rows),
+            Kept::Integers(transcript) => transcript.truncate(rows),
+        }
+    }
+
+    /// The output for the rows `x`, which follow its own and join them. Only the first may have rewinds. Blocks.
+    pub fn forward(&mut self, x: &Matrix) -> Matrix {
+        match &mut self.0 {
+            Kept::Floats(layers, cache) => layers.forward(x, cache, &mut Exact),
+            Kept::Integers(transcript) => {
+                let (mut y, first) = (x.clone(), transcript.rows());
+                let mut rest = y.values_mut();
+                for run in x.rewinds.runs(first..first + x.rows()) {
+                    let own = rest.split_off_mut(..run.len() * x.width()).expect("the run's rows");
+                    let output = transcript.forward(run.start, to_rows(x.width(), own));
+                    own.copy_from_slice(&output.expect("the device computes the stage").decode());
+                }
+                y
+            }
+        }
+    }
+}
