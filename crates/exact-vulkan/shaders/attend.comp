@@ -21,6 +21,8 @@ layout(push_constant) uniform Arguments {
 
 shared uvec4 query[16];
 shared int weights[THREADS];
+// The high and the low bytes of four of them.
+shared uvec2 weight_bytes[THREADS / 4];
 shared int64_t partial_sums[4 * THREADS];
 
 // These are the same for the whole workgroup.
@@ -70,6 +72,32 @@ void find_bounds(uint first, uint end, out float best, out int headroom) {
     headroom = int(ceil(clamp(excess, -50.0, 50.0)));
 }
 
+void pack_weights() {
+    barrier();
+    if (THREAD < THREADS / 4) {
+        uint at = 4 * THREAD;
+        ivec4 four = ivec4(weights[at], weights[at + 1], weights[at + 2], weights[at + 3]);
+        weight_bytes[THREAD] = uvec2(pack_high_bytes(four), pack_bytes(four));
+    }
+    barrier();
+}
+
+// Four columns' sums over a team's share of the `count` positions from `tile` on.
+ivec4 weighted_values(uint tile, uint count, uint team, uint teams, uint quad) {
+    ivec4 high = ivec4(0), low = ivec4(0);
+    for (uint four = team; 4 * four < count; four += teams) {
+        uint position = tile + 4 * four;
+        WordQuads values = WordQuads(values_in(sheet_at(position), head_size));
+        uvec4 words = values.at[position % PAGE_ROWS / 4 * (head_size / 4) + quad];
+        uvec2 bytes = weight_bytes[four];
+        [[unroll]] for (uint i = 0; i < 4; i++) {
+            high[i] += dot4(bytes.x, words[i]);
+            low[i] += dot4(bytes.y, words[i]);
+        }
+    }
+    return 256 * high + low;
+}
+
 void main() {
     uint head = gl_WorkGroupID.x, row = gl_WorkGroupID.y, index = row * heads + head;
     place = places.at[row];
@@ -88,28 +116,26 @@ void main() {
     precise float to_weight = TWO_BYTES_TOP * power_of_two(-headroom);
 
     // Each thread weighs one position of a tile. Then each team adds up some of the tile's values.
+    // Positions that are not seen weigh 0, so it does not matter what the cache has for them.
     uint quads = head_size / 4, teams = THREADS / quads, team = THREAD / quads, quad = THREAD % quads;
     int64_t total = 0;
     i64vec4 sums = i64vec4(0);
-    for (uint tile = first; tile < end; tile += THREADS) {
-        uint count = min(end - tile, THREADS);
-        if (THREAD < count) {
+    for (uint tile = first & ~3u; tile < end; tile += THREADS) {
+        uint position = tile + THREAD;
+        weights[THREAD] = 0;
+        if (first <= position && position < end) {
             float value_scale;
-            precise float logarithm = score_at(tile + THREAD, value_scale) - best;
+            precise float logarithm = score_at(position, value_scale) - best;
             float term = two_to_the(logarithm);
             precise float units = term * TOTAL_UNITS;
             precise float weight = term * value_scale * to_weight;
             total += to_nearest(units);
             weights[THREAD] = to_nearest(min(weight, TWO_BYTES_TOP));
         }
-        barrier();
-        ivec4 tile_sums = ivec4(0);
-        for (uint i = team < teams ? team : count; i < count; i += teams) {
-            Words values = values_in(sheet_at(tile + i), head_size);
-            tile_sums += weights[i] * unpack_bytes(values.at[(tile + i) % PAGE_ROWS * quads + quad]);
+        pack_weights();
+        if (team < teams) {
+            sums += i64vec4(weighted_values(tile, min(end - tile, THREADS), team, teams, quad));
         }
-        sums += i64vec4(tile_sums);
-        barrier();
     }
 
     [[unroll]] for (uint i = 0; i < 4; i++) {

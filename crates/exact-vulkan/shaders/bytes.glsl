@@ -1,9 +1,5 @@
 // Products of signed bytes, four to a word. With PACKED_DOTS, four take one instruction.
 
-ivec4 unpack_bytes(uint word) {
-    return (ivec4(word) << ivec4(24, 16, 8, 0)) >> 24;
-}
-
 #ifdef PACKED_DOTS
 // OpSDot, whose last operand says that the words are packed bytes.
 spirv_instruction(extensions = ["SPV_KHR_integer_dot_product"], capabilities = [6018, 6019], id = 4450)
@@ -13,6 +9,10 @@ int dot4(uint a, uint b) {
     return packed_dot(a, b, 0);
 }
 #else
+ivec4 unpack_bytes(uint word) {
+    return (ivec4(word) << ivec4(24, 16, 8, 0)) >> 24;
+}
+
 int dot4(uint a, uint b) {
     ivec4 products = unpack_bytes(a) * unpack_bytes(b);
     return products.x + products.y + products.z + products.w;

@@ -1,8 +1,8 @@
 // The KV cache, and the arguments that the two kernels of attention share.
 //
 // A sheet is what one page holds of one head in one layer: its keys, its values, and the scales of both.
-// Keys lie in runs of 16 bytes, each run for all positions in turn. Values lie position by position.
-// So neighbouring threads read neighbouring bytes of both.
+// Keys lie in runs of 16 bytes, each run for all positions in turn. A word of values has one column of
+// four positions. So both are summed four bytes at a time, and neighbouring threads read neighbouring words.
 
 const uint PAGE_ROWS = 64;
 

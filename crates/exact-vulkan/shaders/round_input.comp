@@ -30,7 +30,7 @@ void main() {
         if (lines_per_row == 1) {
             lines.at[first] = pack_bytes(integers);
         } else {
-            lines.at[first] = pack_bytes((integers + 128) >> 8);
+            lines.at[first] = pack_high_bytes(integers);
             lines.at[first + quads] = pack_bytes(integers);
         }
     }

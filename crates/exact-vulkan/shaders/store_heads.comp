@@ -50,7 +50,8 @@ void main() {
     if (THREAD >= quads) {
         return;
     }
-    uint bytes = pack_bytes(to_integers(values, size, ONE_BYTE_TOP));
+    ivec4 integers = to_integers(values, size, ONE_BYTE_TOP);
+    uint bytes = pack_bytes(integers);
     precise float scale = size * (1.0 / ONE_BYTE_TOP);
 
     if (is_query) {
@@ -65,7 +66,13 @@ void main() {
     uint64_t sheet = sheet_in(page, first_sheet + (head - heads) % kv_heads, head_size);
     uint slot = place.position % PAGE_ROWS;
     if (is_value) {
-        values_in(sheet, head_size).at[slot * quads + THREAD] = bytes;
+        // Other rows of the batch may be writing the other bytes of these words.
+        Words words = values_in(sheet, head_size);
+        [[unroll]] for (uint i = 0; i < 4; i++) {
+            uint word = slot / 4 * head_size + 4 * THREAD + i, shift = slot % 4 * 8;
+            atomicAnd(words.at[word], ~(255u << shift));
+            atomicOr(words.at[word], (uint(integers[i]) & 255) << shift);
+        }
     } else {
         Words(sheet).at[(THREAD / 4 * PAGE_ROWS + slot) * 4 + THREAD % 4] = bytes;
     }

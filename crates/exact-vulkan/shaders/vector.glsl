@@ -60,6 +60,11 @@ uint pack_bytes(ivec4 integers) {
     return bytes.x | bytes.y | bytes.z | bytes.w;
 }
 
+// With the low byte as a signed one, each is 256 times this plus that.
+uint pack_high_bytes(ivec4 integers) {
+    return pack_bytes((integers + 128) >> 8);
+}
+
 int norm_shift(uint own_size_bits) {
     return 14 - exponent_of(uintBitsToFloat(max_of_all(own_size_bits)));
 }
