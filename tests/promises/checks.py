@@ -649,7 +649,7 @@ def revoked_in(h, lost_disk):
         # A gateway that has been apart from the ledger ever since cannot know.
         reads = h.good_reads[it["gateway"]]
         knew = any(read["ended"] + 1 < it["began"] for read in reads[bisect.bisect_right(reads, saved + 2, key=lambda read: read["began"]):][:1])
-        if it["code"] > 0 and knew and bool(losses and losses[-1]["undone"] > it["began"] - 20) == lost_disk:
+        if it["code"] not in (-1, 0, 404) and knew and bool(losses and losses[-1]["undone"] > it["began"] - 20) == lost_disk:
             yield it["code"] == 200 and f"{it['gateway']} took a token at {it['began']:.2f} s that was revoked at {saved:.2f} s"
 
 
@@ -668,7 +668,7 @@ def a_token_is_refused_once_every_gateway_has_confirmed_its_revocation(h):
     """Whatever has become of the ledger and of the gateway since."""
     for it in h.probes:
         revocation = h.revocations[it["revocation"]]
-        if revocation.get("is_confirmed") and it["code"] > 0:
+        if revocation.get("is_confirmed") and it["code"] not in (-1, 0, 404):
             yield it["code"] == 200 and f"{it['gateway']} took a token at {it['began']:.2f} s that was revoked at {revocation['saved']:.2f} s, faults {h.around(it['began'], it['ended'])}"
 
 

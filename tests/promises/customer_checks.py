@@ -57,7 +57,7 @@ def a_looked_up_receipt_checks_offline_and_fails_once_changed(h: History) -> Fin
 @check("S13")
 def a_token_is_good_until_it_expires_and_no_longer(h: History) -> Findings:
     """Its expiry is in whole seconds."""
-    for it in h.expiries:
+    for it in (it for it in h.expiries if it["code"] != 404):
         faults = h.around(it["began"], it["ended"])
         if it["began"] > it["latest"] + 1:
             yield it["code"] == 200 and f"{it}, faults {faults}"

@@ -89,7 +89,7 @@ class Customers:
     async def try_mortal(self) -> None:
         if self.mortals:
             (token, earliest, latest), gateway = self.rng.choice(self.mortals[-2:]), self.rng.choice(GATEWAYS)
-            began, ended, code, _ = await self.it.call("GET", gateway, "/v1/models", token)
+            began, ended, code, _ = await self.it.call("GET", gateway, self.it.needs_token, token)
             note = dict(gateway=gateway, began=began, ended=ended, code=code, earliest=earliest, latest=latest)
             self.record["expiries"].append(note)
 

@@ -82,7 +82,7 @@ class Mishaps(Guests):
 
     async def ask_too_much(self):
         chat, large = {"model": "hearthmesh", "messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1}, 1 << 70
-        tool = {"type": "function", "function": {"name": "count", "parameters": {"type": "object", "properties": {"to": {"type": "integer", "default": large}}}}}
+        tool = {"type": "function", "function": {"name": "count", "strict": True, "parameters": {"type": "object", "properties": {"to": {"type": "integer", "default": large}}}}}
         more, word = self.rng.choice([
             ({"messages": [chat["messages"][0] | {"mood": "calm"}]}, "mood"), ({"best_of": 3}, "best_of"), ({"chat_template_kwargs": {"id": large}}, ""), ({"tools": [tool]}, ""),
             ({"response_format": {"type": "json_schema", "json_schema": {"name": "id", "schema": {"enum": [1 << 53]}}}}, "")])

@@ -120,7 +120,7 @@ def plants(h):
         answers_stay_audited_with_one_node_of_a_role_away: lambda r: [
             r["faults"].append(dict(do="kill", targets=AUDITORS[:1], began=h.last_sent - 20, applied=h.last_sent - 20, undoing=h.closing, undone=h.closing)),
             *(r["requests"][it["id"]]["about"].update(integrity="unverified") for it in list(filter(calm, h.finished))[-30:])],
-        nobody_honest_is_flagged: lambda r: r["cheaters"].clear(),
+        nobody_honest_is_flagged: lambda r: [next(iter(h.flagged)), r["cheaters"].clear()],
         the_honest_get_their_share_after_the_faults: starve,
         cheaters_are_flagged_within_2000_requests: stop_and_go_on,
         the_flagged_get_no_more_work: lambda r: work_on(r, next(iter(h.flagged)), 1, h.closing + 50),

@@ -34,6 +34,7 @@ With `--pace 4` there are four times as many faults, each a quarter as long.
 `--plant` proves the checker: it puts one error for each check into the record, and each must be found.
 It exits with 0 if all held, 1 if a promise broke, and 2 if it proved nothing. HEARTHMESH_PROGRAMS names the programs' folder, if not target/release.
 It needs root, cc, nft and ss. All traffic stays in a network namespace that it makes. It takes about four cores.
+Start it under `setsid` if its shell may end first: that would hang up on the nodes that are paused.
 """
 import argparse, gzip, json
 from collections import Counter
@@ -82,8 +83,8 @@ def main():
         broken(", ".join(failed))
     if len(h.finished) < len(h.requests) / 4:
         unproved("under a quarter of the requests were answered")
-    if not h.probes:
-        unproved("no token could be revoked")
+    if not any(it["code"] == 401 for it in h.probes):
+        unproved("no revoked token was seen to be refused")
     held(f"{sum(count > 0 for _, count, _ in results.values())} checks")
 
 

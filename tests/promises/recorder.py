@@ -34,6 +34,8 @@ class Recorder:
         self.operator = rig.new_token("watcher", "--operator")
         self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
+        # The stand-in has no /v1/models, and says so to any token.
+        self.needs_token = "/v1/tainted" if rows else "/v1/models"
         # Every other key of a gateway is replaced as a routine. No dice are thrown, so a seed keeps its faults.
         self.routines = itertools.cycle([True, False])
         self.tasks, self.suspects, self.by_receipt, self.busy = set(), [], {}, Counter()
@@ -256,7 +258,7 @@ class Recorder:
     async def try_revoked(self, gateway):
         if saved := self.record["revocations"]:
             which = self.rng.choice([len(saved) - 1, self.rng.randrange(len(saved))])
-            began, ended, code, _ = await self.call("GET", gateway, "/v1/models", saved[which]["token"])
+            began, ended, code, _ = await self.call("GET", gateway, self.needs_token, saved[which]["token"])
             self.record["probes"].append(dict(revocation=which, gateway=gateway, began=began, ended=ended, code=code))
 
     async def try_door(self):
