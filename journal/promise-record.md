@@ -1,5 +1,80 @@
 # The record of the promises
 
+## At 83aca7f, when the list was made
+
+The first 67 promises were listed then. Seven runs saw 37,550 requests and 468 faults. With the cases of `bug-NN-*.md`, which go further than the record, 37 of the 67 were broken.
+More were added at 69a3b90, 9d2a8b1 and 21d2f65. The list's tables for 21d2f65 and 64fa60e are in docs/promise-list.md as of ca79087a.
+
+| promise | what the record said, and the bugs that broke it |
+| --- | --- |
+| F1 | broken. Broken then by bug 6. |
+| F2 | broken. Broken then by bugs 4, 6. |
+| F3 | broken. Broken then by bugs 5, 7, 13, 18, 20, 26. |
+| F4 | held. |
+| F5 | held. |
+| F6 | held. |
+| F7 | held for faulty and cheating volunteers; floods not tested. Broken then by bugs 46 to 58. |
+| F8 | not tested. Broken then by bugs 23, 24, with a hung disk. |
+| F9 | held. Broken then by bug 26. |
+| H1 | held on ordinary prompts. Broken then by bugs 28, 31, 32. |
+| H2 | held. |
+| H3 | held after the faults; quarantine not tested. Broken then by bug 57. |
+| H4 | not tested. Broken then by bugs 33, 36. |
+| H5 | not tested. |
+| H6 | not tested. |
+| H7 | not tested. Broken then by bug 27. Bugs 430 and 431 broke it at 1baed25, and have since been fixed. |
+| C1 | held, without dilution. Broken then by bugs 29, 30, 33, 35. |
+| C2 | held. |
+| C3 | not tested. Broken then by bug 37. |
+| C4 | not tested. |
+| C5 | not tested. Broken then by bug 8. |
+| C6 | held. |
+| C7 | not tested. Broken then by bug 2. |
+| C8 | not tested. Broken then by bug 62. |
+| L1 | held. |
+| L2 | held. |
+| L3 | held. |
+| L4 | held; power loss and corruption not tested. |
+| L5 | not tested. Broken then by bugs 16, 17. |
+| L6 | held. |
+| L7 | not tested. |
+| L8 | not tested. Broken then by bugs 9, 16, 20. |
+| O1 | held. |
+| O2 | held. |
+| O3 | held. |
+| O4 | held. Broken then by bugs 18, 19, 21, 23. |
+| O5 | held. Broken then by bugs 22, 25, 50, 55. |
+| O6 | held. Broken then by bug 23. Broken at fcef6c8 by bug 351, which is fixed. |
+| O7 | held. Broken then by bug 22. |
+| A1 | held. Broken then by bugs 38, 39, 41. |
+| A2 | held, on one machine. Broken then by bug 11. |
+| A3 | held. |
+| A4 | held on tiny and SmolLM2. Broken then by bug 34. |
+| A5 | not tested. |
+| A6 | held. |
+| A7 | held for the OpenAI parameters sent; refusals not tested. Broken then by bugs 42, 44. |
+| A8 | not tested. Broken then by bug 40. |
+| A9 | not tested. Broken then by bug 43. |
+| R1 | held. |
+| R2 | held. |
+| R3 | broken. Broken then by bugs 1, 3, 9, 10. |
+| R4 | broken. Broken then by bugs 1, 4, 5. |
+| R5 | held. Broken then by bugs 9, 15, 34. |
+| R6 | held. Broken then by bug 12. |
+| R7 | not tested. |
+| R8 | held; the half minute not timed. Broken then by bug 51. |
+| R9 | held as worded; after a lost disk it still says `complete`, see F3. |
+| R10 | held inside the window. |
+| R11 | held. |
+| S1 | broken. Broken then by bugs 6, 20, 55. |
+| S2 | not tested. Broken then by bugs 37, 53. |
+| S3 | broken. Broken then by bugs 6, 20. |
+| S4 | not tested. |
+| S5 | not tested. |
+| S6 | not tested. |
+| S7 | not tested. Broken then by bug 24. |
+| S8 | not tested. Broken then by bug 66. |
+
 ## At 69a3b90, before the fixes
 
 Five runs of `tests/promises/record.py` saw 10,496 requests and 113 faults, on four cores that other work kept busy. SmolLM2 was not run. Each of the 47 checks found the error that `--plant` put into a real record.
@@ -245,3 +320,53 @@ None showed a wrong answer from an honest route, a lost verdict, a taint that wa
 - **Known issue 560** (F3, F14). In 183 of 307 looks, a `checked` answer had lost that label. All had been checked before a new key started on a bare machine, and none was seen lost before that start.
 - **Known issue 8** (C5). A stopped pair's wrong answer ended `unverified`. Its gateway had started four times between the answer and the stop.
 - **Known issue 461, it seems** (F1, F5, F7, O2). A prompt of 3,758 tokens got a 503 for an overload after 14 s, at the gateway that displaces a fifth of its answers. That gateway's disk hung for 5 s of them, which was not ruled out as a cause.
+
+## At 6a47e41c and after, with format version 2
+
+The look-ups' and starts' new rules, power cuts, and the new APIs were recorded independently. Two runs at a time shared four to six cores of a busy machine. A seed was repeated only after a fix.
+
+**The checker first.** The edits that came with the new rules were nearly all as strict as before. One was less strict than promise 4: a gateway that was cut off was excused from warning of a taint. Its own answers' taints now count until it restarts.
+These excuses went too: a gateway with no roster, a 503 long after a lost disk, a taint beside neighbours that lost no hop, and a `checked` that only its own gateway shows. Any start that hears nobody must now refuse, and not only one with an empty disk.
+New are the deck `power`, and `--more customers`: streams of taints, signed receipts, expiry, budgets, and the three APIs side by side. `--plant` found all 106 errors that it had a place for in seed 4502, and four more in 4505.
+
+| seed | commit | requests | faults | what broke |
+| --- | --- | --- | --- | --- |
+| 4501, stand-in | 6a47e41c | 8,022 | 182 | **1**, in 23 of 656 answers |
+| 4502, tiny | 6a47e41c | 1,732 | 156 | **1**, 20 times; **2**, twice |
+| 4503, stand-in, nobody cheats | 6a47e41c | 6,827 | 54 | Known issue 1061: 1.06% of hops in quarantine |
+| 4504, stand-in, hiding cheaters | 6a47e41c | 7,925 | 160 | **1**, 52 times; **3**, in 87 answers |
+| 4501 | 64720b43, with 1 fixed | 8,021 | 178 | nothing |
+| 4505, tiny, power cuts, nobody cheats | 64720b43 | 563 | 7 | Known issue 461, for two prompts of about 3,000 tokens; a mistake of the checker |
+| 4502 | a311c46c, with all three fixed | 1,804 | 156 | What is left of **2**, once |
+| 4504 | a311c46c | 7,925 | 162 | nothing |
+| 4511, tiny, at the default rate | a311c46c | 4,218 | 16 | **An overload**, see below |
+| 4506, stand-in | a311c46c | 2,958 | 42 | nothing |
+| 4507, tiny | a311c46c | 262 | 13 | nothing |
+
+The list's tables have the options of most. The others are `--seed 4505 --duration 0 --faults power --rate 5 --cheaters none --more errands,customers,mishaps` and `--seed 4507 --duration 40 --faults links --rate 3 --pace 3 --more errands,customers,mishaps`.
+
+None showed a wrong answer from an honest route, a flag on anybody honest, a lost verdict, a taint that was taken back, or a label without a majority.
+
+1. **An answer that had passed its audit was handed over `unverified`** (O5). That was every unstreamed answer through quarantine. Its passed check was not yet committed, and the response took that for a doubt. It came in with [committed labels](committed-labels.md), and is fixed.
+2. **A token expired by its gateway's date** (S13), so a good one got a 401 while that was two days ahead. It is bug 1060 again, for tokens, which now go by the verifiers' date. A gateway that starts in an outage with a wrong date still goes by its own, as docs/limits.md says. The check does not excuse that.
+3. **Answers read `expired` when seconds old** (R10, F14), some after `checked`. Their gateway had started with no disk, no pin and its date two days behind, and disbelieved the step to the right date. It is [fixed](a-start-with-the-date-behind.md). The repeat had the same start, within 0.4 s.
+
+**The overload is open.** Seed 4511 left its cores 12% idle, partly beside another run. There 75 of 3,569 requests failed, and 10 streams and one refusal came late, which looks like known issue 461. Also 14 of 797 answers in calm were `unverified`,
+and a gateway refused four reads of verdicts at about 145 s, with no fault about. The cause of those two was not found; the whole machine had a load of about 50 on 32 cores.
+In an earlier run of that seed three paused verifiers had ended together, with no word in their logs. Under `setsid` none did, so that was probably the [shell's SIGHUP](fault-campaign.md).
+
+**Mistakes of the checker.**
+
+- On the stand-in, revoked tokens were tried on `/v1/models`, which gives 404 there to any token. So no stand-in run before seed 4506 tested a revocation or an expiry, though each said "held". The tiny model's did. They are now tried on `/v1/tainted`, and a run that sees no 401 proves nothing.
+- Seed 4505 wanted a 400 for a huge integer in a tool that is not strict, which is now served on purpose. The request now says `strict`.
+- One planted error needed a flagged cheater, and was "missed" in a run that had none.
+
+**The three cases.**
+
+| case | result |
+| --- | --- |
+| a file from the present converter | Holds. |
+| a power cut | Holds: of 264 earlier answers none turned `tainted` and 104 `unverified`, and none of 325 streams came in a lump. All eight volunteers are still published as `stopped`. With nothing lost, nobody is, and no label changes. |
+| a slow cheater in an overload, one run on two cores | No promise broke, but `detection` is `null`, where the case wants `true`. The cheater altered 518 of 7,730 hops and 11 answers, and was never flagged. It never carried 2,000 requests, since [most of its hops had been given up](given-up-attempts.md). |
+
+**Not recorded:** SmolLM2, a power cut of a trusted node that drops unsynced writes, `campaign.py`, `labels.py`, and the tests in `named.py`.
