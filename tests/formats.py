@@ -23,7 +23,7 @@ from pool import Pool, own_loopback_address
 
 FORMATS = ROOT / "formats"
 # Not shipped, or in formats that are others'.
-LEFT_OUT = re.compile(r"crates/(lab|emulator|fuzz|engine)/|/api/(inference|openai)/|/text/|tests\.rs$")
+LEFT_OUT = re.compile(r"crates/(lab|emulator|fuzz|engine)/|/api/(inference|language)/|/text/|tests\.rs$")
 # rustfmt ends a top-level item in the first column.
 BODY = r"[^;{]*(?:;.*?$|\{\}$|\{.*?^\})"
 SHAPES = [
@@ -41,8 +41,8 @@ cheater = [
     { volunteer = "s4-0", class = "exact", share = 0.2, attack = "scale" },
     { volunteer = "s2-1", partner = "s3-1", attack = "steer", share = 1, strength = 0.7, evade = ["behave-when-exact"] },
     { volunteer = "s3-1", partner = "s2-1", attack = "steer", share = 1, strength = 0.7 },
-    { volunteer = "s2-2", partner = "s3-2", share = 0.2, only_when_adjacent = true, evade = ["withhold"] },
-    { volunteer = "s3-2", partner = "s2-2", share = 0.2, only_when_adjacent = true, evade = ["withhold"] },
+    { volunteer = "s2-2", partner = "s3-2", share = 0.2, only_when_adjacent = true, evade = ["withhold", "behave-when-exact"] },
+    { volunteer = "s3-2", partner = "s2-2", share = 0.2, only_when_adjacent = true, evade = ["withhold", "behave-when-exact"] },
 ]
 """
 SAMPLE_REQUESTS = 3000
