@@ -3,10 +3,12 @@
 //!     check_cuda bits SEEDS                      every set of kernels that the card can run
 //!     check_cuda small-bits SEEDS                the same without real shapes, for a sanitizer
 //!     check_cuda speed MODEL[:LAYERS] w8|w4 [LOADS]
+//!     check_cuda guarded-speed ..                the same as a volunteer runs, with each step done twice
 //!     check_cuda ampere-speed ..                 the same with the kernels of home cards
 
-use std::error::Error;
+use std::{error::Error, sync::Arc};
 
+use hearthmesh_batching::Twice;
 use hearthmesh_exact::{
     Device, Precision, Rows, benchmark,
     benchmark::Model,
@@ -24,6 +26,7 @@ fn main() -> Outcome {
         Some(("bits", [seeds])) => check_seeds(seeds.parse()?).and(check_real_shapes()),
         Some(("small-bits", [seeds])) => check_seeds(seeds.parse()?),
         Some(("speed", rest)) => benchmark::program(&Cuda::open(0)?, rest),
+        Some(("guarded-speed", rest)) => benchmark::program(&Twice(Arc::new(Cuda::open(0)?)), rest),
         Some(("ampere-speed", rest)) => {
             benchmark::program(&Cuda::open_untested(0, Generation::Ampere)?, rest)
         }
