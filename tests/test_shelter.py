@@ -90,7 +90,7 @@ def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_che
 
         def is_found():
             answers.extend(filter(None, [complete(pool, [5, 6, 7])]))
-            return any(status(pool, it) == "tainted" for it in answers)
+            return any(pool.gateways[0].warns_of(it) for it in answers)
 
         eventually(is_found, "an audit finds a hit", 60)
         push = 0
