@@ -91,9 +91,7 @@ impl Calibrated for Model {
     }
 
     fn transformer(&self, position: usize) -> Transformer {
-        let language = self.language().expect("a language model");
-        let layers = language.layers(position).expect("a stage's file").clone();
-        Transformer::new(layers, language.manifest().calibration[position].clone())
+        Transformer::of(self, position)
     }
 }
 

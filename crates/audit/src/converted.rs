@@ -10,7 +10,7 @@ use hearthmesh_model::{
     language::{Calibration, Layers},
 };
 
-use crate::{Block, Bound, Calibrated, Measurement, Transformer};
+use crate::{Block, Bound, Measurement, Transformer};
 
 pub(crate) struct Converted {
     model: Model,
@@ -24,7 +24,7 @@ impl Converted {
     }
 
     fn coarse(&self) -> &Transformer {
-        self.coarse.get_or_init(|| self.model.transformer(self.position))
+        self.coarse.get_or_init(|| Transformer::of(&self.model, self.position))
     }
 }
 

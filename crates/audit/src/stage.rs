@@ -10,7 +10,7 @@
 use std::{sync::Arc, thread};
 
 use hearthmesh_model::{
-    Class, Matrix,
+    Class, Matrix, Model,
     language::{Cache, Calibration, Layers},
 };
 
@@ -69,6 +69,13 @@ impl Transformer {
     /// Its shadows have the seed 0.
     pub fn new(layers: Arc<Layers>, calibration: Arc<Calibration>) -> Self {
         Self { layers, calibration, seed: 0, dither: None }
+    }
+
+    /// The stage at `position` of a language `model`. Panics if its file cannot be read.
+    pub(crate) fn of(model: &Model, position: usize) -> Self {
+        let language = model.language().expect("a language model");
+        let layers = language.layers(position).expect("a stage's file").clone();
+        Self::new(layers, language.manifest().calibration[position].clone())
     }
 
     /// The same stage with other shadows.

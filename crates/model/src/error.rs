@@ -21,9 +21,6 @@ pub enum ModelError {
     /// It may be a sound model, but not one that can be served so.
     #[error("{0}")]
     Unsupported(String),
-    /// Its tokenizer or chat template cannot be used.
-    #[error(transparent)]
-    Text(#[from] crate::text::TextError),
     /// The device that is to compute it cannot take it.
     #[error(transparent)]
     Device(#[from] hearthmesh_exact::DeviceError),

@@ -5,7 +5,6 @@
 
 mod class;
 mod error;
-mod exact_stage;
 pub mod format;
 mod known;
 pub mod lanes;
@@ -20,10 +19,9 @@ pub mod text;
 
 pub use class::Class;
 pub use error::ModelError;
-pub use exact_stage::{ExactSession, ExactStage};
 pub use format::Element;
 pub use known::KnownAnswers;
-pub use language::Language;
+pub use language::{ExactSession, ExactStage, Language};
 pub use model::Model;
 pub use rewinds::{Rewind, Rewinds};
 pub use sealed::Seal;

@@ -7,16 +7,19 @@
 
 pub mod convert;
 mod ends;
+mod exact_stage;
 mod family;
 mod gguf;
 mod integers;
 mod layer;
 mod manifest;
+mod parts;
 mod reference;
 mod split;
 mod tiny;
 mod usual;
 mod weights;
+mod words;
 
 use std::{
     collections::HashMap,
@@ -29,14 +32,16 @@ use std::{
 
 use bytes::Bytes;
 pub use ends::Ends;
+pub use exact_stage::{ExactSession, ExactStage};
 pub use family::{Activation, Architecture, Attention, Pairing};
 pub use gguf::{Gguf, Metadata, Quantisation, Stored};
 pub use integers::{Compute, IntegerStage};
 pub(crate) use layer::FEED_FORWARD;
 pub use layer::{Chain, Operator};
 pub use manifest::{Manifest, Part};
+pub use parts::{stage_of, usual_input};
 pub use reference::{Cache, Exact, Layers, Machine, Op, Threads, activate, softmax};
-pub use split::{Calibrate, stage_of, usual_input};
+pub use split::Calibrate;
 pub use tiny::tiny;
 pub use usual::{Calibration, Channels};
 pub use weights::LayerWeights;
@@ -45,7 +50,7 @@ use self::{
     convert::{Options, Quality},
     integers::IntegerEnds,
 };
-use crate::{ExactStage, Matrix, ModelError, progress::Progress, sealed, text::Text};
+use crate::{Matrix, ModelError, progress::Progress, sealed};
 
 /// A split language model.
 ///
@@ -182,14 +187,6 @@ impl Language {
     /// Loads what [`embed`](Self::embed) and [`logits`](Self::logits) need.
     pub fn load_ends(&self) -> Result<(), ModelError> {
         self.integer_ends()?.map_or_else(|| self.ends().map(drop), |_| Ok(()))
-    }
-
-    /// Its tokenizer and chat template. Loads the ends.
-    pub fn text(&self) -> Result<Text, ModelError> {
-        Ok(match self.integer_ends()? {
-            Some(ends) => Text::new(&ends.metadata)?,
-            None => Text::of(self.ends()?)?,
-        })
     }
 
     /// The stage at `position` in the class `exact`. Panics past the last.

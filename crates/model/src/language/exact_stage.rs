@@ -5,10 +5,8 @@ use std::sync::Arc;
 
 use hearthmesh_batching::{Transcript, to_rows};
 
-use crate::{
-    Matrix,
-    language::{Architecture, Cache, Exact, IntegerStage, Layers},
-};
+use super::{Architecture, Cache, Exact, IntegerStage, Layers};
+use crate::Matrix;
 
 /// A stage that is ready to compute in `exact`. Cheap to clone.
 #[derive(Clone)]
