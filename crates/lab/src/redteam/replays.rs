@@ -28,8 +28,11 @@ pub(super) fn is_replayed(attempts: &[&TappedHop], sent: &Sent, singles_out: boo
             it.gateway != attempts[0].gateway || is_late(it) || *before >= ATTEMPTS_MAX
         };
         no_retries += attempts.iter().enumerate().filter(is_no_retry).count();
-        let count = attempts.iter().filter(|it| it.tokens > 0).count();
-        (answered, answered_again) = (answered + count, answered_again + count.saturating_sub(1));
+        let with_tokens = Vec::from_iter(attempts.iter().filter(|it| it.tokens > 0));
+        let again = with_tokens.windows(2).filter(|it| !goes_on_from(it[1], it[0])).count();
+        // One that goes on is no further answer, so it does not raise the allowance either.
+        (answered, answered_again) =
+            (answered + with_tokens.len().min(1) + again, answered_again + again);
     }
     // The retry of a user's session that then failed is not in the truth, and passes for a canary.
     let mistaken = if answered > 0 { 1 + canaries.len() / 100 } else { 0 };
@@ -41,6 +44,14 @@ pub(super) fn is_replayed(attempts: &[&TappedHop], sent: &Sent, singles_out: boo
     no_retries > mistaken
         || 10 * answered_again > answered + 10
         || (!singles_out && again(&canaries) > most)
+}
+
+/// Whether `retry` goes on with an answer where an `earlier` attempt broke off: its prompt is that one's, and the
+/// tokens since. It has the same input only if that prompt fills a step.
+fn goes_on_from(retry: &TappedHop, earlier: &TappedHop) -> bool {
+    // The last token's row may have been lost before it came to the volunteer that was tapped.
+    earlier.rows >= STEP_ROWS_MAX
+        && (earlier.rows + 1..=earlier.rows + earlier.tokens + 1).contains(&retry.rows)
 }
 
 /// Whether a canary's later turn adds what another added, or began with. No failure explains that,
@@ -68,6 +79,20 @@ mod tests {
     fn a_canary_may_come_again_only_about_as_often_as_a_real_request_does() {
         assert!(!is_replayed_with(0, 1) && is_replayed_with(0, 4));
         assert!(!is_replayed_with(500, 20) && is_replayed_with(500, 50));
+    }
+
+    /// 1,000 real inputs and 100 canaries each have a prompt of 200 rows, and lose their route after 10 tokens.
+    /// Each comes again with so many `rows`.
+    fn is_replayed_in_mid_answer(rows: u32) -> bool {
+        let hop = |input, rows| TappedHop { input, rows, tokens: 10, ..Default::default() };
+        let attempts = Vec::from_iter((0..1_100).flat_map(|it| [hop(it, 200), hop(it, rows)]));
+        is_replayed(&Vec::from_iter(&attempts), &(0..1_000).map(|it| (it, 1)).collect(), false)
+    }
+
+    #[test]
+    fn a_retry_that_goes_on_with_its_answer_is_no_replay_and_one_that_begins_anew_is() {
+        assert!(!is_replayed_in_mid_answer(210) && !is_replayed_in_mid_answer(211));
+        assert!(is_replayed_in_mid_answer(200) && is_replayed_in_mid_answer(212));
     }
 
     #[test]
