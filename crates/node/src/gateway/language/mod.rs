@@ -65,7 +65,7 @@ impl Completions {
     /// Canaries' words come from `corpus`. None for the stand-in.
     pub fn open(model: &Model, context: usize, corpus: &str) -> Result<Option<Arc<Self>>> {
         let Some(language) = model.language() else { return Ok(None) };
-        let text = Text::of(language.ends()?)?;
+        let text = language.text()?;
         let model = Arc::new(TextModel { text, model: model.clone() });
         // One core is left to the links.
         let head = Head::start(&model, (available_parallelism()?.get() - 1).max(1))?;
