@@ -63,11 +63,14 @@ The kernels for 32 lines still spill up to 80 bytes.
 `tests/emulation` compiles the same source for the processor, with a coroutine for each thread, behind the same Rust. Warps run as far apart as barriers allow,
 copies and multiplications happen at their worst legal moment, and memory past a buffer's end faults.
 
-- CI runs the self-test and 6 seeds of conformance, in 16 s on one busy core. An earlier state of the kernels passed 150 seeds.
+- CI runs the self-test and 6 seeds of conformance, in 16 s on one busy core. These kernels passed 60 seeds, and an earlier state of them 150.
 - Ten planted faults were all found: two missing barriers, two missing waits, a buffer too few in either kernel for prompts, a counter not reset, and three
   slips of arithmetic. So is a build with fused multiplications, which is a test in CI.
 - The emulation knows only what its author believes of the hardware. So the layouts of `mma` and `wgmma`, and the latter's descriptor, were compared with CUTLASS's tables.
-- The calls to the driver ran once against a mock of its library, with no driver, an old one, no card and an old card besides. The rival's script ran once on a processor, without its timing.
+- The calls to the driver ran once against a mock of its library, with no driver, an old one, no card and an old card besides.
+  With that mock, `tests/test_integer_pools.py`
+  passed with `HEARTHMESH_DEVICE=cuda`: a volunteer on the emulated kernels served beside one on the processor, and cheaters were flagged.
+  The rival's script ran once on a processor, without its timing.
 
 **Not checked by any of this:** the inline PTX itself, Turing's smaller `mma`, the order of memory between blocks, and all speed.
 
