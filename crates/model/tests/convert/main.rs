@@ -196,7 +196,7 @@ fn feedback_loses_less_than_plain_rounding() {
 }
 
 #[test]
-fn a_matrix_with_huge_inputs_takes_two_bytes_and_keeps_eight_bits() {
+fn huge_inputs_take_two_bytes_and_keep_eight_bits_as_the_last_layer_does() {
     let mut source = model("qwen3", 2);
     // With one value left, and that behind a steep gate, the usual row is nearly nothing.
     change(&mut source, "blk.0.ffn_up.weight", |all| all[WIDTH..].fill(0.0));
@@ -206,6 +206,9 @@ fn a_matrix_with_huge_inputs_takes_two_bytes_and_keeps_eight_bits() {
     assert_eq!(layer.gate_up.precision, Precision::OneByte);
     assert_eq!(layer.down.precision, Precision::TwoBytes);
     assert!(matches!(layer.down.matrix.values, Values::W8(_)));
+    assert!(matches!(layer.gate_up.matrix.values, Values::W4 { .. }));
+    let last = &read_stage(&files[1]).unwrap().layers[0];
+    assert!(matches!(last.gate_up.matrix.values, Values::W8(_)));
 }
 
 #[test]

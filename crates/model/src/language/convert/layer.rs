@@ -3,7 +3,7 @@
 use hearthmesh_exact::Projection;
 
 use super::{
-    Options, Technique,
+    Options, Technique, Weights,
     file::{self, Fused},
     observe::Seen,
     projection::{self, Plan, tamed},
@@ -29,6 +29,7 @@ pub(super) enum Order {
 pub(super) fn convert(
     source: &Layers,
     seen: &Seen,
+    wanted: Weights,
     options: &Options,
     to: &mut Gguf,
     index: usize,
@@ -47,7 +48,7 @@ pub(super) fn convert(
         let inputs = &seen.inputs[fused.parts[0].0];
         let name = format!("blk.{}.{}", model.layers.start, fused.name);
         let mut projection =
-            projection::convert(&name, values, inputs, &Plan::new(inputs, options))?;
+            projection::convert(&name, values, inputs, &Plan::new(inputs, wanted, options))?;
         projection.biases = biases.iter().any(|it| *it != 0.0).then(|| tamed(biases));
         if fused.name == "qkv" && options.uses(Technique::Balance) {
             balance(model, weights, seen, &mut projection, |name, gains| {

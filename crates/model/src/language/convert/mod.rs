@@ -41,7 +41,7 @@ pub enum Weights {
     /// Eight. It is the default for a source of four bits too, since rounding to four twice is much worse than once.
     #[default]
     W8,
-    /// Four and a quarter, but for the head and the matrices that suffer most.
+    /// Four and a quarter, but for the head, the last layer, and matrices with huge inputs.
     W4,
 }
 
@@ -68,6 +68,8 @@ pub enum Technique {
     Balance,
     /// Lets the weights that are rounded later make up for the earlier ones' errors, in W4.
     Feedback,
+    /// Keeps eight bits in the last layer of W4, whose errors cost several times another's.
+    LastLayer,
 }
 
 /// Converts a whole model, whose layers `stages` divides. `keep` is given each stage's file with its
@@ -105,7 +107,9 @@ pub fn convert(
             progress.reach(number, format!("layer {} of {}", number + 1, model.layers.len()));
             let layer = Layers::new(&stage_of(source, number..number + 1)?)?;
             let seen = observe::run(&layer, &mut calibration);
-            layer::convert(&layer, &seen, options, &mut converted, index)?;
+            let is_spared = number + 1 == model.layers.len() && options.uses(Technique::LastLayer);
+            let weights = if is_spared { Weights::W8 } else { options.weights };
+            layer::convert(&layer, &seen, weights, options, &mut converted, index)?;
         }
         trial.pass(&Layers::new(&original)?, &read_stage(&converted)?)?;
         keep(Some(position), converted)?;
@@ -157,7 +161,7 @@ fn convert_ends(
     let inputs = Inputs::after_norm(outputs, &gains, model.epsilon);
     let matrix = original.tensors.get("output.weight");
     let matrix = matrix.unwrap_or_else(|| &original.tensors["token_embd.weight"]);
-    let plan = Plan { weights: Weights::W8, ..Plan::new(&inputs, options) };
+    let plan = Plan::new(&inputs, Weights::W8, options);
     let head = projection::convert(file::HEAD, matrix.to_f32(), &inputs, &plan)?;
     file::put_projection(&mut converted, file::HEAD, head);
     file::put_embedding(&mut converted, embedding);

@@ -34,10 +34,10 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn new(inputs: &Inputs, options: &Options) -> Self {
+    pub fn new(inputs: &Inputs, wanted: Weights, options: &Options) -> Self {
         let has_huge_rows = options.uses(Technique::TwoBytes) && inputs.peak() >= HUGE_ROW;
         Self {
-            weights: if has_huge_rows { Weights::W8 } else { options.weights },
+            weights: if has_huge_rows { Weights::W8 } else { wanted },
             precision: if has_huge_rows { Precision::TwoBytes } else { Precision::OneByte },
             smooths: options.uses(Technique::Smoothing),
             feeds_back: options.uses(Technique::Feedback),
