@@ -22,7 +22,7 @@ use super::observe::{Inputs, median};
 
 /// Added to each input's mean square, as a share of the average. Other text has inputs in directions
 /// that the calibration text lacks.
-const DAMPING: f32 = 0.4;
+const DAMPING: f32 = 0.8;
 /// No row counts as more than so many times the usual one.
 const SIZE_MAX: f32 = 20.0;
 /// Rows of weights that one thread rounds together.

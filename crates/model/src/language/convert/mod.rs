@@ -34,6 +34,9 @@ use self::{observe::Inputs, projection::Plan, quality::Trial};
 use super::{Architecture, Ends, Gguf, Layers, stage_of, usual_input};
 use crate::{Matrix, ModelError, progress::Progress};
 
+/// So many layers at the end keep eight bits, or fewer in a very shallow model.
+const SPARED_LAYERS: usize = 2;
+
 /// How many bits a converted weight has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -41,7 +44,7 @@ pub enum Weights {
     /// Eight. It is the default for a source of four bits too, since rounding to four twice is much worse than once.
     #[default]
     W8,
-    /// Four and a quarter, but for the head, the last layer, and matrices with huge inputs.
+    /// Four and a quarter, but for the head, the last layers, and matrices with huge inputs.
     W4,
 }
 
@@ -68,8 +71,8 @@ pub enum Technique {
     Balance,
     /// Lets the weights that are rounded later make up for the earlier ones' errors, in W4.
     Feedback,
-    /// Keeps eight bits in the last layer of W4, whose errors cost several times another's.
-    LastLayer,
+    /// Keeps eight bits in the last layers of W4, whose errors cost most.
+    LastLayers,
 }
 
 /// Converts a whole model, whose layers `stages` divides. `keep` is given each stage's file with its
@@ -100,6 +103,7 @@ pub fn convert(
     let mut calibration: Vec<Matrix> =
         sessions.calibration.iter().map(|tokens| ends.embed(tokens)).collect();
     let mut trial = Trial::new(&ends, &embedding, &sessions.held_out)?;
+    let first_spared = model.layers.len() - SPARED_LAYERS.min(model.layers.len() / 4).max(1);
     for (position, layers) in stages.iter().enumerate() {
         let original = stage_of(source, layers.clone())?;
         let mut converted = file::begin(&original, options.weights);
@@ -107,7 +111,7 @@ pub fn convert(
             progress.reach(number, format!("layer {} of {}", number + 1, model.layers.len()));
             let layer = Layers::new(&stage_of(source, number..number + 1)?)?;
             let seen = observe::run(&layer, &mut calibration);
-            let is_spared = number + 1 == model.layers.len() && options.uses(Technique::LastLayer);
+            let is_spared = number >= first_spared && options.uses(Technique::LastLayers);
             let weights = if is_spared { Weights::W8 } else { options.weights };
             layer::convert(&layer, &seen, weights, options, &mut converted, index)?;
         }

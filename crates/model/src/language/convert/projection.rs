@@ -24,12 +24,15 @@ const HUGE_ROW: f32 = 30.0;
 /// Every column is taken to have at least this share of a usual one's mean square, since the calibration
 /// text may not have woken it.
 const SHARE_MIN: f32 = 1e-3;
+/// The same for the inputs in a W4 model, whose weights are too coarse to stake on that text.
+const W4_SHARE_MIN: f32 = 0.1;
 
 /// How one matrix is converted.
 pub(super) struct Plan {
     pub weights: Weights,
     pub precision: Precision,
     pub smooths: bool,
+    pub input_share_min: f32,
     pub feeds_back: bool,
 }
 
@@ -40,6 +43,7 @@ impl Plan {
             weights: if has_huge_rows { Weights::W8 } else { wanted },
             precision: if has_huge_rows { Precision::TwoBytes } else { Precision::OneByte },
             smooths: options.uses(Technique::Smoothing),
+            input_share_min: if options.weights == Weights::W4 { W4_SHARE_MIN } else { SHARE_MIN },
             feeds_back: options.uses(Technique::Feedback),
         }
     }
@@ -57,8 +61,11 @@ pub(super) fn convert(
         let why = format!("`{name}` has a weight or an input that is not a finite number");
         return Err(ModelError::Damaged(why));
     }
-    let mut multipliers =
-        if plan.smooths { smoothing(&values, inputs) } else { vec![1.0; columns] };
+    let mut multipliers = if plan.smooths {
+        smoothing(&values, inputs, plan.input_share_min)
+    } else {
+        vec![1.0; columns]
+    };
     // Without the signs, mixing would gather what all values have in common into one.
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     multipliers.iter_mut().for_each(|it| *it *= if rng.random() { 1.0 } else { -1.0 });
@@ -85,14 +92,14 @@ pub(super) fn convert(
 
 /// What to multiply each input by, so that it is as large beside the others as its column of weights then is.
 /// That makes the errors of rounding both, once mixing has spread them evenly, the least.
-fn smoothing(values: &[f32], inputs: &Inputs) -> Vec<f32> {
+fn smoothing(values: &[f32], inputs: &Inputs, share_min: f32) -> Vec<f32> {
     let mut squares = vec![0.0; inputs.width];
     for row in values.chunks(inputs.width) {
         squares.iter_mut().zip(row).for_each(|(sum, value)| *sum += value * value);
     }
     let floor = SHARE_MIN * squares.iter().sum::<f32>() / inputs.width as f32 + f32::MIN_POSITIVE;
     let factor =
-        |(square, share): (&f32, f32)| ((square + floor) / (share + SHARE_MIN)).sqrt().sqrt();
+        |(square, share): (&f32, f32)| ((square + floor) / (share + share_min)).sqrt().sqrt();
     let factors: Vec<f32> = squares.iter().zip(inputs.shares()).map(factor).collect();
     let usual = median(&factors);
     factors.into_iter().map(|it| it / usual).collect()

@@ -43,7 +43,7 @@ impl Quality {
         self.0.iter().filter(|it| it.agrees).count() as f64 / self.0.len() as f64
     }
 
-    /// Each limit is some times what the worst model that was tried has.
+    /// Each limit is several times what any trained model that was tried has.
     pub(super) fn check(&self, weights: Weights) -> Result<(), ModelError> {
         let (limit, advice) = match weights {
             Weights::W8 => (0.05, "the integer arithmetic cannot serve this model"),
