@@ -13,7 +13,7 @@ importance matrix for W4. The code is `crates/model/src/language/convert/`.
 | SmolLM2 1.7B, `Q8_0` | .00125 ± .00005 | .0004 | 98.6% | 1,712 |
 | **W8** | .0043 ± .0002 | .0011 | 97.4% | 1,614 |
 | `Q4_K_M` | .078 ± .004 | .016 | 90.7% | 971 |
-| **W4** | .081 ± .004 | .014 | 90.7% | 938 |
+| **W4** | .082 ± .004 | .014 | 90.6% | 938 |
 | SmolLM2 135M, `Q8_0` | .00127 ± .00002 | .0010 | 98.3% | 113 |
 | **W8** | .0029 ± .0001 | .0022 | 97.1% | 107 |
 | `Q4_K_M` | .034 ± .001 | .024 | 90.1% | 74 |
@@ -24,9 +24,9 @@ importance matrix for W4. The code is `crates/model/src/language/convert/`.
 The text is about 9,000 characters each of Python's `specialnames` topic, the GFDL, `argparse.py` and Perl's `TPJ13.pod`: 16 chunks of 512 tokens, whose second halves
 are scored. Ours is `cargo run --release --example conversion_quality -- MODEL w4 text=FILE`, on the processor's integer kernel in eight stages. Theirs is
 `llama-perplexity --kl-divergence` (build 9222) against its own `F32`, with an importance matrix from our calibration text. Calibration never saw the
-text, but it has a passage of each of a contract and a manual, and **W4's constants were chosen on this same text,** in three runs, which flatters it a little.
+text, but it has a passage of each of a contract and a manual, and **W4's constants were chosen on this same text,** in three trials, which flatters it a little.
 
-On four cores of a busy EPYC, in single runs: W8 takes 0.1 s for `tiny`, 3 s for the 135M and 58 s for the 1.7B. W4 takes about 25 s and 280 s, with the text above as the held-out one.
+On four cores of a busy EPYC, in single runs: W8 takes 0.1 s for `tiny`, 3 s for the 135M and 58 s for the 1.7B. W4 takes about 30 s and 5 minutes, with the text above as the held-out one.
 llama.cpp's matrix and `Q4_K_M` took 20 s and 352 s, while our own runs shared those cores.
 
 Earlier trials had simulated `Q8_0` at .0044 and .0075, and so had W8 ahead. The real program does far better than that simulation, on this text. The goal rested on that wrong figure.
@@ -85,7 +85,7 @@ is usual: 32 candidates are each rounded with the feedback, in the lanes of a ve
 | and the last layer in W8 | .039 | .092 |
 | that, without feedback | .052 | |
 | that, without smoothing | .042 | |
-| **damping 0.8, no input taken for under a tenth of the usual, and two layers in W8** | **.039** | **.081** |
+| **damping 0.8, no input taken for under a tenth of the usual, and two layers in W8** | **.039** | **.082** |
 
 A run of the 1.7B takes five minutes, so its changes were measured together, and not each by itself. Its mean is made by a few positions: for `Q4_K_M` too,
 the licence, which the model seems to know by heart, loses up to ten times what the manual does. The higher floor under inputs does not help W8 (.0048 against .0043).
