@@ -15,7 +15,7 @@ Volunteers see the pace in the gaps between tokens, so the session during which 
 
 **What is left.** [Bug 532](bug-532-users-who-keep-displaced-answers.md). Auditors on the gateway's own machine are a load like any other, and canaries are always audited.
 
-**Tests.** `neither_the_number_of_displaced_answers_nor_their_time_moves_the_pace` and `one_users_stuck_steps_leave_a_thread_for_another` in `gateway/reference.rs`, and the tests of `gateway/pace.rs`.
+**Tests.** `neither_the_number_of_displaced_answers_nor_their_time_moves_the_pace` and `one_users_stuck_steps_leave_a_thread_for_another` in `gateway/reference.rs`, and the tests of `gateway/pace/mod.rs`.
 `test_the_pace_is_the_same_with_and_without_a_canary_…` in `tests/test_canaries.py` does it on real processes.
 
 **Checked independently.** By reading, and by taking the rules out under their tests. No way was found for a coin to move the pace. A probe could hold up others' canaries ([bug 621](bug-621-a-probe-behind-a-long-step.md)), and the test on real processes was unsound ([bug 622](bug-622-the-paces-test-raced-the-probes.md)).

@@ -30,7 +30,7 @@ Four longer drills followed, once each, and all held: [canaries.md](../docs/cana
 
 A displaced answer of the stand-in is computed after its canary, and a user who waited for each answer sent the next request later: 24 ms in place of 18, with 256 rows. Now every answer is held back alike.
 
-**Tests.** `test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once`, `test_the_stand_ins_user_waits_as_long_…`, and the unit tests of `gateway/pace.rs`. The red team's load has answers that end by themselves (`ending_share`).
+**Tests.** `test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once`, `test_the_stand_ins_user_waits_as_long_…`, and the unit tests of `gateway/pace/mod.rs`. The red team's load has answers that end by themselves (`ending_share`).
 
 **Checked independently.** Reading the new pace found bugs [460](bug-460-the-pace-tells-the-coin.md) and [461](bug-461-no-limit-on-the-paces-wait.md), but no wrong answer, false label or deadlock.
 `python -m manual.same_answers 400 0`, and `400 1`, found no wrong answer, `conversations.toml` held, and `tests/test_canaries.py` passed four times on busy cores.

@@ -11,7 +11,7 @@ One user adds at most a half to the common clock's four. Outside an overload, a 
 
 **Cost.** More is left of bug 461: outside an overload, a long prompt is served late.
 
-**Tests.** `test_a_gateway_on_a_busy_machine_serves_a_users_long_prompts_late_and_refuses_none` in `tests/test_canaries.py`, and `neither_a_busy_machine_nor_one_users_flood_…` in `gateway/pace.rs`.
+**Tests.** `test_a_gateway_on_a_busy_machine_serves_a_users_long_prompts_late_and_refuses_none` in `tests/test_canaries.py`, and `neither_a_busy_machine_nor_one_users_flood_…` in `gateway/pace/mod.rs`.
 The test of bug 461 there now begins with an overload.
 
 **Checked independently.** Its test on real processes passed ten times of ten, five at once on busy cores. The changed test of bug 461 hid [bug 701](bug-701-a-sudden-crowd.md).

@@ -321,6 +321,26 @@ def test_a_canary_has_the_steps_guesses_ending_and_later_turns_of_the_session_th
     assert np.mean([is_alike(*rows) for rows in zip(its_rows, users_rows)]) < 0.05
 
 
+def test_a_later_turn_waits_for_its_new_rows_only_and_its_displaced_answer_is_the_same(pool):
+    displacing, plain, _ = pool.gateways
+    asked = {"seed": 3, "max_tokens": 4, "ignore_eos": True, "logprobs": 2, "hearthmesh": {"exact": True}}
+
+    def timed(prompt):
+        began = time.monotonic()
+        return complete(displacing, prompt=prompt, **asked)["choices"], time.monotonic() - began
+
+    prompt = tokens(2000)
+    choices, first_s = timed(prompt)
+    later_s = []
+    # It goes on twice, and then goes back to before the last two answers.
+    for kept in [2004, 2020, 2010]:
+        prompt = (prompt + choices[0]["token_ids"])[:kept] + tokens(12)
+        choices, took_s = timed(prompt)
+        later_s.append(took_s)
+        assert choices == complete(plain, prompt=prompt, **asked)["choices"]
+    assert min(later_s) < first_s / 3, (first_s, later_s)
+
+
 def test_a_user_cannot_keep_a_displaced_conversation_going(pool):
     gateway, kinds = pool.gateways[2], []
     for _ in range(40):

@@ -64,7 +64,7 @@ pub enum Event {
     Failed(RequestId, Option<Stage>),
     /// A volunteer on its route can no longer be reached. The step may be past it already.
     Stranded(RequestId),
-    /// Answers [`Action::Pick`], and must come before any other event.
+    /// Answers [`Action::Pick`]. No event but [`Cancelled`](Self::Cancelled) may come in its place.
     Picked {
         /// Whether the token ends the answer.
         is_last: bool,

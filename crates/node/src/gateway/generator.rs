@@ -5,12 +5,17 @@ use std::time::Duration;
 use async_trait::async_trait;
 use hearthmesh_model::Tensor;
 
-use super::answers::Entry;
+use super::{answers::Entry, reference::Kept};
 
 /// The user's side of a session. The gateway calls [`pick`](Self::pick) once for each token, and
 /// says apart from that when tokens may be shown, since a volunteer in quarantine is checked first.
 #[async_trait]
 pub trait Generator: Send + Sync {
+    /// Waits until the next token may be picked. False if it was [cancelled](Self::cancelled) first.
+    async fn wait_to_pick(&mut self) -> bool {
+        true
+    }
+
     /// Picks a token from the last row of `output`, which is finite and covered by signed hops.
     /// Gives the row to send next, or none if that token ends the answer.
     async fn pick(&mut self, output: Tensor) -> Option<Tensor>;
@@ -47,6 +52,11 @@ pub trait Generator: Send + Sync {
 
     /// The tokens that were sent in place of its prompt and of those, if its session is a canary.
     fn made_up(&self) -> Option<&[u32]> {
+        None
+    }
+
+    /// The reference's caches of the answer that it displaced, likewise.
+    fn take_kept(&mut self) -> Option<Kept> {
         None
     }
 }

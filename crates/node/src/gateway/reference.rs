@@ -7,7 +7,10 @@
 //!   answer is worked on beside one.
 //! - No one user books much over half of its room for KV caches, and one who has little never waits to book.
 //! - It takes any number of answers, so no coin is ever ignored. Their caches stay within twice that
-//!   room, and one for each thread: the longest give way, and are computed again later.
+//!   room, and one for each thread: the longest give way, and are computed again later. Those of answers
+//!   that have ended have as much room again, on the [`Shelf`].
+
+mod shelf;
 
 use std::{
     collections::BTreeMap,
@@ -33,6 +36,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
+use self::shelf::{Shelf, Stored, Ticket};
 use super::pace::{Pace, Place};
 
 /// Rows that are computed before another answer has its turn.
@@ -67,6 +71,12 @@ const PROBE_ROWS: usize = 8;
 const PROBE_EVERY_S: f64 = 0.5;
 const PROBE_EVERY_TIMES: f64 = 8.0;
 
+/// An answer's KV caches, one for each stage, with the rows in them.
+type Caches = (Vec<ExactSession>, usize);
+
+/// The right to a displaced answer's caches, for a later turn.
+pub(super) type Kept = Ticket<Caches>;
+
 pub(super) struct Reference {
     stages: Vec<ExactStage>,
     pub(super) costs: Costs,
@@ -74,6 +84,7 @@ pub(super) struct Reference {
     /// In rows.
     room: usize,
     seats: Mutex<Seats>,
+    shelf: Arc<Shelf<Caches>>,
     next_seat: AtomicU64,
     freed: Notify,
     /// Each step has a share of it, and a probe all of it.
@@ -104,12 +115,12 @@ struct Seats {
 
 struct Taken {
     place: Arc<Place>,
-    /// The rows that it may come to have, that it has been given, and that its caches are counted for.
+    /// The rows that it may come to have, the most that its conversation has had, and those that its caches are counted for.
     booked: usize,
     given: usize,
     held: usize,
-    /// With the rows in them. None while they are in use, and once they have given way.
-    caches: Option<(Vec<ExactSession>, usize)>,
+    /// None while they are in use, and once they have given way.
+    caches: Option<Caches>,
     /// On its user's clock.
     due: f64,
     /// It keeps its thread between two steps, or the more urgent would have only every other turn.
@@ -122,6 +133,7 @@ pub(super) struct Seat {
     claim: Arc<Claim>,
     /// All its rows so far, in chunks.
     input: Vec<Tensor>,
+    rows: usize,
 }
 
 /// It outlasts its seat if a step does.
@@ -152,6 +164,7 @@ impl Reference {
             pace: Pace::new(share, threads),
             room,
             seats: Seats { all: BTreeMap::new(), threads, rows_max: 2 * room }.into(),
+            shelf: Shelf::new(room),
             next_seat: 0.into(),
             freed: Notify::new(),
         }))
@@ -186,7 +199,7 @@ impl Reference {
         let (due, (given, held, caches, has_thread, waiter)) = (place.began, Default::default());
         let taken = Taken { place, booked, given, held, caches, due, has_thread, waiter };
         self.seats.lock().all.insert(number, taken);
-        Seat { claim: Claim { reference: self.clone(), number }.into(), input: Vec::new() }
+        Seat { claim: Claim { reference: self.clone(), number }.into(), input: Vec::new(), rows: 0 }
     }
 
     /// Tells the pace how busy the machine is, for ever. A probe may have had to wait for a displaced
@@ -278,9 +291,9 @@ impl Costs {
         WAKING_S + self.head
     }
 
-    /// Of a prompt of so many `rows`, with its first token.
-    pub(super) fn prompt(self, rows: usize) -> f64 {
-        chunks(0..rows).map(|it| self.step(it.start, it.len())).sum::<f64>() + self.pick()
+    /// Of these `rows` of a prompt, with its first token.
+    pub(super) fn prompt(self, rows: Range<usize>) -> f64 {
+        chunks(rows).map(|it| self.step(it.start, it.len())).sum::<f64>() + self.pick()
     }
 
     /// Of so many `tokens` more.
@@ -349,14 +362,32 @@ impl Seats {
 }
 
 impl Seat {
+    /// Has its caches kept when it ends, for as long as what this gives is.
+    pub(super) fn keep(&self) -> Kept {
+        self.claim.reference.shelf.reserve(self.claim.number)
+    }
+
+    /// Begins with these `rows`, which an earlier turn has computed and `kept`. Any that its caches lack
+    /// are computed again.
+    pub(super) async fn take_over(&mut self, kept: Option<Kept>, rows: Tensor) {
+        (self.rows, self.input) = (rows.rows(), vec![rows]);
+        let Some(kept) = kept else { return };
+        let Some(Stored { rows, caches: (mut caches, cached), .. }) = kept.redeem().await else {
+            return;
+        };
+        let cached = cached.min(self.rows);
+        caches.iter_mut().for_each(|cache| cache.truncate(cached));
+        self.claim
+            .change(|it| (it.given, it.held, it.caches) = (rows, rows, Some((caches, cached))));
+    }
+
     /// The last stage's output for the answer's next `rows`, in chunks.
     pub(super) async fn forward(&mut self, rows: Tensor) -> Vec<Tensor> {
         let (first, count, rows) = (self.input.len(), rows.rows(), [rows]);
         let (reference, mut outputs) = (&self.claim.reference, Vec::new());
-        let mut earlier = self.claim.change(|it| {
-            it.given += count;
-            it.given - count
-        });
+        let mut earlier = self.rows;
+        self.rows += count;
+        self.claim.change(|it| it.given = it.given.max(self.rows));
         let chunk = |it: Range<usize>| Tensor::join(&rows, it.start - earlier..it.end - earlier);
         self.input.extend(chunks(earlier..earlier + count).filter_map(chunk));
         for x in &self.input[first..] {
@@ -382,9 +413,14 @@ impl Seat {
         let x =
             lacking.and_then(|rows| Tensor::join(&self.input, rows)).unwrap_or_else(|| x.clone());
         let (rows, work) = (cached + x.rows(), claim.reference.costs.step(cached, x.rows()));
-        let step = move || (Tensor::round(&forward(x.unpack(), &mut caches), Element::F32), caches);
-        let (output, caches) = claim.run(step).await;
-        claim.change(|it| it.caches = (it.held > 0).then_some((caches, rows)));
+        // The step puts the caches back itself, since its user may hang up meanwhile and send a later turn.
+        let owner = claim.clone();
+        let step = move || {
+            let output = forward(x.unpack(), &mut caches);
+            owner.change(|it| it.caches = (it.held > 0).then_some((caches, rows)));
+            Tensor::round(&output, Element::F32)
+        };
+        let output = claim.run(step).await;
         if cached < earlier {
             // The pace allows for no row twice, so this waits behind the answers that are on time.
             claim.charge(work);
@@ -446,8 +482,12 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         let mut seats = self.reference.seats.lock();
-        seats.all.remove(&self.number);
+        let Taken { place, given: rows, caches, .. } =
+            seats.all.remove(&self.number).expect("it is kept as long as its claim");
         seats.hand_out();
+        drop(seats);
+        let stored = caches.map(|caches| Stored { user: place.user, rows, caches });
+        self.reference.shelf.put(self.number, stored);
         self.reference.freed.notify_waiters();
     }
 }
@@ -522,6 +562,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_later_turn_computes_only_the_rows_that_were_not_kept_and_gives_the_same_bits() {
+        let model = Model::tiny(2);
+        let reference = Reference::open(&model, 400, 1.0).unwrap();
+        let embed = |it: &[u32]| Tensor::round(&model.language().unwrap().embed(it), Element::F32);
+        let tokens = Vec::from_iter(5..205);
+        let whole = seat(&reference, 1, 400).forward(embed(&tokens)).await;
+        // The earlier turn has exactly the 150 common rows, or went on otherwise, or lacks the last.
+        for (common, other) in [(150, 0), (150, 40), (149, 0)] {
+            let mut earlier = seat(&reference, 1, 400);
+            let kept = earlier.keep();
+            earlier.forward(embed(&[&tokens[..common], &vec![7; other]].concat())).await;
+            drop(earlier);
+            let mut later = seat(&reference, 1, 400);
+            later.take_over(Some(kept), embed(&tokens[..150])).await;
+            assert_eq!(later.claim.change(|it| Some(it.caches.as_ref()?.1)), Some(common));
+            let outputs = later.forward(embed(&tokens[150..])).await;
+            assert_eq!(Tensor::join(&outputs, 0..50), Tensor::join(&whole, 150..200));
+        }
+    }
+
+    #[tokio::test]
     async fn no_step_of_a_long_prompt_holds_up_a_probe_for_longer_than_others_allow_for() {
         let (model, rows) = (Model::tiny(2), 4_000);
         let reference = Reference::open(&model, rows, 1.0).unwrap();
@@ -574,7 +635,7 @@ mod tests {
                     seat.pick(|| ()).await;
                 };
                 tokio::join!(biased; busy, step);
-                place.wait_to_leave(0.0, 0.0, 0.0).await;
+                place.wait_for_prompt(0.0, 0.0, 0.0).await;
                 readings.push(place.now());
             }
             both.push(readings);

@@ -2,11 +2,12 @@
 //!
 //! Invariants:
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
-//! - In an overload, a request none of whose sessions has left in [its time](pace::wait_max) is refused,
-//!   and so is one that has no token [soon after](pace::TRIP_MIN). It stays in an overload that it has met.
+//! - In an overload, a request is refused if its [`Floor`] has allowed no token in [its time](pace::wait_max),
+//!   or if it has none [soon after](pace::TRIP_MIN). It stays in an overload that it has met.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's.
 
 use std::{
+    future::pending,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -22,18 +23,22 @@ use hearthmesh_dispatch::{
 };
 use hearthmesh_model::Tensor;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep, sleep_until},
+};
 
 use super::{
     driver::{Output, Request, carry},
     state::Core,
+    turns::{Owner, Parked},
 };
 use crate::gateway::{
     answers::Entry,
     generator::Generator,
-    language::{Completion, Completions, Paced, ShortPrompts},
-    pace::{self, Place},
-    reference::Reference,
+    language::{Completion, Completions, Displaced, Paced, ShortPrompts},
+    pace::{self, Floor},
+    reference::{Kept, Reference},
 };
 
 /// The stand-in's answer is held back for so many times what the reference needs for it, and so much more.
@@ -123,7 +128,7 @@ impl Canaries {
         let prompt = &request.prompt;
         let made_up = canary::rows(prompt.rows(), prompt.width(), &mut rand::rng());
         let made_up = Tensor::round(&made_up, prompt.element());
-        let held_s = HELD_FOR.0 * reference.costs.prompt(prompt.rows()) + HELD_FOR.1;
+        let held_s = HELD_FOR.0 * reference.costs.prompt(0..prompt.rows()) + HELD_FOR.1;
         let user = request.payload.user.unwrap_or_default();
         let is_chosen = self.coin.lock().toss(None);
         let displaced = is_chosen.then(|| (reference, user, self.displace(&mut request, made_up)));
@@ -143,24 +148,26 @@ impl Canaries {
             request.earlier = self.core.turns.lock().take(owner, tokens);
             return carry(&self.core, request, answer).await;
         };
-        let (draft, work) = (request.draft, reference.costs.prompt(tokens.len()));
-        let (wait_max, waited) = (pace::wait_max(work), draft.waited());
+        let (draft, costs, scores_prompt) =
+            (request.draft, reference.costs, answer.scores_prompt());
+        let new_rows = |reused: usize| if scores_prompt { 0 } else { reused }..tokens.len();
+        let (wait_max, waited) = (pace::wait_max(costs.prompt(0..tokens.len())), draft.waited());
         let deadline = Instant::now() + wait_max.saturating_sub(waited.unwrap_or_default());
         let has_met_overload = AtomicBool::new(false);
         let is_overloaded = || {
             let is_now = reference.pace.is_overloaded(user);
             has_met_overload.fetch_or(is_now, Relaxed) || is_now
         };
-        let refused = async |place: Option<&Place>| {
+        let refused = async |floor: Option<&Floor>| {
             let within = deadline - Instant::now();
             while !draft.is_refused.load(Relaxed) {
                 let left = deadline - Instant::now();
-                let gives_way = |it: &Place| it.gives_way(work, (left, within));
-                // Once one choice has left, the others take their time.
+                let gives_way = |it: &Floor| it.place.gives_way(it.work(), (left, within));
+                // Once one choice may have a token, the others take their time.
                 if is_overloaded()
                     && waited.is_some()
-                    && !draft.has_left.load(Relaxed)
-                    && (left.is_zero() || place.is_some_and(gives_way))
+                    && !draft.is_allowed.load(Relaxed)
+                    && (left.is_zero() || floor.is_some_and(gives_way))
                 {
                     break;
                 }
@@ -168,9 +175,9 @@ impl Canaries {
                     .await;
             }
             draft.is_refused.store(true, Relaxed);
-            Err(SessionError::Overloaded)
         };
         let has_room = async {
+            let work = costs.prompt(new_rows(self.core.turns.lock().reusable_rows(owner, tokens)));
             admit(reference, (user, waited.unwrap_or_default()), &draft.is_admitted).await?;
             while let left = deadline - Instant::now()
                 && !left.is_zero()
@@ -184,46 +191,87 @@ impl Canaries {
         tokio::select! {
             biased;
             () = answer.cancelled() => return Err(SessionError::Cancelled),
-            refused = refused(None) => return refused,
+            () = refused(None) => return Err(SessionError::Overloaded),
             has_room = has_room => has_room?,
         }
-        request.earlier = self.core.turns.lock().take(owner, tokens);
+        let reused;
+        (request.earlier, reused) = self.take_earlier(owner, tokens);
+        let caches = request.earlier.as_mut().and_then(|(it, _)| it.kept.take());
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
         let (place, entered) = (reference.pace.enter(user), Instant::now());
-        let mut paced = Paced::new(answer, (place.clone(), reference.costs), tokens.len());
+        let floor = Floor::new(place.clone(), costs, new_rows(reused));
+        let refusal = SetOnce::new();
+        let mut paced = Paced::new(answer, &floor, &refusal);
         let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
         let kept = earlier.and_then(|(it, rows)| {
             let (tokens, first) = it.made_up.as_ref()?;
             Some((tokens.get(..*rows as usize)?.into(), first.clone()))
         });
         let chosen = is_chosen.then(|| (kept, reference.seat(place.clone(), most)));
-        let displaced = async {
-            let (kept, seat) = chosen?;
-            let made_up = language.make_up((kept, tokens.len()), self.short_prompts.clone()).await;
-            Some((self.displace(&mut request, made_up.rows.clone()), made_up, seat))
+        // Opens the floor, and returns only if the session is to be refused.
+        let opening = async {
+            tokio::select! {
+                biased;
+                () = refused(Some(&floor)) => return,
+                () = floor.wait_for_prompt() => {}
+            }
+            if draft.is_refused.load(Relaxed) {
+                return;
+            }
+            draft.is_allowed.store(true, Relaxed);
+            floor.open();
+            if wait_max == pace::WAIT_MAX && is_overloaded() {
+                sleep_until(deadline + pace::TRIP_MIN).await;
+                if draft.waited().is_some() {
+                    return;
+                }
+            }
+            pending().await
         };
-        let mut ended = tokio::select! {
+        let refusing = async {
+            opening.await;
+            _ = refusal.set(());
+            pending().await
+        };
+        let session = async {
+            let displaced = async {
+                let (kept, seat) = chosen?;
+                let short_prompts = self.short_prompts.clone();
+                let made_up = language.make_up((kept, tokens.len()), short_prompts).await;
+                let prompt = self.displace(&mut request, made_up.rows.clone());
+                Some(Displaced { prompt, made_up, seat, earlier: caches })
+            };
+            paced.wait_to_leave(displaced).await?;
+            request.is_hurried = entered.elapsed() < pace::LONG_WAIT
+                || wait_max == pace::WAIT_MAX && is_overloaded();
+            carry(&self.core, request, &mut paced).await
+        };
+        let ended = tokio::select! {
             biased;
-            refused = refused(Some(&place)) => refused,
-            left = paced.wait_to_leave(displaced) => left,
+            never = refusing => never,
+            ended = session => ended,
         };
-        drop(place);
-        if draft.is_refused.load(Relaxed) {
-            ended = Err(SessionError::Overloaded);
-        }
-        if ended.is_ok() {
-            draft.has_left.store(true, Relaxed);
-            let is_limited = wait_max == pace::WAIT_MAX && is_overloaded();
-            request.is_hurried = is_limited || entered.elapsed() < pace::LONG_WAIT;
-            request.refused_at = is_limited.then(|| deadline + pace::TRIP_MIN);
-            ended = carry(&self.core, request, &mut paced).await;
-            let has_failed = ended == Err(SessionError::Overloaded) && draft.waited().is_some();
-            draft.is_refused.fetch_or(has_failed, Relaxed);
-        }
+        let ended = ended.map_err(|why| paced.explain(why));
+        let has_failed = ended == Err(SessionError::Overloaded) && draft.waited().is_some();
+        draft.is_refused.fetch_or(has_failed, Relaxed);
         if paced.end(&ended).await {
             self.core.lock().counters.late_canaries += 1;
         }
         ended
+    }
+
+    /// The turn that a prompt of these `tokens` follows, and the rows that the reference would have from it.
+    /// A displaced conversation whose caches are lost begins anew, with a new coin, since it could not keep
+    /// to a later turn's floor. Volunteers see one that ends early, so that counts as a late canary.
+    fn take_earlier(&self, owner: Owner, tokens: &[u32]) -> (Option<(Parked, u32)>, usize) {
+        let mut turns = self.core.turns.lock();
+        let (reused, earlier) = (turns.reusable_rows(owner, tokens), turns.take(owner, tokens));
+        drop(turns);
+        if earlier.as_ref().and_then(|(it, _)| it.kept.as_ref()).is_some_and(Kept::is_lost) {
+            self.core.lock().counters.late_canaries += 1;
+            return (None, 0);
+        }
+        (earlier, reused)
     }
 
     /// Gives the user's prompt. The canary keeps that user, who chose its size and its moment.

@@ -13,7 +13,7 @@ use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{RequestId, Stage, message::Failure};
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep_until, timeout_at},
+    time::{sleep_until, timeout_at},
 };
 
 use super::{
@@ -40,8 +40,6 @@ pub(super) struct Request<'a> {
     pub(super) draft: &'a Draft<'a>,
     /// Whether its user can have a first step within 30 s, so that what it has waited counts.
     pub(super) is_hurried: bool,
-    /// When it is refused, if its prompt is not yet back and its user has no token.
-    pub(super) refused_at: Option<Instant>,
 }
 
 /// The stand-in's generator: its one output is its answer.
@@ -70,7 +68,7 @@ pub(super) async fn carry(
     request: Request<'_>,
     generator: &mut dyn Generator,
 ) -> Result<(), SessionError> {
-    let Request { payload, prompt, mut earlier, draft, is_hurried, mut refused_at, .. } = request;
+    let Request { payload, prompt, mut earlier, draft, is_hurried, .. } = request;
     let (user, tokens) = request.turn;
     let (listener, mut news) = mpsc::unbounded_channel();
     let steps = if core.node.model.language().is_some() { Steps::Many } else { Steps::One };
@@ -98,7 +96,7 @@ pub(super) async fn carry(
     // Later attempts have had their turn.
     let deadline_ms = driver.session.next_alarm_ms().expect("it has no route yet");
     let mut turn = timeout_at(core.instant(deadline_ms), core.turn.lock()).await.ok();
-    let (mut event, mut is_cancelled, mut is_refused) = (Some(Event::Tick), false, false);
+    let (mut event, mut is_cancelled) = (Some(Event::Tick), false);
     loop {
         let (room, mut output) = (core.room.notified(), None);
         for action in event.take().map(|event| driver.handle(event)).unwrap_or_default() {
@@ -135,10 +133,12 @@ pub(super) async fn carry(
                             made_up.and_then(|it| Some((it, Tensor::join(&driver.input, 0..1)?)));
                         let tokens =
                             tokens.iter().chain(generator.tokens()).copied().take(rows).collect();
-                        let parked = Parked { user, tokens, made_up, prompt, turns, exchange };
+                        let kept = generator.take_kept();
+                        let parked =
+                            Parked { user, tokens, made_up, kept, prompt, turns, exchange };
                         core.turns.lock().park(parked);
                     }
-                    return if is_refused { Err(SessionError::Overloaded) } else { result };
+                    return result;
                 }
                 Action::Ended(_, serial) => {
                     core.lock().records.keep_tokens(serial, [tokens, generator.tokens()].concat());
@@ -150,7 +150,10 @@ pub(super) async fn carry(
             !driver.exchanges.is_empty() || driver.session.is_over_share(&core.lock().dispatcher)
         });
         if let Some(output) = output {
-            refused_at = None;
+            if !generator.wait_to_pick().await {
+                (event, is_cancelled) = (Some(Event::Cancelled), true);
+                continue;
+            }
             let row = generator.pick(output).await;
             event = Some(Event::Picked { is_last: row.is_none() });
             driver.input.extend(row);
@@ -162,11 +165,6 @@ pub(super) async fn carry(
             () = generator.cancelled(), if !is_cancelled => {
                 is_cancelled = true;
                 Some(Event::Cancelled)
-            }
-            () = sleep_until(refused_at.unwrap_or(core.started)), if refused_at.is_some() && !is_cancelled => {
-                (refused_at, is_refused) = (None, draft.waited().is_some());
-                is_cancelled = is_refused;
-                is_refused.then_some(Event::Cancelled)
             }
             Some(news) = news.recv() => driver.hear(news),
             () = core.vacancy.notified(), if driver.session.lacks_route() => Some(Event::Tick),

@@ -148,7 +148,6 @@ impl Gateway {
                 earlier: None,
                 draft: &draft,
                 is_hurried: true,
-                refused_at: None,
             };
             let ended = self.canaries.infer(request, &mut output).await;
             let is_fit = ended.is_err() || self.await_fitness(&draft, &output).await;
@@ -207,15 +206,8 @@ impl Gateway {
             generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
                 failure.get().copied().map_or(Ok(()), Err)?;
                 let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, &tokens[..]));
-                let request = Request {
-                    payload,
-                    prompt,
-                    turn,
-                    earlier: None,
-                    draft,
-                    is_hurried: true,
-                    refused_at: None,
-                };
+                let request =
+                    Request { payload, prompt, turn, earlier: None, draft, is_hurried: true };
                 self.canaries.generate(request, generator).await.inspect_err(|why| {
                     if *why != SessionError::Cancelled {
                         failure.get_or_init(|| *why);

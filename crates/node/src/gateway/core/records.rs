@@ -249,8 +249,8 @@ pub(super) struct Draft<'a> {
     pub(super) asked: Option<Instant>,
     /// The reference has let one of its sessions in.
     pub(super) is_admitted: AtomicBool,
-    /// The pace has let one of them leave.
-    pub(super) has_left: AtomicBool,
+    /// The floor has allowed one of them a token.
+    pub(super) is_allowed: AtomicBool,
     /// One of them was refused for an overload, so the others need not wait on.
     pub(super) is_refused: AtomicBool,
     /// None before its first token.
@@ -275,7 +275,7 @@ impl<'a> Draft<'a> {
             book,
             asked: None,
             is_admitted: false.into(),
-            has_left: false.into(),
+            is_allowed: false.into(),
             is_refused: false.into(),
             parts: None.into(),
         }

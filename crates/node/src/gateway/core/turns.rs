@@ -15,6 +15,7 @@ use hearthmesh_model::Tensor;
 use hearthmesh_protocol::message::ToVolunteer;
 
 use super::exchange::{Exchange, REUSED_ROWS_MIN};
+use crate::gateway::reference::Kept;
 
 /// The most attempts and rows: of one user, so that it cannot push out the others', and of all.
 const OWN_MAX: (usize, usize) = (32, 1 << 15);
@@ -38,6 +39,8 @@ pub(super) struct Parked {
     /// If it was a canary: the tokens that were sent in place of those, and its first row, which may be
     /// no token's.
     pub(super) made_up: Option<(Vec<u32>, Tensor)>,
+    /// And the reference's caches of its user's answer, until it is too old.
+    pub(super) kept: Option<Kept>,
     /// The turns of its conversation that came before it.
     pub(super) turns: u32,
     pub(super) exchange: Box<Exchange>,
@@ -63,6 +66,19 @@ impl Turns {
     /// The attempt of `user` that has the most rows in common with `prompt`, and how many. One that
     /// shares under half of its own prompt is another conversation, and is left for that one's next turn.
     pub(super) fn take(&mut self, user: Owner, prompt: &[u32]) -> Option<(Parked, u32)> {
+        let (rows, at) = self.find(user, prompt)?;
+        Some((self.all.remove(at)?.0, rows))
+    }
+
+    /// How many rows that attempt has in common, if it is not too old to be followed. It stays here.
+    pub(super) fn reusable_rows(&self, user: Owner, prompt: &[u32]) -> usize {
+        let fresh =
+            self.find(user, prompt).filter(|(_, at)| self.all[*at].0.exchange.serial.is_some());
+        fresh.map_or(0, |(rows, _)| rows as usize)
+    }
+
+    /// Those rows, and its place.
+    fn find(&self, user: Owner, prompt: &[u32]) -> Option<(u32, usize)> {
         // The last row has to be sent, for a token to come of it.
         let (_, prompt) = prompt.split_last()?;
         let own = self.all.iter().map(|(it, _)| it).enumerate().filter(|(_, it)| it.user == user);
@@ -71,8 +87,7 @@ impl Turns {
             let is_sound = !it.exchange.transcript.taint.load(Relaxed);
             (is_sound && rows >= REUSED_ROWS_MIN.max(it.prompt / 2)).then_some((rows as u32, at))
         });
-        let (rows, at) = alike.max()?;
-        Some((self.all.remove(at)?.0, rows))
+        alike.max()
     }
 
     pub(super) fn park(&mut self, parked: Parked) {
@@ -87,10 +102,10 @@ impl Turns {
 
     /// Their tokens stay, so that a canary's conversation still goes on as one.
     pub(super) fn tidy(&mut self, dispatcher: &Dispatcher) {
-        for (Parked { exchange, .. }, bytes) in &mut self.all {
+        for (Parked { exchange, kept, .. }, bytes) in &mut self.all {
             if exchange.serial.take_if(|it| dispatcher.is_too_old_to_follow(*it)).is_some() {
                 exchange.transcript.drop_tensors();
-                *bytes = 0;
+                (*bytes, *kept) = (0, None);
                 exchange.tell(ToVolunteer::Close);
             }
         }
@@ -172,7 +187,15 @@ mod tests {
         let park = |turns: &mut Turns, user, token| {
             let exchange = Exchange::with_output(departure, output.clone()).into();
             let (user, tokens, prompt) = ((user, 0), vec![token; REUSED_ROWS_MIN], 1);
-            turns.park(Parked { user, tokens, prompt, made_up: None, turns: 0, exchange });
+            turns.park(Parked {
+                user,
+                tokens,
+                prompt,
+                made_up: None,
+                kept: None,
+                turns: 0,
+                exchange,
+            });
             turns.all.iter().map(|(it, _)| it.exchange.transcript.tensor_bytes()).sum::<usize>()
         };
         let has = |turns: &mut Turns, user, token| turns.take((user, 0), &[token; 99]).is_some();

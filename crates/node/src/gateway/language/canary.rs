@@ -1,5 +1,5 @@
-//! A language session in a pool that has canaries. It keeps to the pace. If it is a canary, it
-//! steps along with the answer whose place it took, which the reference writes meanwhile.
+//! A language session in a pool that has canaries. It keeps above its floor. If it is a canary, it
+//! steps along with the answer whose place it took, which the reference writes ahead.
 //!
 //! Invariants:
 //! - The user gets the reference's tokens only, each when the canary's is released. So a canary ends,
@@ -11,7 +11,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::future::maybe_done;
+use futures::{FutureExt, future::FusedFuture};
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_model::{
     Element, Tensor,
@@ -20,7 +20,10 @@ use hearthmesh_model::{
 use parking_lot::Mutex;
 use rand::Rng;
 use tokio::{
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    sync::{
+        SetOnce,
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    },
     task::{JoinHandle, spawn_blocking},
     time::{Instant, sleep, sleep_until, timeout},
 };
@@ -29,8 +32,8 @@ use super::{Completion, Completions, Grammar, Piece, ShortPrompts};
 use crate::gateway::{
     answers::Entry,
     generator::Generator,
-    pace::Place,
-    reference::{Costs, Seat},
+    pace::Floor,
+    reference::{Kept, Seat},
 };
 
 /// A bias that outweighs any logit.
@@ -49,15 +52,22 @@ pub struct MadeUp {
     is_later_turn: bool,
 }
 
+/// What turns a session into a canary.
+pub(in crate::gateway) struct Displaced {
+    /// The user's.
+    pub prompt: Tensor,
+    pub made_up: MadeUp,
+    /// Where the user's answer is computed, and its caches from the turn before.
+    pub seat: Seat,
+    pub earlier: Option<Kept>,
+}
+
 /// The generator of one session.
 pub struct Paced<'a> {
     answer: &'a mut Completion,
-    place: Arc<Place>,
-    costs: Costs,
-    /// The rows of its prompt.
-    rows: usize,
-    /// When it left, on its user's clock.
-    left: f64,
+    floor: &'a Floor,
+    /// Set if an overload has refused it. None once it has picked a token, after which it goes on.
+    refusal: Option<&'a SetOnce<()>>,
     canary: Option<Canary>,
 }
 
@@ -67,6 +77,7 @@ type Written = (Piece, Duration, Instant);
 struct Canary {
     writer: JoinHandle<Option<Grammar>>,
     news: UnboundedReceiver<Written>,
+    kept: Option<Kept>,
     /// All that has come from the writer. A rewind takes back none of it.
     written: Vec<Written>,
     /// Its own prompt, and then its own answer.
@@ -117,67 +128,76 @@ impl Completions {
     }
 }
 
+impl Completion {
+    /// Whether it needs the last stage's output for every row of its prompt, which no cache holds.
+    pub fn scores_prompt(&self) -> bool {
+        self.settings.scores_prompt
+    }
+}
+
 impl<'a> Paced<'a> {
-    /// For a prompt of so many `rows`.
     pub(in crate::gateway) fn new(
         answer: &'a mut Completion,
-        (place, costs): (Arc<Place>, Costs),
-        rows: usize,
+        floor: &'a Floor,
+        refusal: &'a SetOnce<()>,
     ) -> Self {
-        Self { answer, place, costs, rows, left: 0.0, canary: None }
+        Self { answer, floor, refusal: Some(refusal), canary: None }
     }
 
     /// Waits until the session may leave. It becomes a canary meanwhile, if its user's prompt is
-    /// `displaced`. One that is late leaves late, which shows far less than a pause after its prompt would.
+    /// `displaced`, and the reference begins on that prompt.
     pub(in crate::gateway) async fn wait_to_leave(
         &mut self,
-        displaced: impl Future<Output = Option<(Tensor, MadeUp, Seat)>>,
+        displaced: impl Future<Output = Option<Displaced>>,
     ) -> Result<(), SessionError> {
-        let Self { answer, place, costs, rows, canary, .. } = self;
-        let mut due = pin!(maybe_done(async {
-            place.wait_to_leave(costs.prompt(*rows), costs.probe, costs.chunk()).await;
-            Instant::now()
-        }));
-        let mut displaced = pin!(displaced);
+        let (mut due, mut displaced) = (pin!(self.floor.wait_to_leave().fuse()), pin!(displaced));
         let displaced = tokio::select! {
             biased;
-            displaced = &mut displaced => displaced,
             () = &mut due => displaced.await,
+            displaced = &mut displaced => displaced,
         };
-        *canary = displaced.map(|(prompt, made_up, seat)| {
+        let is_late = due.is_terminated();
+        self.canary = displaced.map(|Displaced { prompt, made_up, mut seat, earlier }| {
             if made_up.is_later_turn {
-                place.note_choosing();
+                self.floor.place.note_choosing();
             }
             let (sender, news) = unbounded_channel();
-            let writer = tokio::spawn(write(answer.twin(), prompt, seat, sender));
+            let (answer, kept) = (self.answer.twin(), Some(seat.keep()));
+            let reused = self.floor.reused_rows();
+            let writer = tokio::spawn(async move {
+                let part = |rows| Tensor::join(std::slice::from_ref(&prompt), rows);
+                let new = part(reused..prompt.rows()).expect("the last row is never reused");
+                if reused > 0 {
+                    seat.take_over(earlier, part(0..reused).expect("it has those rows")).await;
+                }
+                drop(prompt);
+                write(answer, new, seat, sender).await
+            });
             let (tokens, seed) = (made_up.tokens, rand::random());
-            let (written, guessed, is_late) = Default::default();
-            Canary { writer, news, written, tokens, seed, guessed, is_late }
+            let (written, guessed) = Default::default();
+            Canary { writer, news, kept, written, tokens, seed, guessed, is_late }
         });
         let ready = async {
-            (&mut due).await;
-            if let Some((canary, due)) = canary.as_mut().zip(due.take_output()) {
-                // It counts as late if its user is refused meanwhile.
-                canary.is_late = true;
-                canary.is_late = canary.written(0).await.2 > due;
-                if canary.is_late {
-                    // Every other session leaves at a tick.
-                    sleep(TICK).await;
-                }
-            }
+            // Every other session leaves at a tick.
+            if is_late { sleep(TICK).await } else { due.await }
         };
         tokio::select! {
             biased;
-            () = answer.cancelled() => return Err(SessionError::Cancelled),
-            () = ready => self.left = place.now(),
+            () = self.cancelled() => Err(SessionError::Cancelled),
+            () = ready => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Its session takes a refusal for a hang-up.
+    pub fn explain(&self, why: SessionError) -> SessionError {
+        let is_refused = why == SessionError::Cancelled && !self.answer.was_cancelled();
+        if is_refused { SessionError::Overloaded } else { why }
     }
 
     /// Stops the reference, and waits until it has. True if this was a canary that had to wait for it.
     pub async fn end(self, ended: &Result<(), SessionError>) -> bool {
         if *ended == Err(SessionError::Cancelled) {
-            self.place.note_choosing();
+            self.floor.place.note_choosing();
         }
         let Some(Canary { writer, news, is_late, .. }) = self.canary else { return false };
         drop(news);
@@ -186,12 +206,33 @@ impl<'a> Paced<'a> {
     }
 }
 
+/// Returns once the user of `answer` has hung up, or at its `refusal`.
+async fn cancelled(answer: &Completion, refusal: Option<&SetOnce<()>>) {
+    let Some(refusal) = refusal else { return answer.cancelled().await };
+    tokio::select! {
+        biased;
+        () = answer.cancelled() => {}
+        () = refusal.wait() => {}
+    }
+}
+
 impl Canary {
-    async fn written(&mut self, place: usize) -> &Written {
+    /// Waits for the displaced `answer`'s next token, and as long as its grammar took to allow it.
+    async fn wait_for_token(&mut self, answer: &Completion) {
+        let (place, wanted, was_late) = (answer.picked(), Instant::now(), self.is_late);
         if place == self.written.len() {
+            // It counts as late if it is cancelled meanwhile.
+            self.is_late = true;
             self.written.push(self.news.recv().await.expect("the reference writes to the end"));
         }
-        &self.written[place]
+        let (_, grammar_took, ready) = self.written[place];
+        let asked = answer.last_picked.filter(|_| !grammar_took.is_zero());
+        let allowed = asked.map_or(wanted, |it| wanted.max((it + grammar_took).into()));
+        self.is_late = was_late || ready > allowed;
+        // A timer would round a time that has passed up to its next tick.
+        if allowed > Instant::now() {
+            sleep_until(allowed).await;
+        }
     }
 
     /// Stands in for a guess of the user's token at `place`. Its prompt has so many `rows`.
@@ -202,29 +243,34 @@ impl Canary {
 
 #[async_trait]
 impl Generator for Paced<'_> {
-    async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
-        let (place, answer) = (self.answer.picked(), &mut *self.answer);
-        let due = self.left + self.costs.tokens(self.rows, place);
-        self.place.wait_until(due).await;
-        let Some(canary) = &mut self.canary else { return answer.pick(output).await };
-        let wanted = Instant::now();
-        let (piece, grammar_took, ready) = canary.written(place).await.clone();
-        let asked = answer.last_picked.filter(|_| !grammar_took.is_zero());
-        let allowed = asked.map_or(wanted, |it| wanted.max((it + grammar_took).into()));
-        canary.is_late |= ready > allowed;
-        // A timer would round a time that has passed up to its next tick.
-        if allowed > Instant::now() {
-            sleep_until(allowed).await;
+    async fn wait_to_pick(&mut self) -> bool {
+        let Self { answer, floor, refusal, canary } = self;
+        let ready = async {
+            floor.wait_for_token(answer.picked()).await;
+            if let Some(canary) = canary {
+                canary.wait_for_token(answer).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = ready => true,
+            () = cancelled(answer, *refusal) => false,
         }
+    }
 
+    async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
+        self.refusal = None;
+        let (place, rows, answer) = (self.answer.picked(), self.floor.rows(), &mut *self.answer);
+        let Some(canary) = &mut self.canary else { return answer.pick(output).await };
+        let piece = canary.written[place].0.clone();
         let ends = answer.shared.model.text.ends().iter().filter(|_| !answer.settings.ignore_eos);
         let mut biases: Vec<_> = ends.map(|end| (*end, -DECISIVE)).collect();
         let (first, guessed) = &*canary.guessed.get_mut();
         if let Some(guessed) = place.checked_sub(*first).and_then(|at| guessed.get(at)) {
             let bias = if *guessed == piece.pick.token { 2.0 * DECISIVE } else { -DECISIVE };
-            biases.push((canary.guess(self.rows, place), bias));
+            biases.push((canary.guess(rows, place), bias));
         }
-        let (prompt, so_far) = canary.tokens.split_at(self.rows);
+        let (prompt, so_far) = canary.tokens.split_at(rows);
         let steering =
             Steering { prompt: prompt.into(), answer: so_far.into(), biases, mask: None };
         let sampling = Sampling { seed: canary.seed, ..answer.settings.sampling };
@@ -241,11 +287,12 @@ impl Generator for Paced<'_> {
 
     fn rewind(&mut self, count: usize) {
         self.answer.rewind(count);
-        self.canary.iter_mut().for_each(|canary| canary.tokens.truncate(self.rows + count));
+        let rows = self.floor.rows() + count;
+        self.canary.iter_mut().for_each(|canary| canary.tokens.truncate(rows));
     }
 
     async fn cancelled(&self) {
-        self.answer.cancelled().await;
+        cancelled(self.answer, self.refusal).await;
     }
 
     fn begin(&mut self, prompt: &[u32]) {
@@ -261,7 +308,8 @@ impl Generator for Paced<'_> {
     fn guess(&self, trip: Duration) -> Option<Tensor> {
         let Some(canary) = &self.canary else { return self.answer.guess(trip) };
         let (first, guessed) = (self.answer.picked(), self.answer.guess_tokens(trip)?);
-        let own = (first..first + guessed.len()).map(|place| canary.guess(self.rows, place));
+        let own =
+            (first..first + guessed.len()).map(|place| canary.guess(self.floor.rows(), place));
         *canary.guessed.lock() = (first, guessed);
         Some(self.answer.shared.model.embed(&Vec::from_iter(own)))
     }
@@ -272,6 +320,10 @@ impl Generator for Paced<'_> {
 
     fn made_up(&self) -> Option<&[u32]> {
         self.canary.as_ref().map(|canary| &canary.tokens[..])
+    }
+
+    fn take_kept(&mut self) -> Option<Kept> {
+        self.canary.as_mut()?.kept.take()
     }
 }
 
@@ -346,20 +398,32 @@ mod tests {
             let settings = Settings { max_tokens: 30, ignore_eos: true, ..Settings::default() };
             let (mut answer, _reader) = Completion::new(shared.clone(), settings);
             let (began, place) = (Instant::now(), reference.pace.enter(1));
-            let mut paced = Paced::new(&mut answer, (place.clone(), costs), 200);
+            let (floor, refusal) = (Floor::new(place.clone(), costs, 0..200), SetOnce::new());
+            let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let seat = is_canary.then(|| reference.seat(place, 230))?;
-                Some((prompt.clone(), shared.make_up((None, 200), short.clone()).await, seat))
+                let made_up = shared.make_up((None, 200), short.clone()).await;
+                Some(Displaced { prompt: prompt.clone(), made_up, seat, earlier: None })
             };
-            paced.wait_to_leave(displaced).await.unwrap();
-            let (mut times, mut next) = (vec![began.elapsed()], Some(prompt.clone()));
-            while let Some(rows) = next {
-                next = paced.pick(rows).await;
-                times.push(began.elapsed());
-            }
+            let opening = async {
+                floor.wait_for_prompt().await;
+                floor.open();
+            };
+            let session = async {
+                paced.wait_to_leave(displaced).await.unwrap();
+                let (mut times, mut next) = (vec![began.elapsed()], Some(prompt.clone()));
+                while let Some(rows) = next {
+                    assert!(paced.wait_to_pick().await);
+                    next = paced.pick(rows).await;
+                    times.push(began.elapsed());
+                }
+                times
+            };
+            let ((), times) = tokio::join!(opening, session);
             assert!(!paced.end(&Ok(())).await, "it was late");
-            assert!(times[0].as_secs_f64() >= 1.5 * costs.prompt(200));
-            assert!((times[30] - times[0]).as_secs_f64() >= 1.5 * costs.tokens(200, 29));
+            assert!(times[0] < Duration::from_millis(30), "it left after {:?}", times[0]);
+            assert!(times[1].as_secs_f64() >= 1.5 * costs.prompt(0..200));
+            assert!((times[30] - times[1]).as_secs_f64() >= 1.5 * costs.tokens(200, 29));
             both.push(times);
         }
         assert_eq!(both[0], both[1]);
@@ -377,11 +441,14 @@ mod tests {
             let (mut answer, reader) = Completion::new(shared.clone(), Settings::default());
             let place = reference.pace.enter(user);
             places.push(reference.pace.enter(user));
-            let mut paced = Paced::new(&mut answer, (place.clone(), reference.costs), 9);
+            let (floor, refusal) =
+                (Floor::new(place.clone(), reference.costs, 0..9), SetOnce::new());
+            let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let kept = later.then(|| (vec![5], shared.model.embed(&[5])));
                 let made_up = shared.make_up((kept, 9), short.clone()).await;
-                Some((shared.model.embed(&[5; 9]), made_up, reference.seat(place, 30)))
+                let (prompt, seat) = (shared.model.embed(&[5; 9]), reference.seat(place, 30));
+                Some(Displaced { prompt, made_up, seat, earlier: None })
             };
             let _reader = (!hung_up).then_some(reader);
             let ended = paced.wait_to_leave(displaced).await;

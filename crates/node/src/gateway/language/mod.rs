@@ -27,6 +27,7 @@ use hearthmesh_dispatch::canary::Prompts;
 use hearthmesh_model::{Element, Language, Model, Tensor, text::Text};
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
+pub(super) use self::canary::Displaced;
 pub use self::{
     canary::Paced,
     comparison::Given,

@@ -13,6 +13,8 @@
 //! - No one user makes the others' clocks more than half as slow again.
 //! - Only a crowd is an [overload](Pace::is_overloaded). A busy machine and long prompts cost time alone.
 
+mod floor;
+
 use std::{
     collections::HashMap,
     sync::{
@@ -25,6 +27,8 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::floor::Floor;
+
 /// The chance that more answers are displaced at once than the number of sessions allows for.
 const RISK: f64 = 0.001;
 /// The reference is allowed so many times what it takes, and never over so many times its best.
@@ -32,23 +36,29 @@ const SLACK: f64 = 2.0;
 const SLACK_MAX: f64 = 16.0;
 /// What it usually takes is a mean over about so many probes.
 const USUAL_PROBES: f64 = 32.0;
-/// For threads to wake, and for a made-up prompt to be written. It grows with the highest allowance,
+/// For threads to wake, and for a made-up prompt to be written first. It grows with the highest allowance,
 /// of which so much is kept at each probe. The clock does not, or it would let fewer sessions through.
 const MARGIN_S: f64 = 0.02;
 const PEAK_KEPT: f64 = 0.995;
+/// For that prompt alone, and for each of its rows. Every session leaves so late, or a canary would leave later.
+const WRITING_S: f64 = 0.01;
+const WRITING_ROW_S: f64 = 1e-5;
+/// A prompt leaves at most so long before its first token is due, since volunteers drop a session that
+/// idles for twice as long.
+const LEAD_MAX_S: f64 = 30.0;
 /// How soon a session that waits notices that the clock has become faster.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Sessions that make a clock over so many times as slow are an overload.
 const OVERLOADED: f64 = 4.0;
 /// It lasts so long after that, for the rest of a burst whose first sessions have [given way](Place::gives_way).
 const OVERLOAD_KEPT: Duration = Duration::from_secs(5);
-/// In one, a session leaves within this time of its request, or is refused: many clients give up after 30 s.
+/// In one, a session's first token is due within this time of its request, or it is refused: many clients give up after 30 s.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(25);
 /// Its prompt then has at least so long to come back, before it is refused all the same.
 pub(super) const TRIP_MIN: Duration = Duration::from_secs(3);
 /// A prompt that would come near that all alone has so many times its wait, or it could never be served.
 const WAIT_MAX_IN_LONE_WAITS: f64 = 2.5;
-/// Outside an overload, a session that has waited this long has all the usual time for its first step.
+/// Outside an overload, a session that has waited this long to leave has all the usual time for its first step.
 pub(super) const LONG_WAIT: Duration = Duration::from_secs(10);
 /// A new session's wait may take this share of its time, or the second if a crowd makes it over so many
 /// times as long. The rest is for the sessions that come after it, and for its volunteers.
@@ -107,7 +117,7 @@ pub(super) struct Place {
     has_given_way: AtomicBool,
 }
 
-/// How long after its request a session may leave in an overload, if its prompt is so much `work`.
+/// How long after its request a session's first token may be due in an overload, if its prompt is so much `work`.
 pub(super) fn wait_max(work: f64) -> Duration {
     WAIT_MAX.max(Duration::from_secs_f64(WAIT_MAX_IN_LONE_WAITS * SLACK * work))
 }
@@ -129,8 +139,8 @@ impl Pace {
         Arc::new(Place { pace: self.clone(), user, began, has_given_way: false.into() })
     }
 
-    /// Whether a new session of `user`, whose prompt is so much `work`, may begin. In an overload, it has to be
-    /// likely to leave `within` that time.
+    /// Whether a new session of `user`, whose prompt is so much `work`, may begin. In an overload, its first token
+    /// has to be likely to be due `within` that time.
     pub(super) fn has_room(&self, user: u64, work: f64, within: Duration) -> bool {
         let clock = &mut *self.clock.lock();
         self.count(clock, user, 1.0);
@@ -287,8 +297,8 @@ impl Place {
         choosers.insert(self.user, Instant::now());
     }
 
-    /// Whether its session is to be refused now, in an overload, so that others can leave: even a much smaller
-    /// crowd would keep its first `work` for longer than is `left` of the time that it had to leave `within`.
+    /// Whether its session is to be refused now, in an overload, so that others are on time: even a much smaller
+    /// crowd would keep its first `work` for longer than is `left` of the time that it had to end `within`.
     /// If so it counts no more from this moment, since a displaced answer's place is dropped later than another.
     pub(super) fn gives_way(&self, work: f64, (left, within): (Duration, Duration)) -> bool {
         let clock = &mut *self.pace.clock.lock();
@@ -307,8 +317,14 @@ impl Place {
 
     /// Waits until its clock reads so much.
     pub(super) async fn wait_until(&self, reading: f64) {
-        let left_s =
-            |it: &mut Clock| (it.users[&self.user].common(reading) - it.advance()) * it.slowness();
+        self.wait_until_before(reading, 0.0).await;
+    }
+
+    /// Waits until it is so many seconds from that `reading`, at its present speed.
+    async fn wait_until_before(&self, reading: f64, lead_s: f64) {
+        let left_s = |it: &mut Clock| {
+            (it.users[&self.user].common(reading) - it.advance()) * it.slowness() - lead_s
+        };
         while let left_s = { left_s(&mut self.pace.clock.lock()) }
             && left_s > 0.0
         {
@@ -316,9 +332,17 @@ impl Place {
         }
     }
 
+    /// Waits as long as a prompt of so many `rows` may take to make up, and until its first `work` is
+    /// due soon enough for volunteers to wait for it.
+    pub(super) async fn wait_to_leave(&self, work: f64, rows: usize) {
+        let slack = self.pace.clock.lock().peak_slack;
+        sleep(Duration::from_secs_f64(slack * (WRITING_S + WRITING_ROW_S * rows as f64))).await;
+        self.wait_until_before(self.began + work, LEAD_MAX_S).await;
+    }
+
     /// Waits until its first `work` is due, and for a margin. That work may have had to wait for a `probe`,
     /// and for the `step` of any other session.
-    pub(super) async fn wait_to_leave(&self, work: f64, probe: f64, step: f64) {
+    pub(super) async fn wait_for_prompt(&self, work: f64, probe: f64, step: f64) {
         self.wait_until(self.began + work).await;
         let margin_s = |it: &Clock| {
             let is_alone = it.users.len() == 1 && it.users[&self.user].sessions == 1.0;
@@ -415,7 +439,7 @@ mod tests {
             let users = users.filter(|user| pace.has_room(*user, work, wait_max(work)));
             places.extend(users.map(|user| pace.enter(user)));
             assert!((2..100).contains(&places.len()), "{}", places.len());
-            places.last().unwrap().wait_to_leave(work, 0.0, 0.0).await;
+            places.last().unwrap().wait_for_prompt(work, 0.0, 0.0).await;
             assert!(began.elapsed() < wait_max(work));
         }
     }
@@ -443,7 +467,7 @@ mod tests {
     async fn known_issue_461_a_prompt_that_is_slow_even_alone_waits_over_30_s() {
         let (pace, began, work) = (Pace::new(0.02, 2), Instant::now(), 16.0);
         if pace.has_room(1, work, wait_max(work)) {
-            pace.enter(1).wait_to_leave(work, 0.0, 0.0).await;
+            pace.enter(1).wait_for_prompt(work, 0.0, 0.0).await;
         }
         assert!(began.elapsed().as_secs() < 30, "it had no reply");
     }
@@ -454,7 +478,7 @@ mod tests {
         let (pace, began, work) = (Pace::new(0.02, 2), Instant::now(), 4.0);
         (0..2).for_each(|_| pace.note_probe(4.0));
         if pace.has_room(1, work, wait_max(work)) {
-            pace.enter(1).wait_to_leave(work, 0.0, 0.0).await;
+            pace.enter(1).wait_for_prompt(work, 0.0, 0.0).await;
         }
         assert!(began.elapsed().as_secs() < 30 || pace.is_overloaded(1), "it had no reply");
     }
@@ -473,7 +497,7 @@ mod tests {
             tokio::select! {
                 biased;
                 () = gives_way => 0,
-                () = place.wait_to_leave(work, 0.0, 0.0) => 1,
+                () = place.wait_for_prompt(work, 0.0, 0.0) => 1,
             }
         };
         futures::future::join_all(places.iter().map(leaves)).await.into_iter().sum()

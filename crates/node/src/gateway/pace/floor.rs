@@ -1,0 +1,70 @@
+//! The earliest times at which a language session may leave, and may pick each of its tokens.
+//!
+//! A canary needs each token of the answer that it displaced, and would be the one session that waits
+//! if its volunteers were quicker than the reference. So no session picks a token before the reference
+//! would have written it. Volunteers work meanwhile, and a route that is slower never meets the floor.
+//!
+//! Invariants:
+//! - Nothing here knows of the coin, or of a displaced answer.
+//! - Each time is counted from the session's start, and not from a step's return. So volunteers cannot
+//!   move the floor, however early or late they answer.
+
+use std::{ops::Range, sync::Arc};
+
+use tokio::sync::SetOnce;
+
+use super::Place;
+use crate::gateway::reference::Costs;
+
+/// One session's.
+pub(in crate::gateway) struct Floor {
+    pub place: Arc<Place>,
+    costs: Costs,
+    /// Those of its prompt that the reference would have to compute. On a later turn, the new ones.
+    rows: Range<usize>,
+    /// When its first token was allowed, on its user's clock.
+    first: SetOnce<f64>,
+}
+
+impl Floor {
+    pub fn new(place: Arc<Place>, costs: Costs, rows: Range<usize>) -> Self {
+        Self { place, costs, rows, first: SetOnce::new() }
+    }
+
+    /// The rows of its whole prompt.
+    pub fn rows(&self) -> usize {
+        self.rows.end
+    }
+
+    /// The first of those, which the reference would have from an earlier turn.
+    pub fn reused_rows(&self) -> usize {
+        self.rows.start
+    }
+
+    /// What the reference would do for its first token.
+    pub fn work(&self) -> f64 {
+        self.costs.prompt(self.rows.clone())
+    }
+
+    /// Waits until its prompt may go to the volunteers.
+    pub async fn wait_to_leave(&self) {
+        self.place.wait_to_leave(self.work(), self.rows()).await;
+    }
+
+    /// Waits until the reference would have its first token. The caller then [opens](Self::open) it,
+    /// unless the request has been refused.
+    pub async fn wait_for_prompt(&self) {
+        self.place.wait_for_prompt(self.work(), self.costs.probe, self.costs.chunk()).await;
+    }
+
+    /// Allows the first token now, and the others at the reference's speed from now on.
+    pub fn open(&self) {
+        _ = self.first.set(self.place.now());
+    }
+
+    /// Waits until a token may be picked, after so many `earlier` ones.
+    pub async fn wait_for_token(&self, earlier: usize) {
+        let first = *self.first.wait().await;
+        self.place.wait_until(first + self.costs.tokens(self.rows(), earlier)).await;
+    }
+}
