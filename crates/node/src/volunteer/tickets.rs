@@ -19,7 +19,7 @@ use hearthmesh_protocol::{
 };
 
 /// Far longer than any gateway waits for an attempt.
-const TICKET_LIFE_MS: u64 = 30_000;
+pub const TICKET_LIFE_MS: u64 = 30_000;
 /// Attempts remembered for each gateway: seconds of work for the busiest volunteer.
 const REMEMBERED_ATTEMPTS: usize = 2048;
 

@@ -7,6 +7,8 @@
 //! - Jobs hold their share of the backlog until they are passed on, so waiting for a dial cannot
 //!   pile up outputs either.
 
+mod only_steps;
+
 use std::{
     collections::{HashSet, VecDeque},
     io,
@@ -27,6 +29,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 
+use self::only_steps::OnlySteps;
 use super::{
     Arrival, Node,
     segments::{KeptStep, Tensors, Times},
@@ -96,8 +99,10 @@ impl Inbox {
         let serve = move || {
             hearthmesh_system::give_way(NICENESS);
             let mut tasks = Tasks::default();
+            let mut only_steps = OnlySteps::default();
             loop {
-                let first = if tasks.waiting.is_empty() { self.0.recv().ok() } else { None };
+                let is_idle = tasks.waiting.is_empty() && only_steps.oldest().is_none();
+                let first = if is_idle { self.0.recv().ok() } else { None };
                 let Some(node) = node.upgrade() else { return };
                 let worker = Worker { node, runtime: &runtime };
                 if matches!(&first, Some(Work::Step(task)) if task.is_token()) {
@@ -105,11 +110,15 @@ impl Inbox {
                 }
                 for work in first.into_iter().chain(self.0.try_iter()) {
                     match work {
+                        Work::Step(task) if task.ticket().is_only_step => {
+                            only_steps.push(task.arrival.at, task);
+                        }
                         Work::Step(task) => tasks.waiting.push_back(task),
                         Work::Free(session) => worker.free(&session),
                     }
                 }
-                worker.serve_timed(tasks.next_batch(worker.share_of_sessions()));
+                worker.serve_one_of(&mut only_steps);
+                worker.serve_timed(tasks.next_batch(worker.share_of_sessions()), None);
             }
         };
         std::thread::Builder::new().name("compute".into()).spawn(serve).map(drop)
@@ -142,7 +151,7 @@ impl Queue {
     }
 }
 
-/// Steps that wait for the backend.
+/// Sessions' steps that wait for the backend.
 #[derive(Default)]
 struct Tasks {
     waiting: VecDeque<Task>,
@@ -153,9 +162,6 @@ impl Tasks {
     /// The `most` tokens' rows together, and then one chunk of a prompt, in turn. So a stream waits for one
     /// chunk at most, and no number of streams keeps a prompt waiting.
     fn next_batch(&mut self, most: usize) -> Vec<Task> {
-        if let Some(task) = self.waiting.pop_front_if(|task| task.ticket().is_only_step) {
-            return vec![task];
-        }
         self.waiting.retain(|task| !task.session.is_closed());
         let has_chunk = self.waiting.iter().any(|task| !task.is_token());
         if !(has_chunk && std::mem::take(&mut self.served_tokens_last)) {
@@ -203,8 +209,20 @@ impl Worker<'_> {
         self.node.sessions.count().div_ceil(self.node.config.pool.stages).max(BATCH_TOKENS_MIN)
     }
 
-    fn serve_timed(&self, batch: Vec<Task>) {
-        let Some(came) = batch.iter().map(|task| task.arrival.at).min() else { return };
+    fn serve_one_of(&self, only_steps: &mut OnlySteps<Task>) {
+        let now = Instant::now();
+        while let Some(expired) = only_steps.pop_expired(now) {
+            self.node.membership.report(expired.ticket(), Failure::Unable);
+        }
+        if let Some(task) = only_steps.pop_next(now) {
+            self.serve_timed(vec![task], only_steps.oldest());
+        }
+    }
+
+    /// It is as far behind as the oldest step of the `batch`, or one that was `passed_over` for it.
+    fn serve_timed(&self, batch: Vec<Task>, passed_over: Option<Instant>) {
+        let arrivals = batch.iter().map(|task| task.arrival.at);
+        let Some(came) = arrivals.chain(passed_over).min() else { return };
         let is_first = |task: &Task| task.ticket().position == task.session.reused;
         let (began, has_first) = (Instant::now(), batch.iter().any(is_first));
         self.node.backlog.lock().handle_start(began - self.node.started, came - self.node.started);
