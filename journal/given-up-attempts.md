@@ -41,7 +41,35 @@ Each of these has a planted history in `checks/tests.rs`. In `tests/simulate.rs`
 
 The same record, scored again, leaves promise 2 untested: the cheater never carried 2,000 requests. A run in which it is flagged reports the promise as kept.
 
+## The queue that never drained
+
+The scorer was then right, but such a run tested nothing: the volunteer served jobs up to 135 s after their tickets, so hardly any of its work reached a user or an audit.
+A gateway closes a session that it gives up, but says nothing about an attempt of one step, which is how the stand-in is served. An honest volunteer that falls behind wasted its time in the same way.
+
+Now, once such a job has waited 7.5 s, the newest goes first, and one that has waited a ticket's life of 30 s is refused (`volunteer/worker/only_steps.rs`).
+Only times of arrival decide, so canaries fare like the rest. The volunteer still judges whether it is behind by its oldest job, or it would stop asking for less work just when its queue stands.
+
+To make the lag certain, the cheater of the drill above also got the quirk `slow` with `step_ms = 100`, both from 5 s, in a run of 60 s. Each run had two cores of a busy machine, with a build beside it.
+
+| | its hops from 10 s to 30 s | of those, within 3 s of the ticket | the latest hop of the run | flagged |
+| --- | --- | --- | --- | --- |
+| in turn | 138 | 0 | 56 s | never |
+| in turn, again | 143 | 6 | 27 s | never |
+| newest first | 142 | 82 | 30 s | at 27 s, after 65 requests |
+
+The first drill, unchanged, flagged its cheater in both of two runs, after 15 and 34 requests. That shows no harm and little more: both verdicts came before any queue stood, as most did before.
+
+These were weighed, and not run:
+
+| | why not |
+| --- | --- |
+| Only drop what has expired. | The queue would stand at 30 s, and every answer would still lose to another route. In the second run above no job waited so long. |
+| Newest first as soon as a step is late, at 125 ms. | Where the whole pool is slow, the gateway waits for every attempt, and overtaking would make some of them late for no gain. |
+| Have the gateway close each attempt that it gives up. | A message to every stage for each hedge, when the gateway is busiest. It would also leave the queue as long as the gateway's patience, with each job about to lose its race. |
+
 ## Still open
 
-A volunteer works through stale jobs, here for up to 135 s after their tickets, though their gateways have long given them up. That wastes its time, and breaks no promise.
-`tests/checker/detection.py` counts every hop in a cheater's log, as the drill did. That can raise this false alarm, and hides nothing.
+- A queue that stands just under 7.5 s is still served in turn, and may lose every race. The threshold was reasoned, not tuned.
+- Why the pace that a volunteer asks for does not drain its queue in an overload was not looked into.
+- The simulator's volunteers still serve in turn, and drop nothing.
+- `tests/checker/detection.py` counts every hop in a cheater's log, as the drill did. That can raise this false alarm, and hides nothing.
