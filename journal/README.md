@@ -59,6 +59,17 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [attacking-the-proofs](attacking-the-proofs.md) | What two reviews broke: hence escrow for good, lost probes as lost bets, and settling in two orders. |
 | [one-judge](one-judge.md) | Hits alone blame, and every other doubt is a term in `exact`, in limited places. Probes and screening are gone. Why dilution cannot be ruled out. |
 
+## `exact` in integers
+
+| file | what it decided |
+| --- | --- |
+| [defining-exact-in-integers](defining-exact-in-integers.md) | One definition for every family and any bytes, and the check that holds a device to it. |
+| [exact-on-processors](exact-on-processors.md) | The processor's kernels, their checksums and threads, and their speed against llama.cpp. |
+| [exact-on-cuda](exact-on-cuda.md) | Kernels for NVIDIA's cards, and how they were checked without one. |
+| [exact-on-vulkan](exact-on-vulkan.md) | Kernels for other GPUs, and why small self-tests miss a fused multiply. |
+| [converting-models](converting-models.md) | Smoothing, GPTQ, the square law for rows between stages, and the loss beside llama.cpp's files. |
+| [integer-pools](integer-pools.md) | How pools serve a converted model, what that gains, and what is left to make it the default. |
+
 ## Canaries
 
 | file | what it decided |
