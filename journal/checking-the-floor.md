@@ -17,3 +17,6 @@ All six runs of the final floor (these two, and the last four in the floor's ent
 - **Broken** if a new run finds a replay, if a deciding interval of a new run or a pooled one lies wholly above 0.52, or if reading shows a new way to tell canaries that would pass 0.52 under default settings.
 - **Kept** if it is not broken, both new drills report `canary_secrecy` as true, and both pooled 95% intervals end at or below 0.52.
 - **Undecided** otherwise, which includes a run that does not finish.
+
+Added after reading the change, while both drills ran and before either had a score: one run of `python -m manual.late_canaries 1 4 420` on SmolLM2-135M, once the first drill has ended.
+The drills have the tiny model, whose reference is never near its floor. If over 2% of these canaries are late, the ruling is at best undecided. Single features of the taps are looked at too, and decide nothing.
