@@ -59,7 +59,7 @@ One longer run was then fixed as the one that decides. The two together give abo
 The runs in W8 went the same way, and together give one volunteer about 0.508 (0.502 to 0.513). That is within the promise, but it leaves out 0.5, so **there may be a faint leak.** The reference now works while the canary's prompt
 is out, and in a drill it shares the volunteers' cores. To find out, run the drill with the gateway on cores of its own, and on ca79087a, which has never run this scenario.
 
-No request failed in these. Later turns took over only a tenth of all prompt tokens there, and the shelf was never full, so a lost cache has been tested in the shelf alone. Neither the drills with faults nor `tests/manual/late_canaries.py` were run with the floor.
+No request failed in these. Later turns took over only a tenth of all prompt tokens there, and the shelf was never full, so a lost cache has been tested in the shelf alone. A drill with faults and `tests/manual/late_canaries.py` were run later, when the floor was [checked independently](checking-the-floor.md).
 In virtual time, which runs none of this code, `conversations` scored at most 0.505 (0.498 to 0.511) on 8,349 canaries, and `--leak replays` is still found.
 
 ## "Canaries were replayed"
