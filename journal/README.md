@@ -75,6 +75,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | file | what it decided |
 | --- | --- |
 | [the-floor](the-floor.md) | The prompt leaves at once, and a later turn's floor counts its new rows. What auditors as the source of displaced answers would take. |
+| [checking-the-floor](checking-the-floor.md) | Drills whose number and length were fixed beforehand show that the floor keeps promise 5. |
 | [canary-timing](canary-timing.md) | Canaries replay the gaps of live traffic, and join its clumps. |
 | [canary-content](canary-content.md) | Their values were once dealt from many live inputs, and popular inputs were still known to be real. |
 | [canary-sessions](canary-sessions.md) | A language model's canaries take the path of users' sessions, and hold enough chance never to repeat. |
