@@ -82,3 +82,32 @@ pub(super) fn describe(api: &Api, stub: &Stub, known: &Known) -> Value {
         "retention_s": api.book.retention.as_secs(),
     })
 }
+
+/// Gives the reason in a response's `about`, if its check has passed and yet it is `unverified`. Its
+/// label is taken after its check, and the lease may be lacking just then.
+pub(super) fn explain_check(about: &mut Value) {
+    if about.get("check") == Some(&Value::Null) && about["integrity"] == json!(Status::Unverified) {
+        about["check"] = failure(CheckError::Unsaved);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checked_request_that_is_handed_over_unverified_says_why() {
+        let explained = |mut about: Value| {
+            explain_check(&mut about);
+            about.get("check").cloned()
+        };
+        let lowered = json!({ "integrity": "unverified", "check": null });
+        assert_eq!(explained(lowered), Some(failure(CheckError::Unsaved)));
+
+        let own_reason = failure(CheckError::TooOld);
+        let failed = json!({ "integrity": "unverified", "check": own_reason });
+        assert_eq!(explained(failed), Some(own_reason));
+        assert_eq!(explained(json!({ "integrity": "checked", "check": null })), Some(Value::Null));
+        assert_eq!(explained(json!({ "integrity": "unverified" })), None);
+    }
+}

@@ -18,6 +18,7 @@ use crate::{
         api::{
             admission::{Resource, Slot},
             receipts::await_check,
+            shown::explain_check,
             state::{About, EXACT_PRICE},
         },
         language::{Completion, Reader},
@@ -146,6 +147,7 @@ impl Running {
         if let (Some(more), Value::Object(about)) = (more.as_object_mut(), json!(about)) {
             more.extend(about);
         }
+        explain_check(&mut more);
         Ok(more)
     }
 }
