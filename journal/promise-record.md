@@ -370,3 +370,53 @@ In an earlier run of that seed three paused verifiers had ended together, with n
 | a slow cheater in an overload, one run on two cores | No promise broke, but `detection` is `null`, where the case wants `true`. The cheater altered 518 of 7,730 hops and 11 answers, and was never flagged. It never carried 2,000 requests, since [most of its hops had been given up](given-up-attempts.md). |
 
 **Not recorded:** SmolLM2, a power cut of a trusted node that drops unsynced writes, `campaign.py`, `labels.py`, and the tests in `named.py`.
+
+## At c80b8726, after the last fixes
+
+Four runs on new seeds, made independently, two at a time on four cores each, once each and with no check changed, saw 25,427 requests and 572 faults. The list's tables have the commands.
+None showed a wrong answer from an honest route, a flag on anybody honest, a lost verdict, a taint that was taken back, or a label without a majority.
+
+| seed | requests | faults | its cores idle | the machine's load, on 32 cores | what broke |
+| --- | --- | --- | --- | --- | --- |
+| 4601, stand-in | 7,855 | 192 | 47% | 32 to 111 | **2**, for 7 answers |
+| 4602, tiny | 1,750 | 153 | 37% | 20 to 111 | **1**, once in 213 checks |
+| 4603, stand-in, nobody cheats | 8,017 | 67 | 75% | 5 to 20 | nothing |
+| 4604, stand-in, hiding cheaters | 7,805 | 160 | 70% | 6 to 38 | nothing |
+
+1. **New, and open: a passed check was handed over `unverified`, with no reason** (R8). The ledger's leader had a full disk, and the gateway lost its lease for 0.4 s. The response left 5 ms before the lease came back, and look-ups said `checked` 70 ms later.
+   By reading, `await_check` had already read `checked` from the new leader, so it left `check` null. Then `label` lowered the answer for want of a lease. The label errs to the safe side. Whatever lowers it should give the reason too.
+2. **A mistake of the checker** (F3, F14), which is left as it is. Seven answers went from `checked` to `unverified`. They were given just before or during an outage, in which their gateway's key was replaced as a routine.
+   By reading, the new key signed their checks when they were first looked up, and that key was replaced as stolen about 10 s later. So nothing vouches for them, as F14 says. No answer that had been seen `checked` in the 12 s before that outage turned `unverified`.
+   `was_stolen` asks only about the key that gave the answer. It should also ask about the key under which `checked` was first shown.
+
+**What the checks allow, and was seen.**
+
+- In seeds 4602 and 4603 two honest neighbours lost power together, and were published as `stopped`, without blame. In 4603 one right answer, which they had served at that moment, was tainted.
+- In seed 4604 two wrong answers of a stopped pair ended `unverified`, which C5 grants.
+- In seed 4601 one wrong answer stayed `audited`. On its route was a cheater that alters 1% of its hops, had begun 7 s before, and was not flagged by the end. Promise 2 covers 5%.
+
+**The two cases,** once each, on two cores each, beside the first two runs.
+
+| case | result |
+| --- | --- |
+| a slow cheater in an overload | Holds: `detection` is `true`. It was flagged after 229 requests, and had altered 14 answers. Of 95,444 requests 52,857 were answered, with a median of 18.6 s. |
+| a power cut | Holds: of 254 earlier answers none turned `tainted` and 96 `unverified`, and none of 329 streams came in a lump. Eight volunteers were published as `stopped`. |
+
+**Changes to checkers and tests,** read independently of their authors.
+
+| commit | is it as strict? |
+| --- | --- |
+| 9837975b, 66a33d3e | Stricter. |
+| 9933a3ae | It changes no checker. |
+| 336bca7e | Yes. One test follows a log line that moved. The other takes the warning in a 503, which is all that promise 4 allows without a majority. |
+| e3a98e0d | Yes. It counts as real only a user's own prompt with tokens that this user was sent. No limit moved. |
+| 6a382e75 | Mostly stricter, but three excuses are wider than they need be, as follows. |
+
+- `may_refuse` now follows any restart, and goes on excusing a gateway that has caught up from its peer, if that peer then fails. Promise 4 does not. The four records were judged again with no excuse once a gateway had answered since its start, and nothing more broke.
+- An honest answer may be tainted if two neighbours failed in any way, now a pause too, and lost their hops at any later time. That excused only the one taint above, of 16,703 honest answers, and those two had really lost power.
+- A budget may be spent once more for each fault of a gateway, even a pause. The most that a budget of 12 requests was seen to serve was 17.
+
+`--plant` found 348 of the 349 errors that it had a place for in the four records. It missed that for H3 in seed 4602, as it once did in seed 724, so that run says little of H3's share of work. The cause was not looked for.
+
+**Not recorded:** an overload such as that of seed 4511, which so stays open; SmolLM2; pools in integers or on a GPU; a power cut of a trusted node that drops unsynced writes; `campaign.py`, `labels.py`, and the tests in `named.py`.
+No run put A5, A20 or G1 to the test.
