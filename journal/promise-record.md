@@ -383,7 +383,7 @@ None showed a wrong answer from an honest route, a flag on anybody honest, a los
 | 4603, stand-in, nobody cheats | 8,017 | 67 | 75% | 5 to 20 | nothing |
 | 4604, stand-in, hiding cheaters | 7,805 | 160 | 70% | 6 to 38 | nothing |
 
-1. **New, and open: a passed check was handed over `unverified`, with no reason** (R8). The ledger's leader had a full disk, and the gateway lost its lease for 0.4 s. The response left 5 ms before the lease came back, and look-ups said `checked` 70 ms later.
+1. **New: a passed check was handed over `unverified`, with no reason** (R8). The ledger's leader had a full disk, and the gateway lost its lease for 0.4 s. The response left 5 ms before the lease came back, and look-ups said `checked` 70 ms later. The response now gives the reason (`explain_check`). That came after this record, and has only a unit test.
    By reading, `await_check` had already read `checked` from the new leader, so it left `check` null. Then `label` lowered the answer for want of a lease. The label errs to the safe side. Whatever lowers it should give the reason too.
 2. **A mistake of the checker** (F3, F14), which is left as it is. Seven answers went from `checked` to `unverified`. They were given just before or during an outage, in which their gateway's key was replaced as a routine.
    By reading, the new key signed their checks when they were first looked up, and that key was replaced as stolen about 10 s later. So nothing vouches for them, as F14 says. No answer that had been seen `checked` in the 12 s before that outage turned `unverified`.
