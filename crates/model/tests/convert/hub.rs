@@ -158,7 +158,7 @@ fn what_is_not_understood_is_refused_by_name() {
             json!({"type": "Lowercase"}),
             "tokenizer.json is of a kind",
         ),
-        (index, "weight_map", json!({"a": "../other"}), "in another folder"),
+        (index, "weight_map", json!({"a": "../convert"}), "in another folder"),
         (
             index,
             "weight_map",
