@@ -129,7 +129,11 @@ def test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints(pool):
 
     pool.kill("gateway:0")
     assert other.status(bad, pool.ada) == "tainted"
-    assert other.call("GET", f"/v1/receipts/{fine['receipt']}", pool.ada).status_code == 503
+    # If it was drawn, the ledger has its passed check. Only its own gateway can call it `audited`.
+    if before == "checked":
+        assert other.status(fine, pool.ada) == "checked"
+    else:
+        assert other.call("GET", f"/v1/receipts/{fine['receipt']}", pool.ada).status_code == 503
     assert not other.get("/v1/tainted", pool.ada)["complete"]
     pool.restart("gateway:0")
     assert [own.status(answer, pool.ada) for answer in (fine, bad)] == [before, "tainted"]
