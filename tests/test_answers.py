@@ -172,4 +172,5 @@ def test_without_a_majority_look_ups_are_refused_with_a_warning_of_each_taint_an
     assert not listed["complete"] and {it["current"] for it in listed["answers"]} == {False}
     pool.restart("verifier:0", "verifier:1")
     said = [eventually(lambda: look(pool.gateways[0], it), "it resumes unaided").json()["status"] for it in (pool.bad[-1], answer, checked)]
-    assert said == ["tainted", "unverified", "checked"]
+    # The outage's answer may have been drawn, and its passed check is committed now. It is never `audited`.
+    assert said in (["tainted", "unverified", "checked"], ["tainted", "checked", "checked"])
