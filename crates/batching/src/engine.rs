@@ -5,12 +5,9 @@
 //!
 //! Invariant: a device that finds its memory damaged ends the process, which loads it anew when it starts again.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use hearthmesh_exact::{BLOCK, Device, DeviceError, PAGE_ROWS, Rows, Stage, StageKernel};
+use hearthmesh_exact::{Device, DeviceError, PAGE_ROWS, Rows, Stage, StageKernel};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::{Keeping, Scheduler, Step, StepError, StepId};
@@ -57,6 +54,11 @@ impl Engine {
         self.pages * PAGE_ROWS
     }
 
+    /// The values in a row.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
     /// A name that no other session has.
     pub fn new_session(&self) -> u64 {
         self.next_session.fetch_add(1, Relaxed)
@@ -67,6 +69,16 @@ impl Engine {
         let mut state = self.state.lock();
         let ids: Vec<_> = steps.into_iter().map(|it| state.scheduler.handle_step(it)).collect();
         ids.into_iter().map(|id| self.finish(&mut state, id)).collect()
+    }
+
+    /// As [`Scheduler::handle_fork`]. Nothing is copied, and the device checks the pages at each use as ever.
+    pub fn fork(&self, source: u64, new: u64, rows: usize, keeping: Keeping) -> usize {
+        self.state.lock().scheduler.handle_fork(source, new, rows, keeping)
+    }
+
+    /// As [`Scheduler::resumes_at`]. A spare session may lose its pages at any time after.
+    pub fn resumes_at(&self, session: u64, wanted: usize) -> usize {
+        self.state.lock().scheduler.resumes_at(session, wanted)
     }
 
     /// Frees a session's pages, if it has any.
@@ -94,54 +106,5 @@ impl Engine {
             state.kernel = Some(kernel);
             self.batch_ended.notify_all();
         }
-    }
-}
-
-/// A [spare](Keeping::Spare) session that keeps its input, and so outlives the loss of its pages.
-pub struct Transcript {
-    engine: Arc<Engine>,
-    session: u64,
-    input: Rows,
-}
-
-impl Transcript {
-    /// With no rows yet.
-    pub fn new(engine: Arc<Engine>) -> Self {
-        Self { session: engine.new_session(), input: Rows::new(engine.width), engine }
-    }
-
-    /// Its rows so far, which is the position of the next.
-    pub fn rows(&self) -> usize {
-        self.input.count()
-    }
-
-    /// Forgets all but the first `rows` rows. Its next step gives their pages back.
-    pub fn truncate(&mut self, rows: usize) {
-        self.input.values.truncate(rows * self.input.width);
-        self.input.scales.truncate(rows * self.input.width / BLOCK);
-    }
-
-    /// The output for `input`, which replaces all rows from `position` on. Blocks.
-    pub fn forward(&mut self, position: usize, input: Rows) -> Result<Rows, StepError> {
-        assert!(position <= self.rows(), "a gap in a transcript");
-        self.truncate(position);
-        self.input.append(&input);
-        match self.step(position, input) {
-            Err(StepError::MissingRows) => {
-                Ok(self.step(0, self.input.clone())?.slice(position..self.rows()))
-            }
-            output => output,
-        }
-    }
-
-    fn step(&self, position: usize, input: Rows) -> Result<Rows, StepError> {
-        let step = Step { session: self.session, position, input, keeping: Keeping::Spare };
-        self.engine.run(vec![step]).remove(0)
-    }
-}
-
-impl Drop for Transcript {
-    fn drop(&mut self) {
-        self.engine.close(self.session);
     }
 }

@@ -6,12 +6,15 @@
 
 mod engine;
 mod floats;
+mod pages;
 mod scheduler;
+mod transcript;
 mod twice;
 
 pub use self::{
-    engine::{Engine, Transcript},
+    engine::Engine,
     floats::to_rows,
     scheduler::{Batch, Keeping, Scheduler, Step, StepError, StepId},
+    transcript::Transcript,
     twice::Twice,
 };

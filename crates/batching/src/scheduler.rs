@@ -1,14 +1,21 @@
 //! Which session has which pages of the KV cache, and which rows are computed next.
 //!
 //! Invariants:
-//! - A page belongs to one session at most, and a session has no more pages than its rows fill.
+//! - A page that several sessions have is full, and none of them writes to it.
+//! - A session has no more pages than its rows fill.
 //! - A step has all its pages before its first row is computed, so a step that has begun ends.
 //! - A step waits for pages only while another is being computed, so none waits for ever.
 //! - Every batch takes the tokens that wait, and some rows of a prompt if one does.
+//! - Steps with a deadline get pages and rows first, the earliest first. The others still get a few rows.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Instant,
+};
 
 use hearthmesh_exact::{Chunk, DeviceError, PAGE_ROWS, Rows};
+
+use crate::pages::Pages;
 
 /// A step with no more rows left is a token with its guesses, for which somebody waits in mid-stream.
 const TOKEN_ROWS: usize = 8;
@@ -17,6 +24,8 @@ const BATCH_TOKEN_ROWS: usize = 512;
 /// The most rows of prompts in a batch: alone, and beside tokens, which they would hold up.
 const BATCH_PROMPT_ROWS: usize = 256;
 const MIXED_PROMPT_ROWS: usize = 64;
+/// The most rows without a deadline beside rows with one. So few cost little once the weights are being read.
+const YIELDING_ROWS: usize = 4;
 /// A step that lacks at most one part in so many of the pages may overtake those that wait for more.
 const OVERTAKING_PART: usize = 32;
 
@@ -31,6 +40,20 @@ pub struct Step {
     pub input: Rows,
     /// How the session holds its pages.
     pub keeping: Keeping,
+    /// When its output is needed. That only sets the order, so a late step is computed all the same.
+    pub deadline: Option<Instant>,
+}
+
+impl Step {
+    /// Sorts steps into the order in which they are served.
+    fn rank(&self) -> (bool, Option<Instant>) {
+        (self.deadline.is_none(), self.deadline)
+    }
+
+    /// The pages that its session fills once it is done.
+    fn pages(&self) -> usize {
+        (self.position + self.input.count()).div_ceil(PAGE_ROWS)
+    }
 }
 
 /// What happens when the KV cache is short of pages.
@@ -39,14 +62,15 @@ pub enum Keeping {
     /// The session keeps its pages until it is closed, and a step that finds too few is refused. For a
     /// volunteer, whose gateway has other routes.
     Firm,
-    /// Its steps wait for pages, and between them it may lose its own. For whoever can send its rows again.
+    /// Its steps wait for pages, and between them it may lose its own, last of all if its latest step had a
+    /// deadline. For whoever can send its rows again.
     Spare,
 }
 
 /// Why a step has no output.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StepError {
-    /// It does not follow on from what the cache holds.
+    /// It does not follow on from what the cache holds, or starts inside a page that its session shares.
     #[error("earlier rows of the session are missing")]
     MissingRows,
     /// There are too few pages for it. Its session is as it was.
@@ -78,16 +102,14 @@ struct Part {
 /// The sessions of one stage. One batch at most may be under way.
 pub struct Scheduler {
     width: usize,
-    pages: usize,
-    /// The lowest go first, so that a device need never touch the memory of the rest.
-    free: BTreeSet<u32>,
+    pages: Pages,
     sessions: HashMap<u64, Session>,
     /// Steps that lack pages, the oldest first.
     waiting: VecDeque<(StepId, Step)>,
     /// Steps that have theirs, in the order in which they get rows computed.
     running: VecDeque<Running>,
     results: HashMap<StepId, Result<Rows, StepError>>,
-    next: StepId,
+    latest: StepId,
 }
 
 struct Session {
@@ -96,6 +118,7 @@ struct Session {
     rows: usize,
     keeping: Keeping,
     latest: StepId,
+    had_deadline: bool,
     is_running: bool,
 }
 
@@ -125,26 +148,52 @@ impl Scheduler {
     pub fn new(width: usize, pages: usize) -> Self {
         Self {
             width,
-            pages,
-            free: (0..pages as u32).collect(),
+            pages: Pages::new(pages),
             sessions: HashMap::new(),
             waiting: VecDeque::new(),
             running: VecDeque::new(),
             results: HashMap::new(),
-            next: StepId(0),
+            latest: StepId(0),
         }
     }
 
     /// The pages that no session has.
     pub fn free_pages(&self) -> usize {
-        self.free.len()
+        self.pages.free()
+    }
+
+    /// The highest position, up to `wanted`, at which the next step of `session` can start.
+    pub fn resumes_at(&self, session: u64, wanted: usize) -> usize {
+        let Some(session) = self.sessions.get(&session) else { return 0 };
+        let position = wanted.min(session.rows);
+        let page = session.pages.get(position / PAGE_ROWS);
+        let is_shared = page.is_some_and(|page| self.pages.holders(*page) > 1);
+        if is_shared { position - position % PAGE_ROWS } else { position }
+    }
+
+    /// Starts the session `new` with the first `rows` rows of `source`, as far as those are computed and fill
+    /// whole pages, which the two then share. Gives the rows that it got.
+    pub fn handle_fork(&mut self, source: u64, new: u64, rows: usize, keeping: Keeping) -> usize {
+        assert_ne!(source, new, "a fork of a session onto itself");
+        self.handle_close(new);
+        let latest = self.next_id();
+        let Some(session) = self.sessions.get_mut(&source) else { return 0 };
+        // To be forked is to be used, so a popular prefix is kept.
+        session.latest = latest;
+        let running = self.running.iter().find(|it| it.step.session == source);
+        let computed = running.map_or(session.rows, |it| it.step.position + it.output.count());
+        let pages = session.pages[..rows.min(computed) / PAGE_ROWS].to_vec();
+        self.pages.share(&pages);
+        let (rows, had_deadline) = (pages.len() * PAGE_ROWS, session.had_deadline);
+        let fork = Session { pages, rows, keeping, latest, had_deadline, is_running: false };
+        self.sessions.insert(new, fork);
+        rows
     }
 
     /// Queues a step.
     pub fn handle_step(&mut self, step: Step) -> StepId {
         assert!(step.input.width == self.width && step.input.count() > 0, "a misshapen step");
-        let id = self.next;
-        self.next.0 += 1;
+        let id = self.next_id();
         self.waiting.push_back((id, step));
         id
     }
@@ -157,13 +206,24 @@ impl Scheduler {
     /// What to compute next. If there is nothing, every step has its result.
     pub fn poll_batch(&mut self) -> Option<Batch> {
         self.start_waiting();
-        let has_tokens = self.running.iter().any(|it| it.rows_left() <= TOKEN_ROWS);
+        self.running.make_contiguous().sort_by_key(|it| it.step.rank());
+        let has_deadline = self.running.front()?.step.deadline.is_some();
+        let mut foremost =
+            self.running.iter().filter(|it| it.step.deadline.is_some() == has_deadline);
+        let has_tokens = foremost.any(|it| it.rows_left() <= TOKEN_ROWS);
+        let mut yielding_room = YIELDING_ROWS;
         let mut token_room = BATCH_TOKEN_ROWS;
         let mut prompt_room = if has_tokens { MIXED_PROMPT_ROWS } else { BATCH_PROMPT_ROWS };
         let mut batch = Batch { parts: Vec::new(), input: Rows::new(self.width) };
         for running @ Running { id, step, output } in &self.running {
             let (done, left) = (output.count(), running.rows_left());
-            let room = if left <= TOKEN_ROWS { &mut token_room } else { &mut prompt_room };
+            let room = if has_deadline && step.deadline.is_none() {
+                &mut yielding_room
+            } else if left <= TOKEN_ROWS {
+                &mut token_room
+            } else {
+                &mut prompt_room
+            };
             let rows = left.min(*room);
             if rows > 0 {
                 *room -= rows;
@@ -196,6 +256,11 @@ impl Scheduler {
         self.results.remove(&step)
     }
 
+    fn next_id(&mut self) -> StepId {
+        self.latest.0 += 1;
+        self.latest
+    }
+
     /// Adds to the output of the running step `at` that place. If it has more to do, others come first.
     fn advance(&mut self, at: usize, output: &Rows) {
         let mut running = self.running.remove(at).expect("it was just found");
@@ -208,25 +273,25 @@ impl Scheduler {
     }
 
     fn end(&mut self, session: u64, why: StepError) {
-        self.free.extend(self.sessions.remove(&session).into_iter().flat_map(|it| it.pages));
+        self.pages.release(self.sessions.remove(&session).into_iter().flat_map(|it| it.pages));
         if let Some(at) = self.running.iter().position(|it| it.step.session == session) {
             self.results.extend(self.running.remove(at).map(|it| (it.id, Err(why))));
         }
     }
 
     fn start_waiting(&mut self) {
+        self.waiting.make_contiguous().sort_by_key(|(_, step)| step.rank());
         for (id, step) in std::mem::take(&mut self.waiting) {
-            let session = self.sessions.get(&step.session);
-            if step.position > session.map_or(0, |it| it.rows)
-                || session.is_some_and(|it| it.is_running)
+            if self.resumes_at(step.session, step.position) < step.position
+                || self.sessions.get(&step.session).is_some_and(|it| it.is_running)
             {
                 self.results.insert(id, Err(StepError::MissingRows));
                 continue;
             }
-            let lacking = pages_of(&step).saturating_sub(session.map_or(0, |it| it.pages.len()));
+            let lacking = self.lacking(&step);
             let may_wait = step.keeping == Keeping::Spare && !self.running.is_empty();
-            let is_its_turn = self.waiting.is_empty() || lacking * OVERTAKING_PART <= self.pages;
-            if (is_its_turn || !may_wait) && self.free_up(lacking, step.session) {
+            if (!may_wait || self.is_turn_of(&step, lacking)) && self.free_up(lacking, step.session)
+            {
                 self.start(id, step);
             } else if may_wait {
                 self.waiting.push_back((id, step));
@@ -236,43 +301,69 @@ impl Scheduler {
         }
     }
 
+    /// The free pages that `step` takes. Those that it rewinds over serve again, unless they are shared.
+    fn lacking(&self, step: &Step) -> usize {
+        let pages = self.sessions.get(&step.session).map_or(&[][..], |it| &it.pages);
+        let (kept, rewound) = pages.split_at(step.position.div_ceil(PAGE_ROWS));
+        let own = rewound.iter().filter(|page| self.pages.holders(**page) == 1).count();
+        step.pages().saturating_sub(kept.len() + own)
+    }
+
+    /// Whether a spare `step` may take the pages that it is `lacking` while others run or wait.
+    fn is_turn_of(&self, step: &Step, lacking: usize) -> bool {
+        if lacking * OVERTAKING_PART <= self.pages.count() && step.input.count() <= TOKEN_ROWS {
+            return true;
+        }
+        // Running steps cannot lose their pages, so half of the cache is left for those with a deadline.
+        let unhurried = self.running.iter().filter(|it| it.step.deadline.is_none());
+        let taken: usize = unhurried.map(|it| it.step.pages()).sum();
+        let leaves_room =
+            step.deadline.is_some() || taken == 0 || 2 * (taken + lacking) <= self.pages.count();
+        leaves_room && (self.waiting.is_empty() || lacking * OVERTAKING_PART <= self.pages.count())
+    }
+
     /// Whether so many `pages` are free, if need be once spare sessions other than `own` have lost theirs.
-    /// Those that have rested longest go first, and none goes in vain.
+    /// Those that have rested longest go first, and none goes unless that makes enough room.
     fn free_up(&mut self, pages: usize, own: u64) -> bool {
-        if self.free.len() >= pages {
+        let mut free = self.pages.free();
+        if free >= pages {
             return true;
         }
         let resting = self.sessions.iter().filter(|(number, it)| {
             it.keeping == Keeping::Spare && !it.is_running && **number != own
         });
-        let mut resting: Vec<_> =
-            resting.map(|(number, it)| (it.latest, *number, it.pages.len())).collect();
-        if self.free.len() + resting.iter().map(|(.., pages)| pages).sum::<usize>() < pages {
-            return false;
-        }
-        resting.sort_unstable();
-        for (_, session, _) in resting {
-            if self.free.len() < pages {
-                self.handle_close(session);
+        let mut resting = Vec::from_iter(resting);
+        resting.sort_unstable_by_key(|(number, it)| (it.had_deadline, it.latest, **number));
+        let (mut releases, mut losers) = (HashMap::<u32, u32>::new(), Vec::new());
+        for (number, session) in resting {
+            losers.push(*number);
+            for page in &session.pages {
+                let releases = releases.entry(*page).or_default();
+                *releases += 1;
+                free += usize::from(*releases == self.pages.holders(*page));
+            }
+            if free >= pages {
+                losers.into_iter().for_each(|session| self.handle_close(session));
+                return true;
             }
         }
-        true
+        false
     }
 
     /// Gives the session of `step` just the pages that it needs, which must be free.
     fn start(&mut self, id: StepId, step: Step) {
         let mut pages = self.sessions.remove(&step.session).map_or(Vec::new(), |it| it.pages);
-        let needed = pages_of(&step);
-        self.free.extend(pages.drain(needed.min(pages.len())..));
-        pages.resize_with(needed, || self.free.pop_first().expect("they were freed"));
-        let rows = step.position + step.input.count();
-        let session = Session { pages, rows, keeping: step.keeping, latest: id, is_running: true };
+        self.pages.release(pages.drain(step.position.div_ceil(PAGE_ROWS)..));
+        pages.resize_with(step.pages(), || self.pages.take());
+        let session = Session {
+            pages,
+            rows: step.position + step.input.count(),
+            keeping: step.keeping,
+            latest: id,
+            had_deadline: step.deadline.is_some(),
+            is_running: true,
+        };
         self.sessions.insert(step.session, session);
         self.running.push_back(Running { id, step, output: Rows::new(self.width) });
     }
-}
-
-/// The pages that its session fills once it is done.
-fn pages_of(step: &Step) -> usize {
-    (step.position + step.input.count()).div_ceil(PAGE_ROWS)
 }

@@ -8,6 +8,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread,
+    time::{Duration, Instant},
 };
 
 use hearthmesh_batching::{
@@ -34,7 +35,7 @@ fn small_stage(samples: &mut Samples) -> Stage {
 
 fn firm(session: u64, position: usize, rows: usize) -> Step {
     let input = Samples::new(session).plain_rows(WIDTH, rows);
-    Step { session, position, input, keeping: Keeping::Firm }
+    Step { session, position, input, keeping: Keeping::Firm, deadline: None }
 }
 
 /// Runs a batch on a kernel that changes nothing, and gives its chunks' sizes.
@@ -69,7 +70,8 @@ fn steps_rewinds_and_closings_in_any_order_give_the_definitions_bits() {
                 let (input, mut all) =
                     (samples.hostile_rows(width, rows), known.slice(0..position));
                 all.append(&input);
-                let step = Step { session, position, input, keeping: Keeping::Firm };
+                let step =
+                    Step { session, position, input, keeping: Keeping::Firm, deadline: None };
                 place.insert((scheduler.handle_step(step), position, all));
             }
             if samples.0.random_bool(0.5)
@@ -157,6 +159,82 @@ fn threads_whose_transcripts_take_each_others_pages_all_get_the_definitions_bits
         }
     };
     thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || check(seed))));
+}
+
+#[test]
+fn steps_with_a_deadline_go_first_the_earliest_first_and_starve_nobody() {
+    let now = Instant::now();
+    let due = |session, rows, seconds| Step {
+        deadline: Some(now + Duration::from_secs(seconds)),
+        ..firm(session, 0, rows)
+    };
+    let mut scheduler = Scheduler::new(WIDTH, 100);
+    for step in [firm(1, 0, 1_000), due(2, 300, 2), due(3, 100, 1)] {
+        scheduler.handle_step(step);
+    }
+    assert_eq!(run_batch(&mut scheduler), [100, 156, 4]);
+    assert_eq!(run_batch(&mut scheduler), [144, 4]);
+    assert_eq!(run_batch(&mut scheduler), [256]);
+}
+
+#[test]
+fn a_step_with_a_deadline_finds_pages_at_once_and_its_session_keeps_them_longest() {
+    let spare = |session| Step { keeping: Keeping::Spare, ..firm(session, 0, 6 * PAGE_ROWS) };
+    let mut scheduler = Scheduler::new(WIDTH, 24);
+    (1..10).for_each(|session| _ = scheduler.handle_step(spare(session)));
+    run_batch(&mut scheduler);
+    scheduler.handle_step(Step { deadline: Some(Instant::now()), ..spare(10) });
+    assert_eq!(run_batch(&mut scheduler), [256, 4]);
+    while !run_batch(&mut scheduler).is_empty() {}
+    assert_eq!(scheduler.resumes_at(10, usize::MAX), 6 * PAGE_ROWS);
+}
+
+#[test]
+fn a_fork_takes_no_pages_and_the_last_session_to_have_one_frees_it() {
+    let mut scheduler = Scheduler::new(WIDTH, 10);
+    scheduler.handle_step(firm(1, 0, 300));
+    run_batch(&mut scheduler);
+    assert_eq!(scheduler.handle_fork(1, 2, 300, Keeping::Firm), 256, "what is computed so far");
+    assert_eq!(scheduler.handle_fork(1, 2, 150, Keeping::Firm), 128, "whole pages");
+    let inside = scheduler.handle_step(firm(2, 100, 1));
+    run_batch(&mut scheduler);
+    assert_eq!(scheduler.poll_result(inside), Some(Err(StepError::MissingRows)));
+    assert_eq!(scheduler.free_pages(), 5);
+    scheduler.handle_close(1);
+    assert_eq!(scheduler.free_pages(), 8);
+    scheduler.handle_close(2);
+    assert_eq!(scheduler.free_pages(), 10);
+}
+
+#[test]
+fn forks_that_go_on_rewind_end_and_lose_their_pages_all_get_the_definitions_bits() {
+    let mut shared_rows = 0;
+    for seed in 0..4 {
+        let mut samples = Samples::new(seed);
+        let stage = small_stage(&mut samples);
+        let engine = Arc::new(Engine::new(&cpu(), &stage, 8).unwrap());
+        let mut all = vec![(Transcript::new(engine), Rows::new(stage.shape.width))];
+        for _ in 0..40 {
+            let at = samples.0.random_range(0..all.len());
+            let (transcript, known) = &mut all[at];
+            let back = [0, 0, 1, known.count() % PAGE_ROWS, 70][samples.0.random_range(0..5)];
+            let position = known.count().saturating_sub(back).min(3 * PAGE_ROWS);
+            if samples.0.random_ratio(1, 3) {
+                let fork = (transcript.fork(position), known.slice(0..position));
+                shared_rows += fork.0.cached_rows();
+                all.insert(0, fork);
+                all.truncate(4);
+                continue;
+            }
+            let rows = [1, 70][samples.0.random_range(0..2)];
+            let input = samples.hostile_rows(stage.shape.width, rows);
+            *known = known.slice(0..position);
+            known.append(&input);
+            let expected = definition::run_stage(&stage, known).slice(position..known.count());
+            assert!(transcript.forward(position, input).unwrap() == expected, "seed {seed}");
+        }
+    }
+    assert!(shared_rows > 10 * PAGE_ROWS, "only {shared_rows} rows were shared");
 }
 
 #[test]

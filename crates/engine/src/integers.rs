@@ -38,7 +38,7 @@ impl Backend for Integers {
             }
             let input = to_rows(step.input.width(), step.input.unpack().values());
             let (position, keeping) = (step.position, Keeping::Firm);
-            hearthmesh_batching::Step { session, position, input, keeping }
+            hearthmesh_batching::Step { session, position, input, keeping, deadline: None }
         });
         let mut outputs = engine.run(fitting.collect()).into_iter();
         lone_sessions.into_iter().for_each(|session| engine.close(session));

@@ -1,7 +1,7 @@
 //! What the class `exact` means for one stage: the integer arithmetic if the model was converted, and
 //! otherwise the reference in `f32`. Whatever checks a hop in `exact` gets its bits here, and need not know which.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use hearthmesh_batching::{Transcript, to_rows};
 
@@ -57,6 +57,26 @@ impl ExactStage {
 }
 
 impl ExactSession {
+    /// Another with its first `rows` rows. In integers the two share the pages that those fill.
+    pub fn fork(&self, rows: usize) -> Self {
+        Self(match &self.0 {
+            Kept::Floats(layers, cache) => {
+                let mut cache = cache.clone();
+                cache.truncate(rows);
+                Kept::Floats(layers.clone(), cache)
+            }
+            Kept::Integers(transcript) => Kept::Integers(transcript.fork(rows)),
+        })
+    }
+
+    /// With a deadline, its further rows are computed ahead of those with a later one or with none.
+    /// Floats have no queue, so it changes nothing for them.
+    pub fn set_deadline(&mut self, deadline: Option<Instant>) {
+        if let Kept::Integers(transcript) = &mut self.0 {
+            transcript.set_deadline(deadline);
+        }
+    }
+
     /// Forgets all but the first `rows` rows.
     pub fn truncate(&mut self, rows: usize) {
         match &mut self.0 {
