@@ -240,6 +240,8 @@ pub(crate) struct Audits {
     pub(crate) claimed: StageSet,
     /// The hops that were recomputed, and passed.
     pub(crate) cleared: StageSet,
+    /// Those that were hits.
+    pub(crate) hits: StageSet,
     /// Its effect on the answer was tested, and passed.
     pub(crate) answer_passed: bool,
     pub(crate) is_tainted: bool,

@@ -705,11 +705,12 @@ impl Dispatcher {
             &mut self.attempts,
             &self.volunteers,
             (self.has_auditor, &self.holdings),
+            if self.was_auditing { self.outbox.acted_on() } else { u64::MAX },
         )?;
         let &Ended { ref departure, ended_after, audited, is_long, .. } =
             self.attempts.get(order.serial)?;
         let Departure { request, route, .. } = *departure;
-        if order.kind() != Kind::Due || !audited {
+        if order.kind() != Kind::Due || !audited || order.draw.is_some() {
             return Some(order);
         }
         if !departure.is_held(&self.volunteers) {
@@ -752,6 +753,17 @@ impl Dispatcher {
     /// An auditor says that these hops of those have passed.
     pub fn handle_passed(&mut self, passed: &[(RequestId, StageSet)]) {
         passed.iter().for_each(|(request, hops)| self.draws.handle_passed(*request, *hops));
+    }
+
+    /// An auditor has kept the job of one of those. Gives the hops to audit, unless that is needless or
+    /// has begun. It then has to come to [`end_takeover`](Self::end_takeover).
+    pub fn begin_takeover(&mut self, request: RequestId) -> Option<StageSet> {
+        self.draws.begin_takeover(request)
+    }
+
+    /// That audit has ended. The hops that have not `passed` are reported as erased.
+    pub fn end_takeover(&mut self, request: RequestId, passed: StageSet) {
+        self.draws.end_takeover(request, passed);
     }
 
     /// The attempts that an audit may yet ask for, however old they are.
@@ -831,11 +843,14 @@ impl Dispatcher {
         }
         findings.iter_mut().for_each(|findings| order.weigh_silence(attempt, findings));
         let erased = order.erased(attempt, findings.as_ref());
-        if order.draw.is_some() && (findings.is_some() || !erased.is_empty()) {
+        let sequel = findings.as_ref().and_then(|it| order.sequel(it));
+        let had_hit = !attempt.audits.hits.is_empty();
+        let decided = attempt.audits.cleared.union(attempt.audits.hits);
+        if order.draw.is_some() && sequel.is_none() && (findings.is_some() || !erased.is_empty()) {
             let doubted =
                 findings.iter().fold(erased, |all, it| all.union(it.hits()).union(it.unopened));
             let batch = if doubted.is_empty() { 0 } else { self.outbox.next_sequence() };
-            self.draws.close(order.serial, batch);
+            self.draws.close(order.serial, batch.max(attempt.audits.reported_in));
         }
         for stage in erased.iter() {
             let id = route[stage.position()];
@@ -848,13 +863,16 @@ impl Dispatcher {
         {
             self.write_off_one(order.serial);
         }
+        if let Some(sequel) = sequel {
+            self.queue.push(sequel, &mut self.attempts);
+        }
         if let Some(recheck) = findings.as_ref().and_then(|it| order.next_recheck(it)) {
             self.queue_recheck(now_ms, recheck);
         }
         let withheld = self.end_recheck(now_ms, order, findings.as_ref(), &mut conclusion);
 
         // A hit is price enough, and a route penalty would only delay the verdict.
-        let is_first = order.scope.due && order.cause != Cause::LookBack;
+        let is_first = order.scope.due && order.cause != Cause::LookBack && !had_hit;
         if is_first && findings.as_ref().is_none_or(|findings| findings.hits().is_empty()) {
             self.penalise_if_not_finite(now_ms, route, ending);
         }
@@ -862,10 +880,14 @@ impl Dispatcher {
             self.router.handle_success(&mut self.volunteers, route);
         }
         match findings {
-            Some(findings) => {
-                let is_whole = order.scope.answer && order.scope.hops == ran;
-                if is_first && is_whole && findings.late.is_empty() {
+            Some(mut findings) => {
+                let is_whole = order.scope.answer && order.scope.hops == ran && sequel.is_none();
+                if is_first && is_whole && findings.late.is_empty() && !findings.was_cached {
                     self.durations.handle_audit(rows, now_ms - ended_ms);
+                }
+                // A run through a route in `exact` may pass hops that were reported before.
+                if order.kind() != Kind::Recheck {
+                    findings.hops.retain(|hop| !decided.contains(hop.stage));
                 }
                 self.report_findings(now_ms, order, findings);
             }

@@ -143,6 +143,9 @@ fn to_gateway() -> Decoder {
 fn to_auditor() -> Decoder {
     let (all, input, dithers) = (StageSet::first(8), Some(tensor(Element::F32)), vec![1; 8]);
     let scope = Scope {
+        from_tokens: true,
+        owner: Some(7),
+        shared_rows: 64,
         hops: all,
         openers: all,
         due: true,
@@ -151,8 +154,12 @@ fn to_auditor() -> Decoder {
         witness: true,
         user: Some(1),
     };
-    let part =
-        Part { stages: 2..5, baton: vec![7; 40].into(), shown: Shown(vec![None, input.clone()]) };
+    let part = Part {
+        stages: 2..5,
+        baton: vec![7; 40].into(),
+        shown: Shown(vec![None, input.clone()]),
+        is_last: false,
+    };
     let job =
         AuditJob { trail: trail(), dithers, scope, part, answer_from: 0, input, output: None };
     let confirm = ToAuditor::Confirm(findings(0).hops.remove(0));

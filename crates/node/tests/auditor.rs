@@ -170,8 +170,11 @@ impl Rig {
                 ..job.clone()
             };
             let found;
-            (found, baton) = self.call(part).await.unwrap();
+            (found, PartEnd { baton, .. }) = self.call(part).await.unwrap();
             findings.append(found);
+            if job.scope.from_tokens && findings.taints() {
+                break;
+            }
         }
         findings
     }
@@ -211,6 +214,7 @@ impl Rig {
                 user: None,
                 patient: self.patient,
                 answer: true,
+                from_tokens: self.class == Class::Exact,
                 ..Scope::new(hops, hops, !self.patient)
             },
             part: Part { stages: 0..STAGES_DEFAULT, ..Part::default() },
@@ -392,7 +396,7 @@ async fn a_gateway_cannot_alter_a_baton_or_use_it_for_another_part() {
         part: Part { stages, baton, ..Part::default() },
         ..job.clone()
     };
-    let (_, baton) = rig.call(part(&job, 0..2, Bytes::new())).await.unwrap();
+    let (_, PartEnd { baton, .. }) = rig.call(part(&job, 0..2, Bytes::new())).await.unwrap();
     assert!(rig.call(part(&job, 2..4, baton.clone())).await.is_some());
     let mut altered = baton.to_vec();
     altered[60] ^= 1;
@@ -430,7 +434,7 @@ async fn signed_hashes_alone_show_who_altered_an_exact_route() {
             }
             let mut job = rig.job(&tensors);
             // Else an honest route would be cleared with no tensor asked for.
-            job.scope.answer = false;
+            (job.scope.answer, job.scope.from_tokens) = (false, false);
             let findings = rig.call(job).await.unwrap().0;
             // In a coarse class the two ends of a wrong stretch do not say who in it is to blame.
             let blamed = cheater.filter(|_| class == Class::Exact).and_then(Stage::at);
@@ -480,7 +484,7 @@ async fn those_in_exact_hide_nothing_even_where_two_auditors_meet() {
             rig.join(identity, Opening { input: None, output }).await;
         }
         let (mut job, silent) = (rig.job(&tensors), StageSet::at(1..STAGES_DEFAULT));
-        (job.scope.hops, job.scope.answer) = (silent, false);
+        (job.scope.hops, job.scope.answer, job.scope.from_tokens) = (silent, false, false);
         for findings in [rig.call(job.clone()).await.unwrap().0, rig.in_parts(&job).await] {
             assert_eq!(findings.hits(), cheater.and_then(Stage::at).into_iter().collect());
             assert_eq!(findings.cleared(), StageSet::at(1..cheater.unwrap_or(STAGES_DEFAULT)));
@@ -539,7 +543,8 @@ async fn an_auditor_vouches_for_the_hops_that_have_passed_and_for_no_other() {
     let (job, heir) = (rig.job(&tensors), rig.dial(rig.gateway.clone(), Opening::default()).await);
     let request = job.trail.ticket.request;
     let passed = async || -> Vec<(RequestId, StageSet)> {
-        decode(&heir.call(encode(&ToAuditor::Passed(vec![request])), LONG).await.unwrap()).unwrap()
+        let reply = heir.call(encode(&ToAuditor::Passed(vec![request])), LONG).await.unwrap();
+        decode::<Vouchers>(&reply).unwrap().passed
     };
     assert_eq!(passed().await, []);
     heir.call(encode(&ToAuditor::Audit(job.into())), LONG).await.unwrap();

@@ -58,7 +58,7 @@ pub struct Audit {
 /// An auditor's answer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
-    /// One for each hop asked about, in order of stage.
+    /// One for each hop asked about, in order of stage. An audit from tokens ends with its first hit.
     pub hops: Vec<Finding>,
     /// Those that were asked to open a hop that they must still hold, and did not. Never blame.
     pub unopened: StageSet,
@@ -72,6 +72,9 @@ pub struct Findings {
     pub attestations: Vec<Attestation>,
     /// The same on hops that are no hits. It publishes no stop without one: see [`Self::bears_on_stop`].
     pub witnessed: Vec<Attestation>,
+    /// Whether an auditor had the first rows in its cache. For the gateway's forecasts alone.
+    #[serde(skip)]
+    pub was_cached: bool,
 }
 
 /// An auditor's signature on one finding.
@@ -193,7 +196,17 @@ impl Outcome {
 impl Findings {
     /// Adds those of the next stages of the same audit.
     pub fn append(&mut self, later: Self) {
-        let Self { hops, unopened, withheld, late, divergence, attestations, witnessed } = later;
+        let Self {
+            hops,
+            unopened,
+            withheld,
+            late,
+            divergence,
+            attestations,
+            witnessed,
+            was_cached,
+        } = later;
+        self.was_cached |= was_cached;
         self.attestations.extend(attestations);
         self.witnessed.extend(witnessed);
         self.hops.extend(hops);

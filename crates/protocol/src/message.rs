@@ -229,8 +229,7 @@ pub enum ToAuditor {
     /// A gateway's regular call, with those of the last reply that it has saved. The reply is a
     /// `Vec<PublicKey>`: volunteers against whom something was found for a gateway that has since gone.
     Orphans(Vec<PublicKey>),
-    /// A gateway's call about the draws of one that has gone. The reply is a `Vec<(RequestId, StageSet)>`:
-    /// the hops of these attempts that have passed here.
+    /// A gateway's call about the draws of one that has gone. The reply is a [`Vouchers`].
     Passed(Vec<RequestId>),
     /// A gateway's call.
     Keeper(ToKeeper),
@@ -267,9 +266,26 @@ pub struct KeeperRun {
     pub has_caught_up: bool,
 }
 
-/// With the next part's [`Part::baton`]. None if the auditor could not reach any volunteer, which says
-/// nothing about those of the route.
-pub type AuditReply = Option<(Findings, Bytes)>;
+/// What an auditor knows of some attempts whose gateway has gone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Vouchers {
+    /// The hops that have passed here.
+    pub passed: Vec<(RequestId, StageSet)>,
+    /// Audits [from tokens](Scope::from_tokens) that began here and are not known to have passed.
+    pub jobs: Vec<AuditJob>,
+}
+
+/// None if the auditor could not reach any volunteer, which says nothing about those of the route.
+pub type AuditReply = Option<(Findings, PartEnd)>;
+
+/// What an auditor says of its [`Part`], beside its findings.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PartEnd {
+    /// The next part's [`Part::baton`].
+    pub baton: Bytes,
+    /// The first rows that it took from its cache of prefixes.
+    pub cached_rows: u32,
+}
 
 /// One auditor's share of an audit. The parts are done in order, from the first stage on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -280,6 +296,8 @@ pub struct Part {
     pub baton: Bytes,
     /// What another auditor has fetched. Each tensor counts only if it has the signed digest.
     pub shown: Shown,
+    /// Whether no part follows, so that no baton is needed.
+    pub is_last: bool,
 }
 
 /// Some of an attempt's tensors, by position, from the session's input on.
@@ -289,7 +307,7 @@ pub struct Shown(#[serde(deserialize_with = "at_most::<SHOWN_MAX, _, _>")] pub V
 const SHOWN_MAX: usize = STAGES_MAX + 1;
 
 /// Which hops of an attempt to recompute, and how to go about it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
     /// The hops to recompute.
     pub hops: StageSet,
@@ -305,12 +323,19 @@ pub struct Scope {
     pub witness: bool,
     /// Stands for the user in whose share of the auditor it waits, if it was asked for or is long.
     pub user: Option<u64>,
+    /// Whether the route was all in `exact`, and is to be recomputed from the session's input, with nobody
+    /// asked. The findings then end with the first hit, which may be of an earlier hop than `hops`.
+    pub from_tokens: bool,
+    /// Stands for the session's user. A cached prefix serves no other, or its timing would give a prompt away.
+    pub owner: Option<u64>,
+    /// The first rows that are a declared prefix, and so serve every user.
+    pub shared_rows: u32,
 }
 
 impl Scope {
     /// With the usual time to open.
     pub fn new(hops: StageSet, openers: StageSet, due: bool) -> Self {
-        Self { hops, openers, due, patient: false, answer: false, witness: false, user: None }
+        Self { hops, openers, due, ..Self::default() }
     }
 
     /// Whether it waits behind nothing that one user can pile up.

@@ -8,6 +8,7 @@ mod order;
 mod postponed;
 mod queue;
 mod recheck;
+mod sequel;
 
 pub(crate) use durations::Durations;
 pub use gathering::{Ask, Gathering};

@@ -41,6 +41,28 @@ struct Entry {
     is_offered: bool,
     /// Once its outcome is known, the batch that tells of it; 0 if none need.
     closed_by: Option<u64>,
+    takeover: Takeover,
+}
+
+/// How far this gateway is with auditing a draw that it has adopted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Takeover {
+    /// No auditor has come up with its job, so it has only a short time to be vouched for.
+    NotBegun,
+    /// It takes as long as an audit of the gateway's own would.
+    UnderWay,
+    Ended,
+}
+
+impl Entry {
+    fn new(draw: OpenDraw) -> Self {
+        let takeover = Takeover::NotBegun;
+        Self { draw, number: 0, since_ms: 0, is_offered: false, closed_by: None, takeover }
+    }
+
+    fn is_unvouched(&self) -> bool {
+        self.closed_by.is_none() && self.takeover == Takeover::NotBegun
+    }
 }
 
 impl OpenDraws {
@@ -48,8 +70,7 @@ impl OpenDraws {
     pub(crate) fn open(&mut self, serial: u64, draw: OpenDraw) -> u64 {
         self.count += 1;
         let number = self.count;
-        let entry = Entry { draw, number, since_ms: 0, is_offered: false, closed_by: None };
-        self.own.insert(serial, entry);
+        self.own.insert(serial, Entry { number, ..Entry::new(draw) });
         number
     }
 
@@ -82,14 +103,25 @@ impl OpenDraws {
         let mut known = FxHashSet::from_iter(self.all().map(|it| it.request));
         let room = ORPHANS_PER_GATEWAY_MAX - self.adopted.len();
         for &draw in orphans.iter().filter(|it| known.insert(it.request)).take(room) {
-            let entry =
-                Entry { draw, number: 0, since_ms: now_ms, is_offered: true, closed_by: None };
-            self.adopted.push(entry);
+            self.adopted.push(Entry { since_ms: now_ms, is_offered: true, ..Entry::new(draw) });
         }
     }
 
     pub(crate) fn unvouched(&self) -> impl Iterator<Item = RequestId> {
-        self.adopted.iter().filter(|it| it.closed_by.is_none()).map(|it| it.draw.request)
+        self.adopted.iter().filter(|it| it.is_unvouched()).map(|it| it.draw.request)
+    }
+
+    pub(crate) fn begin_takeover(&mut self, request: RequestId) -> Option<StageSet> {
+        let mut open = self.adopted.iter_mut().filter(|it| it.is_unvouched());
+        let entry = open.find(|it| it.draw.request == request && !it.draw.hops.is_empty())?;
+        entry.takeover = Takeover::UnderWay;
+        Some(entry.draw.hops)
+    }
+
+    pub(crate) fn end_takeover(&mut self, request: RequestId, passed: StageSet) {
+        for it in self.adopted.iter_mut().filter(|it| it.draw.request == request) {
+            (it.draw.hops, it.takeover) = (it.draw.hops.without(passed), Takeover::Ended);
+        }
     }
 
     pub(crate) fn handle_passed(&mut self, request: RequestId, passed: StageSet) {
@@ -113,7 +145,12 @@ impl OpenDraws {
         let adopted = self.adopted.iter_mut().map(|it| (it.since_ms + limit_ms, it));
         for (until_ms, it) in own.chain(adopted).filter(|(_, it)| it.closed_by.is_none()) {
             let OpenDraw { route, hops, .. } = it.draw;
-            if hops.is_empty() || now_ms >= until_ms {
+            let is_over = match it.takeover {
+                Takeover::NotBegun => now_ms >= until_ms,
+                Takeover::UnderWay => false,
+                Takeover::Ended => true,
+            };
+            if hops.is_empty() || is_over {
                 let erased = hops.iter().filter_map(|stage| route.get(stage.position()));
                 let erased = erased.copied().map(Report::Erased);
                 it.closed_by = Some(erased.fold(0, |_, report| outbox.push(now_ms, report)));

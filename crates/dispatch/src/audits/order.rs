@@ -1,7 +1,7 @@
 //! One audit of one attempt: what is asked for, and what its findings mean.
 //!
 //! Invariants:
-//! - No hop is recomputed twice, so none counts twice.
+//! - No hop is reported twice, so none counts twice.
 //! - A taint is final, so silence alone never taints here: it leads to a [recheck](super::rechecks).
 //!   Only the label waits for that. The holders are reported at once, and the attempt settles.
 //! - No volunteer can make a full check end with nothing said. If it does not show a tensor that it must
@@ -115,6 +115,7 @@ impl AuditOrder {
         }
         if let Some(findings) = findings {
             audits.cleared = audits.cleared.union(findings.cleared());
+            audits.hits = audits.hits.union(findings.hits());
             audits.unopened = audits.unopened.union(findings.unopened);
             audits.answer_passed |= findings.divergence.is_some() && !findings.moved_answer();
         }

@@ -95,15 +95,17 @@ impl Queue {
     }
 
     /// The next to start. Without an auditor, those that hold no attempt open wait for it to be back.
+    /// One that would ask about a hit waits until that has been `acted_on`.
     pub(crate) fn start(
         &mut self,
         attempts: &mut Log<Ended>,
         volunteers: &Volunteers,
         (has_auditor, holdings): (bool, &Holdings),
+        acted_on: u64,
     ) -> Option<AuditOrder> {
         let may_start = |kind: &Kind| has_auditor || !matches!(kind, Kind::Again | Kind::Older);
         for kind in KINDS.into_iter().filter(may_start) {
-            while let Some(mut order) = self.take_next(kind, attempts, holdings) {
+            while let Some(mut order) = self.take_next(kind, attempts, holdings, acted_on) {
                 let Some(attempt) = attempts.get_mut(order.serial) else { continue };
                 let flagged = || volunteers.flagged(&attempt.departure.route);
                 match kind {
@@ -118,6 +120,7 @@ impl Queue {
                     }
                     _ => {}
                 }
+                order.choose_way(attempt);
                 if kind == Kind::FullCheck || attempt.is_long {
                     order.scope.user = Some(attempt.departure.payload.user.unwrap_or_default());
                 }
@@ -135,6 +138,7 @@ impl Queue {
         kind: Kind,
         attempts: &Log<Ended>,
         holdings: &Holdings,
+        acted_on: u64,
     ) -> Option<AuditOrder> {
         let (waiting, under_way) =
             (&mut self.waiting[kind as usize], &self.under_way[kind as usize]);
@@ -151,13 +155,17 @@ impl Queue {
                 && own.clone().count() < FULL_CHECKS_FOR_ONE_USER_MAX
                 && holdings.has_room_beside(own.map(rows).sum(), all_rows(), rows(&order.serial))
         };
+        let is_ready = |order: &AuditOrder| {
+            attempts.get(order.serial).is_none_or(|attempt| !order.awaits_saving(attempt, acted_on))
+        };
         let place = match kind {
             Kind::FullCheck => waiting.iter().position(has_turn)?,
             Kind::Older => {
-                let next = rows(&waiting.front()?.serial);
-                holdings.has_room_beside(all_rows(), all_rows(), next).then_some(0)?
+                let place = waiting.iter().position(is_ready)?;
+                let next = rows(&waiting[place].serial);
+                holdings.has_room_beside(all_rows(), all_rows(), next).then_some(place)?
             }
-            _ => 0,
+            _ => waiting.iter().position(is_ready)?,
         };
         waiting.remove(place)
     }

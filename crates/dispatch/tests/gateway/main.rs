@@ -14,6 +14,7 @@ mod pool;
 mod power_cuts;
 mod quarantine;
 mod routing;
+mod sequels;
 mod sessions;
 mod settling;
 mod starving;

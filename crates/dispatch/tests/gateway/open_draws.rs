@@ -60,6 +60,24 @@ fn nothing_settles_behind_the_draw_of_a_gateway_that_has_gone_until_it_has_passe
 }
 
 #[test]
+fn a_draw_whose_job_an_auditor_has_kept_is_audited_by_its_heir_however_long_that_takes() {
+    for passed in [0, 3, 8] {
+        let (mut pool, _) = asked();
+        go_on(&mut pool, 1, 30);
+        let [request] = pool.gateways[1].unvouched()[..] else { panic!("nobody has the draw") };
+        assert_eq!(pool.gateways[1].begin_takeover(request), Some(StageSet::first(8)));
+        assert_eq!(pool.gateways[1].begin_takeover(request), None);
+        go_on(&mut pool, 1, 120);
+        assert!(!pool.gateways[1].has_urgent_report() && pool.gateways[1].finished_below() == 0);
+        pool.gateways[1].end_takeover(request, StageSet::first(passed));
+        go_on(&mut pool, 1, 3);
+        assert_eq!(save(&mut pool, 1), everyone()[passed..]);
+        go_on(&mut pool, 1, 5);
+        assert!(pool.gateways[1].finished_below() > 0);
+    }
+}
+
+#[test]
 fn a_busy_pool_gives_the_auditors_a_second_to_vouch_and_leaves_no_answer_unverified() {
     let (mut pool, _) = asked();
     let mut erased = Vec::new();

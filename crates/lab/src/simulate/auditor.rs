@@ -32,12 +32,12 @@ pub fn audit(
     scope: Scope,
     (gateway, holds_ends): (usize, bool),
 ) -> (u64, Findings) {
-    let mut gathering = Gathering::new(scope, attempt.ran, holds_ends, holds_ends);
-    // A route that is all `exact` is first recomputed from the gateway's own input, and then nobody is asked.
-    let is_all_exact = attempt.exact == StageSet::first(attempt.route.len());
-    if is_all_exact && scope.answer && attempt.alterations.is_empty() {
-        judge_by_hash(attempt, scope, &mut gathering);
+    // A language model's tokens are kept for as long as their attempt is remembered.
+    let has_input = holds_ends || pool.scenario.pool.model.is_some();
+    if scope.from_tokens && has_input {
+        return audit_from_tokens(pool, attempt, scope);
     }
+    let mut gathering = Gathering::new(scope, attempt.ran, has_input, holds_ends);
     let (mut asks, mut answers) = (gathering.first_asks(), Vec::new());
     let is_limited = pool.volunteers[attempt.route[0]].uplink.is_some();
     let bytes = 2 * u64::from(attempt.sent_rows) * pool.lines.row_bytes(Class::Exact) as u64;
@@ -76,10 +76,28 @@ pub fn audit(
     let seen = by_hash.union(shown.collect());
     let found = pool.meter.examine(attempt, &pool.volunteers.arithmetics(attempt), scope, seen);
     let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
-    pool.scorecard.report.hops.recomputed_by_trusted += seen.iter().count() as u64;
-    let rows = (seen.iter().count() * attempt.job.input.rows) as f64;
-    let work_us = (pool.meter.stock.stage_weights / WEIGHTS_PER_US * rows) as u64;
+    let work_us = recompute(pool, attempt, seen.iter().count());
     (AUDIT_US + waited_us + work_us, Findings { unopened, withheld, late, ..found })
+}
+
+/// Runs a route that is all `exact` from its first stage to its first hit, and asks nobody.
+fn audit_from_tokens(pool: &mut Pool, attempt: &Attempt, scope: Scope) -> (u64, Findings) {
+    let last = scope.hops.iter().last().filter(|_| !scope.answer);
+    let end = last.map_or(attempt.ran, |stage| stage.position() + 1);
+    let (run, arithmetics) = (StageSet::first(end), pool.volunteers.arithmetics(attempt));
+    let mut found = pool.meter.examine(attempt, &arithmetics, Scope { hops: run, ..scope }, run);
+    let hit = found.hits().iter().next();
+    let reached = hit.map_or(end, |stage| stage.position() + 1);
+    found.hops.truncate(reached);
+    found.hops.retain(|hop| scope.hops.contains(hop.stage) || hit == Some(hop.stage));
+    (AUDIT_US + recompute(pool, attempt, reached), found)
+}
+
+/// Counts so many `hops` as recomputed, and gives the time that takes.
+fn recompute(pool: &mut Pool, attempt: &Attempt, hops: usize) -> u64 {
+    pool.scorecard.report.hops.recomputed_by_trusted += hops as u64;
+    let rows = (hops * attempt.job.input.rows) as f64;
+    (pool.meter.stock.stage_weights / WEIGHTS_PER_US * rows) as u64
 }
 
 /// The hops in `exact` whose inputs are known. One that is right has the reference's output, which is then known too.

@@ -16,6 +16,8 @@ pub(super) struct Baton {
     pub residual: Option<Residual>,
     /// The last hop's output, if nobody showed it and it was worked out from its hash.
     pub inferred: Option<Tensor>,
+    /// In an audit from tokens, the last hop's output. All hops so far have the reference's hashes.
+    pub cleared: Option<Tensor>,
 }
 
 impl Baton {

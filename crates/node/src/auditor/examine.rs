@@ -7,36 +7,19 @@ use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Expected, Residual};
 use hearthmesh_model::{Class, Element, Matrix, Tensor};
 use hearthmesh_protocol::{
-    BadSignature, Digest, Finding, Findings, Outcome, Reading, Stage, Trail,
-    message::{AuditJob, AuditReply},
+    BadSignature, Finding, Findings, Outcome, Reading, Stage, Trail,
+    message::{AuditJob, AuditReply, PartEnd},
 };
 
 use super::{Auditor, baton::Baton, gather::Gathered};
 
 impl Auditor {
-    /// Clears a route that was all in `exact` from its input alone: the signed hashes are either the
-    /// reference's or they are not. None if one is not, and its tensors are needed as evidence.
-    pub(super) fn examine_hashes(&self, job: &AuditJob) -> AuditReply {
-        let (stages, baton) = (job.part.stages.clone(), Baton::open(&self.baton_key, job)?);
-        let mut expected = self.expected(job, job.input.as_ref(), baton.expected)?;
-        // From the part's input on, which an earlier part may have been unable to clear.
-        for position in stages.start.max(1)..=stages.end {
-            let right = Tensor::round(expected.tensor(position), Element::F32);
-            self.hops_recomputed.fetch_add(u64::from(position > stages.start), Relaxed);
-            (Digest::of(&right) == job.trail.signed_hops[position - 1].output).then_some(())?;
-        }
-        let clear = |stage| Finding { stage, outcome: Outcome::Within(Reading::default()) };
-        let hops = job.scope.hops.iter().map(clear).collect();
-        let baton = self.hand_on(job, Some(expected), Baton::default());
-        Some((Findings { hops, divergence: Some(0.0), ..Findings::default() }, baton))
-    }
-
     /// Recomputes the hops whose tensors were had, and tests the answer if that is asked for.
     pub(super) fn examine(&self, job: &AuditJob, mut gathered: Gathered) -> AuditReply {
         let mut findings = Findings::default();
         let (stages, own) = (self.node.pool.stages, job.part.stages.clone());
-        let Baton { expected, residual, inferred } = Baton::open(&self.baton_key, job)?;
-        if let Some(mut input) = inferred {
+        let Baton { expected, residual, inferred, cleared } = Baton::open(&self.baton_key, job)?;
+        if let Some(mut input) = inferred.or(cleared) {
             input.rewinds = job.trail.ticket.rewinds.clone();
             gathered.infer(own.start, input);
         }
@@ -87,7 +70,8 @@ impl Auditor {
         }
         let residual = last_error.filter(|it| it.0.position() + 1 == own.end).map(|it| it.1);
         let inferred = gathered.tensor(own.end).filter(|_| !has_last_output).cloned();
-        Some((findings, self.hand_on(job, expected, Baton { expected: None, residual, inferred })))
+        let baton = self.hand_on(job, expected, Baton { residual, inferred, ..Baton::default() });
+        Some((findings, PartEnd { baton, cached_rows: 0 }))
     }
 
     /// What the hashes alone say of a hop in `exact` that was not shown. Where all earlier hops are in
@@ -134,7 +118,7 @@ impl Auditor {
 
     /// Takes the run from tokens to the end of this part, if a later one needs it, and seals `baton`.
     fn hand_on(&self, job: &AuditJob, expected: Option<Expected>, mut baton: Baton) -> Bytes {
-        if job.part.stages.end == self.node.pool.stages {
+        if job.part.is_last || job.part.stages.end == self.node.pool.stages {
             return Bytes::new();
         }
         if let Some(mut expected) = expected.filter(|_| job.scope.answer) {

@@ -1,4 +1,4 @@
-//! The auditor: fetches the tensors of an attempt, and recomputes its hops.
+//! The auditor: recomputes the hops of an attempt, from its tokens or else from tensors that it fetches.
 //!
 //! It keeps nothing of its own, so a crash costs only the audits under way, which their gateway gives to
 //! another auditor. Long arithmetic runs off the runtime, so that it delays no ping.
@@ -9,7 +9,9 @@ mod attest;
 mod baton;
 mod cores;
 mod examine;
+mod from_tokens;
 mod gather;
+mod kept_jobs;
 mod memory;
 mod orphans;
 mod volunteers;
@@ -27,16 +29,17 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Reader};
 use hearthmesh_dispatch::Passes;
-use hearthmesh_model::{Class, Tensor};
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Attestation, Finding, Outcome, PublicKey, Stage, StageSet, Trail, decode, encode,
-    message::{AuditJob, AuditReply, Refusal, Shown, ToAuditor},
+    Attestation, Finding, Outcome, PublicKey, RequestId, Stage, StageSet, decode, encode,
+    message::{AuditJob, AuditReply, Refusal, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
 use parking_lot::Mutex;
 
 use self::{
     cores::{Cores, Lane},
+    kept_jobs::KeptJobs,
     memory::{Memory, arithmetic_bytes, tensor_bytes},
     orphans::Orphans,
     volunteers::Volunteers,
@@ -84,6 +87,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         spool_copies: SpoolCopies::start(&node.data_dir, node.pool.gateways.len())?,
         orphans: Orphans::default(),
         passes: Default::default(),
+        kept_jobs: Default::default(),
         started: Instant::now(),
         is_cut_off: AtomicBool::new(false),
         hops_recomputed: AtomicU64::new(0),
@@ -105,7 +109,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         ended = http::serve(node, http::monitoring(&node.keyring, auditor.clone())) => ended,
         never = node.keyring.follow_verifiers(endpoint, review) => never,
         () = node.keyring.keep_telling(|| volunteers.any(usize::MAX)) => Ok(()),
-        never = auditor.look_for_volunteers() => never,
+        never = auditor.keep_house() => never,
     }
 }
 
@@ -122,6 +126,7 @@ struct Auditor {
     spool_copies: SpoolCopies,
     orphans: Orphans,
     passes: Mutex<Passes>,
+    kept_jobs: Mutex<KeptJobs>,
     started: Instant,
     /// An audit has failed since no volunteer could be reached, and none has answered since.
     is_cut_off: AtomicBool,
@@ -130,17 +135,16 @@ struct Auditor {
 
 impl Auditor {
     async fn audit(self: Arc<Self>, job: Arc<AuditJob>) -> AuditReply {
-        let Trail { ticket, signed_hops } = &job.trail;
+        let ticket = &job.trail.ticket;
         let work = self.work(job.scope.hops.iter().count().max(1), ticket.rows as usize);
         let lane = if job.scope.is_prompt() { Lane::Due } else { Lane::Of(job.scope.user) };
         self.holds(&job.part.stages).then_some(())?;
         let (model, rows, own) = (&self.node.model, ticket.rows as usize, &job.part.stages);
         let arithmetic_bytes = arithmetic_bytes(model, (own.start, own.len()), rows);
-        let is_exact = ticket.route.iter().all(|it| it.class == Class::Exact);
-        if is_exact && job.scope.answer && signed_hops.len() == ticket.route.len() {
-            let (this, job) = (self.clone(), job.clone());
+        if job.scope.from_tokens {
+            let (this, job, work) = (self.clone(), job.clone(), self.work(own.len(), rows));
             let examine = move || {
-                let (findings, baton) = this.examine_hashes(&job)?;
+                let (findings, baton) = this.examine_from_tokens(&job)?;
                 Some((this.attest(&job, findings), baton))
             };
             let _room = self.memory.arithmetic.book(lane, arithmetic_bytes).await?;
@@ -160,6 +164,25 @@ impl Auditor {
         };
         let _room = self.memory.arithmetic.book(lane, arithmetic_bytes).await?;
         self.cores.run(work, lane, examine).await?
+    }
+
+    /// Audits for the gateway at the other end of `link`, and notes what others must know if that goes.
+    async fn audit_for(self: Arc<Self>, link: &Link, job: Arc<AuditJob>) -> AuditReply {
+        self.kept_jobs.lock().keep(&job);
+        let (found, end) = self.clone().audit(job.clone()).await?;
+        self.orphans.note(link, &job, &found);
+        if job.scope.due {
+            self.passes.lock().note(job.trail.ticket.request, found.cleared());
+        }
+        if job.part.is_last && found.cleared() == job.scope.hops {
+            self.kept_jobs.lock().forget(&job);
+        }
+        Some((found, end))
+    }
+
+    fn vouch_for(&self, requests: &[RequestId]) -> Vouchers {
+        let jobs = self.kept_jobs.lock().of(requests, self.node.pool.max_message_bytes(1));
+        Vouchers { passed: self.passes.lock().of(requests), jobs }
     }
 
     /// The tensors of a `job`, for an auditor that may have no way to their volunteers.
@@ -201,10 +224,11 @@ impl Auditor {
         self.cores.run(work, Lane::Of(user), output).await
     }
 
-    /// Finds out, for ever, when it is no longer cut off.
-    async fn look_for_volunteers(&self) -> ! {
+    /// For ever, lets go of old jobs, and finds out when it is no longer cut off.
+    async fn keep_house(&self) -> ! {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
+            self.kept_jobs.lock().tidy();
             if self.is_cut_off.load(Relaxed) && gather::reaches_any(&self.volunteers).await {
                 self.is_cut_off.store(false, Relaxed);
             }
@@ -267,12 +291,7 @@ impl Handler for LinkHandler {
             (ToAuditor::Audit(job), true) => {
                 let (auditor, link, job) = (auditor.clone(), link.clone(), Arc::from(job));
                 tokio::spawn(async move {
-                    let audited = auditor.clone().audit(Arc::clone(&job)).await;
-                    audited.iter().for_each(|(found, _)| auditor.orphans.note(&link, &job, found));
-                    if let Some((found, _)) = audited.as_ref().filter(|_| job.scope.due) {
-                        auditor.passes.lock().note(job.trail.ticket.request, found.cleared());
-                    }
-                    reply.send_or_close(encode(&audited));
+                    reply.send_or_close(encode(&auditor.audit_for(&link, job).await));
                 });
             }
             (ToAuditor::Fetch(job), true) => {
@@ -280,7 +299,7 @@ impl Handler for LinkHandler {
                 tokio::spawn(async move { reply.send_or_close(encode(&tensors.await)) });
             }
             (ToAuditor::Passed(requests), true) => {
-                reply.send(encode(&auditor.passes.lock().of(&requests)));
+                reply.send(encode(&auditor.vouch_for(&requests)));
             }
             (ToAuditor::Orphans(saved), true) => {
                 reply.send(encode(&auditor.orphans.hand_over(link, &saved)));

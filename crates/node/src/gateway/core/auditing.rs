@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use hearthmesh_dispatch::AuditOrder;
-use hearthmesh_protocol::{Finding, Outcome};
+use hearthmesh_protocol::{
+    Finding, Outcome, StageSet,
+    message::{Scope, Vouchers},
+};
 
 use super::{
     confirm, liveness,
@@ -15,6 +18,22 @@ use super::{
 const ABSENT_AFTER: Duration = Duration::from_secs(10);
 
 impl Core {
+    /// Takes what an auditor knows of the draws of gateways that have gone, and sees their audits through.
+    pub(super) fn take_vouchers(self: &Arc<Self>, Vouchers { passed, jobs }: Vouchers) {
+        let dispatcher = &mut self.lock().dispatcher;
+        dispatcher.handle_passed(&passed);
+        for mut job in jobs {
+            let (core, request) = (self.clone(), job.trail.ticket.request);
+            let Some(hops) = dispatcher.begin_takeover(request) else { continue };
+            job.scope = Scope { hops, answer: false, ..job.scope };
+            tokio::spawn(async move {
+                let found = core.auditors.audit((request.0[0].into(), &[]), &job).await;
+                let passed = found.map_or(StageSet::NONE, |(findings, _)| findings.cleared());
+                core.lock().dispatcher.end_takeover(request, passed);
+            });
+        }
+    }
+
     pub(super) fn audit(self: Arc<Self>, order: AuditOrder, job: Option<Job>) -> Work {
         Box::pin(async move {
             loop {

@@ -7,8 +7,8 @@ use futures::future::join_all;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
-    encode,
-    message::{AuditJob, Part, Scope, Shown, ToAuditor},
+    digest_of, encode,
+    message::{AuditJob, Part, PartEnd, Scope, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
@@ -43,6 +43,10 @@ const SHARE_WAIT_MAX: Duration = Duration::from_secs(1_800);
 /// So many others try for what one auditor was not shown. They have this long, and the time to show it.
 const FETCHERS_MAX: usize = 3;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A conversation is known by its user and so many of its first rows. A shorter one is in no cache.
+const CONVERSATION_ROWS: usize = 64;
+/// An auditor with so many calls under way counts as idle for a conversation that it may have cached.
+const CALLS_WORTH_A_CACHE: usize = 4;
 
 /// How an auditor's latest call ended, and when.
 #[derive(Clone, Copy)]
@@ -69,6 +73,24 @@ pub(super) struct Auditors {
 
 /// Where to begin looking for an auditor, and those to pass over.
 pub(super) type Among<'a> = (usize, &'a [usize]);
+
+/// Which of those that are ready gets a call.
+#[derive(Clone, Copy)]
+enum Choice {
+    LeastBusy,
+    /// The first, for the sake of its cache, unless it has over twice the calls of another and a few more.
+    First,
+}
+
+impl Choice {
+    /// What so many `calls` under way count for, at the auditor in this `place` of the round.
+    fn weigh(self, place: usize, calls: usize) -> usize {
+        match self {
+            Self::First if place == 0 => calls.saturating_sub(CALLS_WORTH_A_CACHE) / 2,
+            Self::First | Self::LeastBusy => calls,
+        }
+    }
+}
 
 impl Auditors {
     pub(super) fn new(endpoint: &Endpoint, node: &Trusted) -> Self {
@@ -179,16 +201,12 @@ impl Auditors {
         join_all((0..self.all.len()).map(adopt_from)).await;
     }
 
-    /// Asks every ready auditor which hops of these attempts have passed there.
-    pub(super) async fn ask_what_passed(
-        &self,
-        requests: Vec<RequestId>,
-        take: impl Fn(&[(RequestId, StageSet)]),
-    ) {
+    /// Asks every ready auditor what it knows of these attempts.
+    pub(super) async fn ask_what_passed(&self, requests: Vec<RequestId>, take: impl Fn(Vouchers)) {
         let call = encode(&ToAuditor::Passed(requests));
         let ask = async |(client, _): &(Client, _)| {
             let reply = client.call(call.clone(), PING_TIMEOUT).await;
-            take(&reply.and_then(|it| decode::<Vec<_>>(&it).ok()).unwrap_or_default());
+            take(reply.and_then(|it| decode(&it).ok()).unwrap_or_default());
         };
         join_all(self.all.iter().filter(|it| !it.1.borrow().is_empty()).map(ask)).await;
     }
@@ -202,8 +220,16 @@ impl Auditors {
         let (mut findings, mut baton) = (Findings::default(), Bytes::new());
         let (ran, mut start, mut seats) = (job.trail.signed_hops.len(), 0, Vec::new());
         let last = job.scope.hops.iter().last().filter(|_| !job.scope.answer);
-        while start < last.map_or(ran, |stage| stage.position() + 1) {
-            let call = |stages: Range<usize>| {
+        let (last_end, from_tokens) =
+            (last.map_or(ran, |it| it.position() + 1), job.scope.from_tokens);
+        let (among, choice) = match conversation(job) {
+            Some(turn) => ((turn, among.1), Choice::First),
+            None => (among, Choice::LeastBusy),
+        };
+        while start < last_end && (!from_tokens || findings.hits().is_empty()) {
+            let call = |held: Range<usize>| {
+                let stages = if from_tokens { start..held.end.min(last_end) } else { held };
+                let is_last = stages.end >= last_end;
                 let hops = job.scope.hops.intersection(StageSet::at(stages.clone()));
                 let answer = job.scope.answer && findings.hits().is_empty();
                 let shown = job.part.shown.0.iter().take(stages.end + 1).cloned().enumerate();
@@ -211,13 +237,14 @@ impl Auditors {
                 ToAuditor::Audit(Box::new(AuditJob {
                     scope: Scope { hops, answer, ..job.scope },
                     input: job.input.clone().filter(|_| start == 0),
-                    output: job.output.clone().filter(|_| stages.end >= ran),
-                    part: Part { stages, baton: baton.clone(), shown },
+                    output: job.output.clone().filter(|_| stages.end >= ran && !from_tokens),
+                    part: Part { stages, baton: baton.clone(), shown, is_last },
                     ..job.clone()
                 }))
             };
-            let ((found, next), end, seat) = self.ask(among, start, call).await?;
-            findings.append(found);
+            let ((found, PartEnd { baton: next, cached_rows }), end, seat) =
+                self.ask_by(choice, among, start, call).await?;
+            findings.append(Findings { was_cached: cached_rows > 0, ..found });
             seats.push(seat);
             (start, baton) = (end, next);
         }
@@ -266,6 +293,16 @@ impl Auditors {
     /// loses its calls by not answering pings, or by hanging.
     pub(super) async fn ask<T: DeserializeOwned>(
         &self,
+        among: Among<'_>,
+        start: usize,
+        call: impl Fn(Range<usize>) -> ToAuditor,
+    ) -> Option<(T, usize, usize)> {
+        self.ask_by(Choice::LeastBusy, among, start, call).await
+    }
+
+    async fn ask_by<T: DeserializeOwned>(
+        &self,
+        choice: Choice,
         (turn, except): Among<'_>,
         start: usize,
         call: impl Fn(Range<usize>) -> ToAuditor,
@@ -276,8 +313,10 @@ impl Auditors {
             let round =
                 round.filter(|(seat, it)| !except.contains(seat) && it.1.borrow().contains(first));
             // With equal shares, the slowest machine would set the pace of the whole pool.
-            let (seat, (client, ready)) =
-                round.min_by_key(|(seat, it)| (self.is_shunned(*seat), it.1.receiver_count()))?;
+            let (_, (seat, (client, ready))) =
+                round.enumerate().min_by_key(|(place, (seat, it))| {
+                    (self.is_shunned(*seat), choice.weigh(*place, it.1.receiver_count()))
+                })?;
             let mut held = ready.subscribe();
             let stages = held.borrow().run_from(start);
             let (message, is_prompt, work) = self.weigh(call(stages.clone()));
@@ -349,6 +388,16 @@ impl Auditors {
     fn is_shunned(&self, seat: usize) -> bool {
         matches!(self.latest.lock()[seat], Latest::Hung(at) if at.elapsed() < SHUNNED_FOR)
     }
+}
+
+/// The same number for every turn of a conversation, at every gateway. None if no auditor would cache it.
+fn conversation(job: &AuditJob) -> Option<usize> {
+    let is_cached = job.scope.from_tokens && !job.trail.ticket.is_only_step;
+    let (input, shared) =
+        (job.input.as_ref().filter(|_| is_cached)?, job.scope.shared_rows as usize);
+    let own = Tensor::join(std::slice::from_ref(input), shared..shared + CONVERSATION_ROWS)?;
+    let digest = digest_of("hearthmesh conversation", &(job.scope.owner, own.bytes()));
+    Some(u32::from_le_bytes(*digest.first_chunk()?) as usize)
 }
 
 /// A call that needs one of an auditor's threads, and gives it no work.

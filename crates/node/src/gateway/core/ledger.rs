@@ -251,7 +251,7 @@ impl Ledger {
             sleep(VOUCH_EVERY).await;
             let requests = self.core.lock().dispatcher.unvouched();
             if !requests.is_empty() {
-                let take = |passed: &[_]| self.core.lock().dispatcher.handle_passed(passed);
+                let take = |vouchers| self.core.take_vouchers(vouchers);
                 self.core.auditors.ask_what_passed(requests, take).await;
             }
         }

@@ -1,0 +1,97 @@
+//! Routes that are all in `exact`: audits from tokens, and the sequels that follow their hits.
+
+use hearthmesh_dispatch::{AuditOrder, Payload};
+use hearthmesh_protocol::{Finding, Findings, Outcome, Report, StageSet};
+
+use crate::pool::{CANARY, Pool, REAL, clean, hit, stage};
+
+/// A drawn attempt, whose audit has found a hit at stage 3.
+fn after_a_hit() -> Pool {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.attempt(0, Payload { exact: true, ..CANARY }).unwrap();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    assert!(order.scope.from_tokens);
+    pool.sync_all();
+    assert!(pool.gateways[0].handle_findings(0, &order, Some(up_to_hit(&order, 3))).tainted);
+    pool
+}
+
+fn up_to_hit(order: &AuditOrder, number: u8) -> Findings {
+    let (stage, mut hops) = (stage(number), clean(order).hops);
+    hops.retain(|hop| hop.stage < stage);
+    hops.push(Finding { stage, outcome: hit(stage) });
+    Findings { hops, ..Findings::default() }
+}
+
+/// Gives the findings that this has saved.
+fn save(pool: &mut Pool) -> Vec<Findings> {
+    let batch = pool.gateways[0].poll_batch(u64::MAX, 0).unwrap();
+    pool.gateways[0].handle_saved(batch.id, pool.roster.version);
+    (0..3).for_each(|_| pool.sync_all());
+    let findings = |it| if let Report::Audit(audit) = it { Some(audit.findings) } else { None };
+    batch.reports.into_iter().filter_map(findings).collect()
+}
+
+fn open_draws(pool: &mut Pool) -> usize {
+    pool.gateways[0].progress(pool.now_ms).1.draws.len()
+}
+
+#[test]
+fn the_stages_behind_a_hit_are_asked_only_once_it_is_saved_and_the_draw_stays_open_for_them() {
+    let mut pool = after_a_hit();
+    pool.sync_all();
+    assert!(pool.gateways[0].poll_audit().is_none());
+    assert_eq!(save(&mut pool)[0].hits(), StageSet::only(stage(3)));
+
+    let sequel = pool.gateways[0].poll_audit().unwrap();
+    let scope = sequel.scope;
+    assert!(scope.due && !scope.from_tokens && scope.hops == StageSet::at(3..8));
+    assert_eq!((open_draws(&mut pool), pool.gateways[0].finished_below()), (1, 0));
+    pool.gateways[0].handle_findings(0, &sequel, Some(clean(&sequel)));
+    assert_eq!(save(&mut pool)[0].cleared(), scope.hops);
+    assert_eq!((open_draws(&mut pool), pool.gateways[0].finished_below()), (0, 1));
+}
+
+#[test]
+fn a_sequel_does_not_wait_for_a_ledger_that_is_out_of_reach() {
+    let mut pool = after_a_hit();
+    assert!(!pool.gateways[0].is_auditing(10_000));
+    assert_eq!(pool.gateways[0].poll_audit().unwrap().scope.hops, StageSet::at(3..8));
+}
+
+#[test]
+fn whoever_hides_its_input_behind_a_hit_is_reported_and_asked_again() {
+    let mut pool = after_a_hit();
+    save(&mut pool);
+    let sequel = pool.gateways[0].poll_audit().unwrap();
+    let mut findings = clean(&sequel);
+    findings.hops[0].outcome = Outcome::Unseen;
+    findings.doubt_pair(stage(3), 8);
+    pool.gateways[0].handle_findings(0, &sequel, Some(findings));
+    assert_eq!(save(&mut pool)[0].unopened, StageSet::at(2..4));
+    let scope = pool.gateways[0].poll_audit().unwrap().scope;
+    assert!(scope.patient && !scope.from_tokens && scope.hops == StageSet::only(stage(4)));
+}
+
+#[test]
+fn a_look_back_asks_nobody_until_it_meets_an_earlier_hit_and_reports_no_hop_twice() {
+    let mut pool = Pool::new(1, 1, 1);
+    while !pool.smooth_attempt(Payload { exact: true, ..REAL }).1.is_empty() {}
+    (0..3).for_each(|_| pool.sync_all());
+    pool.attempt(0, Payload { exact: true, ..CANARY }).unwrap();
+    let drawn = pool.gateways[0].poll_audit().unwrap();
+    pool.gateways[0].handle_findings(0, &drawn, Some(up_to_hit(&drawn, 8)));
+
+    let look_back = pool.gateways[0].poll_audit().unwrap();
+    assert!(look_back.scope.from_tokens && look_back.scope.hops == StageSet::only(stage(8)));
+    pool.gateways[0].check_in_full(look_back.serial).unwrap();
+    let check = pool.gateways[0].poll_audit().unwrap();
+    assert!(check.scope.from_tokens);
+    for order in [look_back, check] {
+        assert!(pool.gateways[0].handle_findings(0, &order, Some(up_to_hit(&order, 2))).tainted);
+    }
+    let hits = save(&mut pool).into_iter().flat_map(|it| it.hits().iter());
+    assert_eq!(Vec::from_iter(hits), [stage(8), stage(2)]);
+    // Any of these can supply the last stage's input, by showing its own.
+    assert_eq!(pool.gateways[0].poll_audit().unwrap().scope.hops, StageSet::at(2..8));
+}

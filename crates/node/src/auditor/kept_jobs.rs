@@ -1,0 +1,73 @@
+//! The tokens and signed hashes of draws that may still be open. If their gateway goes, another takes them
+//! from here and sees the audits through, so that nobody's try has to be ended for an erased draw.
+//!
+//! Invariant: a job is given only to a gateway that names its attempt.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use hearthmesh_protocol::{RequestId, message::AuditJob};
+
+/// Beyond this the oldest are dropped.
+const BYTES_MAX: usize = 32 << 20;
+/// More than a job takes beside its input and its rewinds.
+const TRAIL_BYTES: usize = 8 << 10;
+/// Long after any gateway has taken a draw over.
+const KEPT_FOR: Duration = Duration::from_secs(600);
+
+/// Oldest first.
+#[derive(Default)]
+pub(super) struct KeptJobs {
+    jobs: VecDeque<(Instant, Arc<AuditJob>)>,
+    bytes: usize,
+}
+
+impl KeptJobs {
+    /// Keeps a `job` that has just come, if its draw can be decided from it alone.
+    pub(super) fn keep(&mut self, job: &Arc<AuditJob>) {
+        if job.scope.due && job.scope.from_tokens && job.input.is_some() {
+            self.bytes += size_bytes(job);
+            self.jobs.push_back((Instant::now(), job.clone()));
+            self.tidy();
+        }
+    }
+
+    /// Its last part has passed here, so the auditor can vouch for it.
+    pub(super) fn forget(&mut self, job: &Arc<AuditJob>) {
+        if let Some(at) = self.jobs.iter().rposition(|(_, it)| Arc::ptr_eq(it, job)) {
+            self.jobs.remove(at);
+            self.bytes -= size_bytes(job);
+        }
+    }
+
+    /// Drops what is too old or too much.
+    pub(super) fn tidy(&mut self) {
+        while let Some((_, job)) =
+            self.jobs.pop_front_if(|(at, _)| self.bytes > BYTES_MAX || at.elapsed() > KEPT_FOR)
+        {
+            self.bytes -= size_bytes(&job);
+        }
+    }
+
+    /// Those of `requests`: the first, and as many more as fit in `room_bytes`.
+    pub(super) fn of(&self, requests: &[RequestId], room_bytes: usize) -> Vec<AuditJob> {
+        let (mut wanted, mut bytes) = (HashSet::<_>::from_iter(requests), 0);
+        let all = self.jobs.iter().map(|(_, job)| &**job);
+        let fits = |job: &&AuditJob| {
+            bytes += size_bytes(job);
+            bytes <= room_bytes.max(size_bytes(job))
+        };
+        all.filter(|job| wanted.remove(&job.trail.ticket.request))
+            .take_while(fits)
+            .cloned()
+            .collect()
+    }
+}
+
+fn size_bytes(job: &AuditJob) -> usize {
+    let tensors = job.input.iter().chain(&job.output).map(|it| it.bytes().len());
+    TRAIL_BYTES + size_of_val(&job.trail.ticket.rewinds.0[..]) + tensors.sum::<usize>()
+}
