@@ -1,6 +1,7 @@
 //! Number formats, emulated inside `f32` without branches so that loops over them vectorise.
 
 use half::{bf16, f16, vec::HalfFloatVecExt};
+use hearthmesh_exact::definition::scalar::LARGEST;
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ pub enum Element {
     F16,
     /// The upper half of an `f32`.
     Bf16,
+    /// The integer arithmetic's rows: a byte for each value, and a scale for each block of 32.
+    Int8,
 }
 
 const F16_MAX: f32 = 65504.0;
@@ -33,12 +36,18 @@ pub fn binade(value: f32) -> f32 {
 }
 
 impl Element {
-    /// Bytes for each value.
+    /// Bytes for each value, apart from any scales.
     pub fn size(self) -> usize {
         match self {
             Self::F32 => 4,
             Self::F16 | Self::Bf16 => 2,
+            Self::Int8 => 1,
         }
+    }
+
+    /// Bytes for a row of `width` values.
+    pub fn row_bytes(self, width: usize) -> usize {
+        if self == Self::Int8 { crate::int8::row_bytes(width) } else { width * self.size() }
     }
 
     /// The largest relative error of rounding to nearest, in the normal range.
@@ -48,6 +57,8 @@ impl Element {
             Self::F32 => 24,
             Self::F16 => 11,
             Self::Bf16 => 8,
+            // Of a block's largest value.
+            Self::Int8 => 7,
         };
         1.0 / f64::from(1u32 << bits)
     }
@@ -65,14 +76,15 @@ impl Element {
             Self::F32 => f32::MAX,
             Self::F16 => F16_MAX,
             Self::Bf16 => bf16::MAX.to_f32_const(),
+            Self::Int8 => LARGEST,
         }
     }
 
-    /// Rounds to nearest, ties to even.
+    /// Rounds to nearest, ties to even. Only a [`Tensor`](crate::Tensor) rounds to blocks.
     #[inline(always)]
     pub fn round(self, value: f32) -> f32 {
         match self {
-            Self::F32 => value,
+            Self::F32 | Self::Int8 => value,
             Self::F16 => {
                 // Adding a number 2^13 times as large makes the processor round at f16's last bit.
                 let shifter = binade(value).clamp(F16_MIN_NORMAL, 65536.0) * 8192.0;
@@ -92,7 +104,7 @@ impl Element {
     pub fn round_all(self, values: &mut [f32]) {
         // One loop for each type, so that none has a branch inside.
         match self {
-            Self::F32 => {}
+            Self::F32 | Self::Int8 => {}
             Self::F16 => values.iter_mut().for_each(|v| *v = Self::F16.round(*v)),
             Self::Bf16 => values.iter_mut().for_each(|v| *v = Self::Bf16.round(*v)),
         }
@@ -124,6 +136,7 @@ pub(crate) fn encode(values: &[f32], element: Element) -> Vec<u8> {
             bytes.copy_from_slice(bytemuck::cast_slice(&Vec::<f16>::from_f32_slice(values)))
         }
         Element::Bf16 => convert(values, bytes.as_chunks_mut().0, |v| to_bf16(v).to_le_bytes()),
+        Element::Int8 => unreachable!("blocks are written row by row"),
     }
     bytes
 }
@@ -139,6 +152,7 @@ pub(crate) fn decode(bytes: &[u8], element: Element) -> Vec<f32> {
             convert(bytes.as_chunks().0, &mut values, |b| from_f16(u16::from_le_bytes(b)))
         }
         Element::Bf16 => convert(bytes.as_chunks().0, &mut values, from_bf16),
+        Element::Int8 => unreachable!("blocks are read row by row"),
     }
     values
 }

@@ -4,8 +4,10 @@
 //! its result in `f32`, or in integers if the model was converted, with the same bits on every processor.
 
 mod class;
+mod embedding;
 mod error;
 pub mod format;
+mod int8;
 mod known;
 pub mod lanes;
 pub mod language;
@@ -16,8 +18,10 @@ mod sealed;
 mod stand_in;
 mod tensor;
 pub mod text;
+mod tokens;
 
 pub use class::Class;
+pub use embedding::Embedding;
 pub use error::ModelError;
 pub use format::Element;
 pub use known::KnownAnswers;
@@ -27,6 +31,7 @@ pub use rewinds::{Rewind, Rewinds};
 pub use sealed::Seal;
 pub use stand_in::Weights;
 pub use tensor::{Matrix, ShapeError, Tensor};
+pub use tokens::Tokens;
 
 /// The fewest stages in a pipeline: a tensor needs two holders.
 pub const STAGES_MIN: usize = 2;

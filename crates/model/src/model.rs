@@ -3,7 +3,7 @@
 use std::{io::Write, path::Path, sync::Arc, time::Duration};
 
 use crate::{
-    Class, ExactStage, Language, Matrix, ModelError, STAGES_DEFAULT, Weights,
+    Class, Element, ExactStage, Language, Matrix, ModelError, STAGES_DEFAULT, Weights,
     language::{Compute, Layers, Manifest, replace},
     stand_in,
 };
@@ -73,6 +73,11 @@ impl Model {
     /// Whether its `exact` is the integer arithmetic.
     pub fn is_converted(&self) -> bool {
         self.language().is_some_and(|it| it.manifest().weights.is_some())
+    }
+
+    /// How the reference's rows are sent, hashed and kept.
+    pub fn exact_element(&self) -> Element {
+        if self.is_converted() { Element::Int8 } else { Element::F32 }
     }
 
     /// See [`Language::compute_on`]. Nothing changes for a model that was not converted.

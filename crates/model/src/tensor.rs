@@ -2,14 +2,17 @@
 //!
 //! Invariant: both hold exactly `rows * width` values, and neither dimension is zero.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use hearthmesh_batching::to_rows;
+use hearthmesh_exact::{BLOCK, Rows};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Rewinds,
     format::{Element, decode, encode, narrowest},
+    int8,
 };
 
 /// The values do not fill whole rows.
@@ -97,7 +100,7 @@ impl Matrix {
 }
 
 /// Row-major little-endian values, as they are sent, hashed and kept. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 #[serde(try_from = "UncheckedTensor")]
 pub struct Tensor {
     element: Element,
@@ -106,6 +109,17 @@ pub struct Tensor {
     /// For its [`Matrix`]. They travel in tickets, and are put here by whoever recomputes a hop.
     #[serde(skip)]
     pub rewinds: Rewinds,
+    /// See [`Self::tokens`].
+    #[serde(skip)]
+    tokens: Option<Arc<[u32]>>,
+}
+
+/// The same rows are equal whether or not their tokens are known.
+impl PartialEq for Tensor {
+    fn eq(&self, other: &Self) -> bool {
+        (self.element, self.width, &self.bytes, &self.rewinds)
+            == (other.element, other.width, &other.bytes, &other.rewinds)
+    }
 }
 
 #[derive(Deserialize)]
@@ -138,11 +152,48 @@ impl From<Tensor> for Matrix {
 impl Tensor {
     /// Cuts `bytes` into rows of `width` values.
     pub fn new(element: Element, width: usize, bytes: Bytes) -> Result<Self, ShapeError> {
-        let width = u32::try_from(width).map_err(|_| ShapeError)?;
-        if bytes.is_empty() || !bytes.len().is_multiple_of(width as usize * element.size()) {
+        let splits_block = element == Element::Int8 && !width.is_multiple_of(BLOCK);
+        if bytes.is_empty() || splits_block || !bytes.len().is_multiple_of(element.row_bytes(width))
+        {
             return Err(ShapeError);
         }
-        Ok(Self { element, width, bytes, rewinds: Rewinds::default() })
+        let width = u32::try_from(width).map_err(|_| ShapeError)?;
+        Ok(Self { element, width, bytes, rewinds: Rewinds::default(), tokens: None })
+    }
+
+    /// Stores what a stage in integers gave. Panics if there is no row.
+    pub fn of_rows(rows: Rows) -> Self {
+        Self::of_canonical(&int8::canonical(rows))
+    }
+
+    fn of_canonical(rows: &Rows) -> Self {
+        Self::new(Element::Int8, rows.width, int8::write(rows).into()).expect("whole rows")
+    }
+
+    /// What a stage in integers takes it for. Its width must be whole blocks.
+    pub fn to_rows(&self) -> Rows {
+        match self.element {
+            Element::Int8 => int8::canonical(int8::read(self.width(), &self.bytes)),
+            _ => to_rows(self.width(), self.unpack().values()),
+        }
+    }
+
+    /// The token of each row, if it was embedded on this node. A session's first row may be no token's
+    /// all the same: see [`Tokens`](crate::Tokens).
+    pub fn tokens(&self) -> Option<&[u32]> {
+        self.tokens.as_deref()
+    }
+
+    pub(crate) fn with_tokens(self, tokens: &[u32]) -> Self {
+        Self { tokens: Some(tokens.into()), ..self }
+    }
+
+    /// A copy with another `first` row. None unless that is one row like its own.
+    pub fn with_first_row(&self, first: &Self) -> Option<Self> {
+        ((first.element, first.width, first.rows()) == (self.element, self.width, 1)).then(|| {
+            let bytes = [&first.bytes, &self.bytes[first.bytes.len()..]].concat().into();
+            Self { bytes, ..self.clone() }
+        })
     }
 
     /// Stores `matrix` in the narrowest element that loses nothing.
@@ -150,25 +201,31 @@ impl Tensor {
         Self::round(matrix, narrowest(matrix.values()))
     }
 
-    /// Stores `matrix` as `element`, rounding to nearest.
+    /// Stores `matrix` as `element`, rounding to nearest. Rows that are not whole blocks cannot be
+    /// [`Element::Int8`], whatever a volunteer has signed for, and stay as they are.
     pub fn round(matrix: &Matrix, element: Element) -> Self {
+        if element == Element::Int8 {
+            return match matrix.width().is_multiple_of(BLOCK) {
+                true => Self::of_canonical(&to_rows(matrix.width(), matrix.values())),
+                false => Self::round(matrix, Element::F32),
+            };
+        }
         let bytes = encode(matrix.values(), element).into();
-        Self { element, width: matrix.width() as u32, bytes, rewinds: Rewinds::default() }
+        Self::new(element, matrix.width(), bytes).expect("whole rows")
     }
 
     /// Some `rows` of `parts`, which follow one another. None unless the parts that hold them are alike.
     pub fn join(parts: &[Self], rows: Range<usize>) -> Option<Self> {
         let (mut pieces, mut start) = (Vec::new(), 0);
         let Self { element, width, .. } = *parts.first()?;
-        let row_bytes = width as usize * element.size();
+        let (row_bytes, mut tokens) = (element.row_bytes(width as usize), Vec::new());
         for part in parts {
             let own = rows.start.max(start)..rows.end.min(start + part.rows());
             if !own.is_empty() {
                 ((part.element, part.width) == (element, width)).then_some(())?;
-                pieces.push(
-                    part.bytes
-                        .slice((own.start - start) * row_bytes..(own.end - start) * row_bytes),
-                );
+                let own = own.start - start..own.end - start;
+                pieces.push(part.bytes.slice(own.start * row_bytes..own.end * row_bytes));
+                tokens.extend_from_slice(part.tokens().map_or(&[], |all| &all[own]));
             }
             start += part.rows();
         }
@@ -176,12 +233,17 @@ impl Tensor {
         let is_start = rows.start == 0 && rows.end < parts[0].rows();
         let bytes =
             if pieces.len() == 1 && !is_start { pieces.pop()? } else { pieces.concat().into() };
-        Self::new(element, width as usize, bytes).ok().filter(|joined| joined.rows() == rows.len())
+        let joined = Self::new(element, width as usize, bytes).ok()?;
+        let tokens = (tokens.len() == rows.len()).then(|| tokens.into());
+        (joined.rows() == rows.len()).then_some(Self { tokens, ..joined })
     }
 
     /// The values, exactly.
     pub fn unpack(&self) -> Matrix {
-        let values = decode(&self.bytes, self.element);
+        let values = match self.element {
+            Element::Int8 => int8::read(self.width(), &self.bytes).decode(),
+            element => decode(&self.bytes, element),
+        };
         Matrix { width: self.width(), values, rewinds: self.rewinds.clone() }
     }
 
@@ -200,6 +262,7 @@ impl Tensor {
             }
             Element::F16 => halves(0x7c00),
             Element::Bf16 => halves(0x7f80),
+            Element::Int8 => true,
         }
     }
 
@@ -210,7 +273,7 @@ impl Tensor {
 
     /// The number of rows (tokens).
     pub fn rows(&self) -> usize {
-        self.bytes.len() / (self.width() * self.element.size())
+        self.bytes.len() / self.element.row_bytes(self.width())
     }
 
     /// The number of values in a row.

@@ -142,7 +142,7 @@ impl RowProof {
 }
 
 fn prove(tensor: &Tensor, rows: Range<usize>) -> Bytes {
-    let row_bytes = tensor.width() * tensor.element().size();
+    let row_bytes = tensor.element().row_bytes(tensor.width());
     let (tree, _) = bao::encode::outboard(tensor.bytes());
     let (start, len) = ((rows.start * row_bytes) as u64, (rows.len() * row_bytes) as u64);
     let (values, tree) = (Cursor::new(tensor.bytes()), Cursor::new(tree));
@@ -154,7 +154,7 @@ fn prove(tensor: &Tensor, rows: Range<usize>) -> Bytes {
 }
 
 fn read(hop: &Hop, digest: Digest, rows: Range<u32>, proof: &[u8]) -> Result<Matrix, BadRowProof> {
-    let row_bytes = u64::from(hop.width) * digest.element.size() as u64;
+    let row_bytes = digest.element.row_bytes(hop.width as usize) as u64;
     if rows.is_empty() || rows.end > hop.rows || row_bytes.checked_mul(hop.rows.into()).is_none() {
         return Err(BadRowProof::NoSuchRows);
     }

@@ -55,7 +55,7 @@ impl Layer {
 
 pub fn stored(element: Element) -> Type {
     match element {
-        Element::F32 => Type::F32,
+        Element::F32 | Element::Int8 => Type::F32,
         Element::F16 => Type::F16,
         Element::Bf16 => Type::BF16,
     }

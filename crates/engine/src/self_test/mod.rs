@@ -140,7 +140,7 @@ pub fn test_stage(
     use Class::{Bf16, Fp16, Fp16Acc16, Fp32, Q8, Tf32};
     // A machine that keeps few bits errs in proportion to a value's size, which `q8` does not allow.
     let classes = match Tensor::pack(&sessions[0].y).element() {
-        Element::F32 => &[Fp32, Tf32, Fp16, Fp16Acc16, Q8, Bf16][..],
+        Element::F32 | Element::Int8 => &[Fp32, Tf32, Fp16, Fp16Acc16, Q8, Bf16][..],
         Element::F16 => &[Fp16, Fp16Acc16, Bf16],
         Element::Bf16 => &[Bf16],
     };

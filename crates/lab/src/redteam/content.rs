@@ -97,7 +97,7 @@ fn totals(x: &Matrix) -> [f32; 13] {
 }
 
 fn head(tensor: &Tensor, rows: usize) -> Matrix {
-    let length = tensor.rows().min(rows) * tensor.width() * tensor.element().size();
+    let length = tensor.rows().min(rows) * tensor.element().row_bytes(tensor.width());
     let head = Tensor::new(tensor.element(), tensor.width(), tensor.bytes().slice(..length));
     head.expect("whole rows").unpack()
 }

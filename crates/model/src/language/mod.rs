@@ -50,7 +50,7 @@ use self::{
     convert::{Options, Quality},
     integers::IntegerEnds,
 };
-use crate::{Matrix, ModelError, progress::Progress, sealed};
+use crate::{Embedding, Matrix, ModelError, Tensor, Tokens, progress::Progress, sealed};
 
 /// A split language model.
 ///
@@ -62,6 +62,7 @@ pub struct Language {
     ends: OnceLock<Ends>,
     stages: Vec<OnceLock<Arc<Layers>>>,
     compute: OnceLock<Compute>,
+    embedding: OnceLock<Arc<Embedding>>,
     integer_ends: OnceLock<IntegerEnds>,
     integer_stages: Vec<OnceLock<Arc<IntegerStage>>>,
 }
@@ -108,6 +109,7 @@ impl Language {
             stages: manifest.stages.iter().map(|_| OnceLock::new()).collect(),
             integer_stages: manifest.stages.iter().map(|_| OnceLock::new()).collect(),
             ends: OnceLock::new(),
+            embedding: OnceLock::new(),
             integer_ends: OnceLock::new(),
             compute: OnceLock::new(),
             manifest,
@@ -184,8 +186,16 @@ impl Language {
         self.manifest.weights.map(|_| load(&self.integer_ends, make)).transpose()
     }
 
+    /// Without the head, for a node that only embeds. None unless it was converted.
+    pub fn embedding(&self) -> Result<Option<&Arc<Embedding>>, ModelError> {
+        let read = || convert::read_embedding(&self.file(&self.manifest.ends)?);
+        let make = || read().map(|rows| Arc::new(Embedding::new(rows)));
+        self.manifest.weights.map(|_| load(&self.embedding, make)).transpose()
+    }
+
     /// Loads what [`embed`](Self::embed) and [`logits`](Self::logits) need.
     pub fn load_ends(&self) -> Result<(), ModelError> {
+        self.embedding()?;
         self.integer_ends()?.map_or_else(|| self.ends().map(drop), |_| Ok(()))
     }
 
@@ -211,6 +221,19 @@ impl Language {
             Some(ends) => ends.embed(tokens),
             None => self.ends().expect("the model's ends").embed(tokens),
         }
+    }
+
+    /// The same as the first stage is sent it. A converted model's remembers its [tokens](Tensor::tokens).
+    pub fn input(&self, tokens: &[u32]) -> Tensor {
+        match self.embedding().expect("the model's ends") {
+            Some(embedding) => embedding.embed(tokens).expect("some of the vocabulary's tokens"),
+            None => self.ends().expect("the model's ends").embed(tokens).into(),
+        }
+    }
+
+    /// The input that `tokens` stand for. None if they are not of this model.
+    pub fn input_of(&self, tokens: &Tokens) -> Option<Tensor> {
+        tokens.to_input(|ids| self.embedding().expect("the model's ends")?.embed(ids))
     }
 
     /// See [`Ends::logits`].
