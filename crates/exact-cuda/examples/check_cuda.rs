@@ -79,7 +79,7 @@ fn check_real_shapes() -> Outcome {
         let width = shape.width;
         let mut stage = samples.plain_stage(shape, 1, storage);
         if storage == Storage::W4 {
-            stage.layers[0].down.precision = Precision::TwoBytes;
+            stage.layers[0].feed_forwards[0].down.precision = Precision::TwoBytes;
         }
         let inputs: Vec<Rows> = lengths.iter().map(|it| samples.hostile_rows(width, *it)).collect();
         let (head, last) = (samples.head(width, tokens, storage), &inputs[inputs.len() - 1]);

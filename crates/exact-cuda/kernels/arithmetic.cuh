@@ -42,8 +42,15 @@ FUNCTION float two_to_the(float x) {
     return __uint_as_float(__float_as_uint(power) + (__float_as_uint(shifted) << 23));
 }
 
-FUNCTION float gated(bool is_gelu, float gate, float up) {
-    float slope = is_gelu ? gate * gate * -0.10294324f - 2.3022082f : -1.44269504088896340736f;
+enum Activation { SILU, GELU, CLAMPED };
+
+FUNCTION float gated(int activation, float gate, float up) {
+    float slope = activation == GELU ? gate * gate * -0.10294324f - 2.3022082f : -1.44269504088896340736f;
+    if (activation == CLAMPED) {
+        gate = fminf(gate, 7.0f);
+        up = clamp(up, 7.0f) + 1.0f;
+        slope = -2.455467f;
+    }
     return tame(gate * reciprocal(1.0f + two_to_the(gate * slope)) * up);
 }
 

@@ -124,6 +124,7 @@ struct AttendArguments {
     const Bundle *bundles;
     const unsigned *pages;
     float *attended;
+    const float *sinks;  // Or null.
     int bundle_count;
     int window;
     int is_shared;  // Whether a block has one bundle, at whose sheets its warps take turns, or one for each warp.
@@ -236,6 +237,7 @@ FUNCTION void attend(const AttendArguments &a) {
                 bound[query] = fmaxf(bound[query], shared_most[other][g + 8 * query][1]);
             }
         }
+        if (a.sinks) best[query] = fmaxf(best[query], a.sinks[heads_of_rows[query] % heads.count]);
         to_weight[query] = TWO_BYTES_TOP * power_of_two(-(int)ceilf(clamp(bound[query] - best[query], 50.0f)));
     }
 
@@ -290,6 +292,10 @@ FUNCTION void attend(const AttendArguments &a) {
     }
     UNROLLED for (int query = 0; query < 2; query++) {
         if (bundle.first_query + g + 8 * query > bundle.last_query) break;
+        if (a.sinks) {
+            float sink = a.sinks[heads_of_rows[query] % heads.count];
+            totals[query] += nearest(two_to_the(sink - best[query]) * TOTAL_UNITS);
+        }
         float to_mean = reciprocal(to_weight[query] * (float)totals[query]) * TOTAL_UNITS;
         float *attended = a.attended + (Wide)heads_of_rows[query] * heads.size;
         UNROLLED for (int eight = 0; eight < EIGHTS; eight++) {

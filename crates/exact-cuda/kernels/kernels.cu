@@ -8,6 +8,7 @@
 #include "arithmetic.cuh"
 #include "product.cuh"
 #include "rows.cuh"
+#include "experts.cuh"
 #include "attention.cuh"
 
 #ifdef HAS_WARP_GROUPS

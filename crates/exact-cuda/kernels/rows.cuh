@@ -73,7 +73,8 @@ KERNEL(add_branch, BranchArguments, 1024, 1) {
     }
 }
 
-enum Source { ROWS, ROWS_PLUS_RESULTS, SILU_OF_RESULTS, GELU_OF_RESULTS };
+// An Activation is added to the last.
+enum Source { ROWS, ROWS_PLUS_RESULTS, GATED_RESULTS };
 
 // What the blocks of one row tell each other. It is all zero between launches.
 struct Meeting {
@@ -100,7 +101,7 @@ FUNCTION Four source_of(const PrepareArguments &a, int row, int at) {
     Four results = a.results.four(row, at);
     if (a.source == ROWS_PLUS_RESULTS) return add_to(values, results);
     Four up = a.results.four(row, a.columns + at);
-    EACH_OF_FOUR(i) results.at[i] = gated(a.source == GELU_OF_RESULTS, results.at[i], up.at[i]);
+    EACH_OF_FOUR(i) results.at[i] = gated(a.source - GATED_RESULTS, results.at[i], up.at[i]);
     return results;
 }
 

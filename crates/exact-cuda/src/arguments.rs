@@ -73,6 +73,16 @@ pub struct LogitsArguments {
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
+pub struct VisitArguments {
+    pub results: Results,
+    pub visits: Address,
+    pub rows: Address,
+    pub gathered: Address,
+    pub width: u64,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub struct Heads {
     pub cache: Address,
     pub queries: Address,
@@ -120,6 +130,7 @@ pub struct AttendArguments {
     pub bundles: Address,
     pub pages: Address,
     pub attended: Address,
+    pub sinks: Address,
     pub bundle_count: u32,
     pub window: u32,
     pub is_shared: u32,

@@ -3,11 +3,9 @@
 use hearthmesh_exact::{DeviceError, Head, HeadKernel, Rows};
 
 use crate::{
-    Launch,
-    arguments::LogitsArguments,
     driver::{Buffer, Gpu},
     matrix::CudaProjection,
-    workspace::{THREADS, Workspace},
+    workspace::Workspace,
 };
 
 /// A row of logits can take a megabyte, so the head takes smaller slices than a stage.
@@ -39,17 +37,13 @@ impl HeadKernel for CudaHead {
         for (index, slice) in logits.chunks_mut(SLICE_ROWS * tokens.max(1)).enumerate() {
             let (first, count) = (index * SLICE_ROWS, slice.len() / tokens);
             let source = self.workspace.put(rows, first..first + count)?;
-            let arguments = LogitsArguments {
-                results: self.workspace.project(&self.projection, source, Some(self.epsilon))?,
-                logits: self.logits.address(),
-                tokens: tokens as u64,
-            };
-            let blocks = [tokens.div_ceil(4 * THREADS), count, 1];
-            // SAFETY: There is room for a slice's logits.
-            unsafe {
-                self.workspace.gpu.launch(Launch::new("write_logits", blocks, THREADS), arguments)
-            }?;
-            self.logits.read(slice)?;
+            self.workspace.read_logits(
+                &self.projection,
+                source,
+                self.epsilon,
+                &self.logits,
+                slice,
+            )?;
         }
         Ok(logits)
     }

@@ -9,6 +9,7 @@
 
 mod arguments;
 mod driver;
+mod experts;
 mod head;
 mod matrix;
 mod nvidia;

@@ -20,7 +20,15 @@ pub fn check(large: &dyn Device, small: &dyn Device) -> Result<(), Mismatch> {
         check_attention(large, samples, shape(32, 2, head_size), 290)?;
         check_attention(small, samples, shape(32, 6, head_size), 70)?;
     }
-    Ok(())
+    [large, small].into_iter().try_for_each(|device| check_mixture(device, samples))
+}
+
+/// Its rows are longer than a block takes at once.
+fn check_mixture(device: &dyn Device, samples: &mut Samples) -> Result<(), Mismatch> {
+    const WIDTH: usize = 1024 + 32;
+    let shape = Shape { activation: Activation::Clamped, ..shape(WIDTH, 2, 64) };
+    let stage = samples.mixture_stage(shape, 1);
+    check_stage(device, &stage, &[samples.hostile_rows(WIDTH, 12)], 0)
 }
 
 fn shape(width: usize, heads: usize, head_size: usize) -> Shape {

@@ -1,4 +1,5 @@
 //! A stage on the card: ten launches for each layer, with nothing read back until its output.
+//! [Mixtures of experts](crate::experts) take more.
 
 use hearthmesh_exact::{Chunk, DeviceError, Layer, PAGE_ROWS, Rows, Shape, Stage, StageKernel};
 
@@ -6,6 +7,7 @@ use crate::{
     Address, Launch,
     arguments::{AttendArguments, Heads, PlaceArguments, Results},
     driver::{Buffer, Gpu},
+    experts::{CudaFeedForward, CudaRouter, Routing},
     matrix::CudaProjection,
     plan::{self, Limits, POSITIONS_MAX, Slice},
     turns::Turns,
@@ -25,6 +27,7 @@ pub struct CudaStage {
     queries: Buffer,
     query_scales: Buffer,
     attended: Buffer,
+    routing: Routing,
     /// The running slice's places, bundles and pages, in one piece so that one copy brings them.
     tables: Buffer,
 }
@@ -36,11 +39,12 @@ struct CudaLayer {
     /// Which of the stage's.
     turns: usize,
     window: usize,
+    sinks: Option<Buffer>,
     cache: Buffer,
     attention_output: CudaProjection,
     attention_norm: Option<Buffer>,
-    gate_up: CudaProjection,
-    down: CudaProjection,
+    router: Option<CudaRouter>,
+    feed_forwards: Vec<CudaFeedForward>,
     down_norm: Option<Buffer>,
 }
 
@@ -70,7 +74,9 @@ impl CudaStage {
         }
         let slice_rows = gpu.card().slice_rows.min(cached_rows).max(1);
         let projections = Vec::from_iter(layers.iter().flat_map(|layer| {
-            [&layer.query_key_value, &layer.attention_output, &layer.gate_up, &layer.down]
+            let blocks = layer.feed_forwards.iter().flat_map(|it| [&it.gate_up, &it.down]);
+            let router = layer.router.iter().map(|it| &it.projection);
+            blocks.chain(router).chain([&layer.query_key_value, &layer.attention_output])
         }));
         Ok(Self {
             shape: shape.clone(),
@@ -81,6 +87,7 @@ impl CudaStage {
             queries: gpu.zeros::<i8>(slice_rows * shape.heads * padded_head_size(shape))?,
             query_scales: gpu.zeros::<f32>(slice_rows * shape.heads)?,
             attended: gpu.zeros::<f32>(slice_rows * shape.query_width())?,
+            routing: Routing::new(gpu, stage, slice_rows)?,
             tables: gpu.zeros::<u32>(0)?,
         })
     }
@@ -118,9 +125,12 @@ impl CudaStage {
         let branch = workspace.project(&layer.attention_output, attended, None)?;
         let rows = self.with_branch(branch, &layer.attention_norm)?;
 
-        let gates = workspace.project(&layer.gate_up, rows, epsilon)?;
-        let hidden = Source::Gated(gates, self.shape.activation);
-        self.with_branch(workspace.project(&layer.down, hidden, None)?, &layer.down_norm)
+        if let Some(router) = &layer.router {
+            self.routing.run(workspace, &self.shape, (router, &layer.feed_forwards), rows)?;
+            return Ok(workspace.residual());
+        }
+        let branch = layer.feed_forwards[0].run(workspace, &self.shape, rows, tables.rows)?;
+        self.with_branch(branch, &layer.down_norm)
     }
 
     /// A branch without a norm needs no launch of its own: the next product's input adds it.
@@ -181,6 +191,7 @@ impl CudaStage {
             bundles: tables.bundles,
             pages: tables.pages,
             attended: self.attended.address(),
+            sinks: Buffer::address_or_null(&layer.sinks),
             bundle_count: tables.bundle_count as u32,
             window: layer.window as u32,
             is_shared: is_shared.into(),
@@ -212,6 +223,7 @@ impl StageKernel for CudaStage {
 
 impl CudaLayer {
     fn load(gpu: &Gpu, layer: &Layer, turns: usize, cache: Buffer) -> Result<Self, DeviceError> {
+        let blocks = layer.feed_forwards.iter().map(|it| CudaFeedForward::load(gpu, it));
         let head_norms = layer.head_norms.as_ref();
         Ok(Self {
             query_key_value: CudaProjection::load(gpu, &layer.query_key_value)?,
@@ -219,11 +231,12 @@ impl CudaLayer {
             key_gains: gpu.copy_if_any(head_norms.map(|norms| &norms.key))?,
             turns,
             window: layer.window.unwrap_or(POSITIONS_MAX).min(POSITIONS_MAX),
+            sinks: gpu.copy_if_any(layer.sinks.as_ref())?,
             cache,
             attention_output: CudaProjection::load(gpu, &layer.attention_output)?,
             attention_norm: gpu.copy_if_any(layer.attention_norm.as_ref())?,
-            gate_up: CudaProjection::load(gpu, &layer.gate_up)?,
-            down: CudaProjection::load(gpu, &layer.down)?,
+            router: layer.router.as_ref().map(|it| CudaRouter::load(gpu, it)).transpose()?,
+            feed_forwards: blocks.collect::<Result<_, _>>()?,
             down_norm: gpu.copy_if_any(layer.down_norm.as_ref())?,
         })
     }

@@ -9,7 +9,10 @@ use hearthmesh_exact::{Activation, BLOCK, DeviceError, Rows};
 
 use crate::{
     Address, Launch,
-    arguments::{BranchArguments, CodingArguments, PrepareArguments, ProductArguments, Results},
+    arguments::{
+        BranchArguments, CodingArguments, LogitsArguments, PrepareArguments, ProductArguments,
+        Results,
+    },
     driver::{Buffer, Gpu},
     matrix::{BLOCK_RESULTS, CudaProjection, STEP, STRIP},
 };
@@ -94,6 +97,14 @@ impl Workspace {
         self.scales.read(&mut output.scales[start / BLOCK..])
     }
 
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn residual_address(&self) -> Address {
+        self.residual.address()
+    }
+
     pub fn residual(&self) -> Source {
         Source::Floats(self.residual.address())
     }
@@ -105,8 +116,41 @@ impl Workspace {
         source: Source,
         epsilon: Option<f32>,
     ) -> Result<Results, DeviceError> {
-        self.prepare(projection, source, epsilon)?;
-        self.multiply(projection)?;
+        self.project_rows(projection, source, epsilon, self.rows)
+    }
+
+    /// Projects `source` after a norm, and brings the results to the host by way of `room`.
+    pub fn read_logits(
+        &self,
+        projection: &CudaProjection,
+        source: Source,
+        epsilon: f32,
+        room: &Buffer,
+        logits: &mut [f32],
+    ) -> Result<(), DeviceError> {
+        assert!(self.rows * projection.results * size_of::<f32>() <= room.bytes());
+        let arguments = LogitsArguments {
+            results: self.project(projection, source, Some(epsilon))?,
+            logits: room.address(),
+            tokens: projection.results as u64,
+        };
+        let blocks = [projection.results.div_ceil(4 * THREADS), self.rows, 1];
+        // SAFETY: The room was just checked.
+        unsafe { self.gpu.launch(Launch::new("write_logits", blocks, THREADS), arguments) }?;
+        room.read(logits)
+    }
+
+    /// As [`Self::project`], for a `source` with only `count` rows.
+    pub fn project_rows(
+        &self,
+        projection: &CudaProjection,
+        source: Source,
+        epsilon: Option<f32>,
+        count: usize,
+    ) -> Result<Results, DeviceError> {
+        assert!(count <= self.rows, "more rows than the workspace holds");
+        self.prepare(projection, source, epsilon, count)?;
+        self.multiply(projection, count)?;
         Ok(Results {
             sums: self.sums.address(),
             scales: projection.scales.address(),
@@ -126,7 +170,8 @@ impl Workspace {
     ) -> Result<(), DeviceError> {
         let (rows, gains) = (self.residual.address(), Buffer::address_or_null(gains));
         let arguments = BranchArguments { branch, rows, gains, width: self.width as u32, epsilon };
-        let launch = Launch::new("add_branch", [self.rows, 1, 1], self.threads_for(self.width));
+        let launch =
+            Launch::new("add_branch", [self.rows, 1, 1], self.threads_for(self.width, self.rows));
         // SAFETY: By the invariant.
         unsafe { self.gpu.launch(launch, arguments) }
     }
@@ -144,9 +189,9 @@ impl Workspace {
         unsafe { self.gpu.launch(launch, arguments) }
     }
 
-    /// In a block that works on a row. Few rows take large blocks, since nothing else would use the card.
-    fn threads_for(&self, columns: usize) -> usize {
-        let most = if self.rows > self.gpu.card().multiprocessors { 512 } else { 1024 };
+    /// In a block that works on one of `count` rows. Few rows take large blocks, since nothing else would use the card.
+    fn threads_for(&self, columns: usize, count: usize) -> usize {
+        let most = if count > self.gpu.card().multiprocessors { 512 } else { 1024 };
         (columns.next_multiple_of(STEP) / 4).min(most)
     }
 
@@ -155,6 +200,7 @@ impl Workspace {
         projection: &CudaProjection,
         source: Source,
         epsilon: Option<f32>,
+        count: usize,
     ) -> Result<(), DeviceError> {
         // The numbers are those of `Source` in kernels/rows.cuh.
         let (source, rows, results) = match source {
@@ -162,6 +208,7 @@ impl Workspace {
             Source::ResidualPlus(results) => (1, self.residual.address(), results),
             Source::Gated(results, Activation::Silu) => (2, 0, results),
             Source::Gated(results, Activation::Gelu) => (3, 0, results),
+            Source::Gated(results, Activation::Clamped) => (4, 0, results),
         };
         let arguments = PrepareArguments {
             results,
@@ -176,16 +223,16 @@ impl Workspace {
             lines_per_row: projection.lines_per_row as u32,
             epsilon: epsilon.unwrap_or(0.0),
         };
-        let threads = self.threads_for(projection.columns);
-        let blocks_to_spare = self.gpu.card().multiprocessors / self.rows;
+        let threads = self.threads_for(projection.columns, count);
+        let blocks_to_spare = self.gpu.card().multiprocessors / count;
         let blocks_per_row = (projection.columns / (4 * threads)).min(blocks_to_spare).max(1);
-        let launch = Launch::new("prepare", [self.rows, blocks_per_row, 1], threads);
+        let launch = Launch::new("prepare", [count, blocks_per_row, 1], threads);
         // SAFETY: By the invariant.
         unsafe { self.gpu.launch(launch, arguments) }
     }
 
-    fn multiply(&self, projection: &CudaProjection) -> Result<(), DeviceError> {
-        let lines = self.rows * projection.lines_per_row;
+    fn multiply(&self, projection: &CudaProjection, count: usize) -> Result<(), DeviceError> {
+        let lines = count * projection.lines_per_row;
         let (kernel, block_lines, block_results, shared_bytes) = match lines {
             ..=8 => ("8", 8, STRIP, 0),
             9..=16 => ("16", 16, STRIP, 0),

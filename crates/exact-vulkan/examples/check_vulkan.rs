@@ -51,7 +51,7 @@ fn check_model(vulkan: &Vulkan, name: &str) -> Outcome {
     let inputs = [20, 2].map(|count| samples.hostile_rows(shape.width, count));
     for storage in [Storage::W8, Storage::W4] {
         let mut stage = samples.plain_stage(shape.clone(), 1, storage);
-        stage.layers[0].down.precision = Precision::TwoBytes;
+        stage.layers[0].feed_forwards[0].down.precision = Precision::TwoBytes;
         conformance::check_stage(vulkan, &stage, &inputs, 1)?;
         conformance::check_head(vulkan, &samples.head(shape.width, tokens, storage), &inputs[1])?;
         println!("{}: a layer and the head of the {name} in {storage:?}: ok", vulkan.name());

@@ -14,6 +14,7 @@ const float TOTAL_UNITS = 4194304.0;
 layout(push_constant) uniform Arguments {
     CACHE_ADDRESSES
     Floats attended;
+    Floats sinks;
     CACHE_SIZES
     uint window;
     float score_scale;
@@ -68,6 +69,9 @@ void find_bounds(uint first, uint end, out float best, out int headroom) {
         bound_rank = max(bound_rank, to_rank(bound));
     }
     best = from_rank(max_of_all(best_rank));
+    if (IS_GIVEN(sinks)) {
+        best = max(best, sinks.at[gl_WorkGroupID.x]);
+    }
     precise float excess = from_rank(max_of_all(bound_rank)) - best;
     headroom = int(ceil(clamp(excess, -50.0, 50.0)));
 }
@@ -119,6 +123,11 @@ void main() {
     // Positions that are not seen weigh 0, so it does not matter what the cache has for them.
     uint quads = head_size / 4, teams = THREADS / quads, team = THREAD / quads, quad = THREAD % quads;
     int64_t total = 0;
+    if (THREAD == 0 && IS_GIVEN(sinks)) {
+        precise float logarithm = sinks.at[head] - best;
+        precise float units = two_to_the(logarithm) * TOTAL_UNITS;
+        total = to_nearest(units);
+    }
     i64vec4 sums = i64vec4(0);
     for (uint tile = first & ~3u; tile < end; tile += THREADS) {
         uint position = tile + THREAD;

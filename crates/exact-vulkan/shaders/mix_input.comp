@@ -7,8 +7,6 @@
 #include "scalar.glsl"
 #include "vector.glsl"
 
-const uint UNGATED = 0, GELU = 2;
-
 layout(push_constant) uniform Arguments {
     FloatQuads source;
     FloatQuads multipliers;
@@ -27,7 +25,7 @@ vec4 read_source(uint row, uint quad) {
     vec4 gates = source.at[2 * row * quads + quad], ups = source.at[(2 * row + 1) * quads + quad];
     vec4 values;
     [[unroll]] for (int i = 0; i < 4; i++) {
-        values[i] = gated(gating == GELU, gates[i], ups[i]);
+        values[i] = gated(gating, gates[i], ups[i]);
     }
     return values;
 }

@@ -97,9 +97,18 @@ float two_to_the(float x) {
     return intBitsToFloat(floatBitsToInt(power) + (whole << 23));
 }
 
-float gated(bool is_gelu, float gate, float up) {
+const uint UNGATED = 0, GELU = 2, CLAMPED = 3;
+
+float gated(uint gating, float gate, float up) {
+    float slope = -1.44269504088896340736;
+    if (gating == CLAMPED) {
+        precise float raised = clamp(up, -7.0, 7.0) + 1.0;
+        gate = min(gate, 7.0);
+        up = raised;
+        slope = -2.455467;
+    }
     precise float gelu_slope = gate * gate * -0.10294324 - 2.3022082;
-    precise float logarithm = gate * (is_gelu ? gelu_slope : -1.44269504088896340736);
+    precise float logarithm = gate * (gating == GELU ? gelu_slope : slope);
     precise float denominator = 1.0 + two_to_the(logarithm);
     precise float result = gate * reciprocal(denominator) * up;
     return tame(result);

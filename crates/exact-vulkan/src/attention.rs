@@ -31,6 +31,7 @@ struct LayerAttention {
     /// Its index in [`Attention::rotaries`].
     rotary: usize,
     window: u32,
+    sinks: Address,
 }
 
 /// Where a batch's rows stand in their sessions.
@@ -86,6 +87,7 @@ impl Attention {
             key_gains: loader.store_optional(norms.map(|it| &it.key[..]))?,
             rotary,
             window: layer.window.and_then(|it| it.try_into().ok()).unwrap_or(u32::MAX),
+            sinks: loader.store_optional(layer.sinks.as_deref())?,
         });
         Ok(())
     }
@@ -123,7 +125,7 @@ impl Attention {
         batch: AttentionBatch,
     ) -> Result<(), DeviceError> {
         let Shape { heads, kv_heads, head_size, epsilon, score_scale, .. } = self.shape;
-        let LayerAttention { query_gains, key_gains, rotary, window } = self.layers[index];
+        let LayerAttention { query_gains, key_gains, rotary, window, sinks } = self.layers[index];
         let turns = batch.turns + (rotary * batch.rows * head_size * size_of::<f32>()) as u64;
         let addresses =
             [batch.places, batch.pages, self.queries, self.query_scales, batch.projected];
@@ -137,7 +139,7 @@ impl Attention {
         recorder.dispatch(Dispatch {
             kernel: Kernel::Attend,
             workgroups: [heads, batch.rows],
-            addresses: &addresses,
+            addresses: &[&addresses[..], &[sinks]].concat(),
             numbers: &[&sizes[..], &[window, score_scale.to_bits()]].concat(),
         })
     }

@@ -62,6 +62,12 @@ impl Commands {
         &mut self,
         record: impl FnOnce(&Recorder<'_>) -> Result<(), DeviceError>,
     ) -> Result<(), DeviceError> {
+        self.begin()?;
+        record(&Recorder(self))?;
+        self.submit_and_wait()
+    }
+
+    fn begin(&self) -> Result<(), DeviceError> {
         let device = &self.gpu.device;
         let once = vk::CommandBufferBeginInfo::default()
             .flags(vk::CommandBufferUsageFlags::ONE_TIME_SUBMIT);
@@ -71,11 +77,13 @@ impl Commands {
             device
                 .reset_command_pool(self.pool, vk::CommandPoolResetFlags::empty())
                 .map_err(failure)?;
-            device.begin_command_buffer(self.buffer, &once).map_err(failure)?;
+            device.begin_command_buffer(self.buffer, &once).map_err(failure)
         }
-        let recorder = Recorder(self);
-        record(&recorder)?;
-        recorder.finish_writes(Stages::HOST, Access::HOST_READ | Access::HOST_WRITE);
+    }
+
+    fn submit_and_wait(&self) -> Result<(), DeviceError> {
+        let device = &self.gpu.device;
+        Recorder(self).finish_writes(Stages::HOST, Access::HOST_READ | Access::HOST_WRITE);
         let buffers = [self.buffer];
         let submission = vk::SubmitInfo::default().command_buffers(&buffers);
         // SAFETY: the buffer is being recorded, the fence is reset, and the queue is locked while it is used.
@@ -100,6 +108,12 @@ impl Drop for Commands {
 }
 
 impl Recorder<'_> {
+    /// Runs the steps so far, so that the host can read what they wrote. Later ones are a new submission.
+    pub fn wait(&self) -> Result<(), DeviceError> {
+        self.0.submit_and_wait()?;
+        self.0.begin()
+    }
+
     /// Copies the first `bytes` of `source` to `offset` in `target`.
     pub fn copy(&self, source: &Buffer, target: &Buffer, offset: usize, bytes: usize) {
         assert!(0 < bytes && bytes <= source.bytes && offset + bytes <= target.bytes);

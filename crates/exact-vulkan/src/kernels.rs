@@ -10,6 +10,7 @@ pub enum Kernel {
     StoreHeads,
     Attend,
     AddNormalised,
+    Visit,
 }
 
 macro_rules! spirv {
@@ -31,6 +32,7 @@ impl Kernel {
             (Self::Attend, false) => spirv!("attend"),
             (Self::Attend, true) => spirv!("attend.packed"),
             (Self::AddNormalised, _) => spirv!("add_normalised"),
+            (Self::Visit, _) => spirv!("visit"),
         };
         words_of(bytes)
     }

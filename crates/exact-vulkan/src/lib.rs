@@ -16,6 +16,7 @@ mod kernels;
 mod loader;
 mod memory;
 mod projection;
+mod routing;
 mod self_test;
 mod stage;
 #[cfg(test)]

@@ -156,6 +156,7 @@ impl GpuProjection {
             Source::Plain(rows) | Source::Normalised { rows, .. } => (rows, 0),
             Source::Gated(rows, Activation::Silu) => (rows, 1),
             Source::Gated(rows, Activation::Gelu) => (rows, 2),
+            Source::Gated(rows, Activation::Clamped) => (rows, 3),
         };
         recorder.dispatch(Dispatch {
             kernel: Kernel::MixInput,

@@ -13,6 +13,7 @@ use hearthmesh_exact::{
 pub fn check(device: &dyn Device) -> Result<(), Mismatch> {
     check_last_bits(device, Activation::Silu)?;
     check_last_bits(device, Activation::Gelu)?;
+    check_last_bits(device, Activation::Clamped)?;
     check_products(device, Storage::W8)?;
     check_products(device, Storage::W4)
 }
@@ -34,12 +35,18 @@ fn check_last_bits(device: &dyn Device, activation: Activation) -> Result<(), Mi
     for layer in &mut stage.layers {
         layer.query_key_value.precision = Precision::TwoBytes;
         layer.attention_output.precision = Precision::TwoBytes;
-        layer.gate_up.precision = Precision::TwoBytes;
-        layer.down.precision = Precision::TwoBytes;
         let gains = vec![1.25; head_size];
         layer.head_norms = Some(HeadNorms { query: gains.clone(), key: gains });
         layer.attention_norm = Some(vec![0.75; width]);
         layer.down_norm = Some(vec![0.75; width]);
+        if activation == Activation::Clamped {
+            samples.make_mixture(&stage.shape, layer, (3, 2), Storage::W8);
+            layer.sinks = Some(vec![1.5; 2]);
+        }
+        for block in &mut layer.feed_forwards {
+            block.gate_up.precision = Precision::TwoBytes;
+            block.down.precision = Precision::TwoBytes;
+        }
     }
     check_stage(device, &stage, &[samples.plain_rows(width, PAGE_ROWS)], 0)
 }

@@ -14,6 +14,7 @@ use crate::{
     loader::Loader,
     memory::{ABSENT, Address, Buffer},
     projection::{GpuProjection, InputRoom, Source, Target},
+    routing::{GpuRouter, Routing},
 };
 
 /// The most rows in one submission. That bounds the room for their floats, and the time for which the GPU
@@ -22,6 +23,7 @@ const ROWS_MAX: usize = 512;
 
 pub struct VulkanStage {
     layers: Layers,
+    routing: Routing,
     exchange: Exchange,
     _buffers: Vec<Buffer>,
 }
@@ -39,6 +41,11 @@ struct Layers {
 struct LayerWeights {
     query_key_value: GpuProjection,
     attention_output: Branch,
+    router: Option<GpuRouter>,
+    feed_forwards: Vec<FeedForward>,
+}
+
+struct FeedForward {
     gate_up: GpuProjection,
     down: Branch,
 }
@@ -66,7 +73,8 @@ impl VulkanStage {
         // A usual batch has at most two rotations, a place for each row, and each page once.
         let row_bytes = (shape.width + 2 * shape.head_size + 2) * size_of::<f32>();
         let exchange = Exchange::new(gpu, ROWS_MAX * row_bytes + pages * size_of::<Address>())?;
-        Ok(Self { layers, exchange, _buffers: loader.into_buffers() })
+        let routing = Routing::new(&mut loader, stage, ROWS_MAX)?;
+        Ok(Self { layers, routing, exchange, _buffers: loader.into_buffers() })
     }
 }
 
@@ -85,6 +93,7 @@ impl StageKernel for VulkanStage {
                 let ([stream, places, pages, turns], projected) = (addresses, layers.projected);
                 layers.record(
                     recorder,
+                    &mut self.routing,
                     stream,
                     AttentionBatch { rows: own.len(), places, pages, turns, projected },
                 )
@@ -100,6 +109,7 @@ impl Layers {
     fn record(
         &self,
         recorder: &Recorder<'_>,
+        routing: &mut Routing,
         stream: Address,
         batch: AttentionBatch,
     ) -> Result<(), DeviceError> {
@@ -125,8 +135,20 @@ impl Layers {
             project(&layer.query_key_value, normalised, Target::Replace(projected))?;
             self.attention.record(recorder, index, batch)?;
             add_branch(&layer.attention_output, Source::Plain(projected))?;
-            project(&layer.gate_up, normalised, Target::Replace(projected))?;
-            add_branch(&layer.down, Source::Gated(projected, activation))?;
+            let gated = Source::Gated(projected, activation);
+            let Some(router) = &layer.router else {
+                let FeedForward { gate_up, down } = &layer.feed_forwards[0];
+                project(gate_up, normalised, Target::Replace(projected))?;
+                add_branch(down, gated)?;
+                continue;
+            };
+            let room = &self.room;
+            routing.record(recorder, (router, room), (stream, rows), |expert, own, count| {
+                let FeedForward { gate_up, down } = &layer.feed_forwards[expert];
+                let source = Source::Normalised { rows: own, epsilon };
+                gate_up.record(recorder, room, count, source, Target::Replace(projected))?;
+                down.projection.record(recorder, room, count, gated, Target::Replace(own))
+            })?;
         }
         Ok(())
     }
@@ -134,17 +156,22 @@ impl Layers {
 
 impl LayerWeights {
     fn load(loader: &mut Loader, layer: &Layer) -> Result<Self, DeviceError> {
+        let gains = loader.store_optional(layer.down_norm.as_deref())?;
+        let mut feed_forwards = Vec::new();
+        for block in &layer.feed_forwards {
+            feed_forwards.push(FeedForward {
+                gate_up: GpuProjection::load(loader, &block.gate_up)?,
+                down: Branch { projection: GpuProjection::load(loader, &block.down)?, gains },
+            });
+        }
         Ok(Self {
             query_key_value: GpuProjection::load(loader, &layer.query_key_value)?,
             attention_output: Branch {
                 projection: GpuProjection::load(loader, &layer.attention_output)?,
                 gains: loader.store_optional(layer.attention_norm.as_deref())?,
             },
-            gate_up: GpuProjection::load(loader, &layer.gate_up)?,
-            down: Branch {
-                projection: GpuProjection::load(loader, &layer.down)?,
-                gains: loader.store_optional(layer.down_norm.as_deref())?,
-            },
+            router: layer.router.as_ref().map(|it| GpuRouter::load(loader, it)).transpose()?,
+            feed_forwards,
         })
     }
 }

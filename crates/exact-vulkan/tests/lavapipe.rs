@@ -50,7 +50,7 @@ fn it_conforms_at_large_sizes() {
 fn assert_a_layer_of_the_1_7b_conforms(vulkan: &Vulkan) {
     let mut samples = Samples::new(1);
     let mut stage = samples.plain_stage(Model::named("1.7b").unwrap().shape, 1, Storage::W4);
-    stage.layers[0].down.precision = Precision::TwoBytes;
+    stage.layers[0].feed_forwards[0].down.precision = Precision::TwoBytes;
     let input = samples.hostile_rows(stage.shape.width, 3);
     conformance::check_stage(vulkan, &stage, &[input], 1).unwrap();
 }

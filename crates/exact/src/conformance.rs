@@ -3,7 +3,8 @@
 use rand::{Rng, seq::SliceRandom};
 
 use crate::{
-    Chunk, Device, DeviceError, Head, PAGE_ROWS, Rows, Stage, StageKernel, definition,
+    Activation, Chunk, Device, DeviceError, Head, PAGE_ROWS, Rows, Shape, Stage, StageKernel,
+    definition,
     samples::{Samples, Storage},
 };
 
@@ -55,7 +56,18 @@ pub fn check(device: &dyn Device, seed: u64) -> Result<(), Mismatch> {
     let tokens = samples.0.random_range(1..700);
     let head =
         samples.head(width, tokens, if seed.is_multiple_of(4) { Storage::W4 } else { Storage::W8 });
-    check_head(device, &head, &inputs[0])
+    check_head(device, &head, &inputs[0])?;
+    check_mixture(device, &mut samples, seed)
+}
+
+/// Tries a narrow mixture of experts, with sinks.
+fn check_mixture(device: &dyn Device, samples: &mut Samples, seed: u64) -> Result<(), Mismatch> {
+    let (width, hidden) = [(32, 160), (96, 32), (160, 64)][seed as usize % 3];
+    let activation = [Activation::Clamped, Activation::Silu][seed as usize % 2];
+    let shape = Shape { width, hidden, heads: 4, kv_heads: 2, activation, ..samples.shape() };
+    let stage = samples.mixture_stage(shape, 2);
+    let inputs = [1, 4, 19].map(|count| samples.hostile_rows(width, count));
+    check_stage(device, &stage, &inputs, seed)
 }
 
 /// Runs whole sessions through `stage` twice over, in chunks, batches and pages that follow from `seed`.

@@ -7,6 +7,9 @@ pub enum Activation {
     Silu,
     /// GELU, in its approximation by `tanh`.
     Gelu,
+    /// `x / (1 + exp(-1.702 x))` of a gate that is held below 7. What it multiplies is held to 7 in size,
+    /// and then has 1 added.
+    Clamped,
 }
 
 /// How finely a product's input is rounded.

@@ -11,6 +11,7 @@ pub mod definition;
 mod device;
 mod kinds;
 mod matrix;
+mod routes;
 mod rows;
 pub mod samples;
 mod stage;
@@ -19,6 +20,10 @@ pub use self::{
     device::{Chunk, Device, DeviceError, HeadKernel, PAGE_ROWS, StageKernel},
     kinds::{Activation, Precision},
     matrix::{GROUP, Group, Matrix, Values},
+    routes::{Routes, Visit},
     rows::{BLOCK, Rows},
-    stage::{Head, HeadNorms, InvalidWeights, Layer, Projection, Rotary, Shape, Stage},
+    stage::{
+        FeedForward, Head, HeadNorms, InvalidWeights, Layer, Projection, Rotary, Router, Shape,
+        Stage,
+    },
 };

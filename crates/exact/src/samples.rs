@@ -4,8 +4,8 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Activation, BLOCK, GROUP, Group, Head, HeadNorms, Layer, Matrix, Precision, Projection, Rotary,
-    Rows, Shape, Stage, Values,
+    Activation, BLOCK, FeedForward, GROUP, Group, Head, HeadNorms, Layer, Matrix, Precision,
+    Projection, Rotary, Router, Rows, Shape, Stage, Values,
     definition::{mixing_block, scalar::power_of_two},
 };
 
@@ -55,6 +55,42 @@ impl Samples {
         Stage { shape, layers }
     }
 
+    /// Varied layers that are mixtures of experts, with sinks. Some experts always tie, and gates reach
+    /// the limits of [`Activation::Clamped`].
+    pub fn mixture_stage(&mut self, shape: Shape, layers: usize) -> Stage {
+        let mut stage = self.varied_stage(shape.clone(), layers);
+        for layer in &mut stage.layers {
+            let (experts, chosen) = self.pick(&[(2, 1), (2, 2), (5, 2), (7, 3)]);
+            let storage = self.pick(&[Storage::W8, Storage::W4]);
+            self.make_mixture(&shape, layer, (experts, chosen), storage);
+            for FeedForward { gate_up, down } in &mut layer.feed_forwards {
+                gate_up.matrix.scales.iter_mut().for_each(|scale| *scale *= 4.0);
+                [gate_up, down].into_iter().for_each(|projection| self.vary(projection));
+            }
+            let router = &mut layer.router.as_mut().expect("it is a mixture").projection;
+            router.matrix.scales.iter_mut().step_by(2).for_each(|scale| *scale = 0.0);
+            router.biases = self.0.random::<bool>().then(|| vec![0.25; experts]);
+            let sinks = (0..shape.heads).map(|_| self.pick(&[-100.0, -1.5, 0.0, 3.0, 9.0, 100.0]));
+            layer.sinks = Some(sinks.collect());
+        }
+        stage
+    }
+
+    /// Gives `layer` so many plain `experts`, of which each row takes `chosen`.
+    pub fn make_mixture(
+        &mut self,
+        shape: &Shape,
+        layer: &mut Layer,
+        (experts, chosen): (usize, usize),
+        storage: Storage,
+    ) {
+        let mut projection = self.projection(shape.width, experts, Storage::W8);
+        projection.precision = Precision::TwoBytes;
+        layer.router = Some(Router { projection, chosen });
+        layer.feed_forwards = (0..experts).map(|_| self.feed_forward(shape, || storage)).collect();
+        layer.down_norm = None;
+    }
+
     /// One with so many `tokens`.
     pub fn head(&mut self, width: usize, tokens: usize, storage: Storage) -> Head {
         Head { epsilon: 1e-5, projection: self.projection(width, tokens, storage) }
@@ -97,18 +133,27 @@ impl Samples {
             head_norms: None,
             rotary: Rotary { frequencies: (0..pairs).map(frequency).collect() },
             window: None,
+            sinks: None,
             attention_output: self.projection(queries, shape.width, storage()),
             attention_norm: None,
+            router: None,
+            feed_forwards: vec![self.feed_forward(shape, storage)],
+            down_norm: None,
+        }
+    }
+
+    fn feed_forward(&mut self, shape: &Shape, mut storage: impl FnMut() -> Storage) -> FeedForward {
+        FeedForward {
             gate_up: self.projection(shape.width, 2 * shape.hidden, storage()),
             down: self.projection(shape.hidden, shape.width, storage()),
-            down_norm: None,
         }
     }
 
     fn varied_layer(&mut self, shape: &Shape) -> Layer {
         let mut storages = Self::new(self.0.random());
         let mut layer = self.plain_layer(shape, || storages.pick(&[Storage::W8, Storage::W4]));
-        let Layer { query_key_value, attention_output, gate_up, down, .. } = &mut layer;
+        let Layer { query_key_value, attention_output, feed_forwards, .. } = &mut layer;
+        let FeedForward { gate_up, down } = &mut feed_forwards[0];
         for projection in [query_key_value, attention_output, gate_up, down] {
             self.vary(projection);
         }

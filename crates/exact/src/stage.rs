@@ -14,6 +14,8 @@ use crate::{
 const STORED_MAX: f32 = power_of_two(20);
 /// With longer rows, a sum of products of two bytes could overflow an `i32`.
 const COLUMNS_MAX: usize = 1 << 16;
+/// No row goes to more experts.
+const CHOSEN_MAX: usize = 64;
 pub(crate) const HEAD_SIZE_MAX: usize = 256;
 
 /// The sizes and constants that a model's layers share.
@@ -67,6 +69,24 @@ pub struct HeadNorms {
     pub key: Vec<f32>,
 }
 
+/// A feed-forward block, which is a layer's only one or one of its experts.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FeedForward {
+    /// Follows a norm. Gives all gates, then all that they multiply.
+    pub gate_up: Projection,
+    /// From there back to a row.
+    pub down: Projection,
+}
+
+/// What [chooses](crate::definition::routing) each row's experts.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Router {
+    /// Follows a norm. Gives a logit for each expert.
+    pub projection: Projection,
+    /// How many experts a row goes to.
+    pub chosen: usize,
+}
+
 /// One layer. The optional parts are how the model families differ.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layer {
@@ -78,15 +98,17 @@ pub struct Layer {
     pub rotary: Rotary,
     /// How many rows a row sees, itself included; all earlier ones if `None`.
     pub window: Option<usize>,
+    /// For each head of queries, the score of a further position whose value is zero, as a base-2 logarithm.
+    pub sinks: Option<Vec<f32>>,
     /// From the heads back to a row.
     pub attention_output: Projection,
     /// The gains of a norm on that.
     pub attention_norm: Option<Vec<f32>>,
-    /// Follows a norm. Gives all gates, then all that they multiply.
-    pub gate_up: Projection,
-    /// From the feed-forward block back to a row.
-    pub down: Projection,
-    /// The gains of a norm on that.
+    /// With one, the layer is a mixture of experts.
+    pub router: Option<Router>,
+    /// The experts, or else just one.
+    pub feed_forwards: Vec<FeedForward>,
+    /// The gains of a norm on that one's result. A mixture has none.
     pub down_norm: Option<Vec<f32>>,
 }
 
@@ -153,7 +175,39 @@ impl Rotary {
     }
 }
 
+impl Layer {
+    /// All of them, whichever a row meets.
+    pub fn projections(&self) -> impl Iterator<Item = &Projection> {
+        let blocks = self.feed_forwards.iter().flat_map(|it| [&it.gate_up, &it.down]);
+        let router = self.router.iter().map(|it| &it.projection);
+        [&self.query_key_value, &self.attention_output].into_iter().chain(router).chain(blocks)
+    }
+
+    fn check_feed_forwards(&self, shape: &Shape) -> Result<(), InvalidWeights> {
+        let count = self.feed_forwards.len();
+        for block in &self.feed_forwards {
+            block.gate_up.check(shape.width, 2 * shape.hidden)?;
+            block.down.check(shape.hidden, shape.width)?;
+        }
+        let Some(router) = &self.router else {
+            return require(count == 1, "experts have no router");
+        };
+        let can_be_chosen = (1..=count.min(CHOSEN_MAX)).contains(&router.chosen);
+        require(can_be_chosen, "a row goes to no expert, or to too many")?;
+        require(self.down_norm.is_none(), "a norm follows experts")?;
+        router.projection.check(shape.width, count)
+    }
+}
+
 impl Stage {
+    /// The most experts that any router chooses among, and the most that any chooses. Both are 0 without one.
+    pub fn most_experts_and_chosen(&self) -> (usize, usize) {
+        let routers = self.layers.iter().filter_map(|layer| layer.router.as_ref());
+        routers.fold((0, 0), |(experts, chosen), router| {
+            (experts.max(router.projection.matrix.rows()), chosen.max(router.chosen))
+        })
+    }
+
     /// Call it on weights from a file, before a device is given them.
     pub fn check(&self) -> Result<(), InvalidWeights> {
         let shape = &self.shape;
@@ -161,8 +215,8 @@ impl Stage {
         for layer in &self.layers {
             layer.query_key_value.check(shape.width, shape.query_width() + 2 * shape.kv_width())?;
             layer.attention_output.check(shape.query_width(), shape.width)?;
-            layer.gate_up.check(shape.width, 2 * shape.hidden)?;
-            layer.down.check(shape.hidden, shape.width)?;
+            layer.check_feed_forwards(shape)?;
+            layer.sinks.iter().try_for_each(|sinks| check_stored(sinks, shape.heads))?;
             for gains in layer.head_norms.iter().flat_map(|it| [&it.query, &it.key]) {
                 check_stored(gains, shape.head_size)?;
             }

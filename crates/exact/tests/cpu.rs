@@ -58,7 +58,7 @@ fn a_layer_of_the_1_7b_conforms() {
     let input = samples.hostile_rows(shape.width, 10);
     for storage in [Storage::W8, Storage::W4] {
         let mut stage = samples.plain_stage(shape.clone(), 1, storage);
-        stage.layers[0].down.precision = Precision::TwoBytes;
+        stage.layers[0].feed_forwards[0].down.precision = Precision::TwoBytes;
         assert_all_give_the_definition(&stage, &input);
     }
 }

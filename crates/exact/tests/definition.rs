@@ -1,10 +1,11 @@
 //! The definition is close to real arithmetic, and its bits stay what they are.
 
 use hearthmesh_exact::{
-    Activation, InvalidWeights, Precision, Rows, Values,
+    Activation, InvalidWeights, Precision, Rows, Shape, Values,
     definition::{
         self,
         attention::{KeyAndValue, attend},
+        routing::route,
         scalar::{exp2, gated, reciprocal, reciprocal_root},
         vector::{Rounded, norm_factor, to_integers},
     },
@@ -35,7 +36,7 @@ fn scalar_functions_are_near_the_real_ones() {
 
 #[test]
 fn norms_and_attention_are_near_the_real_ones() {
-    for seed in 0..50 {
+    for seed in 0..150 {
         let mut samples = Samples::new(seed);
         let shape = samples.shape();
         let mut head = |size: f32| {
@@ -54,10 +55,13 @@ fn norms_and_attention_are_near_the_real_ones() {
             (product * f64::from(shape.score_scale)).exp2()
         };
         let terms: Vec<_> = seen.iter().map(term).collect();
-        for (at, given) in attend(&shape, &query, &seen).into_iter().enumerate() {
+        // It weighs as much as all positions together, or a thousand times that.
+        let (total, times) = (terms.iter().sum::<f64>(), [0.0, 1.0, 1e3][seed as usize % 3]);
+        let sink = (times > 0.0).then(|| (total * times).log2() as f32);
+        for (at, given) in attend(&shape, &query, &seen, sink).into_iter().enumerate() {
             let sum: f64 =
                 seen.iter().zip(&terms).map(|(it, term)| term * real(&it.value)[at]).sum();
-            assert_close(given, sum / terms.iter().sum::<f64>(), 2e-3);
+            assert_close(given * (1.0 + times as f32), sum / total, 2e-3);
         }
 
         let row = samples.plain_rows(shape.width, 1).decode();
@@ -116,6 +120,34 @@ fn its_bits_are_pinned() {
     );
 }
 
+/// Verdicts rest on these bits too.
+#[test]
+fn the_bits_of_mixtures_are_pinned() {
+    let mut hasher = blake3::Hasher::new();
+    for seed in 0..10 {
+        let mut samples = Samples::new(seed);
+        let shape = Shape { activation: Activation::Clamped, ..samples.shape() };
+        let input = samples.hostile_rows(shape.width, 10);
+        let stage = samples.mixture_stage(shape, 2);
+        stage.check().unwrap();
+        let output = definition::run_stage(&stage, &input).decode();
+        hasher.update(&Vec::from_iter(output.into_iter().flat_map(f32::to_le_bytes)));
+    }
+    assert_eq!(
+        hasher.finalize().to_hex().as_str(),
+        "9a0c1b7fbc100d52d89ce5dd2e5cb3bccacdd86b7c6f8fb2a8fc06c892068c51"
+    );
+}
+
+#[test]
+fn a_row_goes_to_the_best_experts_and_of_equal_ones_to_the_first() {
+    let chosen = route(&[1.0, 3.0, -2.0, 1.0, 3.0], 3);
+    assert!(chosen.iter().map(|(expert, _)| *expert).eq([1, 4, 0]));
+    let total = 2.0 + (-2.0_f64).exp();
+    assert_close(chosen[1].1, 1.0 / total, 1e-4);
+    assert_close(chosen[2].1, 1.0 - 2.0 / total, 1e-4);
+}
+
 #[test]
 fn weights_on_which_devices_could_differ_are_refused() {
     let mut samples = Samples::new(3);
@@ -123,14 +155,16 @@ fn weights_on_which_devices_could_differ_are_refused() {
     let stage = samples.plain_stage(shape, 1, Storage::W8);
     for scale in [f32::NAN, f32::INFINITY, 1e-40, 1e30] {
         let mut stage = stage.clone();
-        stage.layers[0].down.matrix.scales[0] = scale;
+        stage.layers[0].feed_forwards[0].down.matrix.scales[0] = scale;
         assert_eq!(
             stage.check(),
             Err(InvalidWeights("a stored number is huge, tiny or not a number"))
         );
     }
     let mut stage = stage;
-    let Values::W8(values) = &mut stage.layers[0].down.matrix.values else { unreachable!() };
+    let Values::W8(values) = &mut stage.layers[0].feed_forwards[0].down.matrix.values else {
+        unreachable!()
+    };
     values[5] = -128;
     assert_eq!(stage.check(), Err(InvalidWeights("a weight is beyond 127")));
 }

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Chunk, DeviceError, HeadNorms, PAGE_ROWS, Precision, Shape,
     definition::{
-        attention::{TOTAL_UNITS, WEIGHT_TOP},
+        attention::{TOTAL_UNITS, WEIGHT_TOP, sink_units},
         scalar::{exp2, exponent, power_of_two, reciprocal, round, tame},
         vector::normalise,
     },
@@ -44,6 +44,7 @@ pub struct Attention<'a, I> {
     pub shape: &'a Shape,
     pub norms: Option<&'a HeadNorms>,
     pub window: Option<usize>,
+    pub sinks: Option<&'a [f32]>,
     pub sheets: Sheets<'a>,
     /// For each row, its queries, keys and values.
     pub projected: &'a [f32],
@@ -281,6 +282,7 @@ impl<I: Isa> Attention<'_, I> {
                 to_means[at] = softmax::<I>(
                     query,
                     seen,
+                    self.sinks.map(|sinks| sinks[self.row_and_head(task, first + at).1]),
                     &scales,
                     cast_slice_mut(scores),
                     cast_slice_mut(weights),
@@ -432,6 +434,7 @@ impl<I: Isa> Attention<'_, I> {
 fn softmax<I: Isa>(
     (query_scale, query_total): (f32, i32),
     seen: Range<usize>,
+    sink: Option<f32>,
     scales: &Scales<'_>,
     products: &mut [i32],
     weights: &mut [i8],
@@ -448,13 +451,14 @@ fn softmax<I: Isa>(
         bound = bound.max(ordered((score + (exponent(*value_scale) + 1) as f32).to_bits() as i32));
     }
     let [best, bound] = [best, bound].map(|it| f32::from_bits(ordered(it) as u32));
+    let best = sink.map_or(best, |sink| best.max(sink));
     let to_weight = WEIGHT_TOP * power_of_two(-((bound - best).clamp(-50.0, 50.0).ceil() as i32));
 
     weights.fill(0);
     let (low, high) = weights.split_at_mut(weights.len() / 2);
     let scores = cast_slice::<_, f32>(products);
     let (low, high) = (&mut low[seen.clone()], &mut high[seen]);
-    let mut total = 0_i64;
+    let mut total = sink_units(sink, best);
     // So many terms add up within 32 bits, which lets a vector hold twice as many of them.
     const RUN: usize = 256;
     let runs = scores.chunks(RUN).zip(value_scales.chunks(RUN));

@@ -7,7 +7,7 @@ use super::{
     product::Inputs, shared::Shared, weights::Weights,
 };
 use crate::{
-    Chunk, Device, DeviceError, Head, HeadKernel, HeadNorms, Rotary, Rows, Shape, Stage,
+    Chunk, Device, DeviceError, Head, HeadKernel, HeadNorms, Rotary, Routes, Rows, Shape, Stage,
     StageKernel,
 };
 
@@ -17,11 +17,22 @@ pub struct PackedLayer {
     pub head_norms: Option<HeadNorms>,
     pub rotary: Rotary,
     pub window: Option<usize>,
+    pub sinks: Option<Vec<f32>>,
     pub attention_output: Weights,
     pub attention_norm: Option<Vec<f32>>,
+    /// With how many experts it chooses.
+    pub router: Option<(Weights, usize)>,
+    pub feed_forwards: Vec<PackedFeedForward>,
+    pub down_norm: Option<Vec<f32>>,
+}
+
+/// A [`FeedForward`](crate::FeedForward) on the processor. It checks itself, so that an expert that
+/// no row has chosen is not read at all.
+pub struct PackedFeedForward {
     pub gate_up: Weights,
     pub down: Weights,
-    pub down_norm: Option<Vec<f32>>,
+    /// What [`Self::digest`] gave at first.
+    digest: u64,
 }
 
 /// A [`Stage`] on the processor.
@@ -55,6 +66,8 @@ struct Room {
     attended: Buffer,
     branch: Buffer,
     turns: Buffer,
+    /// The rows that visit experts.
+    gathered: Buffer,
 }
 
 impl<I: Isa> Device for Processor<I> {
@@ -76,15 +89,27 @@ impl<I: Isa> Processor<I> {
         let pack = |projection, gate| Weights::pack::<I>(&self.team, projection, gate);
         let mut layers = Vec::new();
         for layer in &stage.layers {
+            let mut feed_forwards = Vec::new();
+            for block in &layer.feed_forwards {
+                let gate_up = pack(&block.gate_up, Some(stage.shape.activation))?;
+                let packed =
+                    PackedFeedForward { gate_up, down: pack(&block.down, None)?, digest: 0 };
+                feed_forwards.push(PackedFeedForward { digest: packed.digest(self.isa), ..packed });
+            }
+            let router = match &layer.router {
+                Some(router) => Some((pack(&router.projection, None)?, router.chosen)),
+                None => None,
+            };
             layers.push(PackedLayer {
                 query_key_value: pack(&layer.query_key_value, None)?,
                 head_norms: layer.head_norms.clone(),
                 rotary: layer.rotary.clone(),
                 window: layer.window,
+                sinks: layer.sinks.clone(),
                 attention_output: pack(&layer.attention_output, None)?,
                 attention_norm: layer.attention_norm.clone(),
-                gate_up: pack(&layer.gate_up, Some(stage.shape.activation))?,
-                down: pack(&layer.down, None)?,
+                router,
+                feed_forwards,
                 down_norm: layer.down_norm.clone(),
             });
         }
@@ -144,6 +169,7 @@ impl<I: Isa> PackedStage<I> {
                 shape,
                 norms: layer.head_norms.as_ref(),
                 window: layer.window,
+                sinks: layer.sinks.as_deref(),
                 sheets: cache.sheets(index),
                 projected,
                 turns,
@@ -154,10 +180,25 @@ impl<I: Isa> PackedStage<I> {
             processor.project(&layer.attention_output, (attended, None), inputs, branch)?;
             processor.add_branch(shape, rows, branch, layer.attention_norm.as_deref());
 
-            let hidden = room.inner.take(count * shape.hidden);
-            processor.project(&layer.gate_up, (rows, epsilon), inputs, hidden)?;
-            processor.project(&layer.down, (hidden, None), inputs, branch)?;
-            processor.add_branch(shape, rows, branch, layer.down_norm.as_deref());
+            let Some((router, chosen)) = &layer.router else {
+                let block = &layer.feed_forwards[0];
+                block.run(processor, shape, rows, (inputs, &mut room.inner), branch)?;
+                processor.add_branch(shape, rows, branch, layer.down_norm.as_deref());
+                continue;
+            };
+            let (experts, width) = (&layer.feed_forwards, shape.width);
+            let logits = room.inner.take(count * experts.len());
+            processor.project(router, (rows, epsilon), inputs, logits)?;
+            let routes = Routes::of(logits, experts.len(), *chosen);
+            let gathered = room.gathered.take(routes.visits.len() * width);
+            processor.gather(width, rows, &routes.visits, gathered);
+            for (expert, own) in routes.experts {
+                let input = &gathered[own.start * width..own.end * width];
+                let results = &mut branch[..input.len()];
+                experts[expert].run(processor, shape, input, (inputs, &mut room.inner), results)?;
+                // SAFETY: no row visits an expert twice.
+                unsafe { processor.add_weighted(rows, &routes.visits[own], results) };
+            }
         }
         let output = processor.encode(shape.width, rows);
         require_unchanged(self.digest(), self.digest).map(|()| output)
@@ -170,11 +211,13 @@ impl<I: Isa> PackedStage<I> {
         (shape.width, shape.hidden, shape.heads, shape.kv_heads, shape.head_size)
             .hash(&mut digest.hasher);
         for layer in &self.layers {
-            for weights in
-                [&layer.query_key_value, &layer.attention_output, &layer.gate_up, &layer.down]
-            {
-                digest.weights(weights);
+            digest.weights(&layer.query_key_value);
+            digest.weights(&layer.attention_output);
+            if let Some((router, chosen)) = &layer.router {
+                digest.weights(router);
+                chosen.hash(&mut digest.hasher);
             }
+            layer.sinks.iter().for_each(|sinks| digest.floats(sinks));
             let head_gains = layer.head_norms.iter().flat_map(|it| [&it.query, &it.key]);
             for gains in head_gains.chain(&layer.attention_norm).chain(&layer.down_norm) {
                 digest.floats(gains);
@@ -182,6 +225,31 @@ impl<I: Isa> PackedStage<I> {
             digest.floats(bytemuck::cast_slice(&layer.rotary.frequencies));
             layer.window.hash(&mut digest.hasher);
         }
+        digest.hasher.finish()
+    }
+}
+
+impl PackedFeedForward {
+    /// Sets `results` to what it makes of `rows`.
+    fn run<I: Isa>(
+        &self,
+        processor: &Processor<I>,
+        shape: &Shape,
+        rows: &[f32],
+        (inputs, inner): (&mut Inputs, &mut Buffer),
+        results: &mut [f32],
+    ) -> Result<(), DeviceError> {
+        let hidden = inner.take(rows.len() / shape.width * shape.hidden);
+        processor.project(&self.gate_up, (rows, Some(shape.epsilon)), inputs, hidden)?;
+        processor.project(&self.down, (hidden, None), inputs, results)?;
+        require_unchanged(self.digest(processor.isa), self.digest)
+    }
+
+    /// Of all that results rest on, and that is not in sealed lines.
+    fn digest(&self, isa: impl Isa) -> u64 {
+        let mut digest = Digest::new(isa);
+        digest.weights(&self.gate_up);
+        digest.weights(&self.down);
         digest.hasher.finish()
     }
 }

@@ -9,7 +9,7 @@ use super::{
     team::{Effort, Scratch, Team},
 };
 use crate::{
-    BLOCK, Rotary, Rows, Shape,
+    BLOCK, Rotary, Rows, Shape, Visit,
     definition::{scalar::tame, vector::normalise},
     rows::{decode_blocks, encode_blocks},
 };
@@ -106,6 +106,37 @@ impl<I: Isa> Processor<I> {
                 }
                 for (value, added) in row.iter_mut().zip(branch) {
                     *value = tame(*value + *added);
+                }
+            },
+        );
+    }
+
+    /// Copies the row of each of `visits` to `gathered`.
+    pub fn gather(&self, width: usize, rows: &[f32], visits: &[Visit], gathered: &mut [f32]) {
+        let gathered = Shared::new(gathered);
+        self.for_each_row(visits.len(), width, |at, _| {
+            let row = &rows[visits[at].row as usize * width..][..width];
+            // SAFETY: each visit is one task's.
+            unsafe { gathered.row(at, width) }.copy_from_slice(row);
+        });
+    }
+
+    /// Adds the `results` of `visits` to their `rows`.
+    ///
+    /// # Safety
+    /// No two of `visits` may be of one row.
+    pub unsafe fn add_weighted(&self, rows: &mut [f32], visits: &[Visit], results: &[f32]) {
+        let (width, rows) = (results.len() / visits.len(), Shared::new(rows));
+        self.for_each_row(
+            visits.len(),
+            width,
+            #[inline(always)]
+            |at, _| {
+                let Visit { row, weight } = visits[at];
+                // SAFETY: each row is one visit's, and so one task's.
+                let row = unsafe { rows.row(row as usize, width) };
+                for (value, result) in row.iter_mut().zip(&results[at * width..]) {
+                    *value = tame(*value + result * weight);
                 }
             },
         );

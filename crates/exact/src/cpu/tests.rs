@@ -8,7 +8,7 @@ use rand::Rng;
 use super::{
     Cpu, CpuOptions, Instructions,
     isa::{Isa, Portable},
-    kernels::PackedStage,
+    kernels::{PackedLayer, PackedStage},
     processor::Processor,
     team::Team,
 };
@@ -93,12 +93,13 @@ fn flip<T: Pod>(values: &mut [T], choice: usize) {
 /// Flips a bit in one of the places that a stage's results rest on.
 fn flip_in_stage(stage: &mut PackedStage<impl Isa>, place: usize, choice: usize) {
     let layer = &mut stage.layers[choice % 2];
+    let block = &mut layer.feed_forwards[0];
     let (all, choice) = (
         [
             &mut layer.query_key_value,
             &mut layer.attention_output,
-            &mut layer.gate_up,
-            &mut layer.down,
+            &mut block.gate_up,
+            &mut block.down,
         ],
         choice / 2,
     );
@@ -158,6 +159,27 @@ fn assert_flips_are_errors(isa: impl Isa) {
             }
         }
     }
+}
+
+#[test]
+fn a_flipped_bit_in_an_expert_is_an_error_only_if_that_is_chosen() {
+    let mut samples = Samples::new(3);
+    let (shape, row) = small_shape_and_rows(&mut samples, 1);
+    let mut stage = samples.plain_stage(shape.clone(), 1, Storage::W8);
+    samples.make_mixture(&shape, &mut stage.layers[0], (6, 2), Storage::W8);
+    stage.layers[0].sinks = Some(vec![1.0; shape.heads]);
+    let is_noticed = |damage: &dyn Fn(&mut PackedLayer)| {
+        let mut kernel = processor(Portable).pack_stage(&stage, 1).unwrap();
+        damage(&mut kernel.layers[0]);
+        kernel.run(&[Chunk { pages: &[0], position: 0, rows: 1 }], &row).is_err()
+    };
+    let in_weights = |at: &usize| is_noticed(&|it| flip(&mut it.feed_forwards[*at].down.lines, 9));
+    let in_multipliers =
+        |at: &usize| is_noticed(&|it| flip(&mut it.feed_forwards[*at].gate_up.multipliers, 9));
+    assert_eq!((0..6).filter(in_weights).count(), 2);
+    assert_eq!((0..6).filter(in_multipliers).count(), 2);
+    assert!(is_noticed(&|it| flip(&mut it.router.as_mut().unwrap().0.multipliers, 9)));
+    assert!(is_noticed(&|it| flip(it.sinks.as_mut().unwrap(), 9)));
 }
 
 #[test]

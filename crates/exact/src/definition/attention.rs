@@ -47,8 +47,15 @@ pub fn query_or_key(
     to_integers(&head, Precision::OneByte)
 }
 
+/// What a `sink` adds to the total of a softmax whose `best` score is given.
+#[inline(always)]
+pub fn sink_units(sink: Option<f32>, best: f32) -> i64 {
+    sink.map_or(0, |sink| round(exp2(sink - best) * TOTAL_UNITS).into())
+}
+
 /// The mean of the values in `seen`, weighted by the softmax of their keys' products with `query`.
-pub fn attend(shape: &Shape, query: &Rounded, seen: &[KeyAndValue]) -> Vec<f32> {
+/// A `sink` is one more score in that softmax.
+pub fn attend(shape: &Shape, query: &Rounded, seen: &[KeyAndValue], sink: Option<f32>) -> Vec<f32> {
     let query_scale = query.scale * shape.score_scale;
     let score =
         |it: &KeyAndValue| dot(&query.integers, &it.key.integers) * it.key.scale * query_scale;
@@ -56,13 +63,13 @@ pub fn attend(shape: &Shape, query: &Rounded, seen: &[KeyAndValue]) -> Vec<f32> 
 
     // A value's own scale goes into its weight. So the heaviest weight is not that of the best score,
     // but is bounded by the best sum of a score and that scale's logarithm, rounded up.
-    let best = scores.iter().copied().fold(f32::MIN, f32::max);
+    let best = scores.iter().copied().fold(sink.unwrap_or(f32::MIN), f32::max);
     let bounds =
         scores.iter().zip(seen).map(|(score, it)| score + (exponent(it.value.scale) + 1) as f32);
     let headroom = (bounds.fold(f32::MIN, f32::max) - best).clamp(-50.0, 50.0).ceil() as i32;
     let to_weight = WEIGHT_TOP * power_of_two(-headroom);
 
-    let (mut total, mut sums) = (0_i64, vec![0_i64; shape.head_size]);
+    let (mut total, mut sums) = (sink_units(sink, best), vec![0_i64; shape.head_size]);
     for (score, KeyAndValue { value, .. }) in scores.iter().zip(seen) {
         let term = exp2(score - best);
         total += i64::from(round(term * TOTAL_UNITS));

@@ -6,6 +6,7 @@
 //! Invariant: every value that passes from one function to the next is [tame](scalar::tame).
 
 pub mod attention;
+pub mod routing;
 pub mod scalar;
 pub mod vector;
 
@@ -14,10 +15,11 @@ use rayon::prelude::*;
 pub use self::vector::mixing_block;
 use self::{
     attention::{KeyAndValue, attend, query_or_key},
+    routing::route,
     scalar::{gated, tame},
     vector::{Rounded, normalise, product, product_input, to_integers},
 };
-use crate::{Head, Layer, Precision, Projection, Rows, Shape, Stage};
+use crate::{FeedForward, Head, Layer, Precision, Projection, Router, Rows, Shape, Stage};
 
 /// A value for each column, for each position.
 type Session = Vec<Vec<f32>>;
@@ -46,13 +48,35 @@ fn run_layer(shape: &Shape, layer: &Layer, rows: &mut Session) {
     let branch = project(&layer.attention_output, &attended, None);
     add_branch(rows, branch, layer.attention_norm.as_deref(), shape.epsilon);
 
+    if let Some(router) = &layer.router {
+        return add_experts(shape, router, &layer.feed_forwards, rows);
+    }
+    let branch = feed_forward(shape, &layer.feed_forwards[0], rows);
+    add_branch(rows, branch, layer.down_norm.as_deref(), shape.epsilon);
+}
+
+/// Adds to each row what its chosen experts make of it, in the order of their numbers.
+fn add_experts(shape: &Shape, router: &Router, experts: &[FeedForward], rows: &mut Session) {
+    let logits = project(&router.projection, rows, Some(shape.epsilon));
+    rows.par_iter_mut().zip(logits).for_each(|(row, logits)| {
+        let (input, mut chosen) = (vec![row.clone()], route(&logits, router.chosen));
+        chosen.sort_by_key(|(expert, _)| *expert);
+        for (expert, weight) in chosen {
+            let results = feed_forward(shape, &experts[expert], &input).concat();
+            for (value, result) in row.iter_mut().zip(results) {
+                *value = tame(*value + result * weight);
+            }
+        }
+    });
+}
+
+fn feed_forward(shape: &Shape, block: &FeedForward, rows: &Session) -> Session {
     let gate = |row: &Vec<f32>| {
         let (gates, ups) = row.split_at(shape.hidden);
         gates.iter().zip(ups).map(|(gate, up)| gated(shape.activation, *gate, *up)).collect()
     };
-    let hidden = project(&layer.gate_up, rows, Some(shape.epsilon)).iter().map(gate).collect();
-    let branch = project(&layer.down, &hidden, None);
-    add_branch(rows, branch, layer.down_norm.as_deref(), shape.epsilon);
+    let hidden = project(&block.gate_up, rows, Some(shape.epsilon)).iter().map(gate).collect();
+    project(&block.down, &hidden, None)
 }
 
 /// With an `epsilon`, each row is normalised first.
@@ -89,7 +113,8 @@ fn attend_all(shape: &Shape, layer: &Layer, projected: &Session) -> Session {
     let at_position = |(position, queries): (usize, &Vec<Rounded>)| {
         let first = layer.window.map_or(0, |window| (position + 1).saturating_sub(window));
         let of_head = |(head, query): (usize, &Rounded)| {
-            attend(shape, query, &caches[head / (shape.heads / shape.kv_heads)][first..=position])
+            let seen = &caches[head / (shape.heads / shape.kv_heads)][first..=position];
+            attend(shape, query, seen, layer.sinks.as_ref().map(|sinks| sinks[head]))
         };
         queries.iter().enumerate().flat_map(of_head).collect()
     };

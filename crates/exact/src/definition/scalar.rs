@@ -78,13 +78,15 @@ pub fn exp2(x: f32) -> f32 {
     f32::from_bits(power.to_bits().wrapping_add_signed(whole << 23))
 }
 
-/// The feed-forward block's value for a `gate` and what it multiplies. Both functions are the gate times a sigmoid.
+/// The feed-forward block's value for a `gate` and what it multiplies. Each function is the gate times a sigmoid.
 #[inline(always)]
 pub fn gated(activation: Activation, gate: f32, up: f32) -> f32 {
-    let slope = match activation {
-        Activation::Silu => -LOG2_E,
+    let (gate, up, slope) = match activation {
+        Activation::Silu => (gate, up, -LOG2_E),
         // -2 sqrt(2 / pi) log2(e) (1 + 0.044715 gate^2)
-        Activation::Gelu => gate * gate * -0.102_943_24 - 2.302_208_2,
+        Activation::Gelu => (gate, up, gate * gate * -0.102_943_24 - 2.302_208_2),
+        // -1.702 log2(e)
+        Activation::Clamped => (gate.min(7.0), up.clamp(-7.0, 7.0) + 1.0, -2.455_467),
     };
     tame(gate * reciprocal(1.0 + exp2(gate * slope)) * up)
 }

@@ -64,9 +64,7 @@ impl IntegerStage {
         let page_bytes = Engine::page_bytes(&stage);
         let affordable = (compute.cache_bytes / page_bytes.max(1)).min(CACHE_ROWS_MAX / PAGE_ROWS);
         let pages = affordable.max(compute.cache_rows_min.div_ceil(PAGE_ROWS));
-        let layers = stage.layers.iter();
-        let products = layers
-            .flat_map(|it| [&it.query_key_value, &it.attention_output, &it.gate_up, &it.down]);
+        let products = stage.layers.iter().flat_map(|layer| layer.projections());
         Ok(Self {
             weights: products.map(|it| it.matrix.rows() * it.matrix.columns).sum(),
             engine: Engine::new(&*compute.device, &stage, pages)?.into(),

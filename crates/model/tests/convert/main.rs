@@ -135,7 +135,10 @@ fn each_family_converts_and_its_ordinary_weights_lie_near_the_integers() {
             let floats = |rows: &Rows| Matrix::new(WIDTH, rows.decode()).unwrap();
             for (file, layers) in files.iter().zip([0..2, 2..4]) {
                 let stage = read_stage(file).unwrap();
-                let is_w4 = matches!(stage.layers[0].gate_up.matrix.values, Values::W4 { .. });
+                let is_w4 = matches!(
+                    stage.layers[0].feed_forwards[0].gate_up.matrix.values,
+                    Values::W4 { .. }
+                );
                 assert_eq!(is_w4, weights == Weights::W4);
                 let input = floats(&rows);
                 rows = definition::run_stage(&stage, &rows);
@@ -203,12 +206,12 @@ fn huge_inputs_take_two_bytes_and_keep_eight_bits_as_the_last_layer_does() {
     change(&mut source, "blk.0.ffn_gate.weight", |all| all.iter_mut().for_each(|it| *it *= -10.0));
     let (files, _) = converted(&source, &to(Weights::W4)).unwrap();
     let layer = &read_stage(&files[0]).unwrap().layers[0];
-    assert_eq!(layer.gate_up.precision, Precision::OneByte);
-    assert_eq!(layer.down.precision, Precision::TwoBytes);
-    assert!(matches!(layer.down.matrix.values, Values::W8(_)));
-    assert!(matches!(layer.gate_up.matrix.values, Values::W4 { .. }));
+    assert_eq!(layer.feed_forwards[0].gate_up.precision, Precision::OneByte);
+    assert_eq!(layer.feed_forwards[0].down.precision, Precision::TwoBytes);
+    assert!(matches!(layer.feed_forwards[0].down.matrix.values, Values::W8(_)));
+    assert!(matches!(layer.feed_forwards[0].gate_up.matrix.values, Values::W4 { .. }));
     let last = &read_stage(&files[1]).unwrap().layers[0];
-    assert!(matches!(last.gate_up.matrix.values, Values::W8(_)));
+    assert!(matches!(last.feed_forwards[0].gate_up.matrix.values, Values::W8(_)));
 }
 
 #[test]

@@ -256,8 +256,12 @@ impl<'a> Reader<'a> {
             rotary: Rotary { frequencies: attention.frequencies.clone() },
             window: attention.window,
             attention_output: output?,
-            gate_up: self.after_norm(gate_up?, &name("ffn_norm"))?,
-            down: down?,
+            sinks: None,
+            router: None,
+            feed_forwards: vec![exact::FeedForward {
+                gate_up: self.after_norm(gate_up?, &name("ffn_norm"))?,
+                down: down?,
+            }],
         })
     }
 

@@ -127,12 +127,22 @@ pub fn convert(
     Ok(quality)
 }
 
+/// Whether its sizes are ones that the integer arithmetic can compute.
+pub fn has_integer_shape(model: &Architecture) -> bool {
+    widths(model).iter().all(|it| it.is_multiple_of(BLOCK)) && model.head_size.is_multiple_of(16)
+}
+
+/// Of the rows that its matrices are given.
+fn widths(model: &Architecture) -> [usize; 3] {
+    [model.width, model.hidden, model.heads * model.head_size]
+}
+
 /// Refuses at once what [`read_stage`] would refuse only after the first stage's work.
 fn check_shape(model: &Architecture) -> Result<(), ModelError> {
-    let widths = [model.width, model.hidden, model.heads * model.head_size];
-    if widths.iter().all(|it| it.is_multiple_of(BLOCK)) && model.head_size.is_multiple_of(16) {
+    if has_integer_shape(model) {
         return Ok(());
     }
+    let widths = widths(model);
     Err(ModelError::Unsupported(format!(
         "it has rows of {widths:?} values and heads of {}, and the integer arithmetic needs \
          multiples of {BLOCK} and of 16",
