@@ -10,7 +10,9 @@ use hearthmesh_model::{
     },
 };
 
-use crate::{Block, StandIn, Transformer, calibration, converted::Converted};
+use crate::{
+    Block, StandIn, Transformer, calibration, conversions::Conversions, converted::Converted,
+};
 
 /// What a [`Model`] can do with the help of shadows. Splitting one measures each stage's usual error.
 pub trait Calibrated: Sized {
@@ -24,6 +26,7 @@ pub trait Calibrated: Sized {
     fn open_or_split(path: &Path, stages: usize) -> Result<Self, ModelError>;
 
     /// Converts a GGUF file, a folder of safetensors, or the word `tiny`, to integers in `stages` stages.
+    /// The result is cached for this user.
     fn convert(path: &Path, stages: usize, weights: Weights)
     -> Result<(Self, Quality), ModelError>;
 
@@ -49,7 +52,7 @@ impl Calibrated for Model {
             return Self::split(language::tiny(), stages);
         }
         if is_hub_folder(path) {
-            let why = "a folder of safetensors is served converted; give `init` --weights w8";
+            let why = "a folder of safetensors is only served converted, as w8 or w4";
             return Err(ModelError::Unsupported(why.into()));
         }
         if is_gguf(path) {
@@ -77,9 +80,15 @@ impl Calibrated for Model {
             }
         };
         let options = Options { weights, ..Options::default() };
-        let (language, quality) =
-            Language::convert(&whole, stages, &options, calibration::measure)?;
-        Ok((language.into(), quality))
+        let anew = || {
+            let (language, quality) =
+                Language::convert(&whole, stages, &options, calibration::measure)?;
+            Ok((language.into(), quality))
+        };
+        match Conversions::for_source(&whole) {
+            Some(cache) => cache.get(&whole, (stages, weights), anew),
+            None => anew(),
+        }
     }
 
     fn block(&self, position: usize) -> Arc<dyn Block> {
@@ -95,7 +104,7 @@ impl Calibrated for Model {
     }
 }
 
-fn is_gguf(path: &Path) -> bool {
+pub(crate) fn is_gguf(path: &Path) -> bool {
     let mut magic = [0; 4];
     let begun = File::open(path).and_then(|mut file| file.read_exact(&mut magic));
     begun.is_ok() && magic == *b"GGUF" || path.extension().is_some_and(|it| it == "gguf")

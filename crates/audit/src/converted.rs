@@ -3,7 +3,7 @@
 //! Its `exact` is the integer arithmetic. A noise bound lies around the `f32` reference on the same weights,
 //! which takes several times their memory, and so is loaded only if somebody asks for one.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use hearthmesh_model::{
     Class, Matrix, Model,
@@ -12,25 +12,36 @@ use hearthmesh_model::{
 
 use crate::{Block, Bound, Measurement, Transformer};
 
+#[derive(Clone)]
 pub(crate) struct Converted {
     model: Model,
     position: usize,
-    coarse: OnceLock<Transformer>,
+    seeds: Option<Seeds>,
+}
+
+#[derive(Clone, Copy)]
+struct Seeds {
+    shadows: u64,
+    dither: u64,
 }
 
 impl Converted {
     pub fn new(model: Model, position: usize) -> Self {
-        Self { model, position, coarse: OnceLock::new() }
+        Self { model, position, seeds: None }
     }
 
-    fn coarse(&self) -> &Transformer {
-        self.coarse.get_or_init(|| Transformer::of(&self.model, self.position))
+    fn coarse(&self) -> Transformer {
+        let stage = Transformer::of(&self.model, self.position);
+        match self.seeds {
+            Some(Seeds { shadows, dither }) => stage.with_seed(shadows).with_dither(dither),
+            None => stage,
+        }
     }
 }
 
 impl Block for Converted {
     fn layers(&self) -> &Arc<Layers> {
-        self.coarse().layers()
+        self.model.layers(self.position).expect("a stage's file")
     }
 
     fn calibration(&self) -> &Arc<Calibration> {
@@ -56,5 +67,9 @@ impl Block for Converted {
 
     fn most_drifts(&self, position: usize, x_y_exact: [&Matrix; 3], class: Class) -> Vec<f32> {
         self.coarse().most_drifts(position, x_y_exact, class)
+    }
+
+    fn seeded(&self, seed: u64, dither: u64) -> Option<Arc<dyn Block>> {
+        Some(Arc::new(Self { seeds: Some(Seeds { shadows: seed, dither }), ..self.clone() }))
     }
 }

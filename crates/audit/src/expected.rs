@@ -4,7 +4,7 @@
 //! the answer. There is room inside the noise bound to choose its words, so each token's distribution is
 //! compared with the reference's.
 
-use hearthmesh_model::{Matrix, Model, lanes, language::softmax};
+use hearthmesh_model::{Class, Matrix, Model, lanes, language::softmax};
 
 /// Rows of each side whose logits are held at once.
 const HEAD_ROWS: usize = 36;
@@ -15,6 +15,8 @@ pub struct Expected<'a> {
     /// The position of the first of `tensors`.
     first: usize,
     tensors: Vec<Matrix>,
+    /// The run is in `f32`, which for a converted model is not its `exact`.
+    is_in_floats: bool,
 }
 
 impl<'a> Expected<'a> {
@@ -25,13 +27,24 @@ impl<'a> Expected<'a> {
 
     /// Goes on from `x`, which [`Self::tensor`] gave for the position `first`.
     pub fn resume(model: &'a Model, first: usize, x: Matrix) -> Self {
-        Self { model, first, tensors: vec![x] }
+        Self { model, first, tensors: vec![x], is_in_floats: false }
+    }
+
+    /// For a route whose hops were in these `classes`. Coarse hops lie around the
+    /// `f32` reference, from which a single token of the integer arithmetic can be further than an answer may.
+    pub fn for_classes(self, classes: impl IntoIterator<Item = Class>) -> Self {
+        Self { is_in_floats: classes.into_iter().any(|class| class != Class::Exact), ..self }
     }
 
     /// The input of the stage at `position`, or past the last stage, its output.
     pub fn tensor(&mut self, position: usize) -> &Matrix {
         for stage in self.first + self.tensors.len() - 1..position {
-            self.tensors.push(self.model.reference(stage, &self.tensors[stage - self.first]));
+            let x = &self.tensors[stage - self.first];
+            let y = match self.is_in_floats {
+                true => self.model.layers(stage).expect("a stage's file").reference(x),
+                false => self.model.reference(stage, x),
+            };
+            self.tensors.push(y);
         }
         &self.tensors[position - self.first]
     }

@@ -21,7 +21,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Stage, VolunteerId};
+use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Stage, StageSet, VolunteerId};
 
 use crate::{
     attempts::{Departure, Ending, History, Payload, Sent},
@@ -180,6 +180,12 @@ struct Attempt {
     last_chance: Option<Duration>,
     /// Its oldest step has had its one chance of a probe.
     is_spared: bool,
+}
+
+impl Attempt {
+    fn is_exact(&self) -> bool {
+        self.departure.exact == StageSet::first(self.departure.route.len())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -482,7 +488,7 @@ impl Session {
             let step = attempt.sent_rows..self.steps.next(attempt.sent_rows, rows);
             if attempt.sent_rows == attempt.back_rows {
                 attempt.since_ms = self.now_ms;
-                let timeouts = &dispatcher.timeouts[usize::from(self.payload.exact)];
+                let timeouts = &dispatcher.timeouts[usize::from(attempt.is_exact())];
                 self.waits = timeouts.waits(step.len() as u32, self.steps);
             }
             (attempt.sent_rows, attempt.departure.rows) = (step.end, step.end);
@@ -541,7 +547,7 @@ impl Session {
         }
         let is_lagging = attempt.has_given && volunteers.has_laggard(&attempt.departure.route);
         let slow = if is_lagging { self.waits.lagging } else { self.waits.slow };
-        let timeouts = &dispatcher.timeouts[usize::from(self.payload.exact)];
+        let timeouts = &dispatcher.timeouts[usize::from(attempt.is_exact())];
         let most = timeouts.lag_max(self.payload.rows + self.released, self.picked - self.released);
         let most = most.saturating_mul(1 << self.moves.min(16));
         // In a burst, a chunk waits for whole prompts of others, on any route.
@@ -562,7 +568,7 @@ impl Session {
         let back_rows = self.steps.next(attempt.back_rows, attempt.sent_rows);
         // A chunk that follows another through the pipeline tells nothing of a whole passage.
         if went && (attempt.back_rows == attempt.departure.reused || attempt.has_given) {
-            let timeouts = &mut dispatcher.timeouts[usize::from(self.payload.exact)];
+            let timeouts = &mut dispatcher.timeouts[usize::from(attempt.is_exact())];
             timeouts.learn(back_rows - attempt.back_rows, self.steps, took);
         }
         if went && attempt.has_given {

@@ -194,6 +194,8 @@ pub struct Volunteers {
     pub(crate) attempts: u64,
     /// They need no hop whose last step was sent before this, since the gateway remembers none.
     pub(crate) needed_ms: u64,
+    /// Whether one hop in `exact` makes its whole route so.
+    pub(crate) keeps_classes_apart: bool,
     each: FxHashMap<VolunteerId, Volunteer>,
 }
 
@@ -291,7 +293,8 @@ impl Volunteers {
     /// The stages of `route` that serve in `exact` even where a user has not asked for it. One that
     /// is only looked into for a coarse hit is not among them, or it would know to lie low.
     pub(crate) fn exact(&self, route: &Route) -> StageSet {
-        self.on(route, |_, it| it.declares_exact || it.orders.is_held_in_exact())
+        let own = self.on(route, |_, it| it.declares_exact || it.orders.is_held_in_exact());
+        if self.keeps_classes_apart && !own.is_empty() { StageSet::first(route.len()) } else { own }
     }
 
     /// How many attempts each volunteer of `route` has begun.

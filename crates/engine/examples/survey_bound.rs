@@ -129,7 +129,7 @@ fn main() -> Outcome {
     let [mode, model, stages, runs, inputs @ ..] = &arguments[..] else {
         return Err("usage: survey_bound audit|whole MODEL.gguf STAGES RUNS INPUT...".into());
     };
-    let model = Model::open_or_split(model.as_ref(), stages.parse()?)?;
+    let model = hearthmesh_audit::Form::open(None, model.as_ref(), stages.parse()?)?.0;
     let mut survey = Survey { model, is_whole: mode == "whole", runs: runs.parse()?, url: None };
     for input in inputs {
         match input.parse() {

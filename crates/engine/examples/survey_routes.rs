@@ -1,15 +1,15 @@
 //! How far honest routes stray from the reference: the figures behind the limit for a moved answer,
 //! and the share of steps that volunteers replace.
 //!
-//! `survey_routes MODEL.gguf CLASS TOKENS < PROMPTS` serves each line of its input, a JSON string, on
+//! `survey_routes MODEL CLASS TOKENS < PROMPTS` serves each line of its input, a JSON string, on
 //! eight stages of the built-in engine, and picks so many tokens greedily. It prints a line of JSON for
 //! each. `scripts/survey` runs this on every core and adds up.
 
 use std::{error::Error, io::stdin, sync::Arc};
 
-use hearthmesh_audit::{Calibrated, Expected};
-use hearthmesh_engine::{Backend, Checked, Guarded, Options, Step, open};
-use hearthmesh_model::{Class, Element, Model, Tensor, text::Text};
+use hearthmesh_audit::{Calibrated, Expected, Form};
+use hearthmesh_engine::{Backend, Checked, Guarded, Options, References, Step, open};
+use hearthmesh_model::{Class, Element, Tensor, text::Text};
 use serde_json::json;
 
 const STAGES: usize = 8;
@@ -17,17 +17,17 @@ const STAGES: usize = 8;
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [model, class, tokens] = &arguments[..] else {
-        return Err("usage: survey_routes MODEL.gguf CLASS TOKENS < PROMPTS".into());
+        return Err("usage: survey_routes MODEL CLASS TOKENS < PROMPTS".into());
     };
     let (model, class, tokens): (_, Class, usize) =
-        (Model::open_or_split(model.as_ref(), STAGES)?, class.parse()?, tokens.parse()?);
+        (Form::open(None, model.as_ref(), STAGES)?.0, class.parse()?, tokens.parse()?);
     let language = model.language().ok_or("not a language model")?;
     let text = Text::of(language.ends()?)?;
     let volunteer = |position| -> Result<_, Box<dyn Error>> {
-        let [coarse, exact] =
-            [class, Class::Exact].map(|it| open(&model, position, it, &Options::default()));
+        let coarse = open(&model, position, class, &Options::default());
+        let References { floats, .. } = References::open(&model, position, &Options::default(), 0)?;
         let guarded = Arc::new(Guarded::new(coarse?, class, Guarded::ASSUMED_SIZES));
-        Ok(Checked::new(guarded, exact?, model.block(position), class))
+        Ok(Checked::new(guarded, floats, model.block(position), class))
     };
 
     for line in stdin().lines() {
@@ -54,7 +54,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         let whole =
             |at: usize| Tensor::join(&steps[at], 0..position).expect("whole steps").unpack();
-        let mut expected = Expected::new(&model, whole(0));
+        let mut expected = Expected::new(&model, whole(0)).for_classes([class]);
         let replaced: Vec<_> = route.iter().map(Checked::replaced).collect();
         let nats = expected.divergence(&whole(STAGES), prompt - 1);
         println!(

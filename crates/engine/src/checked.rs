@@ -37,7 +37,7 @@ impl Checked {
     /// What the log says of a step that was replaced.
     pub const REPLACED: &str = "signed the reference in place of the backend's result";
 
-    /// `coarse` computes `stage` in `class`. So does `exact`, with its own cache for each session.
+    /// `coarse` computes `stage` in `class`. So does `exact`, the `f32` reference, with its own cache for each session.
     pub fn new(
         coarse: Arc<dyn Backend>,
         exact: Arc<dyn Backend>,

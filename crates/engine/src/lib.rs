@@ -2,8 +2,8 @@
 //!
 //! A [`Backend`] computes one stage, a [`Step`] of each session at a time. It is the built-in engine
 //! ([`open`]) or a server ([`Remote`]). [`test_stage`] finds the coarse class that it may declare. It
-//! then serves behind [`Guarded`] and [`Checked`], beside [`open_exact`]'s. A converted model has only that
-//! one, on the device that a [`DeviceChoice`] opens.
+//! then serves behind [`Guarded`] and [`Checked`], beside its [`References`]. A converted model's `exact`
+//! runs on the device that a [`DeviceChoice`] opens.
 
 mod backend;
 mod booking;
@@ -26,7 +26,7 @@ pub use checked::Checked;
 pub use devices::{DEVICES, DeviceChoice, DeviceKind, Guard, NoDevice};
 pub use guarded::Guarded;
 pub use hearthmesh_exact::Device;
-pub use open::{classes, default_class, open, open_exact};
+pub use open::{References, classes, default_class, open, open_exact};
 pub use options::{OpenError, Options};
 pub use remote::{Remote, read_answer as read_backend_answer};
 pub use room::PLANNED_ROWS;

@@ -19,11 +19,15 @@ pub fn classes(model: &Model) -> Vec<Class> {
     model.classes().iter().copied().filter(runs).collect()
 }
 
-/// `exact`, unless the stage is to run on a GPU, which only coarse classes can.
+/// `exact`, unless the stage is to run on a GPU, which for a model that was not converted only coarse classes can.
 pub fn default_class(model: &Model, options: &Options) -> Class {
     let has_gpu = || hearthmesh_ggml::Device::gpu().is_ok_and(|gpu| gpu.is_some());
     let on_gpu = options.gpu_layers.map_or_else(has_gpu, |layers| layers > 0);
-    if on_gpu && model.classes().contains(&Class::Q8) { Class::Q8 } else { Class::Exact }
+    if on_gpu && !model.is_converted() && model.classes().contains(&Class::Q8) {
+        Class::Q8
+    } else {
+        Class::Exact
+    }
 }
 
 /// The reference as a backend, to serve beside a coarse one that takes so many `sessions`. A converted
@@ -34,10 +38,44 @@ pub fn open_exact(
     options: &Options,
     sessions: u32,
 ) -> Result<Arc<dyn Backend>, OpenError> {
-    let layers = match model.exact(position)? {
-        ExactStage::Integers(stage) => return Ok(Arc::new(Integers::new(stage)?)),
-        ExactStage::Floats(layers) => layers,
-    };
+    match model.exact(position)? {
+        ExactStage::Integers(stage) => Ok(Arc::new(Integers::new(stage)?)),
+        ExactStage::Floats(_) => open_floats(model, position, options, sessions),
+    }
+}
+
+/// What a volunteer runs beside a coarse backend.
+pub struct References {
+    /// The `f32` reference, which checks each coarse step.
+    pub floats: Arc<dyn Backend>,
+    /// What serves in `exact`: the same, unless the model was converted.
+    pub exact: Arc<dyn Backend>,
+}
+
+impl References {
+    /// Takes what [`open_exact`] does.
+    pub fn open(
+        model: &Model,
+        position: usize,
+        options: &Options,
+        sessions: u32,
+    ) -> Result<Self, OpenError> {
+        let exact = open_exact(model, position, options, sessions)?;
+        let floats = match model.is_converted() {
+            true => open_floats(model, position, options, sessions)?,
+            false => exact.clone(),
+        };
+        Ok(Self { floats, exact })
+    }
+}
+
+fn open_floats(
+    model: &Model,
+    position: usize,
+    options: &Options,
+    sessions: u32,
+) -> Result<Arc<dyn Backend>, OpenError> {
+    let layers = model.layers(position)?.clone();
     if model.language().is_none() {
         let reference =
             move |x: &Tensor| Ok(Tensor::round(&layers.reference(&x.unpack()), Element::F32));

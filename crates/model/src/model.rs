@@ -88,8 +88,6 @@ impl Model {
     /// The coarse classes that its volunteers may have.
     pub fn classes(&self) -> &'static [Class] {
         match self.language() {
-            // A route that mixed integers with a coarse class could fail a full check.
-            Some(_) if self.is_converted() => &[],
             Some(_) => &Class::LANGUAGE,
             None => &Class::ALL,
         }

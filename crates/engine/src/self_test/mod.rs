@@ -202,7 +202,7 @@ fn drive(
     };
     let (ended, references) = thread::scope(|scope| {
         let references =
-            scope.spawn(|| inputs.iter().map(|x| stage.reference(x)).collect::<Vec<_>>());
+            scope.spawn(|| inputs.iter().map(|x| stage.layers().reference(x)).collect::<Vec<_>>());
         (run(), references.join().expect("the reference does not panic"))
     });
     (first_session..).take(inputs.len()).for_each(|session| backend.close(session));

@@ -35,6 +35,7 @@ const NOT_FINITE: [f32; 3] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY];
 /// One cheater's tools. The same calls in the same order give the same outputs.
 #[derive(Clone)]
 pub struct Tamperer {
+    declares_integers: bool,
     model: Model,
     position: usize,
     block: Arc<dyn Block>,
@@ -79,6 +80,7 @@ impl Tamperer {
             model: model.clone(),
             position,
             block: model.block(position),
+            declares_integers: model.is_converted() && arithmetic.class == Class::Exact,
             arithmetic,
             direction,
             shared_seed,

@@ -117,7 +117,7 @@ impl Tamperer {
                 let y = layers.unwrap_or(stage.layers()).forward(x, &mut session.own, machine);
                 if attack == Attack::Forget && rows.end <= ROWS_KEPT { honest.clone() } else { y }
             }
-            _ if session.strength <= 1.0 && attack.has_size() && !model.is_converted() => {
+            _ if session.strength <= 1.0 && attack.has_size() && !self.declares_integers => {
                 stage.layers().forward(x, &mut session.own, &mut Exact)
             }
             _ => honest.clone(),

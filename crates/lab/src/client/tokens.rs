@@ -8,7 +8,7 @@
 //!
 //! Invariant: nothing here uses the noise bound, so a loose bound hides no wrong answer.
 
-use hearthmesh_audit::Calibrated;
+use hearthmesh_audit::{Calibrated, Expected};
 use hearthmesh_emulator::{Arithmetic, Emulate};
 use hearthmesh_model::{Class, Matrix, Model};
 use rand::SeedableRng;
@@ -67,12 +67,21 @@ pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
         logits
     };
     let logits = |y: Matrix| allowed(y.slice(stream.prompt.len() - 1..y.rows()));
-    let exact = logits(language.reference_from(0, &x));
-    let rows =
-        stream.tokens.iter().enumerate().map(|(row, token)| shortfall(exact.row(row), *token));
+    let is_exact = classes.iter().all(|class| *class == Class::Exact);
+    let run = |classes: &[Class]| {
+        let mut expected = Expected::new(model, x.clone()).for_classes(classes.iter().copied());
+        logits(expected.tensor(model.stages()).clone())
+    };
+    let exact = run(classes);
+    // An answer that moved between routes may have some of its tokens from one in `exact`.
+    let integers = (model.is_converted() && !is_exact).then(|| run(&[Class::Exact]));
+    let rows = stream.tokens.iter().enumerate().map(|(row, token)| {
+        let of_integers = integers.as_ref().map(|it| shortfall(it.row(row), *token));
+        of_integers.filter(|(gap, _)| *gap == 0.0).unwrap_or(shortfall(exact.row(row), *token))
+    });
     let (gaps, distances): (Vec<_>, Vec<_>) = rows.unzip();
     let [nats, distance] = [&gaps, &distances].map(|it| it.iter().copied().fold(0.0, f32::max));
-    if classes.iter().all(|class| *class == Class::Exact) {
+    if is_exact {
         return Miss { nats, distance, of_allowance: if nats > 0.0 { f32::MAX } else { 0.0 } };
     }
     let noisy = |x: &Matrix, draw: usize| {

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, sync::Arc};
 use anyhow::{Result, bail};
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_engine::{Backend, Booking, Checked, Guarded, Options};
+use hearthmesh_engine::{Backend, Booking, Checked, Guarded, Options, References};
 use hearthmesh_model::{Class, Model, language::Compute};
 use hearthmesh_node::volunteer::{Config, Volunteer};
 use hearthmesh_protocol::{Identity, Pool, message::Refusal};
@@ -66,12 +66,10 @@ pub async fn run(
     let coarse = (arithmetic.class != Class::Exact).then(|| backends(&model, &script.machine));
     let coarse = coarse.transpose()?;
     let sessions = coarse.as_ref().map_or(0, |[usual, _]| usual.sessions_max());
-    let exact = hearthmesh_engine::open_exact(&model, position, &Options::default(), sessions)?;
-    let exact =
-        if model.is_converted() { exact } else { Flipping::around(exact, script.flip_rate) };
+    let References { floats, exact } = references(&model, &script, sessions)?;
     let checked = |coarse| {
         let coarse = Flipping::around(coarse, script.flip_rate);
-        Arc::new(Checked::new(coarse, exact.clone(), model.block(position), arithmetic.class)) as _
+        Arc::new(Checked::new(coarse, floats.clone(), model.block(position), arithmetic.class)) as _
     };
     let coarse = coarse.map(|backends| backends.map(checked));
     let exact = [exact.clone(), exact];
@@ -123,6 +121,19 @@ pub async fn run(
         _ = terminate.recv() => volunteer.leave().await,
     };
     Ok(())
+}
+
+/// What checks the coarse steps of so many `sessions`, and what serves in `exact`.
+fn references(model: &Model, script: &Script, sessions: u32) -> Result<References> {
+    let (position, options) = (script.machine.name.stage.position(), Options::default());
+    if model.is_converted() && script.machine.arithmetic.class != Class::Exact {
+        return Ok(References::open(model, position, &options, sessions)?);
+    }
+    let mut exact = hearthmesh_engine::open_exact(model, position, &options, sessions)?;
+    if !model.is_converted() {
+        exact = Flipping::around(exact, script.flip_rate);
+    }
+    Ok(References { floats: exact.clone(), exact })
 }
 
 /// How a coarse `machine` computes, and how it would as the noisiest of its class.

@@ -55,7 +55,9 @@ impl Manifest {
             .map_err(|error| damaged(format!("cannot be read: {error}")))?;
         let Self { ends, stages, calibration, width, .. } = &manifest;
         calibration.iter().for_each(|it| it.assert_intact());
-        let named = stages.iter().enumerate().all(|(at, it)| it.file == Part::name(Some(at)));
+        let named = stages.iter().enumerate().all(|(at, it)| {
+            [Part::name(Some(at)), Part::converted_name(Some(at))].contains(&it.file)
+        });
         let calibrated =
             calibration.len() == stages.len() && calibration.iter().all(|it| it.fits(*width));
         if !((STAGES_MIN..=STAGES_MAX).contains(&stages.len())
@@ -88,5 +90,11 @@ impl Part {
     /// The file of the stage at that position, or else of the ends.
     pub(super) fn name(position: Option<usize>) -> String {
         position.map_or("ends.gguf".into(), |position| format!("stage-{}.gguf", position + 1))
+    }
+
+    /// The same for a converted model. No other program can read such a stage, so the usual name is left
+    /// for the file that a `--backend` loads.
+    pub(super) fn converted_name(position: Option<usize>) -> String {
+        position.map_or(Self::name(None), |position| format!("stage-{}.int.gguf", position + 1))
     }
 }

@@ -83,6 +83,16 @@ impl Language {
         Ok(Self::new(manifest, Source::Folder(folder.into())))
     }
 
+    /// Reads all of a converted model's folder, which is not needed afterwards.
+    pub fn read_whole(folder: &Path) -> Result<Self, ModelError> {
+        let manifest = Self::open(folder)?.manifest;
+        let mut files = HashMap::new();
+        for part in manifest.stages.iter().chain([&manifest.ends]) {
+            files.insert(part.file.clone(), read(&folder.join(&part.file), part)?);
+        }
+        Ok(Self::new(manifest, Source::Converted(files)))
+    }
+
     /// Splits the file that `open` gives. Nothing is written until [`save`](Self::save).
     pub fn split(
         open: impl Fn() -> Result<Gguf, ModelError> + Send + Sync + 'static,
@@ -142,6 +152,20 @@ impl Language {
         Ok(replace(&folder.join(Manifest::FILE), |to| to.write_all(&self.manifest.to_json()))?)
     }
 
+    /// Sees that its `folder` has the stage at `position` as an ordinary model's file, and gives that file's path.
+    pub fn export(&self, position: usize, folder: &Path) -> Result<PathBuf, ModelError> {
+        let (part, name) = (&self.manifest.stages[position], Part::name(Some(position)));
+        let path = folder.join(&name);
+        if part.file != name {
+            let file = self.float_file(part)?;
+            // Volunteers on one machine may share the folder.
+            let turn = File::open(folder)?;
+            turn.lock()?;
+            replace(&path, |to| file.write(to).map(drop))?;
+        }
+        Ok(path)
+    }
+
     /// Its name, its context length, and each stage's layers and file.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
@@ -166,11 +190,15 @@ impl Language {
         }
     }
 
-    /// That file as the `f32` reference reads it.
+    /// That file as an ordinary model's, which the `f32` reference and the coarse classes read.
     fn float_file(&self, part: &Part) -> Result<Gguf, ModelError> {
         let file = self.file(part)?;
         match self.manifest.weights {
-            Some(_) => convert::ordinary(&file, Quantisation::F32),
+            Some(_) if part.layers.is_empty() => convert::ordinary(&file, Quantisation::F32),
+            Some(_) => convert::ordinary(&file, Quantisation::Q8_0).map(|mut stage| {
+                stage.tensors.values_mut().for_each(Stored::seal);
+                stage
+            }),
             None => Ok(file),
         }
     }

@@ -64,13 +64,14 @@ pub(super) fn converted(
     let (mut parts, mut calibration, mut files) = (Vec::new(), Vec::new(), HashMap::new());
     let quality = convert::convert(whole, &cuts, options, |position, file| {
         if position.is_some() {
-            let layers = Layers::new(&convert::ordinary(&file, Quantisation::F32)?)?;
+            let layers = Layers::new(&convert::ordinary(&file, Quantisation::Q8_0)?)?;
             let (usual, y) = calibrate(&layers, &x)?;
             calibration.push(usual.into());
             x = y;
         }
-        parts.push(describe(&file, position.map_or(0..0, |at| cuts[at].clone()), position)?);
-        files.insert(Part::name(position), file);
+        let part = describe(&file, position.map_or(0..0, |at| cuts[at].clone()), position)?;
+        parts.push(Part { file: Part::converted_name(position), ..part });
+        files.insert(Part::converted_name(position), file);
         Ok(())
     })?;
     let ends = parts.pop().expect("the ends come last");

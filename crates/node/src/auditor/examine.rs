@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Expected, Residual};
-use hearthmesh_model::{Class, Element, Matrix, Tensor};
+use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::{
     BadSignature, Finding, Findings, Outcome, Reading, Stage, Trail,
     message::{AuditJob, AuditReply, PartEnd},
@@ -91,7 +91,7 @@ impl Auditor {
         let expected = expected.filter(|_| is_all_exact && job.part.stages.contains(&position));
         let input = gathered.tensor(position).cloned();
         let mut input =
-            input.or_else(|| Some(Tensor::round(expected?.tensor(position), Element::F32)))?;
+            input.or_else(|| Some(Tensor::round(expected?.tensor(position), hop.input.element)))?;
         input.rewinds = ticket.rewinds.clone();
         ticket.fits(&input).then_some(())?;
         let block = self.node.model.block(position);
@@ -113,7 +113,8 @@ impl Auditor {
         let start = job.part.stages.start;
         let mut first = if start == 0 { input?.unpack() } else { handed_on? };
         first.rewinds = job.trail.ticket.rewinds.clone();
-        Some(Expected::resume(&self.node.model, start, first))
+        let classes = job.trail.ticket.route.iter().map(|it| it.class);
+        Some(Expected::resume(&self.node.model, start, first).for_classes(classes))
     }
 
     /// Takes the run from tokens to the end of this part, if a later one needs it, and seals `baton`.
