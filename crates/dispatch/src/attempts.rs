@@ -23,6 +23,21 @@ pub struct Payload {
     /// The serial of an earlier turn's attempt, and how many first rows the two have in common. Those
     /// are fewer than the prompt's.
     pub follows: Option<(u64, u32)>,
+    /// The rows of a declared prefix that its volunteers may hold. Those are fewer than the prompt's.
+    pub prefix_rows: u32,
+    /// A route that is likely to hold them.
+    pub prefix_route: Option<Route>,
+    /// So many of its first rows are the operator's, which auditors may keep for all users.
+    pub shared_rows: u32,
+}
+
+impl Payload {
+    /// The rows of its prefix, for one attempt. If that fails for want of them, the next replays on the same
+    /// `route`, so that nobody sheds work by denying to hold a prefix.
+    pub(crate) fn take_prefix(&mut self, route: Route) -> u32 {
+        self.prefix_route = (self.prefix_rows > 0).then_some(route);
+        std::mem::take(&mut self.prefix_rows)
+    }
 }
 
 /// What a request has been through before its next attempt.
@@ -51,7 +66,8 @@ pub struct Departure {
     pub route: Route,
     /// The stages that are asked for `exact`.
     pub exact: StageSet,
-    /// The rows that its volunteers are to take over from an earlier turn, and so are not sent.
+    /// The rows that its volunteers are to take over, and so are not sent: an earlier turn's, or a
+    /// declared prefix's if it is itself the `first`.
     pub reused: u32,
     /// The attempt that began its KV caches.
     pub first: RequestId,

@@ -8,7 +8,9 @@
 //! - Nothing here is logged. A new leader knows nothing, so it gives out no mark until every
 //!   gateway has reported or has been silent for long enough to have lost its lease.
 
+use hearthmesh_judge::ECHOES_MAX;
 use hearthmesh_protocol::{Marks, OpenDraw, Progress, RosterUpdate, Settled, Stamp, Waiting};
+use rustc_hash::FxHashMap;
 
 use crate::settlement::LEASE_MS;
 
@@ -69,9 +71,11 @@ impl Clock {
         let heard = self.gateways.get_mut(usize::from(progress.gateway))?;
         let is_late = heard.progress.incarnation == progress.incarnation
             && heard.progress.number > progress.number;
+        let mut early_turns = Vec::new();
         if progress.wants_lease && !is_late {
             self.orphans.retain(|it| progress.draws.iter().all(|own| own.request != it.request));
             *heard = Heard { at_ms: now_ms, progress: progress.clone() };
+            early_turns = self.allow_early_turns(now_ms, progress.gateway.into());
         }
         self.now.tick += 1;
 
@@ -86,10 +90,35 @@ impl Clock {
             has_auditor: live.clone().any(|it| it.has_auditor && it.gateway != progress.gateway),
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
             orphans: self.orphans.clone(),
+            early_turns,
             judge_ms,
             roster,
             signature: None,
         })
+    }
+
+    /// Deals out what the gateways' even shares leave of each volunteer's [`ECHOES_MAX`]. Gives the serials
+    /// of the turns for which `gateway` has leave from now on.
+    fn allow_early_turns(&mut self, now_ms: u64, gateway: usize) -> Vec<u64> {
+        let live = self.gateways.iter().filter(|heard| now_ms < heard.at_ms + GIVE_UP_MS);
+        let asks = self.gateways[gateway].progress.early_turns.iter().any(|it| !it.has_leave);
+        // One that has yet to report may have an earlier leader's leave.
+        if !asks || live.clone().any(|heard| !heard.progress.wants_lease) {
+            return Vec::new();
+        }
+        let mut taken = FxHashMap::<_, usize>::default();
+        let allowed = live.flat_map(|heard| &heard.progress.early_turns).filter(|it| it.has_leave);
+        allowed.flat_map(|it| it.through).for_each(|id| *taken.entry(id).or_default() += 1);
+        let (left_over, mut serials) = (ECHOES_MAX as usize % self.gateways.len(), Vec::new());
+        for turn in &mut self.gateways[gateway].progress.early_turns {
+            let has_room = |id| taken.get(id).copied().unwrap_or(0) < left_over;
+            if !turn.has_leave && turn.through.iter().all(has_room) {
+                turn.through.into_iter().for_each(|id| *taken.entry(id).or_default() += 1);
+                turn.has_leave = true;
+                serials.push(turn.serial);
+            }
+        }
+        serials
     }
 }
 

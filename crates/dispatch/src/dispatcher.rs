@@ -18,13 +18,15 @@
 //! - Once a volunteer is stopped, each remembered hop of its past passes an audit, is a hit, or has its
 //!   attempt written off.
 
+mod turns;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
 
-use hearthmesh_judge::{Budget, ECHOES_MAX, UNSETTLED_MAX};
+use hearthmesh_judge::{Budget, UNSETTLED_MAX};
 use hearthmesh_protocol::{
     Audit, Batch, BatchId, Cause, Findings, GATEWAYS_MAX, OpenDraw, Outcome, Progress, PublicKey,
     Report, RequestId, Roster, RosterUpdate, Route, Settled, Stage, StageSet, VolunteerId, Waiting,
@@ -32,6 +34,8 @@ use hearthmesh_protocol::{
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::turns::Turns;
+pub use self::turns::{HAND_ON_WITHIN_MS, MovedTurn, Unmoved};
 use crate::{
     attempts::{
         Audits, CheckError, Departure, Ended, Ending, FullCheck, History, Payload, Retention, Sent,
@@ -64,14 +68,6 @@ const LONG_AUDITS_FOR_ONE_USER_MAX: usize = 64;
 const FORECAST_SLACK: u64 = 4;
 /// A long audit gives way only once it is this old: a short wait for room harms nobody.
 const GIVE_WAY_AFTER_MS: u64 = 2_000;
-/// A KV cache is handed on until a volunteer has begun so many hops since its first, over all gateways.
-/// A hit on it counts from that first hop, so an older one would dilute the test of hits.
-const CACHE_AGE_MAX: u64 = 1_024;
-/// Rows that are computed again on one cache have the same dither, so a neighbour could search it for
-/// a loud rounding. Each turn that goes back over rows ages it by one part in so many.
-const CUTS_MAX: u64 = 8;
-/// A later turn waits so long for the one before it to settle, and is then replayed.
-const HAND_ON_WITHIN_MS: u64 = 1_000;
 /// Volunteers keep a hop for so long at least. What they must keep beyond that is worked out so often.
 const NEEDED_FOR_MS: u64 = 60_000;
 const NEEDED_EVERY_MS: u64 = 5_000;
@@ -147,6 +143,7 @@ pub struct Dispatcher {
     /// The hops that a stop has cast doubt on, and that have yet to pass, by attempt.
     doubted: BTreeMap<u64, StageSet>,
     postponed: Postponed,
+    turns: Turns,
 }
 
 // Attempts, from their start to their draw.
@@ -177,6 +174,7 @@ impl Dispatcher {
             written_off: Vec::new(),
             doubted: BTreeMap::new(),
             postponed: Postponed::default(),
+            turns: Turns::default(),
         }
     }
 
@@ -214,12 +212,13 @@ impl Dispatcher {
         {
             return Err(NoRoute::Congested);
         }
-        let earlier = self.earlier_turn(payload).filter(|_| !history.is_retry());
-        let usual = earlier.map(|it| it.route);
-        let follows = earlier.and(payload.follows).map(|(serial, _)| serial);
-        let is_too_early = follows.is_some_and(|serial| !self.may_hand_on(serial));
+        let follows = payload.follows.map(|(serial, _)| serial).filter(|_| !history.is_retry());
+        let earlier = follows.and_then(|serial| self.turn_to_follow(serial));
+        let follows = earlier.and(follows);
+        let usual = earlier.map(|it| it.route).or(payload.prefix_route);
+        let usual = usual.filter(|_| !history.is_retry());
+        let is_too_early = follows.is_some_and(|serial| !self.may_hand_on(now_ms, serial));
         if is_too_early && quota.is_some() && history.waited_ms < HAND_ON_WITHIN_MS {
-            self.settlement.press(Pressure::Congested);
             return Err(NoRoute::Congested);
         }
         let mut route = self.route(now_ms, (payload, usual), history, quota);
@@ -246,15 +245,18 @@ impl Dispatcher {
             !payload.repeat && !is_too_early && (it.route, it.exact) == (route, exact)
         });
         earlier.and(follows).into_iter().for_each(|serial| self.hand_on(serial));
-        let reused = earlier.and(payload.follows).map_or(0, |(_, rows)| rows);
-        let cut = |it: Departure| u64::from(reused < it.rows) * self.cache_age_max() / CUTS_MAX;
+        let reused = match earlier.and(payload.follows) {
+            Some((_, rows)) => rows,
+            None if history.is_retry() || exact != StageSet::first(route.len()) => 0,
+            None => payload.take_prefix(route),
+        };
         let departure = Departure {
             request,
             route,
             exact,
             reused,
             first: earlier.map_or(request, |it| it.first),
-            age: earlier.map_or(0, |it| it.age_now(&self.volunteers) + cut(it)),
+            age: earlier.map_or(0, |it| self.age_after(&it, reused)),
             needed_ms: self.volunteers.needed_ms,
             stepped_ms: now_ms,
             has_released: false,
@@ -276,54 +278,6 @@ impl Dispatcher {
     /// Whether it is its own user's earlier requests that keep `payload` from starting.
     pub(crate) fn is_over_share(&self, Payload { user, rows, .. }: &Payload) -> bool {
         self.is_ahead(*user) || !self.holdings.has_room(*user, *rows)
-    }
-
-    /// The attempt that `payload` follows, unless it is tainted, taken or too old.
-    fn earlier_turn(&self, payload: &Payload) -> Option<Departure> {
-        let (serial, _) = payload.follows?;
-        let Ended { departure, audits, .. } = self.attempts.get(serial)?;
-        (!self.is_too_old_to_follow(serial) && !audits.is_tainted && !audits.is_handed_on)
-            .then_some(*departure)
-    }
-
-    /// Whether no later turn may take over an attempt's caches, whatever its audits have found.
-    pub fn is_too_old_to_follow(&self, serial: u64) -> bool {
-        self.attempts.get(serial).is_none_or(|Ended { departure, .. }| {
-            departure.age_now(&self.volunteers) >= self.cache_age_max()
-                || !departure.is_held(&self.volunteers)
-        })
-    }
-
-    /// The stages at which the turn with this `serial` counts for promise 2, and may yet be a hit.
-    fn in_doubt(&self, serial: u64) -> Option<(Route, StageSet)> {
-        let Ended { departure: Departure { route, .. }, audited, audits, .. } =
-            self.attempts.get(serial)?;
-        let unsettled =
-            self.volunteers.on(route, |id, _| *audited && serial >= self.settlement.below(id));
-        Some((*route, unsettled.without(audits.cleared)))
-    }
-
-    /// All hits on one cache count as one, so a cheater must not get many bad hops onto few caches. Once
-    /// it has had a hit, a turn is handed on only when it has passed. Until that hit is known, none that
-    /// ended after it settles, and only [`ECHOES_MAX`] of those are handed on, over all gateways.
-    fn may_hand_on(&self, serial: u64) -> bool {
-        let Some((route, in_doubt)) = self.in_doubt(serial) else { return false };
-        let share = ECHOES_MAX as usize / self.config.gateways;
-        let spent =
-            self.volunteers.on(&route, |id, it| it.early_turns(self.settlement.below(id)) >= share);
-        in_doubt.intersection(spent.union(self.quarantined(&route))).is_empty()
-    }
-
-    fn hand_on(&mut self, serial: u64) {
-        let Some((route, in_doubt)) = self.in_doubt(serial) else { return };
-        let early: Vec<_> = in_doubt.iter().map(|stage| route[stage.position()]).collect();
-        self.volunteers
-            .update(&early, |id, it| it.hand_on_early(serial, self.settlement.below(id)));
-        self.attempts.get_mut(serial).into_iter().for_each(|it| it.audits.is_handed_on = true);
-    }
-
-    fn cache_age_max(&self) -> u64 {
-        CACHE_AGE_MAX / self.config.gateways as u64
     }
 
     /// There is no `quota` for an attempt that will be unverified.
@@ -1212,6 +1166,7 @@ impl Dispatcher {
                 pace_ms,
                 wants_lease,
                 waiting,
+                early_turns: self.review_turns(now_ms),
             },
         )
     }
@@ -1221,6 +1176,7 @@ impl Dispatcher {
         self.is_auditing(now_ms);
         if self.settlement.handle(asked, &settled) {
             self.handle_roster(settled.roster);
+            self.handle_leave(&settled.early_turns);
             self.outbox.handle_everyone_has(settled.everyone_has);
             let is_cut_off = !asked.has_auditor && !self.has_auditor && settled.has_auditor;
             self.draws.cut_off_ms = is_cut_off.then(|| self.draws.cut_off_ms.unwrap_or(now_ms));

@@ -15,6 +15,7 @@ mod legend;
 pub mod message;
 mod names;
 mod pool;
+mod prefix;
 mod register;
 mod report;
 mod roster;
@@ -33,13 +34,14 @@ pub use invitation::{Garbled, Invitation, Pass, Terms};
 pub use legend::{Legend, LegendDigest};
 pub use names::{Holder, Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, Relay, RoleSecret, SignedPool};
+pub use prefix::{PrefixCall, PrefixHop};
 pub use register::{Binding, BindingState, Notice, Register, Serial};
 pub use report::{
     AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, PassedCheck, Report,
 };
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
 pub use row_proof::{Attachment, BadRowProof, RowProof};
-pub use settlement::{Marks, OpenDraw, Progress, Settled, SignedUpdate, Stamp, Waiting};
+pub use settlement::{EarlyTurn, Marks, OpenDraw, Progress, Settled, SignedUpdate, Stamp, Waiting};
 pub use signed_hop::{
     CheckedHop, Digest, GUESSES_MAX, HOPS_KEPT, Hop, MacKey, MacTicket, REWINDS_MAX, RunningDigest,
     STEP_ROWS_MAX, SignedHop, Ticket, Trail, Waypoint,

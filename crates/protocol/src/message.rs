@@ -40,6 +40,8 @@ pub enum ToVolunteer {
     Keep(u64, Vec<RequestId>),
     /// In place of [`Pool`](Self::Pool), if that is the very file that the ledger has saved.
     SavedPool(String),
+    /// A call from a gateway, about a declared prefix.
+    Prefix(crate::PrefixCall),
 }
 
 /// Opens an attempt with the first rows of a parked one, just as if it had computed them itself. Its
@@ -110,6 +112,8 @@ pub enum ToGateway {
     Behind(u32),
     /// A call from another gateway, about the copies of its unsaved batches that this one holds.
     Copies(Bytes),
+    /// A call from another gateway, about conversations whose caches one of the two has.
+    Turns(Bytes),
 }
 
 /// A volunteer introduces itself.

@@ -61,6 +61,17 @@ impl Waiting {
     }
 }
 
+/// An unsettled turn whose caches a gateway hands on beyond its even share, or would like to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyTurn {
+    /// Its number at that gateway.
+    pub serial: u64,
+    /// The volunteers whose hops have neither settled nor passed.
+    pub through: Route,
+    /// Whether the leader has allowed it.
+    pub has_leave: bool,
+}
+
 /// A gateway's regular word to the leader.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
@@ -84,6 +95,8 @@ pub struct Progress {
     pub wants_lease: bool,
     /// Whose requests wait there for settlement.
     pub waiting: Waiting,
+    /// All that it has the leader's leave for, or asks it for.
+    pub early_turns: Vec<EarlyTurn>,
 }
 
 /// The leader's answer, given only while a majority has lately acknowledged it.
@@ -103,6 +116,8 @@ pub struct Settled {
     pub has_auditor: bool,
     /// The open draws of gateways that have gone, until another lists them as its own.
     pub orphans: Vec<OpenDraw>,
+    /// The serials of the gateway's early turns that have the leader's leave.
+    pub early_turns: Vec<u64>,
     /// The judge's time.
     pub judge_ms: u64,
     /// What the gateway's roster lacks.

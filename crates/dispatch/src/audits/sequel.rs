@@ -31,6 +31,7 @@ impl AuditOrder {
     pub(super) fn choose_way(&mut self, attempt: &Ended) {
         let behind_hit = self.behind_hit(attempt);
         self.scope.owner = attempt.departure.payload.user;
+        self.scope.shared_rows = attempt.departure.payload.shared_rows;
         self.scope.from_tokens = self.is_all_exact(attempt) && behind_hit.is_empty();
         if !behind_hit.is_empty() {
             let hops = self.scope.hops.union(behind_hit).without(attempt.audits.hits);

@@ -18,6 +18,9 @@ pub const REAL: Payload = Payload {
     user: None,
     repeat: false,
     follows: None,
+    prefix_rows: 0,
+    prefix_route: None,
+    shared_rows: 0,
 };
 pub const CANARY: Payload = Payload { canary: true, ..REAL };
 

@@ -208,3 +208,65 @@ fn one_turn_s_caches_go_to_one_later_turn() {
     let first = pool.smooth_attempt(REAL).0;
     assert_eq!([(); 2].map(|()| begin(&mut pool, first).reused), [REUSED, 0]);
 }
+
+#[test]
+fn however_many_gateways_there_are_they_hand_on_just_as_many_unsettled_turns_together() {
+    for gateways in [2, 4, 6, 12] {
+        let mut pool = Pool::new(1, gateways, 1);
+        for _round in 0..2 {
+            // Its audit is not made, so nothing after it settles.
+            pool.attempt(0, Payload { canary: true, ..REAL }).unwrap();
+            pool.sync_all();
+            let at = (0..gateways).cycle().take(24);
+            let turns = Vec::from_iter(at.map(|at| (at, pool.attempt(at, REAL).unwrap().serial)));
+            let mut given = 0;
+            for _ in 0..3 {
+                let give = |(at, serial): &&(usize, u64)| {
+                    pool.gateways[*at].give_turn(pool.now_ms, *serial).is_ok()
+                };
+                given += turns.iter().filter(give).count();
+                pool.sync_all();
+            }
+            assert_eq!(given, ECHOES_MAX as usize, "{gateways} gateways");
+            (0..gateways).for_each(|at| _ = pool.clear_audits(at));
+            (0..3).for_each(|_| pool.sync_all());
+        }
+    }
+}
+
+#[test]
+fn a_turn_moves_to_one_other_gateway_with_its_route_and_its_age() {
+    let mut pool = Pool::new(3, 2, 1);
+    let first = pool.smooth_attempt(Payload { rows: 50, ..REAL }).0;
+    let (mut serial, mut origins) = (first.serial, Vec::new());
+    for (from, to) in [(0, 1), (1, 0)].into_iter().cycle().take(100) {
+        let Ok(moved) = pool.gateways[from].give_turn(pool.now_ms, serial) else { break };
+        assert!(pool.gateways[from].give_turn(pool.now_ms, serial).is_err());
+        let (gateway, now_ms) = (&mut pool.gateways[to], pool.now_ms);
+        let (number, _) = gateway.adopt_turn(now_ms, moved).unwrap();
+        let payload = after(Attempt { serial: number, ..first }, REAL);
+        let [turn, again] = [(); 2].map(|()| gateway.start(now_ms, &mut { payload }, &[]).unwrap());
+        assert_eq!((turn.route, turn.reused, again.reused), (first.route, REUSED, 0));
+        origins.push(turn.first);
+        gateway.abandon(&again);
+        serial = gateway.end(now_ms, &turn, hearthmesh_dispatch::Ending::Complete).unwrap().0;
+        pool.clear_audits(to);
+        (0..3).for_each(|_| pool.sync_all());
+    }
+    assert_eq!(origins, [origins[0]; 8], "each turn cut the one cache back");
+}
+
+#[test]
+fn a_prefix_is_tried_once_in_exact_and_its_failure_costs_a_replay_on_the_same_route() {
+    let gateway = &mut Pool::new(8, 1, 1).gateways[0];
+    for _ in 0..20 {
+        let mut payload = Payload { rows: 99, prefix_rows: 64, exact: true, ..REAL };
+        let [tried, replay] = [(); 2].map(|()| {
+            let attempt = gateway.start(0, &mut payload, &[]).unwrap();
+            gateway.abandon(&attempt);
+            attempt
+        });
+        assert_eq!((tried.reused, tried.first), (64, tried.request));
+        assert_eq!((replay.reused, replay.route), (0, tried.route));
+    }
+}

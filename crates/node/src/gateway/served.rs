@@ -20,7 +20,7 @@ pub struct Caller {
     /// The user waits for a full check, and is to be told its result.
     pub check: bool,
     /// Only requests with the same take over each other's caches, and so their routes.
-    pub cache_key: u64,
+    pub cache_key: u128,
     /// When it began to wait for room, if that may have taken long.
     pub asked: Option<Instant>,
 }

@@ -182,8 +182,8 @@ impl LinkHandler {
     /// The rows that are taken over are kept once more, so the new hop ages and opens like any other.
     /// With verification off there are none to keep, and the cache is all that it takes.
     fn resume(&self, gateway: u16, resume: Resume, reply: Reply) -> Option<()> {
-        let (node, [earlier, session]) =
-            (self.node.clone(), self.node.sessions.resume(gateway, resume)?);
+        let (node, (_, mac_key)) = (self.node.clone(), self.node.gateway(gateway)?);
+        let [earlier, session] = node.sessions.resume((gateway, mac_key), resume)?;
         let (rows, digests) = (*earlier.signed.lock())?;
         let bytes = 2 * rows as usize * node.config.pool.width * size_of::<f32>();
         node.membership.note_begun(gateway, resume.begun);

@@ -41,6 +41,8 @@ pub struct Session {
     pub class: Class,
     /// Its gateway's.
     pub mac_key: MacKey,
+    /// The seed of its dither, which the attempt that began its KV cache has chosen.
+    pub dither: u64,
     /// Its name at the backend. Random, so that volunteers can share one.
     pub number: u64,
     /// Of the rows that were taken.
@@ -65,6 +67,7 @@ impl Session {
             reused,
             class,
             mac_key,
+            dither: mac_key.dither(request),
             number,
             input,
             output,
@@ -165,24 +168,32 @@ impl Sessions {
         }
     }
 
-    /// A parked session of `gateway`, and a new one with its cache. That takes no step until it has
+    /// A parked session of any gateway, and one of `gateway` with its cache. That takes no step until it has
     /// [`signed`](Session::signed) rows.
-    pub fn resume(&self, gateway: u16, resume: Resume) -> Option<[Arc<Session>; 2]> {
+    pub fn resume(
+        &self,
+        (gateway, mac_key): (u16, MacKey),
+        resume: Resume,
+    ) -> Option<[Arc<Session>; 2]> {
         let (Resume { earlier, request, rows, .. }, mut all) = (resume, self.open.lock());
-        all.get(&earlier).filter(|it| it.gateway == gateway && it.is_parked)?;
+        all.get(&earlier).filter(|it| it.is_parked)?;
         (!all.contains_key(&request)).then_some(())?;
         // Beyond a rewind, the cache holds other rows than the transcript.
         all.get(&earlier).filter(|it| rows as usize <= it.rewinds.unbroken(it.rows as usize))?;
         let parked = all.remove(&earlier)?;
-        let Session { first, class, mac_key, number, .. } = *parked.session;
+        let Session { first, class, dither, number, .. } = *parked.session;
         let new = Arc::new(Session {
             first,
             reused: rows,
+            dither,
             number,
             ..Session::new(request, class, mac_key)
         });
         let (session, rewinds, used) = (new.clone(), Rewinds::default(), Instant::now());
-        all.insert(request, Open { session, rows, rewinds, is_parked: false, used, ..parked });
+        all.insert(
+            request,
+            Open { session, gateway, rows, rewinds, is_parked: false, used, ..parked },
+        );
         Some([parked.session, new])
     }
 

@@ -161,9 +161,10 @@ fn spawn_disk<Room: Send + 'static>(
                     found(all.iter().find_map(|it| it.find(request, rows)))
                 }
                 DiskWork::Copy((gateway, begun), request, rows, copy) => {
+                    // Its conversation may have moved from another gateway.
+                    let found = all.iter().find_map(|it| it.find(request, rows));
                     let own = &mut all[usize::from(gateway) % gateways];
-                    _ = own
-                        .find(request, rows)
+                    _ = found
                         .and_then(copy)
                         .map(|step| own.append(&step, Times::without_ticket(begun)));
                 }

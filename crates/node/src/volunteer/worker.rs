@@ -270,10 +270,7 @@ impl Worker<'_> {
 
     fn compute(&self, class: Class, batch: &[Task]) -> Vec<Result<Tensor, BackendError>> {
         let step = |task: &Task| Step {
-            dither: Dither::seed_after(
-                task.session.mac_key.dither(task.session.first),
-                task.ticket().rewinds.0.len(),
-            ),
+            dither: Dither::seed_after(task.session.dither, task.ticket().rewinds.0.len()),
             session: if task.ticket().is_only_step { Step::ALONE } else { task.session.number },
             position: task.ticket().rewinds.position(task.ticket().position as usize),
             input: task.arrival.job.input.clone(),

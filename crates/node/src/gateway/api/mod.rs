@@ -11,6 +11,7 @@ mod dashboard;
 mod feed;
 mod files;
 mod inference;
+mod kept_responses;
 mod language;
 mod limits;
 mod metrics;

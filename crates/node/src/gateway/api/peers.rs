@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use super::{
     admission::{Admission, FULL_CHECKS},
     feed::Feed,
+    kept_responses::Store,
     usage::Cursor,
     witness::Witness,
 };
@@ -65,6 +66,8 @@ pub enum Question {
     Updates(u64),
     /// The reply is a [`UsagePage`](super::UsagePage) of what has changed since this cursor.
     Usage(Cursor),
+    /// The reply is the JSON list of items that this id of the user's stands for, as a `String`.
+    Response(UserId, String),
 }
 
 impl Question {
@@ -81,6 +84,7 @@ impl Question {
             | Self::News(_)
             | Self::Roster(_)
             | Self::Usage(_)
+            | Self::Response(..)
             | Self::Updates(_) => Duration::from_secs(8),
         }
     }
@@ -127,6 +131,7 @@ pub(in crate::gateway) struct Peers {
     pub keyring: Arc<Keyring>,
     pub feed: Arc<Feed>,
     pub admission: Arc<Admission>,
+    pub(super) responses: Arc<Store>,
     /// One scan of the answer book at a time.
     pub scan: tokio::sync::Mutex<()>,
     pub(super) witness: Witness,
@@ -155,6 +160,7 @@ impl Peers {
                 Question::News(after) => encode(&book.news_page(after).await?),
                 Question::Run(gateway, caught_up) => encode(&book.run_for(gateway, caught_up)),
                 Question::Usage(after) => encode(&self.admission.usage.page(after)),
+                Question::Response(user, id) => encode(&&*self.responses.shelf(user).recall(&id)?),
                 Question::Roster(version) => encode(&self.brief(version)),
                 // While the roster goes on changing, this would keep undoing the asker's way back to the ledger.
                 Question::Updates(_) if self.core.has_lease() => return None,

@@ -87,6 +87,7 @@ impl Api {
             keyring: node.keyring.clone(),
             feed: feed.clone(),
             admission: admission.clone(),
+            responses: Arc::default(),
             scan: Default::default(),
             witness: Witness::new(&node.data_dir),
             run: rand::random(),

@@ -37,6 +37,8 @@ pub(super) struct Request<'a> {
     pub(super) turn: (Owner, &'a [u32]),
     /// The attempt that it follows, and the rows that they have in common.
     pub(super) earlier: Option<(Parked, u32)>,
+    /// How many rows a later turn has to have in common with it.
+    pub(super) rows_to_match: usize,
     pub(super) draft: &'a Draft<'a>,
     /// Whether its user can have a first step within 30 s, so that what it has waited counts.
     pub(super) is_hurried: bool,
@@ -127,15 +129,22 @@ pub(super) async fn carry(
                     if let Some(last) = driver.exchanges.drain(..).rfind(|it| it.has_released)
                         && let Some(rows) = last.rows_to_park().filter(|_| steps == Steps::Many)
                     {
-                        let (prompt, exchange) = (tokens.len(), last.into());
                         let made_up = generator.made_up().map(Vec::from);
                         let made_up =
                             made_up.and_then(|it| Some((it, Tensor::join(&driver.input, 0..1)?)));
                         let tokens =
                             tokens.iter().chain(generator.tokens()).copied().take(rows).collect();
                         let kept = generator.take_kept();
-                        let parked =
-                            Parked { user, tokens, made_up, kept, prompt, turns, exchange };
+                        let parked = Parked {
+                            user,
+                            tokens,
+                            made_up,
+                            kept,
+                            rows_to_match: request.rows_to_match,
+                            turns,
+                            is_moved: false,
+                            exchange: last.into(),
+                        };
                         core.turns.lock().park(parked);
                     }
                     return result;

@@ -36,8 +36,8 @@ pub(super) struct Transcript {
     /// That of the latest step to come back.
     trail: Option<Trail>,
     mac_keys: Vec<MacKey>,
-    /// The attempt that began its KV caches, and so chose the dither.
-    first: RequestId,
+    /// For each stage, the seed that the attempt which began its KV caches has chosen.
+    dithers: Vec<u64>,
     /// Shared by all attempts on those caches, and set once any of them is tainted.
     pub(super) taint: Arc<AtomicBool>,
     /// Step by step.
@@ -55,7 +55,7 @@ impl Transcript {
         let join = |steps| Tensor::join(steps, 0..rows as usize);
         let needs_output = scope.answer || scope.hops.contains(last);
         Some(AuditJob {
-            dithers: self.mac_keys.iter().map(|key| key.dither(self.first)).collect(),
+            dithers: self.dithers.clone(),
             trail,
             scope,
             part: Default::default(),
@@ -101,7 +101,8 @@ pub(super) struct Exchange {
 impl Exchange {
     pub(super) fn new(departure: Departure, contacts: Vec<Contact>) -> Self {
         let mac_keys = contacts.iter().map(|contact| contact.mac_key).collect();
-        let transcript = Transcript { mac_keys, first: departure.first, ..Transcript::default() };
+        let dithers = contacts.iter().map(|it| it.mac_key.dither(departure.first)).collect();
+        let transcript = Transcript { mac_keys, dithers, ..Transcript::default() };
         let (serial, has_released, begun, input_digest, output_digest, out) = Default::default();
         Self {
             departure,
@@ -120,10 +121,17 @@ impl Exchange {
         }
     }
 
-    #[cfg(test)]
-    pub(super) fn with_output(departure: Departure, output: Tensor) -> Self {
-        let transcript = Transcript { output: vec![output], ..Transcript::default() };
-        Self { transcript, ..Self::new(departure, Vec::new()) }
+    /// Makes it another gateway's parked attempt, which the dispatcher knows by this `number`.
+    pub(super) fn adopted(mut self, number: u64, output: Tensor, dithers: Vec<u64>) -> Self {
+        self.serial = Some(number);
+        (self.transcript.output, self.transcript.dithers) = (vec![output], dithers);
+        self
+    }
+
+    /// Leaves its parked caches to another gateway, and gives their dithers.
+    pub(super) fn give_away(&mut self) -> Vec<u64> {
+        self.contacts.clear();
+        std::mem::take(&mut self.transcript.dithers)
     }
 
     /// Has every stage begin with the rows that an `earlier` attempt has in common with `prompt`. One
@@ -141,6 +149,7 @@ impl Exchange {
         self.output_digest.add(&output);
         (self.transcript.input, self.transcript.output) = (vec![input], vec![output]);
         self.transcript.taint = kept.taint.clone();
+        self.transcript.dithers = kept.dithers.clone();
     }
 
     /// Its rows, if it gave a token and they are enough to keep for a later turn.

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     ledger::Ledger,
     liveness,
+    moves::Moves,
     state::{Core, State, start_now},
 };
 use crate::{operator::Role, spool_copies::SpoolCopies};
@@ -27,7 +28,7 @@ use crate::{operator::Role, spool_copies::SpoolCopies};
 const HELLO_BYTES_MAX: usize = 1_024;
 /// No volunteer takes more jobs than this into its backlog. Only those that it is dealt fill it.
 const VOLUNTEER_QUEUE_BYTES: usize = 1 << 30;
-/// A link carries replies too, and one may be a whole roster.
+/// A link carries replies too, and one may be a whole roster. A parked turn's tensor comes on top.
 const QUESTION_BYTES_MAX: usize = 16 << 20;
 /// Each enrolment is a write to the ledger, so an invitation gets one at most this often.
 const ENROL_EVERY: Duration = Duration::from_secs(2);
@@ -43,6 +44,7 @@ pub(super) struct GatewayHandler {
     core: Arc<Core>,
     ledger: Arc<Ledger>,
     copies: SpoolCopies,
+    moves: Arc<Moves>,
     replier: Replier,
     /// When each invitation may next enrol. Grows only with the invitations that were issued.
     next_enrolment: Mutex<HashMap<u64, Instant>>,
@@ -51,7 +53,9 @@ pub(super) struct GatewayHandler {
 impl Handler for GatewayHandler {
     fn admit(&self, peer: &PublicKey) -> Admission {
         match self.is_gateway(*peer) {
-            true => Admission::Member { frame_limit_bytes: QUESTION_BYTES_MAX },
+            true => Admission::Member {
+                frame_limit_bytes: QUESTION_BYTES_MAX + self.core.node.pool.max_message_bytes(1),
+            },
             false => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
         }
     }
@@ -69,6 +73,11 @@ impl Handler for GatewayHandler {
             (Ok(ToGateway::Question(question)), Some(reply)) if self.is_gateway(link.peer()) => {
                 let answer = (self.replier)(question);
                 tokio::spawn(async move { reply.send(answer.await) });
+            }
+            (Ok(ToGateway::Turns(call)), Some(reply))
+                if let Some(from) = self.core.node.keyring.seat(Role::Gateway, link.peer()) =>
+            {
+                reply.send(self.moves.reply(from, &call).unwrap_or_default());
             }
             (Ok(ToGateway::Copies(errand)), Some(reply)) => {
                 match self.core.node.keyring.seat(Role::Gateway, link.peer()) {
@@ -95,9 +104,10 @@ impl GatewayHandler {
         core: Arc<Core>,
         ledger: Arc<Ledger>,
         copies: SpoolCopies,
+        moves: Arc<Moves>,
         replier: Replier,
     ) -> Self {
-        Self { core, ledger, copies, replier, next_enrolment: Mutex::default() }
+        Self { core, ledger, copies, moves, replier, next_enrolment: Mutex::default() }
     }
 
     fn is_gateway(&self, key: PublicKey) -> bool {

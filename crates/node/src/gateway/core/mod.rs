@@ -18,6 +18,7 @@ mod hashed_file;
 mod leader;
 mod ledger;
 mod liveness;
+mod moves;
 mod presence;
 mod records;
 mod spool;
@@ -50,6 +51,7 @@ use self::{
     driver::{Output, Request},
     handler::{GatewayHandler, Replier},
     ledger::Ledger,
+    moves::Moves,
     records::Draft,
     state::{Core, State},
 };
@@ -74,6 +76,7 @@ pub(super) struct Gateway {
     pub(super) ledger: Arc<Ledger>,
     core: Arc<Core>,
     canaries: Canaries,
+    moves: Arc<Moves>,
     recent: Mutex<RecentInputs>,
     endpoint: Endpoint,
     gateways: Vec<Client>,
@@ -96,6 +99,7 @@ impl Gateway {
         let gateway = Arc::new(Self {
             ledger: Ledger::new(core.clone(), &endpoint),
             canaries: Canaries::new(core.clone(), canary_share, completions)?,
+            moves: Moves::new(core.clone(), &endpoint),
             recent: Mutex::default(),
             gateways: Client::all(&endpoint, &core.node, Role::Gateway),
             lone_keepers: [Role::Auditor, Role::Verifier]
@@ -114,7 +118,8 @@ impl Gateway {
         let (core, ledger) = (self.core.clone(), self.ledger.clone());
         let (this, copies) = (self.clone(), Copies::new(core.clone(), ledger.spool.clone()));
         let held = SpoolCopies::start(&core.node.data_dir, self.gateways.len())?;
-        let handler = GatewayHandler::new(core.clone(), ledger.clone(), held, replier);
+        let handler =
+            GatewayHandler::new(core.clone(), ledger.clone(), held, self.moves.clone(), replier);
         self.endpoint.serve(Arc::new(handler));
         tokio::spawn(async move {
             let auditors = &this.lone_keepers[..core.node.pool.auditors.len()];
@@ -123,6 +128,7 @@ impl Gateway {
                 ledger.keep(),
                 copying,
                 this.canaries.keep_probing(),
+                this.moves.keep_telling(),
                 core.watch_auditors(),
                 core.node.keyring.keep_telling(|| core.lock().presences.links()),
                 liveness::report_absences(&core)
@@ -146,6 +152,7 @@ impl Gateway {
                 prompt: prompt.clone(),
                 turn: ((0, 0), &[]),
                 earlier: None,
+                rows_to_match: 0,
                 draft: &draft,
                 is_hurried: true,
             };
@@ -206,8 +213,17 @@ impl Gateway {
             generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
                 failure.get().copied().map_or(Ok(()), Err)?;
                 let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, &tokens[..]));
-                let request =
-                    Request { payload, prompt, turn, earlier: None, draft, is_hurried: true };
+                let rows_to_match = turns::rows_to_match(tokens.len(), 0);
+                self.moves.claim(user, tokens, rows_to_match).await;
+                let request = Request {
+                    payload,
+                    prompt,
+                    turn,
+                    earlier: None,
+                    rows_to_match,
+                    draft,
+                    is_hurried: true,
+                };
                 self.canaries.generate(request, generator).await.inspect_err(|why| {
                     if *why != SessionError::Cancelled {
                         failure.get_or_init(|| *why);

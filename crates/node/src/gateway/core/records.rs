@@ -165,12 +165,17 @@ impl Records {
     /// Taints an attempt, and those that have taken over its rows.
     fn taint(&mut self, serial: u64) -> Option<()> {
         let taint = self.log.get(serial)?.transcript.taint.clone();
+        self.taint_caches(&taint, serial);
+        Some(())
+    }
+
+    /// Taints the attempts from `serial` on that share this `taint`, ended or not.
+    pub(super) fn taint_caches(&mut self, taint: &Arc<AtomicBool>, serial: u64) {
         taint.store(true, Relaxed);
         let heirs =
-            self.log.since(serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, &taint));
+            self.log.since(serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
         let heirs: Vec<_> = heirs.map(|(serial, _)| serial).collect();
         heirs.into_iter().for_each(|serial| self.mark(serial, Trust::Tainted));
-        Some(())
     }
 
     pub(super) fn mark(&mut self, serial: u64, mark: Trust) {

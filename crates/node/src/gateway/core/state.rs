@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_dispatch::{Config, Dispatcher, Keep};
+use hearthmesh_engine::Booking;
 use hearthmesh_judge::Budget;
 use hearthmesh_protocol::{Roster, encode, message::ToVolunteer};
 use hearthmesh_transport::{Endpoint, Link};
@@ -102,7 +103,12 @@ impl Core {
         let (auditors, started, started_ms) =
             (Auditors::new(endpoint, &node), Instant::now(), date_ms());
         Arc::new(Self {
-            turns: Turns::new(hearthmesh_system::spare_memory_bytes()).into(),
+            turns: Turns::new(
+                hearthmesh_system::spare_memory_bytes(),
+                Booking::of(&node.model),
+                node.secret.derive("hearthmesh fingerprints"),
+            )
+            .into(),
             node,
             index,
             book,
@@ -155,6 +161,9 @@ impl Core {
         }
         if dispatcher.next_batch_ms() != batch_was_due {
             self.batch_due.notify_one();
+        }
+        if dispatcher.wants_leave() {
+            self.progress_due.notify_one();
         }
         if dispatcher.has_urgent_report() {
             self.write_due.notify_one();

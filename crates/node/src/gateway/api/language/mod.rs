@@ -119,9 +119,9 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         .route(MODELS, get(list))
         .route(ONE_MODEL, get(one))
         .with_state(Service {
+            store: api.peers.responses.clone(),
             api,
             completions,
-            store: Arc::default(),
             started_s: request::now_s(),
         })
         .route("/v1/embeddings", absent(why))

@@ -11,7 +11,7 @@ use super::{
     BODY_BYTES, BODY_BYTES_A_TOKEN, Endpoint, Service, check_model,
     extent::Extent,
     request::{Fitted, Request},
-    responses::Shelf,
+    responses::{self, Shelf},
     streams::Streams,
 };
 use crate::{
@@ -111,6 +111,9 @@ impl Service {
         let (completions, shelf) = (&self.completions, self.store.shelf(slot.user));
         let (context, compares) = (completions.context, matches!(purpose, Purpose::Comparison));
         let fine = context.min(body.len() / REFUSED_BYTES_A_TOKEN);
+        if endpoint == Endpoint::Responses {
+            responses::fetch((&self.api, completions), &shelf, body.clone(), BODY_BYTES).await;
+        }
         let fitted = completions.aside(move |model| -> Result<_, Problem> {
             let (request, tree_bytes) = read(endpoint, &body, (model, context), &shelf)?;
             if request.answer.is_some() != compares {

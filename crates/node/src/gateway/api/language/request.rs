@@ -1,11 +1,6 @@
 //! What a request asks, whichever API it came by, and how that is fitted to the model. No I/O.
 
-use std::{
-    collections::BTreeMap,
-    hash::{BuildHasher, RandomState},
-    sync::LazyLock,
-    time::UNIX_EPOCH,
-};
+use std::{collections::BTreeMap, time::UNIX_EPOCH};
 
 use hearthmesh_model::text::{Allowed, Text};
 use serde::Deserialize;
@@ -17,9 +12,6 @@ use crate::{
     gateway::language::{Given, Settings},
     http::Problem,
 };
-
-/// Secret, since an application may make a `prompt_cache_key` of what its own users choose.
-static CACHE_KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 const STOPS_MAX: usize = 16;
 const STOP_BYTES_MAX: usize = 256;
@@ -57,7 +49,7 @@ pub(super) struct Manner {
     /// Seconds since 1970. A template that writes the date is given this.
     pub created: u64,
     /// A hash of its `prompt_cache_key`.
-    pub cache_key: u64,
+    pub cache_key: u128,
 }
 
 /// A request's `hearthmesh` object.
@@ -117,7 +109,7 @@ impl Request {
             streams: fields.take("stream")?.unwrap_or(false),
             assurance: fields.take("hearthmesh")?.unwrap_or_default(),
             created: now_s(),
-            cache_key: CACHE_KEYS.hash_one(fields.take::<String>("prompt_cache_key")?),
+            cache_key: fields.take::<String>("prompt_cache_key")?.as_deref().map_or(0, hash_key),
         };
         Ok(Self {
             endpoint,
@@ -296,6 +288,12 @@ impl Fields<'_> {
         }
         Ok(stops)
     }
+}
+
+/// The same at every gateway, and too long for anybody to make two keys collide.
+fn hash_key(key: &str) -> u128 {
+    let hash = blake3::hash(key.as_bytes());
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// Seconds since 1970.

@@ -1,18 +1,15 @@
-//! OpenAI's `/v1/responses`. No I/O.
+//! OpenAI's `/v1/responses`.
 
+mod elsewhere;
 mod read;
-mod store;
 mod write;
 
 use std::{collections::HashMap, sync::Arc};
 
 use serde_json::{Map, Value};
 
-pub(super) use self::{
-    read::read,
-    store::{Shelf, Store},
-    write::Items,
-};
+pub(super) use self::{elsewhere::fetch, read::read, write::Items};
+pub(super) use crate::gateway::api::kept_responses::{Shelf, Store};
 
 /// Gives the JSON list of items that an id stands for, if the user's is still kept: one item, or a
 /// response's input and output.

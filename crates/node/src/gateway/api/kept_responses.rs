@@ -1,7 +1,7 @@
 //! Recent responses, for requests that refer to them by id.
 //!
-//! This is a cache in one gateway's memory. Clients that keep their own history send references all
-//! the same: Vercel's AI SDK does for every earlier answer, unless it is told not to.
+//! This is a cache in one gateway's memory, which the others can ask. Clients that keep their own history
+//! send references all the same: Vercel's AI SDK does for every earlier answer, unless it is told not to.
 //!
 //! Invariants:
 //! - Nobody recalls what was another user's.
@@ -29,7 +29,7 @@ pub struct Store(Mutex<State>);
 #[derive(Clone)]
 pub struct Shelf {
     store: Arc<Store>,
-    user: UserId,
+    pub user: UserId,
 }
 
 #[derive(Default)]
@@ -71,7 +71,8 @@ impl Shelf {
         self.keep(id, all + "]");
     }
 
-    fn keep(&self, id: &str, json: String) {
+    /// Keeps the JSON list of items that this `id` stands for.
+    pub fn keep(&self, id: &str, json: String) {
         let state = &mut *self.store.0.lock();
         state.put(self.user, id.into(), json.into());
         while state.bytes > BYTES_MAX {

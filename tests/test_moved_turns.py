@@ -1,0 +1,103 @@
+"""Conversations whose turns come to any of 12 gateways, as behind a plain balancer. The faults come last."""
+
+import random
+import signal
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+from common import eventually
+from pool import Pool
+from pool.gateway import Gateway
+
+SCENARIO = """
+[pool]
+model = "tiny"
+weights = "w8"
+stages = 2
+pipelines = 2
+verifiers = 1
+auditors = 1
+gateways = 12
+"""
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    with Pool.up(tmp_path_factory.mktemp("moved"), SCENARIO) as pool:
+        yield pool
+
+
+def words(count: int) -> list[int]:
+    return [random.randrange(40, 120) for _ in range(count)]
+
+
+def ask(gateway: Gateway, prompt: list[int], token: Any = ..., **more: Any) -> dict[str, Any]:
+    body = dict(prompt=prompt, max_tokens=8, temperature=0, logprobs=0, ignore_eos=True, return_token_ids=True)
+    response = gateway.call("POST", "/v1/completions", token, json=body | more)
+    assert response.status_code == 200, response.text
+    return response.json()
+
+
+def cached(answer: dict[str, Any]) -> int:
+    return answer["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+
+def reply_to(gateway: Gateway) -> list[int]:
+    """The next prompt of a conversation whose first turn volunteers have served for this gateway."""
+    while (answer := ask(gateway, prompt := words(60)))["hearthmesh"].get("served_by"):
+        pass
+    return prompt + answer["choices"][0]["token_ids"] + words(20)
+
+
+def test_over_half_of_all_prompt_tokens_are_reused_though_one_token_has_all_conversations(pool: Pool) -> None:
+    prompts, answers = [words(50) for _ in range(96)], []
+    with ThreadPoolExecutor(8) as users:
+        for _ in range(4):
+            turns = list(users.map(lambda prompt: ask(random.choice(pool.gateways), prompt), prompts))
+            prompts = [a + b["choices"][0]["token_ids"] + words(50) for a, b in zip(prompts, turns, strict=True)]
+            answers += turns
+    share = sum(map(cached, answers)) / sum(answer["usage"]["prompt_tokens"] for answer in answers)
+    print(f"{share:.3f} of all prompt tokens were reused")
+    assert share >= 0.5
+
+
+def test_a_moved_turn_has_the_same_bits_is_checked_and_is_only_its_own_users(pool: Pool) -> None:
+    eve = pool.new_token("eve")
+
+    def moves() -> bool:
+        prompt = reply_to(pool.gateways[0])
+        cold = ask(pool.gateways[1], prompt, eve)
+        assert cached(cold) == cached(ask(pool.gateways[1], prompt, prompt_cache_key="other")) == 0
+        warm = ask(pool.gateways[1], prompt, hearthmesh={"check": True})
+        assert warm["choices"] == cold["choices"]
+        assert pool.gateways[2].status(warm["hearthmesh"]) == "checked"
+        return cached(warm) == 67
+
+    eventually(moves, "a turn moves")
+    assert pool.ledger() == []
+
+
+def test_any_gateway_goes_on_from_a_response_or_an_item_for_its_own_user_alone(pool: Pool) -> None:
+    def respond(at: int, token: Any = ..., **body: Any) -> Any:
+        return pool.gateways[at].call("POST", "/v1/responses", token, json={"max_output_tokens": 4} | body)
+
+    first = respond(0, input="Tell me all about the sea, and why it is salty.", ignore_eos=True).json()
+    reference = {"type": "item_reference", "id": first["output"][0]["id"]}
+    question = {"role": "user", "content": "Why?"}
+    for body in [{"previous_response_id": first["id"], "input": "Why?"}, {"input": [question, reference, question]}]:
+        here, there = (respond(at, **body).json()["usage"]["input_tokens"] for at in (0, 5))
+        assert here == there
+        assert respond(6, pool.new_token("eve"), **body).status_code == 400
+
+
+def test_a_gateway_that_hangs_or_is_dead_costs_only_a_replay(pool: Pool) -> None:
+    hung, dead = pool.named("gateway")[-2:]
+    prompts = [reply_to(gateway) for gateway in pool.gateways[-2:]]
+    right = [ask(pool.gateways[1], prompt, prompt_cache_key="apart")["choices"] for prompt in prompts]
+    pool.signal(hung, signal.SIGSTOP)
+    pool.kill(dead)
+    answers = [ask(pool.gateways[0], prompt) for prompt in prompts]
+    pool.signal(hung, signal.SIGCONT)
+    assert [(cached(answer), answer["choices"]) for answer in answers] == [(0, choices) for choices in right]
