@@ -1,4 +1,4 @@
-//! Asking a trusted role's HTTP API, from commands that can block.
+//! Asking a trusted role's HTTP API, or a hub of models, from commands that can block.
 
 use std::{
     env, fs,
@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use ureq::{
     Agent, Body,
+    config::RedirectAuthHeaders,
     http::{Method, Request, Response, StatusCode},
     tls::{PemItem, RootCerts, TlsConfig, parse_pem},
 };
@@ -17,6 +18,8 @@ use ureq::{
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 /// A body may take any time, but not fall silent for this long.
 const SILENCE_MAX: Duration = Duration::from_secs(15);
+/// A mirror may fetch a file itself before it answers.
+const HUB_TIMEOUT: Duration = Duration::from_secs(120);
 const RANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A node's answer that is no success.
@@ -29,62 +32,102 @@ pub fn is_unavailable(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Refused(StatusCode::SERVICE_UNAVAILABLE, _)))
 }
 
-/// The body of a successful `GET`, sent with `bearer` as its token.
-pub fn get(url: &str, bearer: Option<&str>) -> Result<Body> {
-    call(Method::GET, url, bearer, None, &[]).map(Response::into_body)
+/// Whether a call failed because there is no such thing, or none for this caller.
+pub fn is_forbidden(error: &anyhow::Error) -> bool {
+    let codes = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND];
+    matches!(error.downcast_ref(), Some(Refused(code, _)) if codes.contains(code))
 }
 
-/// The same for a file's bytes from `start` on. Reading fails after a while, stalled or not; then
-/// ask for the rest.
-pub fn get_from(url: &str, bearer: Option<&str>, start: u64) -> Result<impl Read + use<>> {
-    let response = call(Method::GET, url, bearer, Some(start), &[])?;
-    if start == 0 || response.status() == StatusCode::PARTIAL_CONTENT {
-        return Ok(response.into_body().into_reader());
-    }
-    // A proxy ignores `Range`. Then the whole file has to come in one go, however long that takes.
-    drop(response);
-    let mut whole = get(url, bearer)?.into_reader();
-    io::copy(&mut whole.by_ref().take(start), &mut io::sink())?;
-    Ok(whole)
+/// The body of a successful `GET`, sent with `bearer` as its token.
+pub fn get(url: &str, bearer: Option<&str>) -> Result<Body> {
+    Resource::at_node(url, bearer).get()
 }
 
 /// The same for a `PUT` of `body`, with no token.
 pub fn put(url: &str, body: &[u8]) -> Result<Body> {
-    call(Method::PUT, url, None, None, body).map(Response::into_body)
+    Resource::at_node(url, None).call(Method::PUT, None, body).map(Response::into_body)
 }
 
-fn call(
-    method: Method,
-    url: &str,
-    bearer: Option<&str>,
-    start: Option<u64>,
-    body: &[u8],
-) -> Result<Response<Body>> {
-    let has_scheme = ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme));
-    ensure!(has_scheme, "a gateway's address starts with https:// or http://");
-    let timeout = Some(ANSWER_TIMEOUT);
-    let config = Agent::config_builder().timeout_connect(timeout).timeout_recv_response(timeout);
-    let config = config.timeout_recv_body(start.map(|_| RANGE_TIMEOUT));
-    let config = config.timeout_per_read(Some(SILENCE_MAX)).timeout_per_write(Some(SILENCE_MAX));
-    let roots = if url.starts_with("https:") { roots()? } else { RootCerts::WebPki };
-    let config = config.tls_config(TlsConfig::builder().root_certs(roots).build());
-    let agent = config.proxy(None).http_status_as_error(false).build().new_agent();
-    let mut request = Request::builder().method(method).uri(url);
-    if let Some(bearer) = bearer {
-        request = request.header("Authorization", format!("Bearer {bearer}"));
+/// Who is asked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Host {
+    /// One of the pool's nodes.
+    Node,
+    /// A site that publishes models. It is reached through the machine's proxy, if there is one.
+    Hub,
+}
+
+/// Something to ask for.
+#[derive(Clone, Copy)]
+pub struct Resource<'a> {
+    /// Where it is.
+    pub url: &'a str,
+    /// The token to show.
+    pub bearer: Option<&'a str>,
+    /// Who has it.
+    pub host: Host,
+}
+
+impl<'a> Resource<'a> {
+    /// One that a node has.
+    pub fn at_node(url: &'a str, bearer: Option<&'a str>) -> Self {
+        Self { url, bearer, host: Host::Node }
     }
-    if let Some(start) = start {
-        request = request.header("Range", format!("bytes={start}-"));
+
+    /// The body of a successful `GET`.
+    pub fn get(self) -> Result<Body> {
+        self.call(Method::GET, None, &[]).map(Response::into_body)
     }
-    let response = match body {
-        [] => agent.run(request.body(())?),
-        body => agent.run(request.body(body)?),
-    };
-    let (head, mut body) = response?.into_parts();
-    if !head.status.is_success() {
-        return Err(Refused(head.status, body.read_to_string()?).into());
+
+    /// A file's bytes from `start` on. Reading fails after a while, stalled or not; then ask for the rest.
+    pub(super) fn get_from(self, start: u64) -> Result<impl Read + use<>> {
+        let response = self.call(Method::GET, Some(start), &[])?;
+        if start == 0 || response.status() == StatusCode::PARTIAL_CONTENT {
+            return Ok(response.into_body().into_reader());
+        }
+        // A proxy ignores `Range`. Then the whole file has to come in one go, however long that takes.
+        drop(response);
+        let mut whole = self.get()?.into_reader();
+        io::copy(&mut whole.by_ref().take(start), &mut io::sink())?;
+        Ok(whole)
     }
-    Ok(Response::from_parts(head, body))
+
+    fn call(self, method: Method, start: Option<u64>, body: &[u8]) -> Result<Response<Body>> {
+        let Self { url, bearer, host } = self;
+        let has_scheme = ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme));
+        ensure!(has_scheme, "a gateway's address starts with https:// or http://");
+        let timeout = Some(ANSWER_TIMEOUT);
+        let config =
+            Agent::config_builder().timeout_connect(timeout).timeout_recv_response(timeout);
+        let config = config.timeout_recv_body(start.map(|_| RANGE_TIMEOUT));
+        let silence = Some(if host == Host::Hub { HUB_TIMEOUT } else { SILENCE_MAX });
+        let config = config.timeout_per_read(silence).timeout_per_write(silence);
+        let roots = if url.starts_with("https:") { roots()? } else { RootCerts::WebPki };
+        let config = config.tls_config(TlsConfig::builder().root_certs(roots).build());
+        let config = match host {
+            Host::Node => config.proxy(None),
+            Host::Hub => config
+                .timeout_recv_response(Some(HUB_TIMEOUT))
+                .redirect_auth_headers(RedirectAuthHeaders::SameHost),
+        };
+        let agent = config.http_status_as_error(false).build().new_agent();
+        let mut request = Request::builder().method(method).uri(url);
+        if let Some(bearer) = bearer {
+            request = request.header("Authorization", format!("Bearer {bearer}"));
+        }
+        if let Some(start) = start {
+            request = request.header("Range", format!("bytes={start}-"));
+        }
+        let response = match body {
+            [] => agent.run(request.body(())?),
+            body => agent.run(request.body(body)?),
+        };
+        let (head, mut body) = response?.into_parts();
+        if !head.status.is_success() {
+            return Err(Refused(head.status, body.read_to_string()?).into());
+        }
+        Ok(Response::from_parts(head, body))
+    }
 }
 
 /// The public authorities, unless `SSL_CERT_FILE` names others, as a pool with its own does.

@@ -1,6 +1,7 @@
 //! What the HTTP side of every role shares: the server, errors, tokens, health and metrics.
 
 mod client;
+mod download;
 mod long_bodies;
 mod monitor;
 mod problem;
@@ -9,7 +10,8 @@ mod shared_reads;
 mod timer;
 mod tls;
 
-pub use client::{get, get_from, is_unavailable, put};
+pub use client::{Host, Resource, get, is_forbidden, is_unavailable, put};
+pub use download::Length;
 pub use long_bodies::{LazyJson, hold_until_read};
 pub use monitor::{Monitored, Registry, monitoring, publish};
 pub use problem::{Path, Problem, Query, bearer, invited, operator_only};

@@ -1,103 +1,19 @@
-//! Fetches a file of weights, which may be many gigabytes, over a link that may break.
-//!
-//! Invariant: a file gets its own name only once it has the hash that the pool names. Until then it is a
-//! `.partial` one, from whose end the next try, or the next run, goes on.
+//! The weights that a volunteer fetches from a gateway.
 
-use std::{
-    fs::{self, File},
-    io::{self, Read},
-    path::Path,
-    thread::sleep,
-    time::Duration,
-};
+use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail};
-use hearthmesh_model::{Model, language::Part, progress::Progress};
-use indicatif::{HumanBytes, ProgressStyle};
+use anyhow::Result;
+use hearthmesh_model::{Model, language::Part};
 
-use crate::http::get_from;
-
-/// After each try in a row that brought nothing. Long enough in all for a gateway to restart.
-const PAUSES_S: [u64; 5] = [1, 2, 4, 8, 15];
-const BAR: &str = "{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
-
-/// What is known of a file's length in bytes.
-#[derive(Clone, Copy)]
-enum Length {
-    Exactly(u64),
-    AtMost(u64),
-}
+use crate::http::{Length, Resource};
 
 /// Makes sure that `folder` has the file of `part`.
 pub fn stage(url: &str, word: &str, part: &Part, folder: &Path) -> Result<()> {
-    let hash = |file| blake3::Hasher::new().update_reader(file).map(|hasher| hasher.finalize());
-    let is_whole = |path: &Path| File::open(path).and_then(hash).is_ok_and(|it| it == part.blake3);
-    fetch(url, word, &folder.join(&part.file), Length::Exactly(part.bytes), is_whole)
+    Resource::at_node(url, Some(word)).download_part(part, folder)
 }
 
 /// Makes sure that `path` holds the stand-in's weights with this `id`.
 pub fn stand_in(url: &str, word: &str, id: [u8; 32], bytes_max: u64, path: &Path) -> Result<()> {
     let is_whole = |path: &Path| Model::open(path).is_ok_and(|model| model.id() == id);
-    fetch(url, word, path, Length::AtMost(bytes_max), is_whole)
-}
-
-fn fetch(
-    url: &str,
-    word: &str,
-    path: &Path,
-    length: Length,
-    is_whole: impl Fn(&Path) -> bool,
-) -> Result<()> {
-    if is_whole(path) {
-        return Ok(());
-    }
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let partial = path.with_extension("partial");
-    // What an earlier run left may be damaged, or another model's. Then it is worth a fresh start.
-    loop {
-        let resumed = fill(url, word, &name, length, &partial)?;
-        if is_whole(&partial) {
-            return Ok(fs::rename(partial, path)?);
-        }
-        fs::remove_file(&partial)?;
-        if !resumed {
-            bail!("the {name} that it sent does not have the manifest's hash");
-        }
-    }
-}
-
-/// Brings `partial` to its full length, and says whether it had a beginning already.
-fn fill(url: &str, word: &str, name: &str, length: Length, partial: &Path) -> Result<bool> {
-    let (Length::Exactly(bytes) | Length::AtMost(bytes)) = length;
-    let is_exact = matches!(length, Length::Exactly(_));
-    let mut file = File::options().append(true).create(true).open(partial)?;
-    let found = file.metadata()?.len();
-    let from = if found > 0 { format!(", from byte {found}") } else { String::new() };
-    let at_most = if is_exact { "" } else { "at most " };
-    tracing::info!("Fetching {name} ({at_most}{}){from}", HumanBytes(bytes));
-    let progress = Progress::new(format!("Fetching {name}"), bytes);
-    let bar = progress.bar.clone().with_style(ProgressStyle::with_template(BAR)?);
-    let (bar, mut have, mut pauses) = (bar.with_position(found), found, PAUSES_S.iter());
-    bar.reset_eta();
-    while have < bytes {
-        let copied = get_from(url, Some(word), have).and_then(|body| {
-            let mut rest = bar.wrap_read(body.take(bytes - have));
-            Ok(io::copy(&mut rest, &mut file)?)
-        });
-        if copied.is_ok() && !is_exact {
-            break;
-        }
-        let had = std::mem::replace(&mut have, file.metadata()?.len());
-        if have > had {
-            pauses = PAUSES_S.iter();
-            continue;
-        }
-        let error = copied.err().unwrap_or_else(|| anyhow!("its file is too short"));
-        let Some(pause) = pauses.next() else {
-            return Err(error).context("the download stopped; the same command resumes it");
-        };
-        bar.suspend(|| tracing::warn!("{error:#}; trying again in {pause} s"));
-        sleep(Duration::from_secs(*pause));
-    }
-    Ok(found > 0)
+    Resource::at_node(url, Some(word)).download(path, Length::AtMost(bytes_max), is_whole)
 }
