@@ -12,6 +12,7 @@ macro_rules! say {
 mod commands;
 mod heap;
 mod hours;
+mod hub;
 mod logs;
 mod output;
 mod settings;
@@ -25,6 +26,7 @@ use std::{
 use crate::output::Output;
 pub use crate::{
     commands::{Command, Outcome, stop_signal},
+    hub::find_model,
     logs::Args as LogArgs,
     settings::PoolArgs,
 };

@@ -1,12 +1,22 @@
 //! All that a volunteer asks of Linux in particular. It is meant to go without them elsewhere.
 
 mod idle;
+mod process;
 
-use std::{fs, io};
+use std::{env, fs, io, path::PathBuf};
 
 use socket2::SockRef;
 
-pub use self::idle::IdleProcessors;
+pub use self::{
+    idle::IdleProcessors,
+    process::{ask_to_stop, spawn_dependent, start_afresh},
+};
+
+/// Where this user's downloads and conversions are kept. All of it may be deleted.
+pub fn cache_folder() -> Option<PathBuf> {
+    let named = env::var_os("XDG_CACHE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    Some(named.or_else(|| Some(env::home_dir()?.join(".cache")))?.join("hearthmesh"))
+}
 
 /// Lowers the calling thread's priority. Elsewhere that would lower the whole process's.
 pub fn give_way(niceness: i32) {
