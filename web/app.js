@@ -22,7 +22,16 @@ let hasChat;
 // A chat that is shown for the first time opens at its last question.
 let chatScroll;
 
+// `hearthmesh run` prints a link with a token. Elsewhere a stranger's link could make a visitor chat under the stranger's name.
+function takeTokenFromLink() {
+  const token = location.hash.match(/^#token=(.+)/)?.[1];
+  if (!token) return;
+  if (/^(localhost|127(\.\d+){3}|\[::1\])$/.test(location.hostname)) sessionStorage.setItem("user", token);
+  history.replaceState(null, "", "#/");
+}
+
 async function show() {
+  takeTokenFromLink();
   leaving.abort();
   if (document.querySelector(".chat")) chatScroll = scrollY;
   const { signal } = (leaving = new AbortController());

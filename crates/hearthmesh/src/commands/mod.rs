@@ -12,6 +12,7 @@ mod receipt;
 mod register;
 mod relay;
 mod revoke;
+mod run;
 mod self_test;
 mod standing;
 mod token;
@@ -54,6 +55,8 @@ pub enum Command {
     // For operators.
     /// Make a new pool's keys, model file and pool file
     Init(init::Args),
+    /// Run a whole pool on this machine
+    Run(run::Args),
     /// Serve users
     Gateway(trusted::GatewayArgs),
     /// Recompute the hops that gateways pick
@@ -124,6 +127,7 @@ impl Command {
             Self::SelfTest(args) => self_test::run(args),
             Self::Standing(args) => standing::run(args),
             Self::Init(args) => init::run(args),
+            Self::Run(args) => run::run(args),
             Self::Gateway(args) => trusted::gateway(args),
             Self::Auditor(args) => trusted::auditor(args),
             Self::Verifier(args) => trusted::verifier(args),

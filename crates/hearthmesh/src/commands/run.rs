@@ -1,0 +1,193 @@
+//! `hearthmesh run`: a whole pool on this machine, with each node a process of its own.
+
+use std::{
+    env,
+    ffi::OsString,
+    fs::{self, File},
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use hearthmesh_node::{
+    disk,
+    http::get,
+    operator::{PoolDir, Role},
+};
+use hearthmesh_protocol::Pool;
+use hearthmesh_system::{ask_to_stop, spawn_dependent};
+use serde_json::Value;
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::{Outcome, stop_signal};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// Then a node is killed, which it survives.
+const STOP_WAIT: Duration = Duration::from_secs(10);
+const LOG_LINES_SHOWN: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `init` made. The nodes' disks and logs go to DIR/run, from where it resumes
+    dir: PathBuf,
+    /// Options for each volunteer, such as --class q8
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true, value_name = "OPTIONS")]
+    for_volunteers: Vec<OsString>,
+}
+
+struct Node {
+    name: String,
+    child: Child,
+    log: PathBuf,
+}
+
+/// The processes. They stop when it is dropped.
+struct LocalPool {
+    dir: PoolDir,
+    /// Holds all that a run writes.
+    folder: PathBuf,
+    trusted: Vec<Node>,
+    volunteers: Vec<Node>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<Outcome> {
+    let (folder, dir) = (args.dir.join("run"), PoolDir(args.dir));
+    let (pool, _) = dir.open().context("give the folder that `hearthmesh init` made")?;
+    disk::claim(&folder)?;
+    disk::make_private(&folder);
+    let mut local = LocalPool { dir, folder, trusted: Vec::new(), volunteers: Vec::new() };
+    let serve = async {
+        let token = local.issue_once("token", &["token", "owner", "--rate", "0"])?;
+        local.start(&pool, &args.for_volunteers)?;
+        say!("Starting {} stages. The logs are in {}.", pool.stages, local.folder.display());
+        tokio::spawn(announce(pool, token));
+        eprintln!("{}", local.first_failure().await);
+        Ok(Outcome::Failed)
+    };
+    tokio::select! {
+        biased;
+        stopped = stop_signal() => stopped.map(|()| Outcome::Fine),
+        failed = serve => failed,
+    }
+}
+
+/// Says how to use the pool, once its answers are audited.
+async fn announce(pool: Pool, token: String) {
+    let url = pool.gateways[0].url.trim_end_matches('/');
+    let ask = |url: String| spawn_blocking(move || is_up(&url));
+    while !matches!(ask(url.into()).await, Ok(Ok(true))) {
+        sleep(LOOK_EVERY).await;
+    }
+    say!("The pool is up: {url}/");
+    if pool.manifest.is_empty() {
+        say!("\nFor a program:\n  export GATEWAY={url}\n  export TOKEN={token}");
+    } else {
+        say!("\nTo chat, open {url}/#token={token}");
+        say!(
+            "\nFor a program:\n  export OPENAI_BASE_URL={url}/v1\n  export OPENAI_API_KEY={token}"
+        );
+    }
+    say!("\nCtrl-C stops it.");
+}
+
+fn is_up(url: &str) -> Result<bool> {
+    get(&format!("{url}/readyz"), None)?;
+    let status = get(&format!("{url}/v1/status"), None)?.read_to_vec()?;
+    Ok(serde_json::from_slice::<Value>(&status)?["auditing"] == true)
+}
+
+impl LocalPool {
+    fn start(&mut self, pool: &Pool, for_volunteers: &[OsString]) -> Result<()> {
+        for role in Role::ALL {
+            for seat in 0..role.peers(pool).len() {
+                let mut command = self.command(&[&role.to_string()])?;
+                command.arg("--key").arg(self.dir.key_file(role, seat));
+                self.trusted.push(self.spawn(format!("{role}-{seat}"), command)?);
+            }
+        }
+        if pool.relay.is_some() {
+            let mut command = self.command(&["relay"])?;
+            command.arg("--key").arg(self.dir.relay_key_file());
+            self.trusted.push(self.spawn("relay".into(), command)?);
+        }
+        for stage in 1..=pool.stages {
+            let name = format!("stage-{stage}");
+            let invite = ["invite", "--stage", &stage.to_string()];
+            let invitation = self.issue_once(&format!("{name}.invitation"), &invite)?;
+            let mut command = self.command(&["volunteer"])?;
+            command.arg("--key").arg(self.folder.join(format!("{name}.key")));
+            command.args(for_volunteers).env("HEARTHMESH_INVITATION", invitation);
+            self.volunteers.push(self.spawn(name, command)?);
+        }
+        Ok(())
+    }
+
+    fn command(&self, words: &[&str]) -> Result<Command> {
+        let mut command = Command::new(env::current_exe()?);
+        command.args(words).env("HEARTHMESH_POOL", self.dir.pool_file()).stdin(Stdio::null());
+        Ok(command)
+    }
+
+    /// What that command printed when the pool first ran, which is kept in `file`.
+    fn issue_once(&self, file: &str, words: &[&str]) -> Result<String> {
+        let path = self.folder.join(file);
+        if !fs::metadata(&path).is_ok_and(|it| it.len() > 0) {
+            let made = self.command(words)?.output()?;
+            ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr).trim());
+            disk::replace(&path, &[&made.stdout])?;
+        }
+        Ok(fs::read_to_string(path)?.trim().into())
+    }
+
+    fn spawn(&self, name: String, mut command: Command) -> Result<Node> {
+        let (home, log) = (self.folder.join(&name), self.folder.join(&name).join("log"));
+        fs::create_dir_all(&home)?;
+        let file = File::create(&log)?;
+        command.env("HEARTHMESH_DATA_DIR", home.join("data"));
+        command.stdout(file.try_clone()?).stderr(file);
+        let child =
+            spawn_dependent(&mut command).with_context(|| format!("cannot start {name}"))?;
+        Ok(Node { name, child, log })
+    }
+
+    /// Waits for a node to end, and gives its last words.
+    async fn first_failure(&mut self) -> String {
+        loop {
+            for node in self.trusted.iter_mut().chain(&mut self.volunteers) {
+                if !node.is_running() {
+                    let log = fs::read_to_string(&node.log).unwrap_or_default();
+                    let lines = Vec::from_iter(log.lines());
+                    let from = lines.iter().rposition(|it| it.starts_with("error: "));
+                    let from = from.unwrap_or(lines.len().saturating_sub(LOG_LINES_SHOWN));
+                    return format!("{} has ended:\n{}", node.name, lines[from..].join("\n"));
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+impl Node {
+    fn is_running(&mut self) -> bool {
+        matches!(self.child.try_wait(), Ok(None))
+    }
+}
+
+impl Drop for LocalPool {
+    /// Volunteers go first, since they wait for their last hops to be audited.
+    fn drop(&mut self) {
+        for nodes in [&mut self.volunteers, &mut self.trusted] {
+            nodes.iter_mut().for_each(|node| ask_to_stop(&mut node.child));
+            let asked = Instant::now();
+            for node in nodes {
+                while node.is_running() && asked.elapsed() < STOP_WAIT {
+                    std::thread::sleep(LOOK_EVERY);
+                }
+                _ = node.child.kill();
+                _ = node.child.wait();
+            }
+        }
+    }
+}
