@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 import requests
 import yaml
+from browsing import browser, page  # noqa: F401
 from common import BINARY, ROOT, Process, eventually, hearthmesh
 from pool import own_loopback_address
 from pool.gateway import Gateway
@@ -74,19 +75,28 @@ def shell(tmp_path, monkeypatch):
     return lambda lines: subprocess.check_output(["bash", "-ec", lines], cwd=tmp_path, text=True)
 
 
-def test_the_guides_three_commands_run_a_pool_on_one_machine_and_again_after_a_stop(shell, tmp_path):
-    init, token, run = guide_commands("run-here").splitlines()
+def test_the_guides_two_commands_run_a_pool_on_one_machine_and_again_after_a_stop(shell, tmp_path, page):
+    init, run = guide_commands("hearthmesh run").splitlines()
     shell(init)
     pool_file, host = tmp_path / "pool" / "pool.toml", own_loopback_address()
     pool_file.write_text(pool_file.read_text().replace("127.0.0.1", host))
     shell("hearthmesh publish --offline --pool pool/pool.toml")
-    gateway, routes = Gateway(f"http://{host}:8100", shell(token).strip()), set()
+    url, routes = f"http://{host}:8100", set()
     for _ in range(2):
         pool = Process(tmp_path, "bash", "-c", f"exec {run}")
         try:
-            pool.says(f"The pool is up: {gateway.url}/", 240)
-            eventually(lambda: gateway.get("/v1/status")["auditing"], "auditing starts")
-            answer = gateway.call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 2}).json()
+            pool.says(f"The pool is up: {url}/", 240)
+            gateway = Gateway(url, pool.says(r"OPENAI_API_KEY=(\S+)"))
+            question = {"prompt": "The capital of France is", "max_tokens": 2, "temperature": 0}
+            answer = gateway.call("POST", "/v1/completions", json=question).json()
+            assert "Paris" in answer["choices"][0]["text"] and answer["hearthmesh"]["integrity"] != "unverified"
+            page.goto(pool.says(r"To chat, open (\S+)"))
+            page.get_by_label("Your question").fill("Say hello.")
+            page.keyboard.press("Enter")
+            page.locator(".reply .mark").wait_for(timeout=240_000)
+            assert "token" not in page.url
+            page.evaluate("sessionStorage.clear()")
+            page.goto("about:blank")
             routes.add(answer["hearthmesh"]["route"])
         finally:
             assert pool.stop(signal.SIGTERM) == 0
