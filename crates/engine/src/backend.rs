@@ -58,6 +58,17 @@ pub trait Backend: Send + Sync + 'static {
     /// Frees the KV cache of a session, if it has one.
     fn close(&self, _session: u64) {}
 
+    /// Begins a `new` session with the first `rows` of the KV cache of `source`, which keeps them too.
+    /// False if it cannot.
+    fn fork(&self, _source: u64, _new: u64, _rows: usize) -> bool {
+        false
+    }
+
+    /// Whether two sessions are known to have the same keys and values.
+    fn caches_agree(&self, _one: u64, _other: u64) -> bool {
+        false
+    }
+
     /// How many sessions may be open at once.
     fn sessions_max(&self) -> u32 {
         u32::MAX

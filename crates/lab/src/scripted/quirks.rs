@@ -68,6 +68,14 @@ impl Backend for Quirky {
         if noisy { &self.noisiest } else { &self.usual }.close(session);
     }
 
+    fn fork(&self, source: u64, new: u64, rows: usize) -> bool {
+        self.usual.fork(source, new, rows)
+    }
+
+    fn caches_agree(&self, one: u64, other: u64) -> bool {
+        self.usual.caches_agree(one, other)
+    }
+
     fn sessions_max(&self) -> u32 {
         self.usual.sessions_max()
     }

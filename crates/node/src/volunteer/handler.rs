@@ -73,6 +73,9 @@ impl Handler for LinkHandler {
             (Ok(ToVolunteer::Resume(resume)), Some(reply)) if let Some(gateway) = gateway() => {
                 self.resume(gateway as u16, resume, reply);
             }
+            (Ok(ToVolunteer::Prefix(call)), Some(reply)) if let Some(gateway) = gateway() => {
+                self.node.clone().handle_prefix(gateway as u16, call, reply);
+            }
             (Ok(ToVolunteer::Keep(begun, requests)), Some(reply))
                 if let Some(gateway) = gateway() =>
             {

@@ -8,6 +8,7 @@ mod download;
 mod handler;
 mod home;
 mod membership;
+mod prefixes;
 mod ram_folder;
 mod segments;
 mod sessions;
@@ -167,6 +168,8 @@ struct Node {
     membership: Membership,
     store: Store,
     sessions: Sessions,
+    /// Held while it computes a declared prefix.
+    learning: tokio::sync::Mutex<()>,
     queue: Queue,
     hops_served: AtomicU64,
     rows_served: AtomicU64,
@@ -234,6 +237,7 @@ impl Volunteer {
                 config.pool.gateways.len(),
             )?,
             sessions: Sessions::new(config.booking),
+            learning: Default::default(),
             queue,
             hops_served: AtomicU64::new(0),
             rows_served: AtomicU64::new(0),

@@ -4,7 +4,8 @@
 //! - A session's steps are taken in order, each once, and none after it is closed.
 //! - Every session is closed in the end: by its last step, by a failure, by its gateway, by the loss
 //!   of the link to that gateway, or by standing idle. Closing frees its KV cache, unless it is parked.
-//! - Parked caches have only the room that open sessions leave, and go before those need it.
+//! - Parked caches have only the room that open sessions leave, and go before those need it. So has a
+//!   declared prefix, unless some session has begun with it.
 //! - A session that takes over a cache signs for the very rows that the cache was made of.
 
 use std::{
@@ -18,7 +19,9 @@ use std::{
 
 use hearthmesh_engine::Booking;
 use hearthmesh_model::{Class, Rewinds, Tensor};
-use hearthmesh_protocol::{Digest, MacKey, RequestId, RunningDigest, Ticket, message::Resume};
+use hearthmesh_protocol::{
+    Digest, MacKey, PrefixHop, RequestId, RunningDigest, Ticket, message::Resume,
+};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
@@ -97,8 +100,21 @@ impl Session {
     }
 }
 
+/// A declared prefix that this volunteer holds.
+pub struct Prefix {
+    pub hop: PrefixHop,
+    /// The session that has its KV cache, and whose name no gateway knows.
+    pub holder: RequestId,
+    pub tensors: Tensors,
+}
+
+/// Stands for the gateway of the sessions in which a prefix is computed and held. Those never stand idle.
+const NO_GATEWAY: u16 = u16::MAX;
+
 struct Open {
     session: Arc<Session>,
+    /// That which it holds, or whose pages it shares.
+    prefix: Option<Arc<Prefix>>,
     gateway: u16,
     rows: u32,
     rewinds: Rewinds,
@@ -135,14 +151,14 @@ impl Sessions {
             new.iter().all(|rewind| rewind.row == position).then(|| open.rewinds.0.extend(new))?;
             let mut gap = self.gap.lock();
             *gap = (15 * *gap + (used - open.used)) / 16;
+            let room = self.booking.cache_rows(rows.saturating_sub(open.shared_rows()) as usize);
             (open.rows, open.room, open.used) = (rows, room.max(open.room), used);
             return Some(open.session.clone());
         }
         let is_new = ticket.rewinds.0.is_empty() && !all.contains_key(&request);
         let session = is_new.then(|| Arc::new(Session::new(request, class, key)))?;
         if !ticket.is_only_step {
-            let (session, rewinds, is_parked) = (session.clone(), Rewinds::default(), false);
-            all.insert(request, Open { session, gateway, rows, rewinds, room, is_parked, used });
+            all.insert(request, Open::new(session.clone(), gateway, rows, room));
         }
         Some(session)
     }
@@ -153,11 +169,62 @@ impl Sessions {
         let evict = || {
             let taken: usize = all.values().map(|open| open.room).sum();
             (taken > sessions_max as usize * self.booking.planned_rows()).then_some(())?;
-            let parked = all.values().filter(|open| open.is_parked);
+            let parked = all.values().filter(|open| open.may_go());
             let oldest = parked.min_by_key(|open| open.used)?.session.request;
             Some(all.remove(&oldest)?.session)
         };
         std::iter::from_fn(evict).collect()
+    }
+
+    /// Two sessions in which to compute a prefix of so many `rows`, if open ones leave room for them.
+    pub fn open_twins(
+        &self,
+        rows: u32,
+        sessions_max: u32,
+        key: MacKey,
+    ) -> Option<[Arc<Session>; 2]> {
+        let (mut all, room) = (self.open.lock(), self.booking.cache_rows(rows as usize));
+        let taken: usize = all.values().filter(|open| !open.may_go()).map(|open| open.room).sum();
+        (taken + 2 * room <= sessions_max as usize * self.booking.planned_rows()).then_some(())?;
+        Some([(); 2].map(|()| {
+            let session = Arc::new(Session::new(RequestId(rand::random()), Class::Exact, key));
+            all.insert(session.request, Open::new(session.clone(), NO_GATEWAY, rows, room));
+            session
+        }))
+    }
+
+    /// Parks the one of those that is to hold `prefix`. False if it was closed.
+    pub fn hold(&self, prefix: Prefix) -> bool {
+        let mut all = self.open.lock();
+        let Some(open) = all.get_mut(&prefix.holder) else { return false };
+        (open.prefix, open.is_parked, open.used) = (Some(prefix.into()), true, Instant::now());
+        true
+    }
+
+    /// The prefix with this `hop`, if it is held.
+    pub fn prefix(&self, hop: &PrefixHop) -> Option<Arc<Prefix>> {
+        let all = self.open.lock();
+        all.values().filter_map(Open::held).find(|prefix| prefix.hop == *hop).cloned()
+    }
+
+    /// The holder of `prefix`, and a new session of `gateway` that is to share its pages. That takes no step
+    /// until it has [`signed`](Session::signed) rows.
+    pub fn share(
+        &self,
+        prefix: &Arc<Prefix>,
+        (gateway, mac_key): (u16, MacKey),
+        request: RequestId,
+    ) -> Option<[Arc<Session>; 2]> {
+        let (mut all, rows) = (self.open.lock(), prefix.hop.rows);
+        (!all.contains_key(&request)).then_some(())?;
+        let holder = all.get_mut(&prefix.holder)?;
+        holder.used = Instant::now();
+        let holder = holder.session.clone();
+        let new =
+            Arc::new(Session { reused: rows, ..Session::new(request, Class::Exact, mac_key) });
+        let open = Open::new(new.clone(), gateway, rows, self.booking.cache_rows(1));
+        all.insert(request, Open { prefix: Some(prefix.clone()), ..open });
+        Some([holder, new])
     }
 
     /// Closes one but for its cache.
@@ -176,7 +243,7 @@ impl Sessions {
         resume: Resume,
     ) -> Option<[Arc<Session>; 2]> {
         let (Resume { earlier, request, rows, .. }, mut all) = (resume, self.open.lock());
-        all.get(&earlier).filter(|it| it.is_parked)?;
+        all.get(&earlier).filter(|it| it.is_parked && rows >= it.shared_rows())?;
         (!all.contains_key(&request)).then_some(())?;
         // Beyond a rewind, the cache holds other rows than the transcript.
         all.get(&earlier).filter(|it| rows as usize <= it.rewinds.unbroken(it.rows as usize))?;
@@ -210,7 +277,7 @@ impl Sessions {
     /// Closes those that their gateways must have given up.
     pub fn close_idle(&self, slack: Duration) -> Vec<Arc<Session>> {
         let limit = |open: &Open| if open.is_parked { PARKED_MAX } else { IDLE_MAX + slack };
-        self.close_if(|open| open.used.elapsed() > limit(open))
+        self.close_if(|open| open.gateway != NO_GATEWAY && open.used.elapsed() > limit(open))
     }
 
     pub fn is_parked(&self, request: RequestId) -> bool {
@@ -232,6 +299,25 @@ impl Sessions {
 }
 
 impl Open {
+    fn new(session: Arc<Session>, gateway: u16, rows: u32, room: usize) -> Self {
+        let (rewinds, used) = (Rewinds::default(), Instant::now());
+        Self { session, prefix: None, gateway, rows, rewinds, room, is_parked: false, used }
+    }
+
+    /// The prefix of which it is the holder.
+    fn held(&self) -> Option<&Arc<Prefix>> {
+        self.prefix.as_ref().filter(|prefix| prefix.holder == self.session.request)
+    }
+
+    fn shared_rows(&self) -> u32 {
+        self.prefix.as_ref().map_or(0, |prefix| prefix.hop.rows)
+    }
+
+    /// Whether it gives way when room is short. A prefix that others share would free no page.
+    fn may_go(&self) -> bool {
+        self.is_parked && self.held().is_none_or(|prefix| Arc::strong_count(prefix) == 1)
+    }
+
     fn close(self) -> Arc<Session> {
         self.session.close();
         self.session

@@ -48,6 +48,7 @@ enum DiskWork {
     Write(u16, Times, Arc<KeptStep>),
     Find(RequestId, u32, Box<dyn FnOnce(Option<Tensors>) + Send>),
     Copy((u16, u64), RequestId, u32, Box<dyn FnOnce(Tensors) -> Option<KeptStep> + Send>),
+    First((u16, u64), Box<dyn FnOnce() -> Option<KeptStep> + Send>),
     Renew((u16, u64), Vec<RequestId>),
     Flush(oneshot::Sender<()>),
 }
@@ -109,9 +110,22 @@ impl Store {
         (request, rows, bytes): (RequestId, u32, usize),
         copy: impl FnOnce(Tensors) -> Option<KeptStep> + Send + 'static,
     ) -> Option<()> {
+        self.queue_copy(bytes, DiskWork::Copy(gateway, request, rows, Box::new(copy)))
+    }
+
+    /// The same for a hop's first rows that `make` has in memory.
+    pub fn keep_first(
+        &self,
+        gateway: (u16, u64),
+        bytes: usize,
+        make: impl FnOnce() -> Option<KeptStep> + Send + 'static,
+    ) -> Option<()> {
+        self.queue_copy(bytes, DiskWork::First(gateway, Box::new(make)))
+    }
+
+    fn queue_copy(&self, bytes: usize, work: DiskWork) -> Option<()> {
         let kib = (1 + bytes / 1024).min(DISK_QUEUE_KIB) as u32;
         let room = self.copies.clone().try_acquire_many_owned(kib).ok()?;
-        let work = DiskWork::Copy(gateway, request, rows, Box::new(copy));
         self.disk.as_ref()?.send((work, Some(room))).ok()
     }
 
@@ -167,6 +181,10 @@ fn spawn_disk<Room: Send + 'static>(
                     _ = found
                         .and_then(copy)
                         .map(|step| own.append(&step, Times::without_ticket(begun)));
+                }
+                DiskWork::First((gateway, begun), make) => {
+                    let own = &mut all[usize::from(gateway) % gateways];
+                    _ = make().map(|step| own.append(&step, Times::without_ticket(begun)));
                 }
                 DiskWork::Renew((gateway, begun), requests) => {
                     let own = &mut all[usize::from(gateway) % gateways];
