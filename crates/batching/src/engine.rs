@@ -76,6 +76,17 @@ impl Engine {
         self.state.lock().scheduler.handle_fork(source, new, rows, keeping)
     }
 
+    /// Whether two sessions have the same keys and values in their full pages. If they were computed apart,
+    /// that shows that no bit flipped on the way into the cache. Blocks.
+    pub fn caches_agree(&self, a: u64, b: u64) -> bool {
+        let mut state = self.state.lock();
+        self.batch_ended.wait_while(&mut state, |state| state.kernel.is_none());
+        let (scheduler, kernel) = (&state.scheduler, state.kernel.as_ref().expect("it is idle"));
+        scheduler.full_pages(a).zip(scheduler.full_pages(b)).is_some_and(|(a, b)| {
+            a.len() == b.len() && !a.iter().zip(b).any(|(a, b)| kernel.pages_differ([*a, *b]))
+        })
+    }
+
     /// As [`Scheduler::resumes_at`]. A spare session may lose its pages at any time after.
     pub fn resumes_at(&self, session: u64, wanted: usize) -> usize {
         self.state.lock().scheduler.resumes_at(session, wanted)

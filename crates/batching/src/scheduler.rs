@@ -162,6 +162,12 @@ impl Scheduler {
         self.pages.free()
     }
 
+    /// The pages that the rows of `session` fill, unless it is unknown or has a step running.
+    pub fn full_pages(&self, session: u64) -> Option<&[u32]> {
+        let session = self.sessions.get(&session).filter(|it| !it.is_running)?;
+        Some(&session.pages[..session.rows / PAGE_ROWS])
+    }
+
     /// The highest position, up to `wanted`, at which the next step of `session` can start.
     pub fn resumes_at(&self, session: u64, wanted: usize) -> usize {
         let Some(session) = self.sessions.get(&session) else { return 0 };

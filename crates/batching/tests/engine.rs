@@ -238,6 +238,20 @@ fn forks_that_go_on_rewind_end_and_lose_their_pages_all_get_the_definitions_bits
 }
 
 #[test]
+fn two_caches_agree_only_if_the_same_rows_went_into_them() {
+    let mut samples = Samples::new(5);
+    let stage = small_stage(&mut samples);
+    let engine = Engine::new(&cpu(), &stage, 6).unwrap();
+    let same = samples.plain_rows(stage.shape.width, 2 * PAGE_ROWS);
+    let mut other = same.slice(0..2 * PAGE_ROWS - 1);
+    other.append(&same.slice(0..1));
+    for (session, input) in (0..).zip([same.clone(), same, other]) {
+        engine.run(vec![Step { input, ..firm(session, 0, 1) }]).remove(0).unwrap();
+    }
+    assert_eq!([1, 2, 3].map(|session| engine.caches_agree(0, session)), [true, false, false]);
+}
+
+#[test]
 fn rows_come_back_from_their_floats_with_every_value() {
     let mut samples = Samples::new(2);
     for exponent in -70..32 {

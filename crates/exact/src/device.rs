@@ -25,6 +25,12 @@ pub trait StageKernel: Send {
     /// The output for `input`, which holds the rows of each of `chunks` in turn. Writes their keys and
     /// values to the cache. No chunk writes to a page that another of the batch has.
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError>;
+
+    /// Whether two full pages are known to hold different keys or values. A GPU does not look, since either
+    /// its memory corrects errors or a second copy of it computes every step too.
+    fn pages_differ(&self, _pages: [u32; 2]) -> bool {
+        false
+    }
 }
 
 /// The head on a device.

@@ -72,8 +72,8 @@ struct Bundle<'a> {
     queries: Range<usize>,
     /// Those that any of them sees.
     pages: Range<usize>,
-    /// In a task's last bundle, the sum of the lines that it has read.
-    checksum: Option<Line>,
+    /// In a task's last bundle, the checksum of what it has read of each page's sheet. Else empty.
+    checksums: &'a mut [Line],
 }
 
 impl Bundle<'_> {
@@ -89,11 +89,14 @@ impl Bundle<'_> {
         self.pages.len() | 1
     }
 
+    /// With the keys or the values of its page number `at`.
     #[inline(always)]
-    fn multiply(&mut self, isa: impl Isa, multiplication: Multiplication<'_>) {
+    fn multiply<I: Isa>(&mut self, isa: I, at: usize, multiplication: Multiplication<'_>) {
         let lines = multiplication.factor.lines();
-        match (multiplication.run(isa), &mut self.checksum) {
-            (Some(sum), Some(checksum)) => *checksum = isa.sum(*checksum, &[sum]),
+        match (multiplication.run(isa), self.checksums.get_mut(at)) {
+            (Some(sum), Some(checksum)) => {
+                *checksum = bytemuck::cast(isa.add(isa.load(checksum), isa.load(&sum)));
+            }
             (None, Some(checksum)) => *checksum = isa.sum(*checksum, lines),
             (_, None) => {}
         }
@@ -258,14 +261,14 @@ impl<I: Isa> Attention<'_, I> {
     /// Writes the results of a task's queries. Says whether the sheets were as they were stored.
     #[inline(always)]
     fn attend(&self, task: &Task<'_>, scratch: &mut Scratch) -> bool {
-        let [scales, queries, scores, weights, sums, means] = scratch;
-        // Sealed sheets add up to zero together too, so one sum checks them all.
-        let mut checksum = Line::ZERO;
+        let [scales, queries, scores, weights, sums, means, checksums] = scratch;
+        let mut is_sealed = true;
         for first in task.queries.clone().step_by(BUNDLE) {
             let range = first..task.queries.end.min(first + BUNDLE);
             let (pages, is_last) = (self.seen_pages(task, &range), range.end == task.queries.end);
-            let mut bundle =
-                Bundle { task, queries: range, pages, checksum: is_last.then_some(Line::ZERO) };
+            let checksums = checksums.take(if is_last { pages.len() } else { 0 });
+            checksums.fill(Line::ZERO);
+            let mut bundle = Bundle { task, queries: range, pages, checksums };
             let count = bundle.queries.len();
             let scores = scores.take::<Line>(count * bundle.score_stride());
             let (rounded, scales) = self.score(&mut bundle, (queries, scales), scores);
@@ -301,15 +304,17 @@ impl<I: Isa> Attention<'_, I> {
                 }
             }
 
-            if let Some(sum) = bundle.checksum {
-                checksum = sum;
+            if is_last {
+                for (page, sum) in bundle.pages.clone().zip(bundle.checksums) {
+                    is_sealed &= self.isa.completes(*sum, self.sheet(task, page).tail());
+                }
                 // With a window, the earlier bundles may have seen pages that this one has not.
                 for page in self.seen_pages(task, &task.queries).start..bundle.pages.start {
-                    checksum = self.isa.sum(checksum, self.sheet(task, page).lines);
+                    is_sealed &= self.isa.is_sealed(self.sheet(task, page).lines);
                 }
             }
         }
-        checksum == Line::ZERO
+        is_sealed
     }
 
     /// Sets `scores` to the products of a bundle's queries with the keys. Gives each query's scale and total.
@@ -341,7 +346,7 @@ impl<I: Isa> Attention<'_, I> {
                 adds: false,
                 ahead: self.read_later(bundle, at),
             };
-            bundle.multiply(self.isa, multiplication);
+            bundle.multiply(self.isa, at, multiplication);
             for line in self.sheet(task, page).tail() {
                 self.isa.prefetch(std::ptr::from_ref(line).cast());
             }
@@ -352,9 +357,6 @@ impl<I: Isa> Attention<'_, I> {
         for (at, page) in pages.clone().enumerate() {
             let sheet = self.sheet(task, page);
             (keys[at], values[at]) = (sheet.scales()[0], sheet.scales()[1]);
-            if let Some(checksum) = &mut bundle.checksum {
-                *checksum = self.isa.sum(*checksum, sheet.tail());
-            }
         }
         (
             rounded,
@@ -393,7 +395,7 @@ impl<I: Isa> Attention<'_, I> {
                     adds: at > start,
                     ahead: self.read_later(bundle, pages.len() + at),
                 };
-                bundle.multiply(self.isa, multiplication);
+                bundle.multiply(self.isa, at, multiplication);
             }
             for (at, results) in results.chunks_exact_mut(size).enumerate() {
                 let (low, high) = weights[2 * at * stride..].split_at(stride);

@@ -6,13 +6,14 @@
 use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::{
-    memory::{LANES, Line, Lines},
+    memory::{LANES, Line, Lines, RUN_LINES_MAX, factors, weighed},
     shared::Shared,
     tiles::{Factor, PANELS, STEP},
 };
-use crate::{Chunk, DeviceError, PAGE_ROWS, Shape};
+use crate::{Chunk, DeviceError, PAGE_ROWS, Shape, stage::HEAD_SIZE_MAX};
 
 const _: () = assert!(PAGE_ROWS == PANELS * LANES, "a page's keys are one strip");
+const _: () = assert!(sheet_lines(HEAD_SIZE_MAX) <= RUN_LINES_MAX);
 
 /// All pages of a stage. A page's sheets lie together, so one that was never written takes no memory.
 pub struct Cache {
@@ -44,7 +45,13 @@ pub struct Sheet<'a> {
     head_size: usize,
 }
 
-fn sheet_lines(head_size: usize) -> usize {
+/// How far a checksum moves when a word is replaced.
+#[inline(always)]
+fn change(old: i32, new: i32, factors: i32) -> i32 {
+    weighed(new, factors).wrapping_sub(weighed(old, factors))
+}
+
+const fn sheet_lines(head_size: usize) -> usize {
     2 * head_size + 2 * PANELS + 1
 }
 
@@ -69,6 +76,13 @@ impl Cache {
         assert!(uses.last().is_none_or(|(page, _)| (*page as usize) < self.pages), "no such page");
         let collides = |pair: &[(u32, bool)]| pair[0].0 == pair[1].0 && pair[1].1;
         assert!(!uses.windows(2).any(collides), "a page that is written is used twice");
+    }
+
+    /// Each sheet of `page`, less its seal.
+    pub fn contents(&self, page: u32) -> impl Iterator<Item = &[Line]> {
+        let (count, length) = (self.layers * self.kv_heads, sheet_lines(self.head_size));
+        let sheets = self.lines.chunks_exact(length).skip(page as usize * count).take(count);
+        sheets.map(move |sheet| &sheet[..length - 1])
     }
 
     pub fn sheets(&mut self, layer: usize) -> Sheets<'_> {
@@ -117,9 +131,10 @@ impl Sheets<'_> {
         let (keys, rest) = sheet.split_at_mut(self.head_size);
         let (values, rest) = rest.split_at_mut(self.head_size);
         let (scales, seal) = rest.split_at_mut(2 * PANELS);
-        let mut moved = 0_i32;
+        let mut line = seal[0];
         let mut replace = |word: &mut i32, new: i32| {
-            moved = moved.wrapping_add(std::mem::replace(word, new).wrapping_sub(new));
+            let (sum, factors) = (&mut line.0[slot % LANES], factors(word)[0]);
+            *sum = sum.wrapping_add(change(std::mem::replace(word, new), new, factors));
         };
         let steps = cast_slice_mut::<_, [i32; PAGE_ROWS]>(keys);
         for (words, four) in steps.iter_mut().zip(key.integers.as_chunks::<STEP>().0) {
@@ -131,18 +146,16 @@ impl Sheets<'_> {
         let scales: &mut [i32] = cast_slice_mut(scales);
         replace(&mut scales[slot], key.scale.to_bits() as i32);
         replace(&mut scales[PAGE_ROWS + slot], value.scale.to_bits() as i32);
-        let mut line = seal[0];
-        line.0[slot % LANES] = line.0[slot % LANES].wrapping_add(moved);
 
         let panels = self.head_size / LANES;
         let byte = if cfg!(target_endian = "big") { STEP - 1 - slot % STEP } else { slot % STEP };
         let lines = &mut values[slot / STEP * panels..][..panels];
         for (stored, integers) in lines.iter_mut().zip(value.integers.as_chunks::<LANES>().0) {
-            let (old, mut new) = (*stored, *stored);
+            let (old, mut new, factors) = (*stored, *stored, factors(stored)[0]);
             for (lane, integer) in integers.iter().enumerate() {
                 let bits = i32::from(*integer as u8 ^ bias) << (8 * byte);
                 new.0[lane] = old.0[lane] & !(255 << (8 * byte)) | bits;
-                line.0[lane] = line.0[lane].wrapping_add(old.0[lane].wrapping_sub(new.0[lane]));
+                line.0[lane] = line.0[lane].wrapping_add(change(old.0[lane], new.0[lane], factors));
             }
             *stored = new;
         }

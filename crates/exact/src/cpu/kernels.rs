@@ -1,6 +1,6 @@
 //! A stage and the head on the processor: the order of the steps, and the room between them.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{Hash, Hasher};
 
 use super::{
     attention::Attention, cache::Cache, isa::Isa, memory::Buffer, processor::Processor,
@@ -94,7 +94,7 @@ impl<I: Isa> Processor<I> {
                 let gate_up = pack(&block.gate_up, Some(stage.shape.activation))?;
                 let packed =
                     PackedFeedForward { gate_up, down: pack(&block.down, None)?, digest: 0 };
-                feed_forwards.push(PackedFeedForward { digest: packed.digest(self.isa), ..packed });
+                feed_forwards.push(PackedFeedForward { digest: packed.digest(), ..packed });
             }
             let router = match &layer.router {
                 Some(router) => Some((pack(&router.projection, None)?, router.chosen)),
@@ -141,6 +141,10 @@ impl<I: Isa> Processor<I> {
 impl<I: Isa> StageKernel for PackedStage<I> {
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
         self.processor.team.clone().lead(|| self.run_layers(chunks, input))
+    }
+
+    fn pages_differ(&self, [a, b]: [u32; 2]) -> bool {
+        self.cache.contents(a).ne(self.cache.contents(b))
     }
 }
 
@@ -206,7 +210,7 @@ impl<I: Isa> PackedStage<I> {
 
     /// Of all that results rest on, and that is not in sealed lines.
     fn digest(&self) -> u64 {
-        let (mut digest, shape) = (Digest::new(self.processor.isa), &self.shape);
+        let (mut digest, shape) = (Digest::default(), &self.shape);
         digest.floats(&[shape.epsilon, shape.score_scale]);
         (shape.width, shape.hidden, shape.heads, shape.kv_heads, shape.head_size)
             .hash(&mut digest.hasher);
@@ -242,12 +246,12 @@ impl PackedFeedForward {
         let hidden = inner.take(rows.len() / shape.width * shape.hidden);
         processor.project(&self.gate_up, (rows, Some(shape.epsilon)), inputs, hidden)?;
         processor.project(&self.down, (hidden, None), inputs, results)?;
-        require_unchanged(self.digest(processor.isa), self.digest)
+        require_unchanged(self.digest(), self.digest)
     }
 
     /// Of all that results rest on, and that is not in sealed lines.
-    fn digest(&self, isa: impl Isa) -> u64 {
-        let mut digest = Digest::new(isa);
+    fn digest(&self) -> u64 {
+        let mut digest = Digest::default();
         digest.weights(&self.gate_up);
         digest.weights(&self.down);
         digest.hasher.finish()
@@ -270,7 +274,7 @@ impl<I: Isa> HeadKernel for PackedHead<I> {
 impl<I: Isa> PackedHead<I> {
     /// Of all that results rest on, and that is not in sealed lines.
     fn digest(&self) -> u64 {
-        let mut digest = Digest::new(self.processor.isa);
+        let mut digest = Digest::default();
         digest.floats(&[self.epsilon]);
         digest.weights(&self.weights);
         digest.hasher.finish()
@@ -278,22 +282,14 @@ impl<I: Isa> PackedHead<I> {
 }
 
 /// Finds flipped bits in a kernel's vectors and constants.
-struct Digest<I> {
-    isa: I,
-    hasher: DefaultHasher,
+#[derive(Default)]
+struct Digest {
+    hasher: crc32fast::Hasher,
 }
 
-impl<I: Isa> Digest<I> {
-    fn new(isa: I) -> Self {
-        Self { isa, hasher: DefaultHasher::new() }
-    }
-
+impl Digest {
     fn floats(&mut self, values: &[f32]) {
-        let sum = self.isa.enter(
-            #[inline(always)]
-            || values.iter().fold(0_u32, |sum, value| sum.wrapping_add(value.to_bits())),
-        );
-        self.hasher.write_u32(sum);
+        self.hasher.update(bytemuck::cast_slice(values));
     }
 
     fn weights(&mut self, weights: &Weights) {

@@ -1,13 +1,18 @@
 //! Memory in cache lines, and the checksum that finds flipped bits in it.
 //!
-//! Invariant: a *sealed* run of lines adds up to zero in each lane. So fresh memory is sealed, and a change
-//! to one word is made good by a change to one other.
+//! A *sealed* run of lines ends in the checksum of the others. Each lane of that is a sum of half-words, each
+//! times an odd factor that goes with its address. So fresh memory is sealed, a change to one word is made good
+//! in one other, and lines may be added in any order. They may not be moved.
+//!
+//! Invariant: no one or two flipped bits leave a run of up to [`RUN_LINES_MAX`] lines sealed. A flip moves the sum by
+//! a factor times a power of two, which is less than 2^30, and no two half-words have the same factor.
 
 use std::ops::{Deref, DerefMut};
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::{MmapMut, MmapOptions};
 
+use super::isa::{Isa, Portable};
 use crate::DeviceError;
 
 /// The words in a [`Line`].
@@ -21,22 +26,46 @@ pub const LINE_BYTES: usize = 64;
 pub struct Line(pub [i32; LANES]);
 
 impl Line {
-    /// What sealed lines add up to.
+    /// The checksum of no lines.
     pub const ZERO: Self = Self([0; LANES]);
 }
 
-/// Makes `lines` sealed, by changing the last of them.
-pub fn seal(lines: &mut [Line]) {
-    let sum = sum(lines);
-    let last = lines.last_mut().expect("there is a line for the checksum");
-    last.0 = std::array::from_fn(|lane| last.0[lane].wrapping_sub(sum.0[lane]));
+/// After so many lines the factors repeat.
+pub const RUN_LINES_MAX: usize = 1024;
+
+/// For each line, the factors of its words' two halves. They are scattered, so that three flips seldom cancel either.
+static FACTORS: [i32; RUN_LINES_MAX + 3] = {
+    /// Each step is one-to-one on 14 bits and keeps 0, so these differ from each other and from 1.
+    const fn factor(half: usize) -> i32 {
+        let mixed = ((half as i32 + 1) * 0x2C1B) & 0x3FFF;
+        2 * (((mixed ^ mixed >> 7) * 0x1A53) & 0x3FFF) + 1
+    }
+    let (mut factors, mut at) = ([0; _], 0);
+    while at < factors.len() {
+        let half = 2 * (at % RUN_LINES_MAX);
+        factors[at] = factor(half) | factor(half + 1) << 16;
+        at += 1;
+    }
+    factors
+};
+
+/// Those of the line that holds `place`, and of the next three.
+#[inline(always)]
+pub fn factors<T>(place: *const T) -> &'static [i32; 4] {
+    FACTORS[place.addr() / LINE_BYTES % RUN_LINES_MAX..].first_chunk().expect("three are spare")
 }
 
-fn sum(lines: &[Line]) -> Line {
-    let add = |sum: Line, line: &Line| {
-        Line(std::array::from_fn(|lane| sum.0[lane].wrapping_add(line.0[lane])))
-    };
-    lines.iter().fold(Line::default(), add)
+/// What a `word` with these `factors` adds to a checksum.
+#[inline(always)]
+pub fn weighed(word: i32, factors: i32) -> i32 {
+    (word << 16 >> 16) * (factors << 16 >> 16) + (word >> 16) * (factors >> 16)
+}
+
+/// Makes `lines` sealed, by setting the last of them.
+pub fn seal(lines: &mut [Line]) {
+    assert!(lines.len() <= RUN_LINES_MAX);
+    let (last, others) = lines.split_last_mut().expect("there is a line for the checksum");
+    *last = Portable.sum(Line::ZERO, others);
 }
 
 /// Lines straight from the system. They start as zeros, and take no memory until they are written.

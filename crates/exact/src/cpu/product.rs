@@ -10,7 +10,7 @@ use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use super::{
     floats::{Byte, Rounding, join, mix, unbiased},
     isa::Isa,
-    memory::{Buffer, LANES, LINE_BYTES, Line},
+    memory::{Buffer, LANES, LINE_BYTES, Line, factors},
     processor::Processor,
     shared::Shared,
     team::{Effort, Scratch},
@@ -225,7 +225,7 @@ impl Product<'_> {
             };
             let sum = expanded_sum.or(multiplication.run(isa));
             let sum = if let Some(sum) = sum { sum } else { isa.sum(Line::ZERO, values) };
-            is_sealed &= isa.sum(isa.sum(sum, groups), seal) == Line::ZERO;
+            is_sealed &= isa.completes(isa.sum(sum, groups), seal);
         }
 
         let tail = &lines[layout.tail()];
@@ -292,7 +292,7 @@ impl Product<'_> {
     }
 }
 
-/// Writes the bytes that a block of W4 stands for to `lines`. Gives the codes' sum.
+/// Writes the bytes that a block of W4 stands for to `lines`. Gives the codes' checksum.
 #[inline(always)]
 fn expand<I: Isa>(isa: I, groups: &[Line], codes: &[Line], lines: &mut [Line]) -> Line {
     const EACH_BYTE: i32 = 0x0101_0101;
@@ -302,7 +302,7 @@ fn expand<I: Isa>(isa: I, groups: &[Line], codes: &[Line], lines: &mut [Line]) -
         for panel in 0..PANELS {
             let [steps, offsets] = scaling(groups, panel);
             for at in (panel..GROUP_LINES).step_by(PANELS) {
-                sum = isa.add(sum, isa.load(&codes[at]));
+                sum = isa.weigh(sum, isa.load(&codes[at]), factors(&codes[at - panel])[panel]);
 
                 for half in 0..2 {
                     // Each weight plus 128 fits in its byte, so the four of a word are computed as one number.

@@ -24,7 +24,7 @@ use crate::DeviceError;
 const SPIN: Duration = Duration::from_micros(50);
 
 /// Each thread's own room for intermediate values.
-pub type Scratch = [Buffer; 6];
+pub type Scratch = [Buffer; 7];
 
 thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
 

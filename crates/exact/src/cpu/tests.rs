@@ -1,6 +1,6 @@
 //! What needs the kernels' insides: a planted fused multiply, and flipped bits.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use bytemuck::{Pod, cast_slice_mut};
 use rand::Rng;
@@ -9,6 +9,7 @@ use super::{
     Cpu, CpuOptions, Instructions,
     isa::{Isa, Portable},
     kernels::{PackedLayer, PackedStage},
+    memory::{LINE_BYTES, Line, Lines, RUN_LINES_MAX, seal},
     processor::Processor,
     team::Team,
 };
@@ -118,7 +119,29 @@ fn flip_in_stage(stage: &mut PackedStage<impl Isa>, place: usize, choice: usize)
     }
 }
 
+/// Each flip moves one lane's checksum by an amount of its own, up or down, so no other can take it back.
+fn assert_no_two_flips_cancel(isa: impl Isa) {
+    let mut lines = Lines::dense(RUN_LINES_MAX).unwrap();
+    Samples::new(3).0.fill(cast_slice_mut::<_, u8>(&mut lines));
+    seal(&mut lines);
+    assert!(isa.is_sealed(&lines));
+    let mut moves = HashSet::new();
+    for at in 0..RUN_LINES_MAX {
+        let part = |lines: &Lines| match at + 1 == RUN_LINES_MAX {
+            true => lines[at],
+            false => isa.sum(Line::ZERO, &lines[at..=at]),
+        };
+        for bit in 0..8 * LINE_BYTES {
+            let (lane, before) = (bit / 32, part(&lines));
+            flip(&mut lines[at..=at], bit);
+            let moved = part(&lines).0[lane].wrapping_sub(before.0[lane]).unsigned_abs();
+            assert!(moved != 0 && moves.insert((lane, moved)), "bit {bit} of line {at}");
+        }
+    }
+}
+
 fn assert_flips_are_errors(isa: impl Isa) {
+    assert_no_two_flips_cancel(isa);
     let (processor, mut samples) = (processor(isa), Samples::new(2));
     for (storage, rows) in [(Storage::W8, 1), (Storage::W8, 9), (Storage::W4, 1), (Storage::W4, 9)]
     {
@@ -183,7 +206,7 @@ fn a_flipped_bit_in_an_expert_is_an_error_only_if_that_is_chosen() {
 }
 
 #[test]
-fn any_flipped_bit_in_weights_or_cache_is_an_error_at_its_next_use() {
+fn any_one_or_two_flipped_bits_in_weights_or_cache_are_an_error_at_their_next_use() {
     assert_flips_are_errors(Portable);
     #[cfg(target_arch = "x86_64")]
     {

@@ -8,7 +8,7 @@ use std::mem::MaybeUninit;
 
 use super::{
     isa::Isa,
-    memory::{LANES, LINE_BYTES, Line},
+    memory::{LANES, LINE_BYTES, Line, factors},
 };
 use crate::{GROUP, Group};
 
@@ -86,7 +86,7 @@ struct Pass {
     ahead: *const u8,
     /// The bytes that it moves on for each line that is read.
     pace: usize,
-    /// Of the lines that were read.
+    /// The checksum of the lines that were read.
     sum: Line,
 }
 
@@ -114,7 +114,7 @@ impl Pass {
         for (at, vector) in vectors.iter_mut().enumerate() {
             // SAFETY: the caller's promise is the same.
             *vector = isa.load(unsafe { &*lines.add(at) });
-            sum = isa.add(sum, *vector);
+            sum = isa.weigh(sum, *vector, factors(lines)[at]);
             isa.prefetch(self.ahead.wrapping_add(at * LINE_BYTES));
         }
         self.ahead = self.ahead.wrapping_add(WIDE * self.pace);

@@ -55,6 +55,14 @@ impl Isa for Avx2 {
     }
 
     #[inline(always)]
+    fn weigh(self, sums: Halves, [a, b]: Halves, factors: i32) -> Halves {
+        unsafe {
+            let factors = _mm256_set1_epi32(factors);
+            self.add(sums, [_mm256_madd_epi16(a, factors), _mm256_madd_epi16(b, factors)])
+        }
+    }
+
+    #[inline(always)]
     fn nibbles(self, [a, b]: Halves) -> [Halves; 2] {
         unsafe {
             let low = _mm256_set1_epi8(15);

@@ -47,6 +47,11 @@ impl Isa for Avx512Vnni {
     }
 
     #[inline(always)]
+    fn weigh(self, sums: __m512i, words: __m512i, factors: i32) -> __m512i {
+        unsafe { _mm512_dpwssd_epi32(sums, words, _mm512_set1_epi32(factors)) }
+    }
+
+    #[inline(always)]
     fn nibbles(self, bytes: __m512i) -> [__m512i; 2] {
         unsafe {
             let low = _mm512_set1_epi8(15);

@@ -15,7 +15,7 @@ pub use self::portable::Portable;
 pub use self::{avx2::Avx2, avx512::Avx512Vnni};
 use super::{
     Instructions,
-    memory::{LANES, Line},
+    memory::{LANES, Line, factors, weighed},
 };
 
 /// An instruction set. A value is proof that this processor has it.
@@ -44,6 +44,13 @@ pub trait Isa: Copy + Send + Sync + 'static {
     /// Adds to each word of `sums` the dot product of its four bytes in `weights` with the four signed bytes
     /// of `inputs`. Weights lie between -127 and 127 before their [bias](Self::BIAS).
     fn dot(self, sums: Self::Vector, weights: Self::Vector, inputs: i32) -> Self::Vector;
+
+    /// Adds each of `words`, [`weighed`], to its word of `sums`, and wraps.
+    #[inline(always)]
+    fn weigh(self, sums: Self::Vector, words: Self::Vector, factors: i32) -> Self::Vector {
+        let words: [i32; LANES] = bytemuck::cast(words);
+        self.add(sums, bytemuck::cast(words.map(|word| weighed(word, factors))))
+    }
 
     /// The low halves of all bytes, and the high halves.
     fn nibbles(self, bytes: Self::Vector) -> [Self::Vector; 2];
@@ -109,25 +116,36 @@ pub trait Isa: Copy + Send + Sync + 'static {
         bytemuck::Zeroable::zeroed()
     }
 
-    /// `start` plus all of `lines`, lane by lane.
+    /// `start` plus the [checksum](super::memory) of `lines`.
     #[inline(always)]
     fn sum(self, start: Line, lines: &[Line]) -> Line {
         let (fours, rest) = lines.as_chunks::<4>();
-        let mut sum = self.load(&start);
-        for [a, b, c, d] in fours {
-            let pairs =
-                (self.add(self.load(a), self.load(b)), self.add(self.load(c), self.load(d)));
-            sum = self.add(sum, self.add(pairs.0, pairs.1));
+        let mut sums = [self.load(&start), self.zero(), self.zero(), self.zero()];
+        for four in fours {
+            let factors = factors(four);
+            for at in 0..4 {
+                sums[at] = self.weigh(sums[at], self.load(&four[at]), factors[at]);
+            }
         }
+        let mut sum = self.add(self.add(sums[0], sums[1]), self.add(sums[2], sums[3]));
         for line in rest {
-            sum = self.add(sum, self.load(line));
+            sum = self.weigh(sum, self.load(line), factors(line)[0]);
         }
         bytemuck::cast(sum)
     }
 
-    /// Whether `lines` are still [sealed](super::memory). Ask after their use, so that the answer covers it.
+    /// Whether a run is still [sealed](super::memory), given the `sum` of some of its lines, and the `rest` up
+    /// to its end. Ask after their use, so that the answer covers it.
+    #[inline(always)]
+    fn completes(self, sum: Line, rest: &[Line]) -> bool {
+        let (seal, others) = rest.split_last().expect("there is a line for the checksum");
+        let sum = self.sum(sum, others);
+        sum.0.iter().zip(seal.0).fold(0, |differences, (a, b)| differences | (a ^ b)) == 0
+    }
+
+    /// The same for a whole run.
     #[inline(always)]
     fn is_sealed(self, lines: &[Line]) -> bool {
-        self.sum(Line::ZERO, lines) == Line::ZERO
+        self.completes(Line::ZERO, lines)
     }
 }

@@ -62,6 +62,22 @@ impl<const DOT: bool> Isa for Neon<DOT> {
     }
 
     #[inline(always)]
+    fn weigh(self, mut sums: Quarters, words: Quarters, factors: i32) -> Quarters {
+        let (halves, [first, second]): ([int16x8_t; 4], [i16; 2]) = (cast(words), cast(factors));
+        for at in [0, 2] {
+            unsafe {
+                let firsts = vuzp1q_s16(halves[at], halves[at + 1]);
+                let seconds = vuzp2q_s16(halves[at], halves[at + 1]);
+                for (halves, factor) in [(firsts, first), (seconds, second)] {
+                    sums[at] = vmlal_n_s16(sums[at], vget_low_s16(halves), factor);
+                    sums[at + 1] = vmlal_high_n_s16(sums[at + 1], halves, factor);
+                }
+            }
+        }
+        sums
+    }
+
+    #[inline(always)]
     fn nibbles(self, bytes: Quarters) -> [Quarters; 2] {
         let bytes: [uint8x16_t; 4] = cast(bytes);
         let (mut low, mut high) = (bytes, bytes);
