@@ -30,14 +30,16 @@ fn main() -> Result<(), Box<dyn Error>> {
         let each = microseconds(|| language.logits(&y.slice(0..rows))) / rows as u128;
         println!("the head, {rows} rows at once: {each} µs a row");
     }
-    let mut logits = language.logits(&y.slice(31..32));
+    // Repeated, up to the vocabulary of Llama 3.
+    let logits = language.logits(&y.slice(31..32));
+    let mut logits = Vec::from_iter(logits.row(0).iter().copied().cycle().take(128_256));
     for (temperature, top_p, logprobs) in
         [(0.0, 1.0, None), (1.0, 1.0, None), (1.0, 0.9, None), (0.0, 1.0, Some(20))]
     {
         let sampling = Sampling { temperature, top_p, logprobs, ..Sampling::default() };
         println!(
             "{sampling:?}: {} µs",
-            microseconds(|| sampling.pick(logits.row_mut(0), &Default::default()))
+            microseconds(|| sampling.pick(&mut logits, &Default::default()))
         );
     }
     Ok(())

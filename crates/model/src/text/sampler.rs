@@ -1,18 +1,21 @@
 //! Picks the next token from a row of logits.
 //!
-//! Invariant: a pick depends only on the logits, the settings and the tokens before it.
-//! There is no generator to rewind.
+//! Invariant: a pick depends only on the logits, the settings and the tokens before it. There is no generator
+//! to rewind, and no function of the system's own, whose last bit may differ between machines.
 //!
 //! Every token gets Gumbel noise from a hash of the seed, the place and its own id, and the highest
 //! sum wins. That is an exact draw, and a small change to the logits seldom changes it, so a seed
-//! mostly gives the same answer on different volunteers too.
+//! mostly gives the same answer on different volunteers too, and a draft with the same seed mostly agrees.
 
 use std::{f32::consts::LN_2, sync::Arc};
 
 use itertools::Itertools;
+use multiversion::multiversion;
 
 use crate::lanes::highest;
 
+/// Tokens are tested so many at once, and looked at singly only if one of them may matter.
+const RUN: usize = 256;
 /// Tokens are sorted for `top_p` only within one bin of this many to a nat.
 const BINS_PER_NAT: f32 = 8.0;
 /// A million tokens this far below the best hold less than 2 parts in 100,000 of the mass.
@@ -112,7 +115,7 @@ impl Sampling {
 
         let best = highest(logits);
         let token = if self.temperature < TEMPERATURE_MIN {
-            logits.iter().position(|logit| *logit == best).unwrap_or(0)
+            place_of(logits, best)
         } else {
             self.draw(logits, best, steering.answer.len())
         };
@@ -169,12 +172,26 @@ impl Sampling {
         let floor = if self.top_p < 1.0 { self.floor(logits, best) } else { f32::NEG_INFINITY };
         // A token below this needs more luck than any hash can give.
         let floor = floor.max(best - 2.0 * NEGLIGIBLE_NATS * self.temperature);
-        let floor = floor.max(best + self.min_p.ln() * self.temperature);
-        let (mut winner, mut score_to_beat) = (0, f32::NEG_INFINITY);
-        for (token, logit) in logits.iter().enumerate().filter(|(_, logit)| **logit >= floor) {
-            let (merit, hash) = ((logit - best) * cold, hash(key, token));
-            if merit + most_luck(hash) > score_to_beat && merit + luck(hash) > score_to_beat {
-                (winner, score_to_beat) = (token, merit + luck(hash));
+        let floor = floor.max(best + libm::log(self.min_p.into()) as f32 * self.temperature);
+        let mut winner = place_of(logits, best);
+        let mut score_to_beat = luck(hash(key, winner));
+        let mut hopes = [0.0; RUN];
+        for (first, run) in (0..).step_by(RUN).zip(logits.chunks(RUN)) {
+            if highest(run) < floor {
+                continue;
+            }
+            let hopes = &mut hopes[..run.len()];
+            write_hopes(run, (best, cold), (key, first), hopes);
+            if highest(hopes) <= score_to_beat {
+                continue;
+            }
+            for ((token, logit), hope) in (first..).zip(run).zip(hopes) {
+                if *hope > score_to_beat && *logit >= floor {
+                    let score = (logit - best) * cold + luck(hash(key, token));
+                    if score > score_to_beat {
+                        (winner, score_to_beat) = (token, score);
+                    }
+                }
             }
         }
         winner
@@ -183,14 +200,12 @@ impl Sampling {
     /// The lowest logit among the likeliest tokens that together have `top_p`.
     fn floor(&self, logits: &[f32], best: f32) -> f32 {
         let cold = self.temperature.recip();
-        let chance = |logit: f32| f64::from(((logit - best) * cold).exp());
-        let bin_of = |logit: f32| ((best - logit) * cold * BINS_PER_NAT) as usize;
+        let chance = |logit: f32| f64::from(exp((logit - best) * cold));
+        let bin_of = |logit: f32| ((best - logit) * cold * BINS_PER_NAT) as u8 as usize;
         let mut bins = [0.0; (NEGLIGIBLE_NATS * BINS_PER_NAT) as usize];
-        for logit in logits {
-            if let Some(bin) = bins.get_mut(bin_of(*logit)) {
-                *bin += chance(*logit);
-            }
-        }
+        for_each_chance(logits, (best, cold), |logit, chance| {
+            bins[bin_of(logit).min(bins.len() - 1)] += chance;
+        });
         let mut wanted = f64::from(self.top_p) * bins.iter().sum::<f64>();
         let mut suffices = |mass: f64| {
             let suffices = mass >= wanted;
@@ -198,7 +213,8 @@ impl Sampling {
             suffices
         };
         let Some(last) = bins.into_iter().position(&mut suffices) else { return f32::MIN };
-        let mut edge: Vec<_> = logits.iter().copied().filter(|it| bin_of(*it) == last).collect();
+        let reaching = logits.chunks(RUN).filter(|run| bin_of(highest(run)) <= last);
+        let mut edge = Vec::from_iter(reaching.flatten().copied().filter(|it| bin_of(*it) == last));
         edge.sort_unstable_by(|a, b| b.total_cmp(a));
         edge.iter().find(|it| suffices(chance(**it))).or(edge.last()).copied().unwrap_or(best)
     }
@@ -212,7 +228,7 @@ fn hash(key: u64, token: usize) -> u64 {
 /// The Gumbel noise that a token with this hash gets.
 fn luck(hash: u64) -> f32 {
     let uniform = ((hash >> 12) as f64 + 0.5) / (1_u64 << 52) as f64;
-    -(-(-uniform).ln_1p()).ln() as f32
+    -libm::log(-libm::log1p(-uniform)) as f32
 }
 
 /// That noise is at most -ln(uniform), which saves nearly all the logarithms.
@@ -221,10 +237,61 @@ fn most_luck(hash: u64) -> f32 {
     (hash.leading_zeros() + 1) as f32 * LN_2
 }
 
+/// The first token with this `logit`, or else token 0.
+fn place_of(logits: &[f32], logit: f32) -> usize {
+    let first = RUN * logits.chunks(RUN).position(|run| highest(run) >= logit).unwrap_or(0);
+    first + logits[first..].iter().position(|it| *it == logit).unwrap_or(0)
+}
+
+/// Writes the most that each of `logits` can score. They are those from the `first` token on.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512cd+avx512vl", "x86_64+avx2+lzcnt"))]
+fn write_hopes(
+    logits: &[f32],
+    (best, cold): (f32, f32),
+    (key, first): (u64, usize),
+    hopes: &mut [f32],
+) {
+    for (at, (hope, logit)) in hopes.iter_mut().zip(logits).enumerate() {
+        *hope = (logit - best) * cold + most_luck(hash(key, first + at));
+    }
+}
+
+/// Calls `visit` with logits and their chances over that of the `best`. A negligible one has 0, or is left out.
+fn for_each_chance(logits: &[f32], (best, cold): (f32, f32), mut visit: impl FnMut(f32, f64)) {
+    let counts = |logit: f32| (logit - best) * cold > -NEGLIGIBLE_NATS;
+    let mut chances = [0.0; RUN];
+    for run in logits.chunks(RUN).filter(|run| counts(highest(run))) {
+        write_chances(run, (best, cold), &mut chances);
+        for (logit, chance) in run.iter().zip(chances) {
+            visit(*logit, chance.into());
+        }
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn write_chances(logits: &[f32], (best, cold): (f32, f32), chances: &mut [f32]) {
+    for (chance, logit) in chances.iter_mut().zip(logits) {
+        let gap = (logit - best) * cold;
+        *chance = if gap > -NEGLIGIBLE_NATS { exp(gap) } else { 0.0 };
+    }
+}
+
+/// `e^x` for `x` from -700 to 0, nearly always to the nearest float. Unlike a library's, it vectorises.
+#[inline(always)]
+fn exp(x: f32) -> f32 {
+    // Floats of this size are whole numbers, so the addition does the rounding.
+    const SHIFT: f64 = (3_u64 << 51) as f64;
+    let shifted = f64::from(x) * std::f64::consts::LOG2_E + SHIFT;
+    let rest = f64::from(x) - (shifted - SHIFT) * std::f64::consts::LN_2;
+    let factorials = [362_880.0, 40_320.0, 5_040.0, 720.0, 120.0, 24.0, 6.0, 2.0, 1.0, 1.0];
+    let series: f64 = factorials.iter().fold(0.0, |sum, factorial| sum * rest + 1.0 / factorial);
+    f64::from_bits(series.to_bits().wrapping_add(shifted.to_bits() << 52)) as f32
+}
+
 fn log_sum_exp(logits: &[f32]) -> f32 {
-    let best = highest(logits);
-    let gaps = logits.iter().map(|logit| logit - best).filter(|gap| *gap > -NEGLIGIBLE_NATS);
-    best + gaps.map(|gap| f64::from(gap.exp())).sum::<f64>().ln() as f32
+    let (best, mut total) = (highest(logits), 0.0);
+    for_each_chance(logits, (best, 1.0), |_, chance| total += chance);
+    best + libm::log(total) as f32
 }
 
 fn likeliest(logits: &[f32], count: usize) -> Vec<(u32, f32)> {

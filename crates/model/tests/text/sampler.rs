@@ -50,6 +50,27 @@ fn a_seed_picks_the_same_through_a_volunteers_noise_and_another_seed_does_not() 
     assert!(through_noise >= 975 && other_seed <= 5, "{through_noise} and {other_seed} of 1000");
 }
 
+/// The digest was taken from a plain version, which scored each token in turn with the system's own functions.
+#[test]
+fn picks_and_logprobs_from_a_large_vocabulary_have_these_bits_on_every_machine() {
+    let (mut state, mut digest) = (1_u32, crc32fast::Hasher::new());
+    for place in 0..240 {
+        let mut logits = vec![0.0; 128_001];
+        for logit in &mut logits {
+            state = state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            let spread = [0.5, 1.0, 3.0][place % 3];
+            *logit = (state.leading_zeros() as f32 + (state >> 8 & 4095) as f32 / 4096.0) * spread;
+        }
+        let (temperature, top_p, min_p) =
+            [(0.0, 1.0, 0.0), (1.0, 1.0, 0.0), (0.7, 0.9, 0.0), (1.5, 1.0, 0.05)][place % 4];
+        let sampling = Sampling { temperature, top_p, min_p, logprobs: Some(0), ..plain() };
+        let pick = sampling.pick(&mut logits, &at(place));
+        digest.update(&pick.token.to_le_bytes());
+        digest.update(&pick.logprob.unwrap().to_le_bytes());
+    }
+    assert_eq!(digest.finalize(), 496_529_150);
+}
+
 #[test]
 fn logprobs_are_the_models_own_whatever_is_banned_and_however_hot() {
     let sampling = Sampling { temperature: 0.3, top_p: 0.1, logprobs: Some(2), ..plain() };
