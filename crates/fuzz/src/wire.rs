@@ -159,6 +159,7 @@ fn to_auditor() -> Decoder {
         baton: vec![7; 40].into(),
         shown: Shown(vec![None, input.clone()]),
         is_last: false,
+        tokens: None,
     };
     let job =
         AuditJob { trail: trail(), dithers, scope, part, answer_from: 0, input, output: None };

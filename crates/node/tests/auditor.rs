@@ -1,5 +1,8 @@
 //! A real auditor on loopback, with the test in the place of the gateway and the volunteers.
 
+#[path = "auditor/from_tokens.rs"]
+mod from_tokens;
+
 use std::{net::TcpListener, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -68,7 +71,7 @@ impl Rig {
             model: model.id(),
             stages: model.stages(),
             width: model.width(),
-            max_rows: 8,
+            max_rows: if model.is_converted() { 512 } else { 8 },
             verification: true,
             gateways: vec![peer(&gateway)],
             auditors: vec![peer(&identity)],
@@ -185,7 +188,7 @@ impl Rig {
             Arc::new(Waypoint { key: identity.public_key(), class: self.class, address, link: 0 })
         };
         let ticket = Ticket {
-            rewinds: Default::default(),
+            rewinds: tensors[0].rewinds.clone(),
             request: RequestId(rand::random()),
             first: None,
             gateway: 0,

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
-use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor};
+use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor, Tokens};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -302,6 +302,8 @@ pub struct Part {
     pub shown: Shown,
     /// Whether no part follows, so that no baton is needed.
     pub is_last: bool,
+    /// In place of [`AuditJob::input`], for the first part of an audit from tokens.
+    pub tokens: Option<Tokens>,
 }
 
 /// Some of an attempt's tensors, by position, from the session's input on.

@@ -8,18 +8,17 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hearthmesh_audit::Calibrated;
-use hearthmesh_model::Tensor;
+use hearthmesh_model::{Tensor, Tokens};
 use hearthmesh_protocol::{
-    Finding, Findings, Outcome, Reading, Stage, Trail,
+    Digest, Finding, Findings, Outcome, Reading, Stage, Trail,
     message::{AuditJob, AuditReply, PartEnd},
 };
 
-use super::{Auditor, baton::Baton};
+use super::{Auditor, baton::Baton, prefixes::Cleared};
 
 /// How the stages of one part have come out.
 enum Run {
-    /// With the output of the last.
-    Passed(Tensor),
+    Passed(Cleared),
     Hit(Finding),
 }
 
@@ -27,23 +26,26 @@ impl Auditor {
     /// None if hashes cannot decide: the input is missing, or the reference is not finite.
     pub(super) fn examine_from_tokens(&self, job: &AuditJob) -> AuditReply {
         let mut input = match job.part.stages.start {
-            0 => job.input.clone()?,
+            0 => job.input.clone().or_else(|| self.embed(job.part.tokens.as_ref()?))?,
             _ => Baton::open(&self.baton_key, job)?.cleared?,
         };
-        job.trail.ticket.fits(&input).then_some(())?;
-        input.rewinds = job.trail.ticket.rewinds.clone();
+        let Trail { ticket, signed_hops } = &job.trail;
+        let signed = ticket.input_of(Stage::at(job.part.stages.start)?, signed_hops)?;
+        (ticket.fits(&input) && Digest::of(&input) == signed).then_some(())?;
+        input.rewinds = ticket.rewinds.clone();
         let clear = |stage| Finding { stage, outcome: Outcome::Within(Reading::default()) };
-        match self.run_stages(job, input)? {
-            Run::Passed(output) => {
+        match self.run_with_cache(job, &input).or_else(|| self.run_afresh(job, input))? {
+            Run::Passed(Cleared { output, cached_rows }) => {
                 let hops = job.scope.hops.iter().map(clear).collect();
                 let divergence = job.scope.answer.then_some(0.0);
                 let baton = match job.part.is_last {
                     true => Bytes::new(),
-                    false => Baton { cleared: Some(output), ..Baton::default() }
-                        .seal(&self.baton_key, job),
+                    false => {
+                        Baton { cleared: output, ..Baton::default() }.seal(&self.baton_key, job)
+                    }
                 };
                 let findings = Findings { hops, divergence, ..Findings::default() };
-                Some((findings, PartEnd { baton, cached_rows: 0 }))
+                Some((findings, PartEnd { baton, cached_rows: cached_rows as u32 }))
             }
             Run::Hit(hit) => {
                 let before = job.scope.hops.iter().filter(|stage| *stage < hit.stage);
@@ -54,13 +56,28 @@ impl Auditor {
         }
     }
 
-    fn run_stages(&self, job: &AuditJob, mut tensor: Tensor) -> Option<Run> {
+    fn embed(&self, tokens: &Tokens) -> Option<Tensor> {
+        (tokens.ids.len() <= self.node.pool.max_rows).then_some(())?;
+        self.node.model.language()?.input_of(tokens)
+    }
+
+    fn run_with_cache(&self, job: &AuditJob, input: &Tensor) -> Option<Run> {
+        let cleared = self.prefixes.as_ref()?.clear(&self.node.model, job, input)?;
+        let (stages, cached) = (job.part.stages.len() as u64, cleared.cached_rows as u64);
+        self.hops_recomputed.fetch_add(stages, Relaxed);
+        self.rows_computed.fetch_add(stages * (input.rows() as u64 - cached), Relaxed);
+        self.rows_cached.fetch_add(stages * cached, Relaxed);
+        Some(Run::Passed(cleared))
+    }
+
+    fn run_afresh(&self, job: &AuditJob, mut tensor: Tensor) -> Option<Run> {
         let Trail { ticket, signed_hops } = &job.trail;
         for position in job.part.stages.clone() {
             let stage = Stage::at(position)?;
             let (hop, signed_hop) = ticket.claim(self.node.pool.model, stage, signed_hops)?;
             let block = self.node.model.block(position);
             self.hops_recomputed.fetch_add(1, Relaxed);
+            self.rows_computed.fetch_add(tensor.rows() as u64, Relaxed);
             match self.reader.examine_hash(&*block, (&hop, signed_hop.signature), &tensor).ok()? {
                 (outcome @ Outcome::Beyond { .. }, _) => {
                     return Some(Run::Hit(Finding { stage, outcome }));
@@ -68,6 +85,6 @@ impl Auditor {
                 (_, output) => tensor = output?,
             }
         }
-        Some(Run::Passed(tensor))
+        Some(Run::Passed(Cleared { output: Some(tensor), cached_rows: 0 }))
     }
 }

@@ -28,7 +28,8 @@ pub(super) struct KeptJobs {
 impl KeptJobs {
     /// Keeps a `job` that has just come, if its draw can be decided from it alone.
     pub(super) fn keep(&mut self, job: &Arc<AuditJob>) {
-        if job.scope.due && job.scope.from_tokens && job.input.is_some() {
+        let has_input = job.input.is_some() || job.part.tokens.is_some();
+        if job.scope.due && job.scope.from_tokens && has_input {
             self.bytes += size_bytes(job);
             self.jobs.push_back((Instant::now(), job.clone()));
             self.tidy();
@@ -68,6 +69,11 @@ impl KeptJobs {
 }
 
 fn size_bytes(job: &AuditJob) -> usize {
-    let tensors = job.input.iter().chain(&job.output).map(|it| it.bytes().len());
-    TRAIL_BYTES + size_of_val(&job.trail.ticket.rewinds.0[..]) + tensors.sum::<usize>()
+    let tokens = job.part.tokens.as_ref();
+    let first_row = tokens.and_then(|it| it.first_row.as_ref());
+    let tensors = job.input.iter().chain(&job.output).chain(first_row).map(|it| it.bytes().len());
+    TRAIL_BYTES
+        + size_of_val(&job.trail.ticket.rewinds.0[..])
+        + tokens.map_or(0, |it| size_of_val(&it.ids[..]))
+        + tensors.sum::<usize>()
 }

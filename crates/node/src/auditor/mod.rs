@@ -1,6 +1,6 @@
 //! The auditor: recomputes the hops of an attempt, from its tokens or else from tensors that it fetches.
 //!
-//! It keeps nothing of its own, so a crash costs only the audits under way, which their gateway gives to
+//! It keeps nothing that cannot be made again, so a crash costs only the audits under way, which their gateway gives to
 //! another auditor. Long arithmetic runs off the runtime, so that it delays no ping.
 //!
 //! It may hold only some stages. The gateway then gives it a part of each audit.
@@ -14,6 +14,7 @@ mod gather;
 mod kept_jobs;
 mod memory;
 mod orphans;
+mod prefixes;
 mod volunteers;
 
 use std::{
@@ -42,6 +43,7 @@ use self::{
     kept_jobs::KeptJobs,
     memory::{Memory, arithmetic_bytes, tensor_bytes},
     orphans::Orphans,
+    prefixes::Prefixes,
     volunteers::Volunteers,
 };
 use crate::{
@@ -76,7 +78,12 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         Config { queue_bytes, frame_limit_bytes: node.pool.max_message_bytes(2), ..node.links() };
     let endpoint = Endpoint::bind(links).await;
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
+    let held: Result<Vec<_>, _> = Stage::all(node.pool.stages)
+        .filter(|it| stages.contains(*it))
+        .map(|it| node.model.exact(it.position()))
+        .collect();
     let auditor = Arc::new(Auditor {
+        prefixes: Prefixes::new(&held?, spare_bytes),
         reader: Reader::new(&node.secret, &node.model),
         baton_key: node.secret.derive("hearthmesh baton"),
         stages,
@@ -91,6 +98,8 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         started: Instant::now(),
         is_cut_off: AtomicBool::new(false),
         hops_recomputed: AtomicU64::new(0),
+        rows_computed: AtomicU64::new(0),
+        rows_cached: AtomicU64::new(0),
         endpoint,
         node,
     });
@@ -127,10 +136,14 @@ struct Auditor {
     orphans: Orphans,
     passes: Mutex<Passes>,
     kept_jobs: Mutex<KeptJobs>,
+    prefixes: Option<Prefixes>,
     started: Instant,
     /// An audit has failed since no volunteer could be reached, and none has answered since.
     is_cut_off: AtomicBool,
     hops_recomputed: AtomicU64,
+    /// In audits from tokens, once for each stage.
+    rows_computed: AtomicU64,
+    rows_cached: AtomicU64,
 }
 
 impl Auditor {
@@ -261,6 +274,16 @@ impl Monitored for Auditor {
     fn metrics(&self, registry: &mut Registry) {
         let own = [
             ("auditor_hops_total", "Hops that it recomputed", self.hops_recomputed.load(Relaxed)),
+            (
+                "auditor_rows_total",
+                "Stages' rows computed from tokens",
+                self.rows_computed.load(Relaxed),
+            ),
+            (
+                "auditor_cached_rows_total",
+                "Those that its cache spared",
+                self.rows_cached.load(Relaxed),
+            ),
             ("auditor_volunteers", "Volunteers with a link to it", self.volunteers.count() as u64),
         ];
         http::publish(registry, self.endpoint.traffic(), &own);

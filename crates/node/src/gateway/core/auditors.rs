@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use hearthmesh_model::Tensor;
+use hearthmesh_model::{Tensor, Tokens};
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
     digest_of, encode,
@@ -226,19 +226,22 @@ impl Auditors {
             Some(turn) => ((turn, among.1), Choice::First),
             None => (among, Choice::LeastBusy),
         };
+        let own_tokens = || Tokens::of(job.input.as_ref().filter(|_| from_tokens)?, true);
+        let tokens = job.part.tokens.clone().or_else(own_tokens);
         while start < last_end && (!from_tokens || findings.hits().is_empty()) {
             let call = |held: Range<usize>| {
                 let stages = if from_tokens { start..held.end.min(last_end) } else { held };
-                let is_last = stages.end >= last_end;
+                let (is_last, tokens) =
+                    (stages.end >= last_end, tokens.clone().filter(|_| start == 0));
                 let hops = job.scope.hops.intersection(StageSet::at(stages.clone()));
                 let answer = job.scope.answer && findings.hits().is_empty();
                 let shown = job.part.shown.0.iter().take(stages.end + 1).cloned().enumerate();
                 let shown = Shown(shown.map(|(at, it)| it.filter(|_| at >= start)).collect());
                 ToAuditor::Audit(Box::new(AuditJob {
                     scope: Scope { hops, answer, ..job.scope },
-                    input: job.input.clone().filter(|_| start == 0),
+                    input: job.input.clone().filter(|_| start == 0 && tokens.is_none()),
                     output: job.output.clone().filter(|_| stages.end >= ran && !from_tokens),
-                    part: Part { stages, baton: baton.clone(), shown, is_last },
+                    part: Part { stages, baton: baton.clone(), shown, is_last, tokens },
                     ..job.clone()
                 }))
             };

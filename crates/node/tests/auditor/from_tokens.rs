@@ -1,0 +1,142 @@
+//! Audits of routes in integers. No volunteer is there, so an audit that asked for a tensor would fail.
+
+use std::{ops::Range, path::Path};
+
+use hearthmesh_model::{Element, Rewind, Rewinds, Tokens, language::convert::Weights};
+
+use super::*;
+
+/// A session, and what its volunteers have made of it.
+#[derive(Clone, Default)]
+struct Served {
+    tokens: Vec<u32>,
+    rewinds: Rewinds,
+    owner: u64,
+    shared_rows: u32,
+    /// The positions of those that alter its first row.
+    cheaters: Vec<usize>,
+}
+
+fn rig() -> Rig {
+    let (model, _) = Model::convert(Path::new("tiny"), STAGES_DEFAULT, Weights::W8).unwrap();
+    Rig { class: Class::Exact, ..Rig::of(model) }
+}
+
+fn served(parts: &[Range<u32>]) -> Served {
+    Served { tokens: parts.iter().cloned().flatten().collect(), ..Served::default() }
+}
+
+fn job(rig: &Rig, served: &Served) -> AuditJob {
+    let model = &rig.node.model;
+    let mut tensors = vec![model.language().unwrap().input(&served.tokens)];
+    for at in 0..STAGES_DEFAULT {
+        tensors[at].rewinds = served.rewinds.clone();
+        let mut y = model.reference(at, &tensors[at].unpack());
+        if served.cheaters.contains(&at) {
+            y.row_mut(0).iter_mut().for_each(|value| *value *= 1.1);
+        }
+        tensors.push(Tensor::round(&y, Element::F32));
+    }
+    let mut job = AuditJob { input: None, output: None, ..rig.job(&tensors) };
+    (job.scope.owner, job.scope.shared_rows) = (Some(served.owner), served.shared_rows);
+    (job.part.tokens, job.part.is_last) = (Tokens::of(&tensors[0], true), true);
+    job
+}
+
+/// The rows that the audit of an honest session takes from the cache.
+async fn cached_rows(rig: &mut Rig, served: &Served) -> u32 {
+    let (findings, end) = rig.call(job(rig, served)).await.unwrap();
+    assert_eq!(
+        (findings.cleared(), findings.divergence),
+        (StageSet::first(STAGES_DEFAULT), Some(0.0))
+    );
+    end.cached_rows
+}
+
+#[tokio::test]
+async fn the_first_wrong_hash_is_a_hit_whose_evidence_stands_alone_even_outside_the_scope() {
+    let mut rig = rig();
+    for (cheaters, hops) in [(vec![0], 0..8), (vec![2, 5], 0..8), (vec![7], 0..8), (vec![2], 5..6)]
+    {
+        let first = Stage::at(cheaters[0]).unwrap();
+        let mut job = job(&rig, &Served { cheaters, ..served(&[3..40, 3..40]) });
+        job.scope.hops = StageSet::at(hops.clone());
+        let (findings, _) = rig.call(job).await.unwrap();
+        assert_eq!(
+            findings.cleared(),
+            StageSet::at(hops).intersection(StageSet::first(first.position()))
+        );
+        let Some(Finding { stage, outcome: Outcome::Beyond { drift, row_proof } }) =
+            findings.hops.last()
+        else {
+            panic!("no hit");
+        };
+        assert!(*stage == first && findings.attestations.len() == 1);
+        assert!(is_hit(&rig.node.model, row_proof, *drift));
+    }
+}
+
+#[tokio::test]
+async fn a_later_turn_computes_only_new_rows_and_another_user_shares_only_a_declared_prefix() {
+    let mut rig = rig();
+    assert_eq!(cached_rows(&mut rig, &served(&[3..100, 3..50])).await, 0);
+    let second = served(&[3..100, 3..162]);
+    assert_eq!(cached_rows(&mut rig, &second).await, 128);
+    assert_eq!(cached_rows(&mut rig, &second).await, 192, "it ends with a whole page");
+    assert_eq!(cached_rows(&mut rig, &served(&[3..100, 4..100])).await, 64, "an edit");
+    assert_eq!(cached_rows(&mut rig, &Served { owner: 1, ..second.clone() }).await, 0);
+    for (owner, rows) in [(2, 0), (3, 64)] {
+        let declared = Served { owner, shared_rows: 100, ..second.clone() };
+        assert_eq!(cached_rows(&mut rig, &declared).await, rows);
+    }
+}
+
+#[tokio::test]
+async fn a_row_that_was_altered_is_a_hit_though_the_cache_has_its_page() {
+    let (mut rig, honest) = (rig(), served(&[3..100, 3..100]));
+    cached_rows(&mut rig, &honest).await;
+    let spoilt = job(&rig, &Served { cheaters: vec![4], ..honest.clone() });
+    assert_eq!(rig.call(spoilt).await.unwrap().0.hits(), StageSet::at(4..5));
+    assert_eq!(cached_rows(&mut rig, &honest).await, 192);
+}
+
+#[tokio::test]
+async fn pages_that_a_rewind_went_back_over_are_neither_kept_nor_used() {
+    let (mut rig, plain) = (rig(), served(&[3..100, 3..110]));
+    let guessed = Served { rewinds: Rewinds(vec![Rewind { row: 130, back: 4 }]), ..plain.clone() };
+    assert_eq!(cached_rows(&mut rig, &guessed).await, 0);
+    assert_eq!(cached_rows(&mut rig, &plain).await, 64);
+    assert_eq!(cached_rows(&mut rig, &guessed).await, 64);
+}
+
+#[tokio::test]
+async fn each_part_of_an_audit_has_a_cache_of_its_own() {
+    let mut rig = rig();
+    for (tokens, cached) in [(3..50, 0), (3..120, 128)] {
+        let (whole, mut baton) = (job(&rig, &served(&[3..100, tokens])), Bytes::new());
+        for stages in [0..3, 3..5, 5..STAGES_DEFAULT] {
+            let (hops, is_last) = (StageSet::at(stages.clone()), stages.end == STAGES_DEFAULT);
+            let part = Part { stages, baton, is_last, ..whole.part.clone() };
+            let job = AuditJob { scope: Scope { hops, ..whole.scope }, part, ..whole.clone() };
+            let (findings, end) = rig.call(job).await.unwrap();
+            assert_eq!((findings.cleared(), end.cached_rows), (hops, cached));
+            baton = end.baton;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_draw_that_has_not_passed_whole_is_kept_for_the_heir_of_its_gateway() {
+    let mut rig = rig();
+    for (end, cheaters, is_kept) in [(8, vec![], false), (4, vec![], true), (8, vec![6], true)] {
+        let mut job = job(&rig, &Served { cheaters, ..served(&[3..9, 3..9]) });
+        (job.scope.hops, job.part.stages, job.part.is_last) =
+            (StageSet::first(end), 0..end, end == 8);
+        rig.call(job.clone()).await.unwrap();
+        let heir = rig.dial(rig.gateway.clone(), Opening::default()).await;
+        let call = encode(&ToAuditor::Passed(vec![job.trail.ticket.request]));
+        let Vouchers { jobs, .. } = decode(&heir.call(call, LONG).await.unwrap()).unwrap();
+        let kept = jobs.into_iter().map(|it| (it.trail, it.part.tokens));
+        assert!(kept.eq(is_kept.then_some((job.trail, job.part.tokens))));
+    }
+}

@@ -1,0 +1,171 @@
+"""Measures the processor time of a pool's trusted nodes, as a share of what serving the same chats alone takes.
+
+    cargo build --release --workspace --bins --example serve_alone
+    hearthmesh init /tmp/once --model SmolLM2-1.7B-Instruct
+    cd tests && python -m manual.trusted_cost /tmp/once/model FOLDER --turns 2.5
+
+Sizes are drawn from data/azure-conv.csv. The pool has eight stages, one gateway, one auditor and three verifiers, with
+default settings, which variables such as HEARTHMESH_CANARY_SHARE change. The rival is the example `serve_alone`.
+
+It prints one line of JSON. `share` is as measured. In a short run the luck of the draw moves that by a fifth, so
+`share_at_usual_draw` scales the auditor's time to the rows that these conversations have audited on average.
+"""
+
+import argparse
+import csv
+import json
+import os
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import common
+import requests
+from common import BINARY, eventually
+from pool import Pool, lay_out, own_loopback_address
+
+STAGES = 8
+LONG_S = 1800
+ROLES = ("gateway", "auditor", "verifier")
+TRACE = Path(__file__).parents[2] / "data" / "azure-conv.csv"
+ROWS_MAX = 4096
+PAGE_ROWS = 64
+# The draw, and the canaries among the rest.
+AUDITED_SHARE = 0.208 + 0.792 * float(os.environ.get("HEARTHMESH_CANARY_SHARE", "0.02"))
+# Each turn's new prompt tokens, and the tokens of its answer.
+Conversation = list[tuple[int, int]]
+
+
+def draw_conversations(count: int, mean_turns: float, rng: random.Random) -> list[Conversation]:
+    """Enough for `count` requests. A turn adds a part of a prompt, so that whole prompts are about the trace's."""
+    with TRACE.open() as file:
+        sizes = [(int(row["ContextTokens"]), int(row["GeneratedTokens"])) for row in csv.DictReader(file)]
+    conversations: list[Conversation] = []
+    while sum(map(len, conversations)) < count:
+        turns: Conversation = []
+        while not turns or rng.random() > 1 / mean_turns:
+            prompt, answer = rng.choice(sizes)
+            turns.append((max(1, round(prompt / mean_turns)), answer))
+        while sum(map(sum, turns)) > ROWS_MAX:
+            turns.pop()
+        conversations += [turns] if turns else []
+    return conversations
+
+
+def usually_audited_rows(turns: Conversation) -> float:
+    """Each audit computes the rows since the last whole page of the conversation's audit before it."""
+    rows, cached, audited = 0, 0.0, 0.0
+    for prompt, answer in turns:
+        rows += prompt + answer
+        audited += AUDITED_SHARE * (rows - cached)
+        cached += AUDITED_SHARE * (rows // PAGE_ROWS * PAGE_ROWS - cached)
+    return audited
+
+
+def converse(pool: Pool, token: str, turns: Conversation) -> list[dict[str, Any]]:
+    history: list[int] = []
+    answers = []
+    for prompt, length in turns:
+        history += [random.randrange(100, 49_000) for _ in range(prompt)]
+        asked: dict[str, Any] = {"prompt": history, "max_tokens": length, "ignore_eos": True, "return_token_ids": True}
+        url, bearer = pool.url + "/v1/completions", {"Authorization": f"Bearer {token}"}
+        while (response := requests.post(url, json=asked, headers=bearer, timeout=LONG_S)).status_code in (429, 503):
+            time.sleep(1)
+        response.raise_for_status()
+        answers.append(response.json())
+        assert len(tokens := answers[-1]["choices"][0]["token_ids"]) == length
+        history += tokens
+    return answers
+
+
+def processor_s(pid: int) -> float:
+    ticks = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def metric(pool: Pool, node: str, name: str) -> float:
+    bearer = {"Authorization": f"Bearer {pool.operator}"}
+    lines = requests.get(pool.nodes[node]["url"] + "/metrics", headers=bearer, timeout=LONG_S).text.splitlines()
+    return sum(float(line.split()[1]) for line in lines if line.startswith(f"hearthmesh_{name} "))
+
+
+def serve_in_pool(pool: Pool, pids: dict[str, list[int]], talks: list[Conversation], streams: int) -> dict[str, Any]:
+    users = [pool.new_token(f"user-{number}") for number in range(len(talks))]
+    before = {role: sum(map(processor_s, each)) for role, each in pids.items()}
+    began = time.monotonic()
+    with ThreadPoolExecutor(streams) as threads:
+        running = []
+        for user, turns in zip(users, talks, strict=True):
+            running.append(threads.submit(converse, pool, user, turns))
+            # Users do not all come in the same second.
+            time.sleep(2 * (len(running) < streams))
+        answers = [answer for conversation in running for answer in conversation.result()]
+    eventually(lambda: metric(pool, "gateway:0", "audits_pending") == 0, "the audits end", LONG_S)
+    labels = [it["hearthmesh"]["integrity"] for it in answers]
+    assert "tainted" not in labels and not pool.verdicts()
+    return {
+        "requests": len(answers),
+        "unverified": labels.count("unverified"),
+        "canaries": metric(pool, "gateway:0", "canaries_total"),
+        "attempts": metric(pool, "gateway:0", "attempts_total"),
+        "audits": metric(pool, "gateway:0", "hops_recomputed_total") / STAGES,
+        "audited_rows": metric(pool, "auditor:0", "auditor_rows_total") / STAGES,
+        "cached_rows": metric(pool, "auditor:0", "auditor_cached_rows_total") / STAGES,
+        "wall_s": round(time.monotonic() - began),
+        "processor_s": {role: round(sum(map(processor_s, each)) - before[role], 1) for role, each in pids.items()},
+    }
+
+
+def measure_pool(args: argparse.Namespace, talks: list[Conversation]) -> dict[str, Any]:
+    host = own_loopback_address()
+    lay_out(args.folder, {"verifier": [host] * 3, "auditor": [host], "gateway": [host]}, ["--model", args.model])
+    with Pool(args.folder) as pool:
+        pids = {role: [pool.start(name).child.pid for name in pool.named(role)] for role in ROLES}
+        command = [BINARY, "volunteer", "--pool", pool.cluster["pool"], *args.volunteer_options.split(), "--invitation"]
+        volunteers = [pool.run(f"s{stage}", *command, pool.invite(stage)) for stage in range(1, STAGES + 1)]
+        for volunteer in volunteers:
+            volunteer.says("Joined as", LONG_S)
+        eventually(lambda: pool.get("/v1/status").get("auditing"), "the pool audits", LONG_S)
+        return serve_in_pool(pool, pids | {"volunteer": [it.child.pid for it in volunteers]}, talks, args.streams)
+
+
+def measure_alone(args: argparse.Namespace, talks: list[Conversation]) -> dict[str, float]:
+    threads = len(os.sched_getaffinity(0))
+    command = [BINARY.parent / "examples" / "serve_alone", args.model, str(threads), str(args.batch)]
+    printed = subprocess.run(command, input=json.dumps(talks), stdout=subprocess.PIPE, text=True, check=True).stdout
+    return {part: round(seconds, 1) for part, seconds in json.loads(printed).items()}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("model", type=Path, help="a pool's model folder, of eight stages in integers")
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--requests", type=int, default=200)
+    parser.add_argument("--turns", type=float, default=1, help="of a conversation, on average")
+    parser.add_argument("--streams", type=int, default=16, help="conversations at a time in the pool")
+    parser.add_argument("--batch", type=int, default=64, help="conversations at a time when serving alone")
+    parser.add_argument("--seed", type=int, default=1, help="of the sizes")
+    parser.add_argument("--volunteer-options", default="", help="such as less memory for their caches")
+    args = parser.parse_args()
+    common.COMMAND_TIMEOUT_S = LONG_S
+    talks = draw_conversations(args.requests, args.turns, random.Random(args.seed))
+    result: dict[str, Any] = measure_pool(args, talks) | {"alone_s": measure_alone(args, talks)}
+
+    used, alone_s = result["processor_s"], sum(result["alone_s"].values())
+    trusted_s, usual_rows = sum(used[role] for role in ROLES), sum(map(usually_audited_rows, talks))
+    luck_s = used["auditor"] * (1 - usual_rows / result["audited_rows"]) if result["audited_rows"] else 0
+    result |= {
+        "prompt_tokens": sum(prompt for turns in talks for prompt, _ in turns),
+        "answer_tokens": sum(answer for turns in talks for _, answer in turns),
+        "usually_audited_rows": round(usual_rows),
+        "share": round(trusted_s / alone_s, 3),
+        "share_at_usual_draw": round((trusted_s - luck_s) / alone_s, 3),
+    }
+    print(json.dumps(result), flush=True)
+
+
+if __name__ == "__main__":
+    main()
