@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use hearthmesh_batching::{Keeping, StepError, to_rows};
+use hearthmesh_batching::{Keeping, StepError};
 use hearthmesh_exact::PAGE_ROWS;
-use hearthmesh_model::{Matrix, Tensor, language::IntegerStage};
+use hearthmesh_model::{Tensor, language::IntegerStage};
 
 use crate::{Backend, BackendError, Booking, Computed, OpenError, PLANNED_ROWS, Step};
 
@@ -36,7 +36,7 @@ impl Backend for Integers {
                 session = engine.new_session();
                 lone_sessions.push(session);
             }
-            let input = to_rows(step.input.width(), step.input.unpack().values());
+            let input = step.input.to_rows();
             let (position, keeping) = (step.position, Keeping::Firm);
             hearthmesh_batching::Step { session, position, input, keeping, deadline: None }
         });
@@ -47,7 +47,7 @@ impl Backend for Integers {
                 return Err(BackendError::Declined("it does not fit the model"));
             }
             let rows = outputs.next().expect("one for each step")?;
-            Ok(Tensor::from(Matrix::new(rows.width, rows.decode()).expect("whole rows")))
+            Ok(Tensor::of_rows(rows))
         });
         computed.collect()
     }

@@ -4,9 +4,10 @@
 use std::{sync::Arc, time::Instant};
 
 use hearthmesh_batching::{Transcript, to_rows};
+use hearthmesh_exact::Rows;
 
 use super::{Architecture, Cache, Exact, IntegerStage, Layers};
-use crate::Matrix;
+use crate::{Matrix, Rewinds, Tensor};
 
 /// A stage that is ready to compute in `exact`. Cheap to clone.
 #[derive(Clone)]
@@ -90,15 +91,33 @@ impl ExactSession {
         match &mut self.0 {
             Kept::Floats(layers, cache) => layers.forward(x, cache, &mut Exact),
             Kept::Integers(transcript) => {
-                let (mut y, first) = (x.clone(), transcript.rows());
-                let mut rest = y.values_mut();
-                for run in x.rewinds.runs(first..first + x.rows()) {
-                    let own = rest.split_off_mut(..run.len() * x.width()).expect("the run's rows");
-                    let output = transcript.forward(run.start, to_rows(x.width(), own));
-                    own.copy_from_slice(&output.expect("the device computes the stage").decode());
-                }
+                let rows = follow(transcript, &to_rows(x.width(), x.values()), &x.rewinds);
+                let mut y = Matrix::new(rows.width, rows.decode()).expect("whole rows");
+                y.rewinds = x.rewinds.clone();
                 y
             }
         }
     }
+
+    /// The same in the form that volunteers sign for. In integers no float is made.
+    pub fn step(&mut self, x: &Tensor) -> Tensor {
+        let mut y = match &mut self.0 {
+            Kept::Floats(..) => self.forward(&x.unpack()).into(),
+            Kept::Integers(transcript) => {
+                Tensor::of_rows(follow(transcript, &x.to_rows(), &x.rewinds))
+            }
+        };
+        y.rewinds = x.rewinds.clone();
+        y
+    }
+}
+
+/// The output for `input`, going back wherever `rewinds` say.
+fn follow(transcript: &mut Transcript, input: &Rows, rewinds: &Rewinds) -> Rows {
+    let (mut output, first) = (Rows::new(input.width), transcript.rows());
+    for run in rewinds.runs(first..first + input.count()) {
+        let own = input.slice(output.count()..output.count() + run.len());
+        output.append(&transcript.forward(run.start, own).expect("the device computes the stage"));
+    }
+    output
 }

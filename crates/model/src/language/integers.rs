@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use hearthmesh_batching::{Engine, to_rows};
 use hearthmesh_exact::{
-    Device, HeadKernel, PAGE_ROWS, Rows,
+    Device, HeadKernel, PAGE_ROWS,
     cpu::{Cpu, CpuOptions},
 };
 use parking_lot::Mutex;
 
 use super::{
-    convert::{read_embedding, read_head, read_stage},
+    convert::{read_head, read_stage},
     family::Architecture,
     gguf::{Gguf, Metadata},
 };
@@ -74,28 +74,23 @@ impl IntegerStage {
     }
 }
 
-/// A converted model's embedding and head, and the tokenizer's data.
+/// A converted model's head, and the tokenizer's data.
 pub(super) struct IntegerEnds {
     pub metadata: Metadata,
-    embedding: Rows,
+    width: usize,
     head: Mutex<Box<dyn HeadKernel>>,
 }
 
 impl IntegerEnds {
     pub fn load(file: Gguf, compute: &Compute) -> Result<Self, ModelError> {
         let head = compute.device.load_head(&read_head(&file)?)?.into();
-        Ok(Self { embedding: read_embedding(&file)?, head, metadata: file.metadata })
-    }
-
-    pub fn embed(&self, tokens: &[u32]) -> Matrix {
-        let row = |token: &u32| self.embedding.slice(*token as usize..*token as usize + 1).decode();
-        Matrix::new(self.embedding.width, tokens.iter().flat_map(row).collect()).expect("a token")
+        Ok(Self { width: Architecture::of(&file)?.width, head, metadata: file.metadata })
     }
 
     pub fn logits(&self, y: &Matrix) -> Matrix {
-        assert_eq!(y.width(), self.embedding.width, "the output must be as wide as the model");
+        assert_eq!(y.width(), self.width, "the output must be as wide as the model");
         let rows = to_rows(y.width(), y.values());
         let logits = self.head.lock().logits(&rows).expect("the device computes the head");
-        Matrix::new(self.embedding.count(), logits).expect("whole rows")
+        Matrix::new(logits.len() / y.rows(), logits).expect("whole rows")
     }
 }

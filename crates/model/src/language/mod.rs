@@ -245,10 +245,7 @@ impl Language {
 
     /// See [`Ends::embed`].
     pub fn embed(&self, tokens: &[u32]) -> Matrix {
-        match self.integer_ends().expect("the model's ends") {
-            Some(ends) => ends.embed(tokens),
-            None => self.ends().expect("the model's ends").embed(tokens),
-        }
+        self.input(tokens).unpack()
     }
 
     /// The same as the first stage is sent it. A converted model's remembers its [tokens](Tensor::tokens).
