@@ -1,7 +1,7 @@
 //! The arithmetic of volunteers' lines: what a frame weighs there, what they alone take over a request,
 //! and so whether an answer was on time. Drills and simulations share it.
 
-use hearthmesh_model::Class;
+use hearthmesh_model::{Class, Element};
 
 use crate::{
     machines::Machine,
@@ -71,7 +71,8 @@ impl<'a> Lines<'a> {
 
     /// The bytes of a row that is computed in `class`.
     pub fn row_bytes(&self, class: Class) -> usize {
-        self.width * class.element().size()
+        let is_integers = class == Class::Exact && self.pool.weights.is_some();
+        if is_integers { Element::Int8 } else { class.element() }.row_bytes(self.width)
     }
 
     /// What distance adds one way between two nodes, beyond their own lines.

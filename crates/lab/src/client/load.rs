@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use hearthmesh_model::{Element, Matrix, Model, Tensor};
+use hearthmesh_model::{Matrix, Model, Tensor};
 use hearthmesh_protocol::{Digest, STEP_ROWS_MAX};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -195,7 +195,7 @@ impl Load {
         let note = |rows: usize| {
             let x = language.embed(&all[..rows]);
             self.truth.record(&x)?;
-            Ok(fingerprint(&Digest::of(&Tensor::round(&x, Element::F32)).hash))
+            Ok(fingerprint(&Digest::of(&Tensor::round(&x, self.model.exact_element())).hash))
         };
         (prompt.len() + 1..=all.len().min(STEP_ROWS_MAX as usize)).map(note).collect()
     }
@@ -345,8 +345,12 @@ impl Load {
         let max_tokens = arrival.input.output.min(context / 2);
         let prompt = prompt(context - max_tokens);
         let x = language.embed(&prompt.tokens[..prompt.tokens.len().min(STEP_ROWS_MAX as usize)]);
-        let exchange =
-            self.note(arrival, prompt.tokens.len(), &x, &Tensor::round(&x, Element::F32))?;
+        let exchange = self.note(
+            arrival,
+            prompt.tokens.len(),
+            &x,
+            &Tensor::round(&x, self.model.exact_element()),
+        )?;
         let cancel_after = arrival.cancel_after.filter(|count| *count < max_tokens);
         let room = context - prompt.tokens.len();
         let lot = mix(arrival.input.seed) as f64 / u64::MAX as f64;

@@ -35,10 +35,12 @@ impl Truth {
 
     /// Call it before sending `input`.
     pub fn record(&self, input: &Matrix) -> io::Result<()> {
-        // A gateway may forward the values as they came, or in a narrower type that holds them.
-        let packed = Tensor::pack(input);
-        let wide = (packed.element() != Element::F32).then(|| Tensor::round(input, Element::F32));
-        let prints = wide.iter().chain([&packed]).map(|it| fingerprint(&Digest::of(it).hash));
+        // A gateway may forward the values as they came, in a narrower type that holds them, or as
+        // a converted model's rows.
+        let wide = Tensor::round(input, Element::F32);
+        let narrow = [Tensor::pack(input), Tensor::round(input, Element::Int8)];
+        let forms = narrow.iter().filter(|it| it.element() != Element::F32).chain([&wide]);
+        let prints = forms.map(|it| fingerprint(&Digest::of(it).hash));
         (&self.file).write_all(&prints.flat_map(u64::to_le_bytes).collect::<Vec<_>>())
     }
 

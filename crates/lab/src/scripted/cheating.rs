@@ -15,7 +15,7 @@ use std::{
 
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_model::{Class, Model, Tensor};
+use hearthmesh_model::{Class, Element, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Digest, Hop, Identity, PublicKey, RequestId, SignedHop, Stage, Ticket, decode, encode,
@@ -228,10 +228,12 @@ impl Cheating {
         if class == Class::Exact {
             tamperer.unround(&mut y, honest);
         }
-        let output = Tensor::round(&y, class.element());
+        let element =
+            if computed.element() == Element::Int8 { Element::Int8 } else { class.element() };
+        let output = Tensor::round(&y, element);
         let is_other = || output.bytes() != Tensor::round(honest, output.element()).bytes();
         if !ticket.is_only_step && attempt.altered_from.is_none() {
-            let [sent, right] = [&y, honest].map(|it| Tensor::round(it, class.element()).unpack());
+            let [sent, right] = [&y, honest].map(|it| Tensor::round(it, element).unpack());
             let row = (0..x.rows()).find(|row| sent.row(*row) != right.row(*row));
             attempt.altered_from = row.map(|row| ticket.position as usize + row);
         }

@@ -11,7 +11,7 @@
 use std::{collections::VecDeque, slice, sync::Arc};
 
 use hearthmesh_exact::PAGE_ROWS;
-use hearthmesh_model::{Element, ExactStage, Model, Tensor, language::ExactSession};
+use hearthmesh_model::{ExactStage, Model, Tensor, language::ExactSession};
 use hearthmesh_protocol::{RunningDigest, digest_of, message::AuditJob};
 use parking_lot::Mutex;
 
@@ -81,7 +81,7 @@ impl Prefixes {
                 }
             };
             rest.rewinds = input.rewinds.clone();
-            rest = Tensor::round(&state.session.forward(&rest.unpack()), Element::F32);
+            rest = state.session.step(&rest);
             let (mut running, mut digest) =
                 (state.digests.last().cloned().unwrap_or_default(), None);
             for start in (0..rest.rows()).step_by(PAGE_ROWS) {

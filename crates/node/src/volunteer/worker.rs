@@ -18,7 +18,7 @@ use std::{
 
 use hearthmesh_audit::Dither;
 use hearthmesh_engine::{BackendError, Step};
-use hearthmesh_model::{Class, Tensor};
+use hearthmesh_model::{Class, Element, Tensor};
 use hearthmesh_protocol::{
     GUESSES_MAX, MacTicket, Pool, SignedHop, Ticket, encode,
     message::{Failure, Job, ToVolunteer},
@@ -310,7 +310,8 @@ impl Worker<'_> {
             };
         let mut output = config.conduct.output(&task.arrival, computed)?;
         // One hash runs over all steps, so all are stored alike.
-        let element = task.session.class.element();
+        let is_integers = (task.session.class, output.element()) == (Class::Exact, Element::Int8);
+        let element = if is_integers { Element::Int8 } else { task.session.class.element() };
         if !ticket.is_only_step && output.element() != element {
             output = Tensor::round(&output.unpack(), element);
         }

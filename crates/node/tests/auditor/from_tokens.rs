@@ -2,7 +2,7 @@
 
 use std::{ops::Range, path::Path};
 
-use hearthmesh_model::{Element, Rewind, Rewinds, Tokens, language::convert::Weights};
+use hearthmesh_model::{Rewind, Rewinds, Tokens, language::convert::Weights};
 
 use super::*;
 
@@ -35,7 +35,7 @@ fn job(rig: &Rig, served: &Served) -> AuditJob {
         if served.cheaters.contains(&at) {
             y.row_mut(0).iter_mut().for_each(|value| *value *= 1.1);
         }
-        tensors.push(Tensor::round(&y, Element::F32));
+        tensors.push(Tensor::round(&y, model.exact_element()));
     }
     let mut job = AuditJob { input: None, output: None, ..rig.job(&tensors) };
     (job.scope.owner, job.scope.shared_rows) = (Some(served.owner), served.shared_rows);

@@ -22,7 +22,7 @@ use std::{
 };
 
 use hearthmesh_dispatch::{AuditOrder, Conclusion, Departure, Dispatcher, Event, Log, Release};
-use hearthmesh_model::{Element, Model, Tensor};
+use hearthmesh_model::Model;
 use hearthmesh_protocol::{
     Cause, Digest, Holder, Roster,
     message::{AuditJob, Scope},
@@ -74,7 +74,7 @@ impl Job {
         if job.input.is_none() && rows <= tokens.len() {
             let model = model.clone();
             let embed = move || {
-                let input = Tensor::round(&model.language()?.embed(&tokens[..rows]), Element::F32);
+                let input = model.language()?.input(&tokens[..rows]);
                 (Some(Digest::of(&input)) == digest).then_some(input)
             };
             job.input = spawn_blocking(embed).await.ok().flatten();

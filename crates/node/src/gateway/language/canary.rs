@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use futures::{FutureExt, future::FusedFuture};
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_model::{
-    Element, Tensor,
+    Tensor,
     text::{Sampling, Steering},
 };
 use parking_lot::Mutex;
@@ -113,19 +113,24 @@ impl Completions {
             let mut made_up = [kept, added].concat();
             made_up.extend(any(tokens.saturating_sub(made_up.len())));
             made_up.truncate(tokens);
-            let mut rows = model.language().embed(&made_up);
-            if let Some(first) = first {
-                rows.row_mut(0).copy_from_slice(first.unpack().row(0));
-            } else if !is_new {
-                let mixed = model.language().embed(&any(MIXED_TOKENS));
-                for (at, value) in rows.row_mut(0).iter_mut().enumerate() {
-                    *value = mixed.row(rng.random_range(0..MIXED_TOKENS))[at];
-                }
+            let mut rows = model.embed(&made_up);
+            let mixed = || (!is_new).then(|| mix(&model.embed(&any(MIXED_TOKENS))));
+            if let Some(first) = first.or_else(mixed) {
+                rows = rows.with_first_row(&first).expect("it is one row like the others");
             }
-            MadeUp { rows: Tensor::round(&rows, Element::F32), tokens: made_up, is_later_turn }
+            MadeUp { rows, tokens: made_up, is_later_turn }
         });
         made.await.expect("a panic ends the process")
     }
+}
+
+/// A row that has each of its values from any of `rows`.
+fn mix(rows: &Tensor) -> Tensor {
+    let mut values = rows.unpack();
+    for at in 0..rows.width() {
+        values.row_mut(0)[at] = values.row(rand::random_range(0..rows.rows()))[at];
+    }
+    Tensor::round(&values.slice(0..1), rows.element())
 }
 
 impl Completion {

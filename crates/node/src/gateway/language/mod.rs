@@ -24,7 +24,7 @@ use std::{
 
 use anyhow::Result;
 use hearthmesh_dispatch::canary::Prompts;
-use hearthmesh_model::{Element, Language, Model, Tensor, text::Text};
+use hearthmesh_model::{Language, Model, Tensor, text::Text};
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 pub(super) use self::canary::Displaced;
@@ -110,6 +110,6 @@ impl TextModel {
 
     /// What the first stage takes for `tokens`.
     pub fn embed(&self, tokens: &[u32]) -> Tensor {
-        Tensor::round(&self.language().embed(tokens), Element::F32)
+        self.language().input(tokens)
     }
 }
