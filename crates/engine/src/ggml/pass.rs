@@ -105,6 +105,7 @@ impl<'a, 'g> Pass<'a, 'g> {
                 let [gate, up] = chains.map(|chain| self.chain(layer, chain, x));
                 match model.activation {
                     Activation::Silu => gate.swiglu(up),
+                    Activation::Clamped => unreachable!("only experts have it"),
                     Activation::Gelu if self.rough_gelu => gate.geglu(up),
                     Activation::Gelu => {
                         // The usual tanh form, since (1 + tanh u) / 2 = sigmoid(2u).
@@ -113,6 +114,7 @@ impl<'a, 'g> Pass<'a, 'g> {
                     }
                 }
             }
+            Operator::Experts(_) => unreachable!("experts are served only in integers"),
             Operator::Residual(branch) => x + self.chain(layer, branch, x),
         }
     }

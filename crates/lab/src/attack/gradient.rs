@@ -127,6 +127,7 @@ impl<'a> Layer<'a> {
             Operator::Rotate => (self.turned(x, 1.0), Box::new(move |it| self.turned(it, -1.0))),
             Operator::Attend(chains) => self.attend(chains.map(|it| self.chain(it, x.clone()))),
             Operator::Gate(chains) => self.gate(chains.map(|it| self.chain(it, x.clone()))),
+            Operator::Experts(_) => panic!("this attack does not follow gradients through experts"),
             Operator::Residual(branch) => {
                 let (y, back) = self.chain(branch, x.clone());
                 (sum(y, &x), Box::new(move |gradient| sum(back(gradient.clone()), &gradient)))
@@ -137,6 +138,7 @@ impl<'a> Layer<'a> {
     fn gate(self, [(gate, by_gate), (up, by_up)]: [Pullback<'a>; 2]) -> Pullback<'a> {
         let (linear, cubic) = match self.model.activation {
             Activation::Silu => (1.0, 0.0),
+            Activation::Clamped => unreachable!("only experts have it"),
             Activation::Gelu => (1.595_769_2, 1.595_769_2 * 0.044_715),
         };
         let activate = |(x, up): (&f32, &f32)| {

@@ -3,7 +3,7 @@
 //! A family writes its layer once, as a [`Chain`]. Two interpreters run that, and share no kernel:
 //! the reference in `reference/`, and ggml in the crate `engine`.
 
-use Operator::{Attend, Gate, HeadNorm, Norm, Product, Residual, Rotate};
+use Operator::{Attend, Experts, Gate, HeadNorm, Norm, Product, Residual, Rotate};
 
 /// Operators that are applied one after another.
 pub type Chain = &'static [Operator];
@@ -23,9 +23,17 @@ pub enum Operator {
     Attend([Chain; 3]),
     /// Multiplies the model's activation of the first result by the second result.
     Gate([Chain; 2]),
+    /// Sends each row through this chain with the weights of each expert that the router chooses for it,
+    /// and adds up the weighted results. Only the reference runs it.
+    Experts(Chain),
     /// Adds the result to the rows from which it was made.
     Residual(Chain),
 }
+
+/// The matrix that gives a logit for each expert.
+pub(super) const ROUTER: &str = "ffn_gate_inp";
+/// For each head, the score of a further position whose value is zero.
+pub(super) const SINKS: &str = "attn_sinks";
 
 /// The usual attention, without the products and norms around it.
 pub(super) const ATTEND: Operator =
@@ -44,3 +52,7 @@ pub(super) const GATE: Operator = Gate([&[Product("ffn_gate")], &[Product("ffn_u
 pub(super) const ATTENTION: Operator =
     Residual(&[Norm("attn_norm"), ATTEND, Product("attn_output")]);
 pub(crate) const FEED_FORWARD: Operator = Residual(&[Norm("ffn_norm"), GATE, Product("ffn_down")]);
+
+pub(super) const EXPERTS: Operator = Experts(&[GATE, Product("ffn_down")]);
+/// The second half of a layer that has experts.
+pub(super) const MIXTURE: Operator = Residual(&[Norm("ffn_norm"), EXPERTS]);

@@ -22,6 +22,10 @@ pub struct Manifest {
     // Left out otherwise, so that such a manifest keeps its hash.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weights: Option<Weights>,
+    /// Whether no coarse class may serve it. So it is with a mixture of experts: the least drift can send
+    /// a row to another expert, which no noise bound could allow for and still be tight.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_exact_only: bool,
     /// The embedding, the final norm, the head and the tokenizer.
     pub ends: Part,
     /// In their order.

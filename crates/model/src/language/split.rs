@@ -26,6 +26,10 @@ pub(super) fn manifest(
 ) -> Result<Manifest, ModelError> {
     let (model, mut x) = usual_input(&open()?)?;
     let cuts = cut(model.layers.len(), stages)?;
+    if model.experts.is_some() {
+        let why = "it is a mixture of experts, which is served only in integers: use --weights w8";
+        return Err(ModelError::Unsupported(why.into()));
+    }
     let progress = Progress::new("Splitting the model", stages as u64);
     let ends = describe(&ends_of(&open()?), 0..0, None)?;
     let (mut parts, mut calibrations) = (Vec::new(), Vec::new());
@@ -94,10 +98,21 @@ fn cut(count: usize, stages: usize) -> Result<Vec<Range<usize>>, ModelError> {
 
 /// The manifest of `whole`, with no stages yet.
 fn bare_manifest(whole: &Gguf, model: Architecture, ends: Part) -> Manifest {
+    let is_exact_only = model.experts.is_some();
     let Architecture { family, width, context_length, .. } = model;
     let name = whole.metadata.text("general.name").unwrap_or(&family).to_owned();
     let (stages, calibration) = Default::default();
-    Manifest { name, family, width, context_length, weights: None, ends, stages, calibration }
+    Manifest {
+        name,
+        family,
+        width,
+        context_length,
+        weights: None,
+        is_exact_only,
+        ends,
+        stages,
+        calibration,
+    }
 }
 
 pub(super) fn part_of(whole: &Gguf, part: &Part) -> Result<Gguf, ModelError> {

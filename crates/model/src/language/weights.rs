@@ -2,12 +2,12 @@
 //!
 //! Invariant: each has the shape that its place in the layer calls for. ggml ends the process otherwise.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     family::Architecture,
     gguf::{Gguf, Quantisation, Stored},
-    layer::{Chain, Operator},
+    layer::{Chain, Operator, ROUTER, SINKS},
 };
 use crate::ModelError;
 
@@ -18,48 +18,59 @@ pub struct LayerWeights {
     pub matrices: BTreeMap<&'static str, (Stored, Quantisation)>,
     /// Each norm's gains, and the bias of each product that has one.
     pub vectors: BTreeMap<&'static str, Stored>,
+    /// Each expert's own.
+    pub experts: Vec<Self>,
+}
+
+/// One layer's tensors in a file. It remembers which were taken.
+struct Source<'a> {
+    file: &'a Gguf,
+    prefix: String,
+    /// The expert whose tensors are meant, and how many there are.
+    expert: Option<(usize, usize)>,
+    taken: BTreeSet<String>,
 }
 
 impl LayerWeights {
     /// Those of the file's layer at `index`, which may have no others. It reads no matrix yet.
     pub(super) fn new(file: &Gguf, model: &Architecture, index: usize) -> Result<Self, ModelError> {
         let (prefix, mut weights) = (format!("blk.{index}."), Self::default());
-        weights.take((file, &prefix), model, model.layer, [model.width; 2])?;
-        let is_used = |name: &str| match name.rsplit_once('.') {
-            Some((name, "weight")) if weights.vectors.contains_key(name) => true,
-            Some((name, "weight" | "bias")) => weights.matrices.contains_key(name),
-            _ => false,
-        };
-        match file.tensors.keys().find(|it| it.strip_prefix(&prefix).is_some_and(|it| !is_used(it)))
-        {
+        let mut from = Source { file, prefix, expert: None, taken: BTreeSet::new() };
+        weights.take(&mut from, model, model.layer, [model.width; 2])?;
+        let mut own = file.tensors.keys().filter(|name| name.starts_with(&from.prefix));
+        match own.find(|name| !from.taken.contains(*name)) {
             Some(name) => Err(ModelError::Unsupported(format!("its layers have a `{name}`"))),
             None => Ok(weights),
         }
     }
 
+    /// How many weights its matrices have.
+    pub(super) fn count(&self) -> usize {
+        let own = self.matrices.values().map(|(matrix, _)| matrix.rows() * matrix.width());
+        own.chain(self.experts.iter().map(Self::count)).sum()
+    }
+
     /// Takes what `chain` needs to turn rows of `width` values into rows of `wanted` values.
     fn take(
         &mut self,
-        from @ (file, prefix): (&Gguf, &str),
+        from: &mut Source,
         model: &Architecture,
         chain: Chain,
         [mut width, wanted]: [usize; 2],
     ) -> Result<(), ModelError> {
-        let vector = |name: String, size| file.tensor(&name, 1, size);
         let [queries, keys] = [model.heads, model.kv_heads].map(|heads| heads * model.head_size);
         for operator in chain {
             match *operator {
                 Operator::Norm(name) | Operator::HeadNorm(name) => {
                     let size =
                         if let Operator::Norm(_) = operator { width } else { model.head_size };
-                    self.vectors.insert(name, vector(format!("{prefix}{name}.weight"), size)?);
+                    self.vectors.insert(name, from.take(name, "weight", [1, size])?);
                 }
                 Operator::Product(name) => {
-                    let matrix = file.tensor(&format!("{prefix}{name}.weight"), wanted, width)?;
+                    let matrix = from.take(name, "weight", [wanted, width])?;
                     self.matrices.insert(name, (matrix.clone(), matrix.quantisation()));
-                    let bias = format!("{prefix}{name}.bias");
-                    if file.tensors.contains_key(&bias) {
-                        self.vectors.insert(name, vector(bias, wanted)?);
+                    if from.file.tensors.contains_key(&from.place(name, "bias").0) {
+                        self.vectors.insert(name, from.take(name, "bias", [1, wanted])?);
                     }
                     width = wanted;
                 }
@@ -67,6 +78,9 @@ impl LayerWeights {
                 Operator::Attend(chains) => {
                     for (chain, size) in chains.into_iter().zip([queries, keys, keys]) {
                         self.take(from, model, chain, [width, size])?;
+                    }
+                    if model.has_sinks {
+                        self.vectors.insert(SINKS, from.take(SINKS, "weight", [1, model.heads])?);
                     }
                     width = queries;
                 }
@@ -76,9 +90,49 @@ impl LayerWeights {
                     }
                     width = model.hidden;
                 }
+                Operator::Experts(chain) => {
+                    let count = model.experts.expect("its family has read them").count;
+                    self.take(from, model, &[Operator::Product(ROUTER)], [width, count])?;
+                    for number in 0..count {
+                        let mut expert = Self::default();
+                        from.expert = Some((number, count));
+                        expert.take(from, model, chain, [width; 2])?;
+                        self.experts.push(expert);
+                    }
+                    from.expert = None;
+                }
                 Operator::Residual(branch) => self.take(from, model, branch, [width; 2])?,
             }
         }
         Ok(())
+    }
+}
+
+impl Source<'_> {
+    /// The tensor that holds the `kind` of `name`, which is its weight or its bias. If that stacks all
+    /// experts', also which of how many is meant. Older files and safetensors have one for each expert.
+    fn place(&self, name: &str, kind: &str) -> (String, Option<(usize, usize)>) {
+        let name = format!("{}{name}", self.prefix);
+        match self.expert.map(|(number, _)| format!("{name}.{number}.{kind}")) {
+            None => (format!("{name}.{kind}"), None),
+            Some(own) if self.file.tensors.contains_key(&own) => (own, None),
+            Some(_) => (format!("{name}_exps.{kind}"), self.expert),
+        }
+    }
+
+    fn take(
+        &mut self,
+        name: &str,
+        kind: &str,
+        [rows, width]: [usize; 2],
+    ) -> Result<Stored, ModelError> {
+        let (name, in_stack) = self.place(name, kind);
+        let tensor =
+            self.file.tensor(&name, rows * in_stack.map_or(1, |(_, count)| count), width)?;
+        self.taken.insert(name);
+        Ok(match in_stack {
+            Some((number, _)) => tensor.picked(rows, move |row| number * rows + row),
+            None => tensor,
+        })
     }
 }

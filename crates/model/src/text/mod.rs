@@ -1,5 +1,6 @@
 //! A language model's text: its tokenizer, its chat template, and how its tokens are picked.
 
+mod channels;
 mod decoder;
 mod defaults;
 mod history;
@@ -95,7 +96,7 @@ impl Text {
         let tool_template = tool_template.and_then(Result::ok);
         let calls = CallFormat::of(tool_template.as_ref().unwrap_or(&template));
         let marks = Marks::of(template.source());
-        let is_mark = |token| marks.is_some_and(|it| [it.open(), it.close()].contains(&token));
+        let is_mark = |token| marks.is_some_and(|it| it.uses(token));
         // A control token that marks a call or thinking has to be seen, to be read.
         let kinds = vocabulary.entries().map(|(token, kind)| match kind {
             Kind::Control if calls.uses(token) || is_mark(token) => Kind::Added,
@@ -154,10 +155,13 @@ impl Text {
     pub fn conversation(
         &self,
         messages: Vec<Value>,
-        tools: Vec<Value>,
+        mut tools: Vec<Value>,
         variables: Map<String, Value>,
         time_s: i64,
     ) -> Result<String, TextError> {
+        if channels::are_in(self.template.source()) {
+            tools.iter_mut().for_each(channels::describe);
+        }
         let of_tools = |it: &Value| it["role"] == "tool" || it["tool_calls"].is_array();
         let has_tools = !tools.is_empty() || messages.iter().any(of_tools);
         let render = |messages: Vec<Value>, tools: &[Value]| {

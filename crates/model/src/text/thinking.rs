@@ -1,20 +1,23 @@
 //! Tells what a reasoning model thinks from what it then answers.
 //!
 //! Invariants:
-//! - Thinking comes first, and once. A mark later in the answer is plain text.
+//! - Thinking comes first, and once. A mark later in the answer is plain text, unless it is of [`channels`].
 //! - What a [`Splitter`] gives out is, joined, the same however the text was cut.
 
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 
+use super::channels;
+
 /// What opens and what closes the thinking, in the templates that have any.
-const MARKS: [(&str, &str); 5] = [
+const MARKS: [(&str, &str); 6] = [
     ("<think>", "</think>"),
     ("[THINK]", "[/THINK]"),
     ("<seed:think>", "</seed:think>"),
     ("<thought>", "</thought>"),
     ("<|START_THINKING|>", "<|END_THINKING|>"),
+    (channels::THINKING, channels::END),
 ];
 /// Around a mark these belong to neither the thinking nor the answer.
 const BLANKS: [char; 4] = [' ', '\t', '\r', '\n'];
@@ -26,11 +29,23 @@ pub(super) const BLANKS_RULE: &str = r"/[ \t\r\n]*/";
 pub struct Marks(usize);
 
 impl Marks {
+    const CHANNELS: Self = Self(MARKS.len() - 1);
+
     /// Those that the `source` of a template names, if any.
     pub(super) fn of(source: &str) -> Option<Self> {
+        if channels::are_in(source) {
+            return Some(Self::CHANNELS);
+        }
         let is_named =
             |(open, close): &(&str, &str)| source.contains(open) || source.contains(close);
-        MARKS.iter().position(is_named).map(Self)
+        // Other templates end their turns as channels end thinking.
+        MARKS[..Self::CHANNELS.0].iter().position(is_named).map(Self)
+    }
+
+    /// Whether they are written with this token.
+    pub(super) fn uses(self, token: &str) -> bool {
+        [self.open(), self.close()].contains(&token)
+            || (self == Self::CHANNELS && channels::uses(token))
     }
 
     pub(super) fn open(self) -> &'static str {
@@ -64,6 +79,11 @@ pub enum Thinking {
 }
 
 impl Thinking {
+    /// Whether the answer comes in [`channels`].
+    pub(super) fn has_channels(self) -> bool {
+        matches!(self, Self::Optional(Marks::CHANNELS) | Self::Begun(Marks::CHANNELS))
+    }
+
     /// What follows the thinking in all that a model has `said`.
     pub fn answer_in(self, said: &str) -> String {
         Splitter::new(self).push(said, true).answer
@@ -74,6 +94,7 @@ impl Thinking {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Splitter {
     phase: Phase,
+    has_channels: bool,
     /// Blanks, and perhaps the start of a mark.
     held: String,
 }
@@ -111,7 +132,7 @@ impl Splitter {
             Thinking::Optional(marks) => Phase::Start { marks, has_begun: false },
             Thinking::Begun(marks) => Phase::Start { marks, has_begun: true },
         };
-        Self { phase, held: String::new() }
+        Self { phase, has_channels: thinking.has_channels(), held: String::new() }
     }
 
     /// Whether thinking has begun, and the answer has not.
@@ -154,6 +175,10 @@ impl Splitter {
                 let thought = held[..end].trim_end_matches(BLANKS);
                 split.thought += thought;
                 found.map_or((thought.len(), None), |at| (at + close.len(), Some(Phase::Closed)))
+            }
+            Phase::Answer if self.has_channels => {
+                split.answer = channels::take_words(&mut self.held, is_last);
+                return None;
             }
             Phase::Answer => {
                 split.answer = take(&mut self.held);

@@ -28,6 +28,7 @@ const GPT2: &str = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]
 const LLAMA3: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
 const QWEN2: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
 const TEKKEN: &str = r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+";
+const GPT4O: &str = r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+(?i:'s|'t|'re|'ve|'m|'ll|'d)?|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*(?i:'s|'t|'re|'ve|'m|'ll|'d)?|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+";
 
 /// GGUF's name for the splitter that has just this `pattern`, and that takes a piece which is a token
 /// without merging it if it `skips_merges`.
@@ -35,6 +36,8 @@ pub(crate) fn splitter_with(pattern: &str, skips_merges: bool) -> Option<&'stati
     match (pattern, skips_merges) {
         (LLAMA3, true) => Some("llama-bpe"),
         (QWEN2, false) => Some("qwen2"),
+        (TEKKEN, true) => Some("tekken"),
+        (GPT4O, true) => Some("gpt-4o"),
         _ => None,
     }
 }
@@ -122,8 +125,9 @@ fn assemble(vocabulary: &Vocabulary) -> tokenizers::Result<tokenizers::Tokenizer
                     let steps = vec![PreTokenizer::Digits(Digits::new(true)), split(GPT2)?];
                     (PreTokenizer::Sequence(Sequence::new(steps)), false)
                 }
-                "llama-bpe" | "llama3" | "llama-v3" => (split(LLAMA3)?, true),
+                "llama-bpe" | "llama3" | "llama-v3" | "falcon3" => (split(LLAMA3)?, true),
                 "dbrx" | "smaug-bpe" => (split(LLAMA3)?, false),
+                "gpt-4o" => (split(GPT4O)?, true),
                 "tekken" => (split(TEKKEN)?, true),
                 name if QWEN_SPLITTERS.contains(&name) => (split(QWEN2)?, false),
                 _ => return Err(format!("its way of splitting text, `{name}`, is unknown").into()),

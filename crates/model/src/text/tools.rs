@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{
-    Decoder, Template,
+    Decoder, Template, channels,
     decoder::Words,
     thinking::{BLANKS_RULE, Splitter, Thinking},
 };
@@ -89,6 +89,11 @@ impl Tool {
 impl CallFormat {
     /// That of `template`.
     pub fn of(template: &Template) -> Self {
+        // Its template writes a call's header in another order than the model does.
+        if channels::are_in(template.source()) {
+            let [open, middle] = channels::CALL.map(String::from);
+            return Self { open, middle, between: None, close: String::new(), is_native: true };
+        }
         let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
         Self::probe(template).unwrap_or(Self {
             open: open.into(),
@@ -173,14 +178,18 @@ impl CallFormat {
         }
         let quote = |text: &str| Value::from(text).to_string();
         let is_free = !must_call && schema.is_none();
-        let mut rules = vec![format!("TEXT: /(?s:.*)/\nBLANKS: {BLANKS_RULE}\nGAP: {GAP_RULE}")];
+        let (gap, header) = match thinking.has_channels() {
+            true => (quote(channels::NEXT), quote(channels::FINAL)),
+            false => (GAP_RULE.into(), String::new()),
+        };
+        let mut rules = vec![format!("TEXT: /(?s:.*)/\nBLANKS: {BLANKS_RULE}\nGAP: {gap}")];
         // The answers that begin at once, and those that follow thinking.
         let (mut first, mut later) = (Vec::new(), Vec::new());
         if is_free {
             first.push("TEXT");
             later.push("TEXT");
         } else if let Some(schema) = schema.as_ref().filter(|_| !must_call) {
-            rules.push(format!("json: {}", json_rule(schema, true)));
+            rules.push(format!("json: {header} {}", json_rule(schema, true)));
             first.push("json");
             later.push("GAP? json");
         }

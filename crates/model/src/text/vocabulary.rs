@@ -34,7 +34,7 @@ pub(super) const QWEN_SPLITTERS: [&str; 2] = ["qwen2", "deepseek-r1-qwen"];
 const ENDS: &str = "<|im_end|> <|eot_id|> <|eom_id|> <|end_of_text|> <|endoftext|> <|end|> <end_of_turn> \
     <eos> <EOT> _<EOT> [EOT] [EOS] <end_of_utterance> <turn|> <｜end▁of▁sentence｜> \
     <|fim_pad|> <fim-pad> <fim_pad> <PAD> [PAD] <|fim_repo|> <|repo_name|> <fim-repo> <REPO> <reponame> \
-    <|file_sep|>";
+    <|file_sep|> <|return|> <|call|>";
 /// This is one only as a control token. Qwen and Gemma have it as a tag of HTML.
 const END_OR_TAG: &str = "</s>";
 
@@ -177,7 +177,11 @@ impl<'a> Vocabulary<'a> {
         for name in END_KEYS.split(' ') {
             ends.extend(id(name)?.filter(|it| !ends.contains(it)));
         }
-        let spellings: HashSet<_> = ENDS.split(' ').collect();
+        let mut spellings: HashSet<_> = ENDS.split(' ').collect();
+        // A model that speaks in channels ends only its thinking so.
+        if tokens.iter().any(|token| token == "<|return|>") {
+            spellings.remove("<|end|>");
+        }
         for ((id, token), kind) in (0..).zip(&tokens).zip(&mut kinds) {
             if spellings.contains(&**token) || (token == END_OR_TAG && *kind == Kind::Control) {
                 *kind = Kind::Control;

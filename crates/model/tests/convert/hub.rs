@@ -145,7 +145,7 @@ fn what_is_not_understood_is_refused_by_name() {
     for (file, key, value, why) in [
         ("config.json", "model_type", json!("gemma3_text"), "`gemma3_text` model is not a llama"),
         ("config.json", "hidden_act", json!("gelu"), "`hidden_act`"),
-        ("config.json", "rope_scaling", json!({"type": "yarn", "factor": 4}), "`yarn`"),
+        ("config.json", "rope_scaling", json!({"type": "dynamic", "factor": 4}), "`dynamic`"),
         ("config.json", "quantization_config", json!({}), "`quantization_config`"),
         ("config.json", "hidden_size", json!(-1), "config.json cannot be read"),
         ("config.json", "head_dim", json!(48), "of shape"),

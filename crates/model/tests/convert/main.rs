@@ -1,5 +1,6 @@
 //! Conversion to the integer arithmetic, and its files.
 
+mod families;
 mod hub;
 
 use hearthmesh_exact::{Precision, Rows, Values, definition};

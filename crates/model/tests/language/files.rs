@@ -69,8 +69,8 @@ fn a_file_that_cannot_be_served_is_refused_with_the_reason() {
     type Change = fn(&mut Gguf);
     let changes: [(Change, &str); 8] = [
         (|it| it.metadata.set_text("general.architecture", "mamba"), "`mamba`"),
-        (|it| it.metadata.set_integer("llama.expert_count", 8), "mixture of experts"),
-        (|it| it.metadata.set_text("llama.rope.scaling.type", "yarn"), "YaRN"),
+        (|it| it.metadata.set_integer("llama.expert_count", 8), "llama.expert_used_count"),
+        (|it| it.metadata.set_text("llama.rope.scaling.type", "longrope"), "rope.scaling.type"),
         (|it| it.metadata.set_integer("llama.block_count", 1 << 31), "llama.block_count"),
         (|it| it.metadata.set_integer("llama.block_count", 1 << 20), "no tensor `blk.16."),
         (|it| it.metadata.set_integer("llama.feed_forward_length", 64), "128 by 128"),

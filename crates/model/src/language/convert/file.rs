@@ -1,7 +1,7 @@
 //! A converted model's files: GGUF, one for each stage and one for the ends.
 //!
-//! Each keeps the source's metadata and the gains of its norms. In place of matrices it has
-//! projections, such as `blk.0.qkv`, and each of those is these tensors:
+//! Each keeps the source's metadata, its sinks and the gains of its norms. In place of matrices it has
+//! projections, such as `blk.0.qkv` or an expert's `blk.0.down.7`, and each of those is these tensors:
 //!
 //! | after the name | what it is |
 //! | --- | --- |
@@ -13,12 +13,12 @@
 //! Invariant: the file may be damaged or hostile. What a reader gives has passed its `check`, and was
 //! made of every tensor in the file.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, f32::consts::LOG2_E};
 
 use bytemuck::cast_vec;
 use hearthmesh_exact::{
-    self as exact, BLOCK, GROUP, Group, Head, HeadNorms, InvalidWeights, Layer, Matrix, Precision,
-    Projection, Rotary, Rows, Shape, Stage, Values,
+    self as exact, BLOCK, FeedForward, GROUP, Group, Head, HeadNorms, InvalidWeights, Layer,
+    Matrix, Precision, Projection, Rotary, Router, Rows, Shape, Stage, Values,
 };
 
 use super::{Weights, projection::tamed};
@@ -27,6 +27,7 @@ use crate::{
     language::{
         Activation, Architecture, Chain, Gguf, Operator, Quantisation, Stored,
         family::ROTARY_FACTORS,
+        layer::{ROUTER, SINKS},
     },
 };
 
@@ -44,9 +45,11 @@ pub(super) const HEAD: &str = "head";
 const EMBEDDING_VALUES: &str = "embedding.values.bytes";
 const EMBEDDING_SCALES: &str = "embedding.scales.bytes";
 
-/// One of a layer's four projections.
+/// One of a layer's projections.
 pub(super) struct Fused {
     pub name: &'static str,
+    /// Whose it is, if an expert's.
+    pub expert: Option<usize>,
     /// The source's matrices that it holds, each with its number of rows.
     pub parts: Vec<(&'static str, usize)>,
     pub columns: usize,
@@ -54,17 +57,51 @@ pub(super) struct Fused {
 
 impl Fused {
     /// In the order in which a layer uses them.
-    pub fn all(model: &Architecture) -> [Self; 4] {
-        let Architecture { width, hidden, .. } = *model;
+    pub fn all(model: &Architecture) -> impl Iterator<Item = Self> {
+        let feed_forwards = Self::feed_forwards(model).flatten();
+        Self::attention(model).into_iter().chain(Self::router(model)).chain(feed_forwards)
+    }
+
+    fn attention(model: &Architecture) -> [Self; 2] {
         let [queries, keys] = [model.heads, model.kv_heads].map(|heads| heads * model.head_size);
         let qkv = vec![("attn_q", queries), ("attn_k", keys), ("attn_v", keys)];
+        let output = vec![("attn_output", model.width)];
+        [
+            Self { name: "qkv", expert: None, parts: qkv, columns: model.width },
+            Self { name: "output", expert: None, parts: output, columns: queries },
+        ]
+    }
+
+    fn router(model: &Architecture) -> Option<Self> {
+        let parts = vec![(ROUTER, model.experts?.count)];
+        Some(Self { name: "router", expert: None, parts, columns: model.width })
+    }
+
+    fn feed_forwards(model: &Architecture) -> impl Iterator<Item = [Self; 2]> {
+        let numbers = 0..model.experts.map_or(1, |experts| experts.count);
+        numbers.map(|number| Self::feed_forward(model, model.experts.map(|_| number)))
+    }
+
+    pub fn feed_forward(model: &Architecture, expert: Option<usize>) -> [Self; 2] {
+        let Architecture { width, hidden, .. } = *model;
         let gate_up = vec![("ffn_gate", hidden), ("ffn_up", hidden)];
         [
-            Self { name: "qkv", parts: qkv, columns: width },
-            Self { name: "output", parts: vec![("attn_output", width)], columns: queries },
-            Self { name: "gate_up", parts: gate_up, columns: width },
-            Self { name: "down", parts: vec![("ffn_down", width)], columns: hidden },
+            Self { name: "gate_up", expert, parts: gate_up, columns: width },
+            Self { name: "down", expert, parts: vec![("ffn_down", width)], columns: hidden },
         ]
+    }
+
+    /// Its name in a file's layer number `index`.
+    pub fn name_in(&self, index: usize) -> String {
+        self.part_in(index, self.name)
+    }
+
+    /// The same for one of its parts.
+    pub fn part_in(&self, index: usize, part: &str) -> String {
+        match self.expert {
+            Some(number) => format!("blk.{index}.{part}.{number}"),
+            None => format!("blk.{index}.{part}"),
+        }
     }
 
     pub fn rows(&self) -> usize {
@@ -88,7 +125,7 @@ pub(super) fn begin(original: &Gguf, weights: Weights) -> Gguf {
 
 /// Whether a tensor has the same name and meaning in both kinds of file.
 pub(super) fn is_kept(name: &str) -> bool {
-    name.ends_with("_norm.weight") || name == ROTARY_FACTORS
+    name.ends_with("_norm.weight") || name.ends_with("_sinks.weight") || name == ROTARY_FACTORS
 }
 
 pub(super) fn put_vector(file: &mut Gguf, name: String, values: &[f32]) {
@@ -138,6 +175,7 @@ pub fn read_stage(file: &Gguf) -> Result<Stage, ModelError> {
         activation: match model.activation {
             Activation::Silu => exact::Activation::Silu,
             Activation::Gelu => exact::Activation::Gelu,
+            Activation::Clamped => exact::Activation::Clamped,
         },
     };
     let layers = (0..model.layers.len()).map(|index| reader.layer(index));
@@ -238,30 +276,45 @@ impl<'a> Reader<'a> {
 
     fn layer(&mut self, index: usize) -> Result<Layer, ModelError> {
         let model = self.model.clone();
-        let [qkv, output, gate_up, down] = Fused::all(&model)
-            .map(|it| self.projection(&format!("blk.{index}.{}", it.name), it.rows(), it.columns));
-        let name = |norm: &str| format!("blk.{index}.{norm}.weight");
+        let name = |vector: &str| format!("blk.{index}.{vector}.weight");
+        let mut take = |fused: Fused, norm: Option<&str>| {
+            let projection = self.projection(&fused.name_in(index), fused.rows(), fused.columns)?;
+            match norm {
+                Some(norm) => self.after_norm(projection, &name(norm)),
+                None => Ok(projection),
+            }
+        };
+        let ([qkv, output], second_norm) = (Fused::attention(&model), model.feed_forward_norm());
+        let (query_key_value, attention_output) =
+            (take(qkv, Some("attn_norm"))?, take(output, None)?);
+        let router = Fused::router(&model).map(|it| take(it, Some(second_norm))).transpose()?;
+        let mut feed_forwards = Vec::new();
+        for [gate_up, down] in Fused::feed_forwards(&model) {
+            let gate_up = take(gate_up, Some(second_norm))?;
+            feed_forwards.push(FeedForward { gate_up, down: take(down, None)? });
+        }
+
+        let sinks = model.has_sinks.then(|| self.vector(&name(SINKS), model.heads)).transpose()?;
         let mut optional = |norm: &str, size| {
-            let gains = has_norm(model.layer, norm).then(|| self.vector(&name(norm), size));
-            gains.transpose().map(|it| it.map(tamed))
+            // gpt-oss gives its second norm the name that Gemma has for the one after attention.
+            let is_there = has_norm(model.layer, norm) && norm != second_norm;
+            is_there.then(|| self.vector(&name(norm), size).map(tamed)).transpose()
         };
         let query = optional("attn_q_norm", model.head_size)?;
         let key = optional("attn_k_norm", model.head_size)?;
         let attention = model.attention(model.layers.start + index);
+        let chosen = model.experts.unwrap_or_default().chosen;
         Ok(Layer {
             head_norms: query.zip(key).map(|(query, key)| HeadNorms { query, key }),
             attention_norm: optional("post_attention_norm", model.width)?,
             down_norm: optional("post_ffw_norm", model.width)?,
-            query_key_value: self.after_norm(qkv?, &name("attn_norm"))?,
+            query_key_value,
             rotary: Rotary { frequencies: attention.frequencies.clone() },
             window: attention.window,
-            attention_output: output?,
-            sinks: None,
-            router: None,
-            feed_forwards: vec![exact::FeedForward {
-                gate_up: self.after_norm(gate_up?, &name("ffn_norm"))?,
-                down: down?,
-            }],
+            sinks: sinks.map(|sinks| tamed(sinks.into_iter().map(|sink| sink * LOG2_E))),
+            attention_output,
+            router: router.map(|projection| Router { projection, chosen }),
+            feed_forwards,
         })
     }
 
@@ -297,7 +350,7 @@ fn has_norm(chain: Chain, norm: &str) -> bool {
         Operator::Norm(name) | Operator::HeadNorm(name) => *name == norm,
         Operator::Attend(chains) => chains.iter().any(|chain| has_norm(chain, norm)),
         Operator::Gate(chains) => chains.iter().any(|chain| has_norm(chain, norm)),
-        Operator::Residual(chain) => has_norm(chain, norm),
+        Operator::Residual(chain) | Operator::Experts(chain) => has_norm(chain, norm),
         Operator::Product(_) | Operator::Rotate => false,
     })
 }

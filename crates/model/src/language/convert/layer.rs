@@ -1,16 +1,20 @@
-//! One layer's matrices become its four projections.
+//! One layer's matrices become its projections.
 
-use hearthmesh_exact::Projection;
+use hearthmesh_exact::{Precision, Projection};
 
 use super::{
     Options, Technique, Weights,
+    experts::Margins,
     file::{self, Fused},
-    observe::Seen,
+    observe::{Inputs, Seen},
     projection::{self, Plan, tamed},
 };
 use crate::{
     ModelError,
-    language::{Architecture, Gguf, LayerWeights, Layers, Pairing},
+    language::{
+        Architecture, Gguf, LayerWeights, Layers, Operator, Pairing,
+        layer::{GATE, ROUTER},
+    },
 };
 
 /// No query or key is scaled by more than this, either way.
@@ -35,7 +39,8 @@ pub(super) fn convert(
     index: usize,
 ) -> Result<(), ModelError> {
     let (model, weights) = (source.architecture(), &source.layers[0]);
-    for fused in Fused::all(model) {
+    let convert = |fused: &Fused, inputs: &Inputs| {
+        let weights = fused.expert.map_or(weights, |number| &weights.experts[number]);
         let (mut values, mut biases) = (Vec::new(), Vec::new());
         for &(part, rows) in &fused.parts {
             let mut matrix = weights.matrices[part].0.to_f32();
@@ -45,17 +50,37 @@ pub(super) fn convert(
             values.append(&mut matrix);
             biases.append(&mut bias);
         }
-        let inputs = &seen.inputs[fused.parts[0].0];
-        let name = format!("blk.{}.{}", model.layers.start, fused.name);
-        let mut projection =
-            projection::convert(&name, values, inputs, &Plan::new(inputs, wanted, options))?;
-        projection.biases = biases.iter().any(|it| *it != 0.0).then(|| tamed(biases));
+        let mut plan = Plan::new(inputs, wanted, options);
+        // A router is tiny, and its errors send rows to other experts.
+        if fused.parts[0].0 == ROUTER {
+            (plan.weights, plan.precision) = (Weights::W8, Precision::TwoBytes);
+        }
+        let projection =
+            projection::convert(&fused.name_in(model.layers.start), values, inputs, &plan)?;
+        let biases = biases.iter().any(|it| *it != 0.0).then(|| tamed(biases));
+        Ok::<_, ModelError>(Projection { biases, ..projection })
+    };
+    for fused in Fused::all(model).take_while(|it| it.expert.is_none()) {
+        let mut projection = convert(&fused, &seen.inputs[fused.parts[0].0])?;
         if fused.name == "qkv" && options.uses(Technique::Balance) {
             balance(model, weights, seen, &mut projection, |name, gains| {
                 file::put_vector(to, format!("blk.{index}.{name}.weight"), gains);
             });
         }
-        file::put_projection(to, &format!("blk.{index}.{}", fused.name), projection);
+        file::put_projection(to, &fused.name_in(index), projection);
+    }
+
+    let Some(experts) = model.experts else { return Ok(()) };
+    let routed = &seen.inputs[ROUTER];
+    let logits = source.run_part(weights, &[Operator::Product(ROUTER)], routed.values.clone());
+    let margins = Margins::of(&logits, experts);
+    for (number, expert) in weights.experts.iter().enumerate() {
+        let rows = margins.inputs_for(number, routed);
+        let values = source.run_part(expert, &[GATE], rows.values.clone());
+        let inputs = [rows, Inputs { width: model.hidden, values }];
+        for (fused, inputs) in Fused::feed_forward(model, Some(number)).iter().zip(&inputs) {
+            file::put_projection(to, &fused.name_in(index), convert(fused, inputs)?);
+        }
     }
     Ok(())
 }

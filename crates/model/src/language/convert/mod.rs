@@ -8,6 +8,7 @@
 //! - No more than one matrix is in memory as `f32`, and no more than one stage as integers.
 //! - To [`Weights::W8`], a source gives the same bytes on every machine.
 
+mod experts;
 mod feedback;
 mod file;
 mod hub;

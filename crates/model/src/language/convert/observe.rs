@@ -6,11 +6,13 @@ use rayon::prelude::*;
 
 use crate::{
     Matrix,
-    language::{Cache, Exact, Layers, Machine, Op, reference::mean_squares},
+    language::{Cache, Exact, Layers, Machine, Op, layer::ROUTER, reference::mean_squares},
 };
 
 /// The first matrix of each projection. The others are given the same rows.
 const WATCHED: [&str; 4] = ["attn_q", "attn_output", "ffn_gate", "ffn_down"];
+/// What experts are given is [worked out](super::experts) from what their router was.
+const WATCHED_WITH_EXPERTS: [&str; 3] = ["attn_q", "attn_output", ROUTER];
 
 /// The rows that a matrix was multiplied with.
 pub(super) struct Inputs {
@@ -29,12 +31,15 @@ pub(super) struct Seen {
     pub keys: Vec<f32>,
     /// The cache is shown keys and then values.
     awaits_keys: bool,
+    watched: &'static [&'static str],
 }
 
 /// Takes each of `sessions` through `layer`, which is one.
 pub(super) fn run(layer: &Layers, sessions: &mut [Matrix]) -> Seen {
+    let watched: &[_] =
+        if layer.architecture().experts.is_some() { &WATCHED_WITH_EXPERTS } else { &WATCHED };
     let observe = |rows: &mut Matrix| {
-        let mut seen = Seen::default();
+        let mut seen = Seen { watched, ..Seen::default() };
         *rows = layer.forward(rows, &mut Cache::default(), &mut seen);
         seen
     };
@@ -60,7 +65,7 @@ impl Seen {
 impl Machine for Seen {
     fn alter(&mut self, result: Op, values: &mut [f32]) {
         match result {
-            Op::Operand(_, name) if WATCHED.contains(&name) => self.note(name, values),
+            Op::Operand(_, name) if self.watched.contains(&name) => self.note(name, values),
             Op::Queries => {
                 self.queries.extend_from_slice(values);
                 self.awaits_keys = true;

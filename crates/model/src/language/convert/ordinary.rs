@@ -42,12 +42,12 @@ pub fn ordinary(converted: &Gguf, quantisation: Quantisation) -> Result<Gguf, Mo
     read_stage(converted)?;
     for index in 0..model.layers.len() {
         for fused in Fused::all(&model) {
-            let name = format!("blk.{index}.{}", fused.name);
+            let name = fused.name_in(index);
             let projection = reader.projection(&name, fused.rows(), fused.columns)?;
             let (mut values, mut biases) = (matrix_of(&projection), projection.biases);
             let mut first = 0;
-            for (part, rows) in fused.parts {
-                let name = format!("blk.{index}.{part}");
+            for (part, rows) in fused.parts.iter().copied() {
+                let name = fused.part_in(index, part);
                 let values = &mut values[first * fused.columns..][..rows * fused.columns];
                 reorder_pairs(&model, part, values, rows, Order::Source);
                 put_matrix(&mut result, &name, values, fused.columns);

@@ -6,28 +6,36 @@
 //! Invariant: a file is computed as all of its keys say. One with a key that is neither read nor
 //! known to be harmless is refused.
 
+mod experts;
 mod gemma3;
+mod gpt_oss;
 mod llama;
+mod mistral3;
 mod qwen;
+pub(super) mod yarn;
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range};
 
 use bytemuck::{bytes_of, cast_slice};
 
+pub use self::experts::Experts;
 use super::{
     gguf::{Gguf, Metadata},
-    layer::{ATTENTION, Chain, FEED_FORWARD},
+    layer::{ATTENTION, Chain, FEED_FORWARD, Operator},
 };
 use crate::{Class, ModelError, Seal, WIDTH_MIN};
 
 type Depart = fn(&mut Architecture, &Keys) -> Result<(), ModelError>;
 
 /// By GGUF's names for them.
-const FAMILIES: [(&str, Depart); 4] = [
+const FAMILIES: [(&str, Depart); 7] = [
     ("llama", llama::depart),
     ("qwen2", qwen::depart),
     ("qwen3", qwen::depart),
+    ("qwen3moe", qwen::depart),
     ("gemma3", gemma3::depart),
+    ("mistral3", mistral3::depart),
+    (gpt_oss::NAME, gpt_oss::depart),
 ];
 
 /// In a stage's file: the number that its first layer has in the whole model, and how many that has.
@@ -41,12 +49,13 @@ const OTHERS_KEYS: [&str; 7] =
     ["general.", "quantize.", "training.", "mradermacher.", "split.", "tokenizer.", "hearthmesh."];
 /// These of a family's keys say what its tensors show, or matter only to layers that it does not have.
 /// A converter copies them from any configuration that names them.
-const HARMLESS: [&str; 10] = [
+const HARMLESS: [&str; 11] = [
     "vocab_size",
     "attention.layer_norm_epsilon",
     "expert_gating_func",
     "expert_group_count",
     "expert_group_used_count",
+    "expert_shared_feed_forward_length",
     "rope.freq_base_swa",
     "tensor_data_layout",
     "expert_used_count",
@@ -69,8 +78,12 @@ pub struct Architecture {
     pub context_length: usize,
     /// The values in a row.
     pub width: usize,
-    /// The values inside the feed-forward block.
+    /// The values inside the feed-forward block, or inside one expert.
     pub hidden: usize,
+    /// If it is a mixture of them.
+    pub experts: Option<Experts>,
+    /// Whether each head's softmax has a further score, which is learned and takes weight from all rows.
+    pub has_sinks: bool,
     /// Heads of queries.
     pub heads: usize,
     /// Heads of keys and values. Each serves a run of neighbouring heads of queries.
@@ -100,6 +113,9 @@ pub enum Activation {
     Silu,
     /// GELU, in its approximation by `tanh`.
     Gelu,
+    /// `x / (1 + exp(-1.702 x))` of a gate that is held below 7. What it multiplies is held to 7 in size,
+    /// and then has 1 added.
+    Clamped,
 }
 
 /// The pairs that a position rotates.
@@ -146,6 +162,8 @@ impl Architecture {
             context_length,
             width,
             hidden,
+            experts: None,
+            has_sinks: false,
             heads: 0,
             kv_heads: 0,
             head_size: 0,
@@ -165,12 +183,17 @@ impl Architecture {
         let family = file.metadata.text("general.architecture").unwrap_or("unnamed");
         let Some((_, depart)) = FAMILIES.iter().find(|(name, _)| *name == family) else {
             let served = FAMILIES.map(|(name, _)| name).join(", ");
-            let why = format!("it is a `{family}` model; {served} are served, none with experts");
+            let why = format!("it is a `{family}` model; {served} are served");
             return Err(ModelError::Unsupported(why));
         };
         let keys = Keys { metadata: &file.metadata, family, read: RefCell::default() };
         let mut architecture = Self::common(file, &keys)?;
         depart(&mut architecture, &keys)?;
+        if experts::are_named(&keys) && architecture.experts.is_none() {
+            let why =
+                format!("it is a mixture of experts, and no `{family}` of that kind is served");
+            return Err(ModelError::Unsupported(why));
+        }
         keys.refuse_the_rest()?;
         Ok(architecture)
     }
@@ -179,7 +202,9 @@ impl Architecture {
     pub(super) fn assert_intact(&self) {
         let (period, local) = self.local.as_ref().map_or((0, &self.global), |it| (it.0, &it.1));
         let scales = [self.epsilon, self.attention_scale, self.embedding_scale];
-        let shape = [self.width, self.hidden, self.heads, self.kv_heads, self.head_size];
+        let Experts { count, chosen } = self.experts.unwrap_or_default();
+        let shape =
+            [self.width, self.hidden, self.heads, self.kv_heads, self.head_size, count, chosen];
         let choices = [self.layers.start, period, self.activation as usize, self.pairing as usize];
         let windows = [self.global.window, local.window].map(|it| it.unwrap_or(0));
         let rotary = [&self.global, local].into_iter().flat_map(|it| {
@@ -197,6 +222,14 @@ impl Architecture {
     /// The coarse classes that its volunteers may have.
     pub fn classes(&self) -> &'static [Class] {
         if self.attends() { &Class::LANGUAGE } else { &Class::ALL }
+    }
+
+    /// The name of the norm before the feed-forward block or the experts.
+    pub(super) fn feed_forward_norm(&self) -> &'static str {
+        match self.layer {
+            [.., Operator::Residual([Operator::Norm(name), ..])] => name,
+            _ => unreachable!("every branch begins with a norm"),
+        }
     }
 
     /// How `layer` attends, by its number in the whole model.
@@ -218,15 +251,19 @@ impl Architecture {
         }
         let scaling = keys.text("rope.scaling.type").unwrap_or("linear");
         let differs = |key, usual: usize| keys.number(key).is_some_and(|it| it != usual as f64);
+        // Gemma's layers with windows would need a scale of their own.
+        let is_yarn = scaling == "yarn" && keys.family != "gemma3";
         let refusals = [
-            (keys.number("expert_count") > Some(1.0), "is a mixture of experts"),
             (differs("attention.value_length", head_size), "has keys and values of two sizes"),
             (differs("rope.dimension_count", head_size), "rotates only a part of each head"),
             (differs("attn_logit_softcapping", 0), "caps its attention scores"),
             (differs("final_logit_softcapping", 0), "caps its logits"),
             (differs("attention.causal", 1), "lets rows see later ones (`attention.causal`)"),
-            (differs("rope.scaling.attn_factor", 1), "has a `rope.scaling.attn_factor`"),
-            (!["none", "linear"].contains(&scaling), "scales positions by YaRN or the like"),
+            (
+                !is_yarn && differs("rope.scaling.attn_factor", 1),
+                "has a `rope.scaling.attn_factor`",
+            ),
+            (!is_yarn && !["none", "linear"].contains(&scaling), "has another `rope.scaling.type`"),
             (
                 file.metadata.integer("split.count") > Some(1),
                 "is one file of several; join them with `llama-gguf-split --merge`",
@@ -247,8 +284,16 @@ impl Architecture {
             }
             _ => 1.0,
         };
-        frequencies.iter_mut().for_each(|frequency| *frequency /= stretch);
-        global.scaling.fill(stretch as f32);
+        let (divisors, sharpening) = if is_yarn {
+            (
+                yarn::divisors(keys, stretch, global.base, head_size / 2)?,
+                yarn::sharpening(keys, stretch)?,
+            )
+        } else {
+            (vec![stretch; head_size / 2], 1.0)
+        };
+        frequencies.iter_mut().zip(&divisors).for_each(|(frequency, by)| *frequency /= by);
+        global.scaling = divisors.into_iter().map(|it| it as f32).collect();
         if file.tensors.contains_key(ROTARY_FACTORS) {
             let factors = file.tensor(ROTARY_FACTORS, 1, head_size / 2)?.to_f32();
             global.scaling.iter_mut().zip(&factors).for_each(|(it, factor)| *it *= factor);
@@ -270,7 +315,7 @@ impl Architecture {
             kv_heads,
             head_size,
             epsilon: keys.positive_or("attention.layer_norm_rms_epsilon", 1e-6)? as f32,
-            attention_scale: (head_size as f32).sqrt().recip(),
+            attention_scale: (head_size as f32).sqrt().recip() * sharpening,
             global,
             ..Self::usual(keys.family, width, hidden, context)
         })

@@ -1,8 +1,13 @@
 //! A tensor as a GGUF file stores it.
 //!
-//! Invariant: a [`Stored`] has exactly the bytes that its shape calls for, and at least one value.
+//! Invariant: a [`Stored`] has exactly the bytes that its shape calls for, unless it is [computed](Stored::computed),
+//! and at least one value.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    panic::RefUnwindSafe,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 
@@ -24,6 +29,18 @@ pub struct Stored {
     /// Innermost first, as in ggml.
     dimensions: Vec<u64>,
     bytes: Sealed,
+    /// With this, there are no `bytes`.
+    computed: Option<Arc<Computed>>,
+}
+
+/// Writes the values of the row with that number.
+type WriteRow = dyn Fn(usize, &mut [f32]) + Send + Sync + RefUnwindSafe;
+
+/// Rows that are made whenever they are read.
+struct Computed {
+    row: Box<WriteRow>,
+    /// All of them, if anybody has asked for bytes.
+    whole: OnceLock<Bytes>,
 }
 
 /// A tensor's line in the header.
@@ -69,7 +86,7 @@ impl Entry {
             return Err(ModelError::Damaged(why));
         }
         let bytes = Sealed::unchecked(file.slice(from as usize..(from + size) as usize));
-        Ok((name, Stored { quantisation, dimensions, bytes }))
+        Ok((name, Stored { quantisation, dimensions, bytes, computed: None }))
     }
 }
 
@@ -80,14 +97,45 @@ impl Stored {
     /// Rows of `width` plain bytes.
     pub(crate) fn of_bytes(bytes: Vec<u8>, width: usize) -> Self {
         let dimensions = vec![width as u64, (bytes.len() / width) as u64];
-        Self { quantisation: Quantisation::I8, dimensions, bytes: Sealed::new(bytes.into()) }
+        Self {
+            quantisation: Quantisation::I8,
+            dimensions,
+            bytes: Sealed::new(bytes.into()),
+            computed: None,
+        }
     }
 
     /// Whole rows of `width` floats, in a mapped file of another format.
     pub(crate) fn unchecked(bytes: Bytes, width: usize, quantisation: Quantisation) -> Self {
         let rows = bytes.len() / quantisation.block_bytes() / width;
         let dimensions = vec![width as u64, rows as u64];
-        Self { quantisation, dimensions, bytes: Sealed::unchecked(bytes) }
+        Self { quantisation, dimensions, bytes: Sealed::unchecked(bytes), computed: None }
+    }
+
+    /// So many `rows` of `F32`, which take no memory: `row` writes each whenever it is read.
+    pub(crate) fn computed(
+        rows: usize,
+        width: usize,
+        row: impl Fn(usize, &mut [f32]) + Send + Sync + RefUnwindSafe + 'static,
+    ) -> Self {
+        Self {
+            quantisation: Quantisation::F32,
+            dimensions: vec![width as u64, rows as u64],
+            bytes: Sealed::unchecked(Bytes::new()),
+            computed: Some(Arc::new(Computed { row: Box::new(row), whole: OnceLock::new() })),
+        }
+    }
+
+    /// A view of so many `rows`, each of which is this one's row that `source` names.
+    pub(crate) fn picked(
+        &self,
+        rows: usize,
+        source: impl Fn(usize) -> usize + Send + Sync + RefUnwindSafe + 'static,
+    ) -> Self {
+        let whole = self.clone();
+        Self::computed(rows, self.width(), move |row, to| {
+            whole.dequantise(source(row)..source(row) + 1, to);
+        })
     }
 
     /// A copy of its plain bytes, if it is of those. Panics if they are damaged.
@@ -123,7 +171,7 @@ impl Stored {
         };
         let rows = values.len() / width;
         let dimensions = [width as u64, rows as u64][..rows.min(2)].into();
-        Self { quantisation, dimensions, bytes: Sealed::new(bytes) }
+        Self { quantisation, dimensions, bytes: Sealed::new(bytes), computed: None }
     }
 
     /// From now on its values are checked whenever they are read.
@@ -155,7 +203,10 @@ impl Stored {
 
     /// The blocks, unchecked. In a pool's files they are aligned to 32 bytes.
     pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+        match &self.computed {
+            Some(it) => it.whole.get_or_init(|| encode(&self.to_f32(), Element::F32).into()),
+            None => &self.bytes,
+        }
     }
 
     /// All values.
@@ -168,6 +219,11 @@ impl Stored {
     /// Writes the values of `rows` to `to`, which must have just that size. Panics if they are damaged.
     pub fn dequantise(&self, rows: Range<usize>, to: &mut [f32]) {
         assert_eq!(to.len(), rows.len() * self.width());
+        if let Some(computed) = &self.computed {
+            return rows
+                .zip(to.chunks_mut(self.width()))
+                .for_each(|(row, to)| (computed.row)(row, to));
+        }
         let each = self.bytes.len() / self.rows();
         let blocks = rows.start * each..rows.end * each;
         VECTORS.dispatch(Unpack(self.quantisation, &self.bytes[blocks.clone()], to));

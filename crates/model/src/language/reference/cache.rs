@@ -90,6 +90,7 @@ impl Cached {
         &self,
         model: &Architecture,
         how: &Attention,
+        sinks: Option<&[f32]>,
         start: usize,
         queries: &mut [f32],
         machine: &mut dyn Machine,
@@ -116,11 +117,21 @@ impl Cached {
                 let row = &mut row[first - from..position + 1 - from];
                 row.iter_mut().for_each(|score| *score *= attention_scale);
                 machine.alter(Op::Scores { position, first }, row);
-                softmax(row);
+                match sinks {
+                    Some(sinks) => softmax_beside(sinks[head * group + index % group], row),
+                    None => softmax(row),
+                }
                 machine.alter(Op::Attention, row);
             }
             let values: Vec<_> = values.iter().map(|channel| &channel[lanes.clone()]).collect();
             multiply(&mut own, &scores.iter().collect::<Vec<_>>(), &values);
         }
     }
+}
+
+/// A softmax in which a `sink` takes its share of the weight.
+fn softmax_beside(sink: f32, scores: &mut [f32]) {
+    let mut all = [&*scores, &[sink]].concat();
+    softmax(&mut all);
+    scores.copy_from_slice(&all[..scores.len()]);
 }

@@ -12,6 +12,7 @@ mod cache;
 mod machine;
 mod operators;
 mod product;
+mod routing;
 
 use std::{iter::once, ops::Range};
 
@@ -20,15 +21,16 @@ pub use self::{
     machine::{Exact, Machine, Op, Threads},
     operators::{activate, softmax},
 };
-use self::{cache::Cached, machine::share};
+use self::{cache::Cached, machine::share, operators::CLAMP};
 pub(super) use self::{
     operators::{canonise, combine, mean_squares},
     product::project,
+    routing::ranked,
 };
 use super::{
-    family::{Architecture, Attention, Pairing},
+    family::{Activation, Architecture, Attention, Pairing},
     gguf::{Gguf, Stored},
-    layer::{Chain, Operator},
+    layer::{Chain, Operator, ROUTER, SINKS},
     weights::LayerWeights,
 };
 use crate::{Matrix, ModelError};
@@ -69,8 +71,15 @@ impl Layers {
 
     /// How many weights their matrices have.
     pub fn weights(&self) -> usize {
-        let matrices = self.layers.iter().flat_map(|layer| layer.matrices.values());
-        matrices.map(|(matrix, _)| matrix.rows() * matrix.width()).sum()
+        self.layers.iter().map(LayerWeights::count).sum()
+    }
+
+    /// What `chain`, which neither rotates nor attends, makes of the rows `x` with these `weights`.
+    pub(super) fn run_part(&self, weights: &LayerWeights, chain: Chain, x: Vec<f32>) -> Vec<f32> {
+        let (model, machine, turns) = (&self.architecture, &mut Exact, &mut None);
+        let how = model.attention(0);
+        Pass { model, weights, how, machine, positions: &[], cached: Vec::new(), turns }
+            .chain(chain, x)
     }
 
     /// The exact output for a whole session.
@@ -166,9 +175,14 @@ impl Pass<'_, '_> {
                 let mut gate = self.chain(gate, x.clone());
                 self.machine.activate(&mut gate, self.model.activation);
                 self.machine.alter(Op::Elementwise, &mut gate);
-                combine(&mut gate, &self.chain(up, x), |gate, up| gate * up);
+                let mut up = self.chain(up, x);
+                if self.model.activation == Activation::Clamped {
+                    up.iter_mut().for_each(|it| *it = it.clamp(-CLAMP, CLAMP) + 1.0);
+                }
+                combine(&mut gate, &up, |gate, up| gate * up);
                 (Op::Elementwise, gate)
             }
+            Operator::Experts(chain) => (Op::Elementwise, self.mix_experts(chain, x)),
             Operator::Residual(branch) => {
                 let mut sum = self.chain(branch, x.clone());
                 combine(&mut sum, &x, |branch, x| x + branch);
@@ -177,6 +191,24 @@ impl Pass<'_, '_> {
         };
         self.machine.alter(result, &mut y);
         y
+    }
+
+    /// Each expert takes all of its rows at once. A row's results are added in the order of the experts' numbers.
+    fn mix_experts(&mut self, chain: Chain, x: Vec<f32>) -> Vec<f32> {
+        let (layer, width) = (self.weights, self.model.width);
+        let logits = self.product(ROUTER, x.clone());
+        let visits = routing::visits(&logits, self.model.experts.expect("it has experts"));
+        let mut sums = vec![0.0; x.len()];
+        for (expert, visits) in layer.experts.iter().zip(visits).filter(|it| !it.1.is_empty()) {
+            let rows = visits.iter().flat_map(|(row, _)| &x[row * width..][..width]);
+            self.weights = expert;
+            let results = self.chain(chain, rows.copied().collect());
+            for ((row, weight), result) in visits.into_iter().zip(results.chunks(width)) {
+                combine(&mut sums[row * width..][..width], result, |sum, it| sum + it * weight);
+            }
+        }
+        self.weights = layer;
+        sums
     }
 
     /// Normalises each run of as many values as there are gains.
@@ -237,6 +269,7 @@ impl Pass<'_, '_> {
         self.machine.alter(Op::Cached, &mut keys);
         self.machine.alter(Op::Cached, &mut values);
         let (model, how) = (self.model, self.how);
+        let sinks = self.weights.vectors.get(SINKS).map(Stored::to_f32);
         let [asking, kept] = [model.heads, model.kv_heads].map(|heads| heads * model.head_size);
         let (mut first, mut rest) = (0, &mut queries[..]);
         // A run overwrites rows of the one before, so a session's runs take turns.
@@ -255,7 +288,7 @@ impl Pass<'_, '_> {
             }
             let products = runs.map(|it| 2 * it.len() * it.end * asking).sum();
             share(self.machine, (jobs, products), |((start, queries), cached), machine| {
-                cached.attend(model, how, start, queries, machine);
+                cached.attend(model, how, sinks.as_deref(), start, queries, machine);
             });
         }
         queries

@@ -6,6 +6,9 @@ use multiversion::multiversion;
 
 use crate::{format::SHIFTER, lanes, language::family::Activation};
 
+/// The limit of [`Activation::Clamped`].
+pub(super) const CLAMP: f32 = 7.0;
+
 /// The mean square of each run of `width` values. Summed in `f64`, so no finite row overflows.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
 pub fn mean_squares(values: &[f32], width: usize) -> Vec<f64> {
@@ -48,6 +51,10 @@ pub fn activate(values: &mut [f32], activation: Activation) {
     let (linear, cubic) = match activation {
         Activation::Silu => (1.0, 0.0),
         Activation::Gelu => (1.595_769_2, 1.595_769_2 * 0.044_715),
+        Activation::Clamped => {
+            values.iter_mut().for_each(|x| *x = x.clamp(f32::MIN, CLAMP));
+            (1.702, 0.0)
+        }
     };
     values.iter_mut().for_each(|x| *x /= 1.0 + exp(-*x * (linear + cubic * *x * *x)));
 }

@@ -1,22 +1,28 @@
 //! A model's `config.json`.
 
-use std::f64::consts::TAU;
-
 use serde::Deserialize;
+use serde_json::Value;
 
-use super::unsupported;
-use crate::{
-    ModelError,
-    language::{Gguf, Quantisation, Stored, family::ROTARY_FACTORS},
-};
+use super::{rope::Rope, unsupported};
+use crate::{ModelError, language::Gguf};
 
-/// Gemma is not among them, since its tokenizer's scores are in a format that is not read.
-const FAMILIES: [&str; 3] = ["llama", "qwen2", "qwen3"];
+/// Each `model_type`, and GGUF's name for its family. Gemma is not among them, since its tokenizer's
+/// scores are in a format that is not read.
+const FAMILIES: [(&str, &str); 8] = [
+    ("llama", "llama"),
+    ("mistral", "llama"),
+    ("mixtral", "llama"),
+    ("ministral3", "mistral3"),
+    ("qwen2", "qwen2"),
+    ("qwen3", "qwen3"),
+    ("qwen3_moe", "qwen3moe"),
+    ("gpt_oss", "gpt-oss"),
+];
 
 /// All that `transformers` reads to compute those families. Whether there are biases, the tensors show.
 #[derive(Deserialize)]
 pub(super) struct Config {
-    pub model_type: String,
+    model_type: String,
     #[serde(default)]
     pub vocab_size: usize,
     #[serde(default)]
@@ -41,24 +47,37 @@ pub(super) struct Config {
     rope_parameters: Option<Rope>,
     #[serde(default)]
     use_sliding_window: bool,
+    sliding_window: Option<u32>,
+    layer_types: Option<Vec<String>>,
+    num_local_experts: Option<u32>,
+    /// Qwen's name for that.
+    num_experts: Option<u32>,
+    num_experts_per_tok: Option<u32>,
+    moe_intermediate_size: Option<u32>,
+    #[serde(default)]
+    norm_topk_prob: bool,
+    swiglu_limit: Option<f64>,
+    swiglu_alpha: Option<f64>,
     /// These name code of the model's own, and weights that are stored in some other way.
-    auto_map: Option<serde_json::Value>,
-    quantization_config: Option<serde_json::Value>,
-}
-
-#[derive(Deserialize)]
-struct Rope {
-    rope_type: Option<String>,
-    /// The older name of that.
-    r#type: Option<String>,
-    rope_theta: Option<f64>,
-    factor: Option<f64>,
-    low_freq_factor: Option<f64>,
-    high_freq_factor: Option<f64>,
-    original_max_position_embeddings: Option<f64>,
+    auto_map: Option<Value>,
+    quantization_config: Option<Value>,
 }
 
 impl Config {
+    /// Mistral 3 also reads pictures, so its `whole` configuration has a part for text.
+    pub fn of(mut whole: Value) -> serde_json::Result<Self> {
+        if whole["model_type"] != "mistral3" {
+            return serde_json::from_value(whole);
+        }
+        let tie_word_embeddings = whole["tie_word_embeddings"] != false;
+        Ok(Self { tie_word_embeddings, ..serde_json::from_value(whole["text_config"].take())? })
+    }
+
+    /// GGUF's name for it, or an empty one if it is not known.
+    pub fn family(&self) -> &'static str {
+        FAMILIES.iter().find(|(theirs, _)| *theirs == self.model_type).map_or("", |(_, ours)| ours)
+    }
+
     pub fn head_size(&self) -> usize {
         let usual = self.hidden_size / self.num_attention_heads.max(1);
         self.head_dim.map_or(usual.min(u16::MAX.into()) as usize, usize::from)
@@ -66,19 +85,25 @@ impl Config {
 
     /// Sets the family's keys in `file`. Whoever reads those refuses absurd sizes.
     pub fn describe(&self, file: &mut Gguf) -> Result<(), ModelError> {
-        let family = &self.model_type;
+        let (kind, family) = (&self.model_type, self.family());
+        let swiglu = (self.swiglu_limit.unwrap_or(7.0), self.swiglu_alpha.unwrap_or(1.702));
+        let is_unread = |quantisation: &Value| quantisation["quant_method"] != "mxfp4";
         let refusals = [
-            (!FAMILIES.contains(&family.as_str()), "is not a llama, qwen2 or qwen3"),
+            (family.is_empty(), "is not a llama, Mistral, Mixtral, Qwen 2, Qwen 3 or gpt-oss"),
+            (!self.has_usual_layers(), "has other `layer_types`"),
+            (family == "qwen3moe" && !self.norm_topk_prob, "has no `norm_topk_prob`"),
+            (swiglu != (7.0, 1.702), "has another `swiglu_limit` or `swiglu_alpha`"),
             (self.hidden_act.as_ref().is_some_and(|it| it != "silu"), "has another `hidden_act`"),
             (self.use_sliding_window, "has `use_sliding_window`"),
             (self.auto_map.is_some(), "has code of its own (`auto_map`)"),
-            (self.quantization_config.is_some(), "has a `quantization_config`"),
+            (
+                self.quantization_config.as_ref().is_some_and(is_unread),
+                "has a `quantization_config`",
+            ),
             (self.head_size() < 2, "has no heads"),
         ];
         if let Some((_, why)) = refusals.iter().find(|(holds, _)| *holds) {
-            return Err(unsupported(format!(
-                "by its config.json, this `{family:.40}` model {why}"
-            )));
+            return Err(unsupported(format!("by its config.json, this `{kind:.40}` model {why}")));
         }
         file.metadata.set_text("general.architecture", family);
         for (key, size) in [
@@ -95,40 +120,34 @@ impl Config {
         ] {
             file.metadata.set_integer(&format!("{family}.{key}"), size as usize);
         }
+        for (key, size) in [
+            ("expert_count", self.num_local_experts.or(self.num_experts)),
+            ("expert_used_count", self.num_experts_per_tok),
+            ("expert_feed_forward_length", self.moe_intermediate_size),
+            // The others may name a window that they do not use.
+            (
+                "attention.sliding_window",
+                self.sliding_window.filter(|_| kind != "llama" && !kind.starts_with("qwen")),
+            ),
+        ] {
+            if let Some(size) = size {
+                file.metadata.set_integer(&format!("{family}.{key}"), size as usize);
+            }
+        }
         let rope = self.rope_parameters.as_ref().or(self.rope_scaling.as_ref());
         let base = rope.and_then(|it| it.rope_theta).or(self.rope_theta).unwrap_or(1e4);
         file.metadata.set_number(&format!("{family}.rope.freq_base"), base as f32);
         let epsilon = self.rms_norm_eps.unwrap_or(1e-6);
         file.metadata.set_number(&format!("{family}.attention.layer_norm_rms_epsilon"), epsilon);
-        if let Some(factors) =
-            rope.map(|it| it.factors(base, self.head_size())).transpose()?.flatten()
-        {
-            let stored = Stored::quantise(&factors, factors.len(), Quantisation::F32);
-            file.tensors.insert(ROTARY_FACTORS.into(), stored);
-        }
-        Ok(())
+        rope.unwrap_or(&Rope::default()).describe(family, base, self.head_size(), file)
     }
-}
 
-impl Rope {
-    /// What each pair's frequency is divided by, if any is.
-    fn factors(&self, base: f64, head_size: usize) -> Result<Option<Vec<f32>>, ModelError> {
-        let kind = self.rope_type.as_deref().or(self.r#type.as_deref()).unwrap_or("default");
-        let bounds = self.low_freq_factor.zip(self.high_freq_factor);
-        match (kind, self.factor, bounds, self.original_max_position_embeddings) {
-            ("default", ..) => Ok(None),
-            ("linear", Some(factor), ..) => Ok(Some(vec![factor as f32; head_size / 2])),
-            // A pair that turns seldom in the original context is slowed, and one that turns often is not.
-            ("llama3", Some(factor), Some((low, high)), Some(context)) => {
-                let of_pair = |pair: usize| {
-                    let turns =
-                        context * libm::pow(base, -2.0 * pair as f64 / head_size as f64) / TAU;
-                    let kept = ((turns - low) / (high - low)).clamp(0.0, 1.0);
-                    (kept + (1.0 - kept) / factor).recip() as f32
-                };
-                Ok(Some((0..head_size / 2).map(of_pair).collect()))
-            }
-            _ => Err(unsupported(format!("its scaling of positions, `{kind:.40}`, is not read"))),
-        }
+    /// Whether each layer has a window just where its family has.
+    fn has_usual_layers(&self) -> bool {
+        let mut kinds = self.layer_types.iter().flatten().enumerate();
+        kinds.all(|(layer, kind)| match self.family() {
+            "gpt-oss" if layer.is_multiple_of(2) => kind == "sliding_attention",
+            _ => kind == "full_attention",
+        })
     }
 }

@@ -4,6 +4,8 @@
 //! nothing later would notice a misreading.
 
 mod config;
+mod fused;
+mod rope;
 mod tensors;
 mod tokenizer;
 
@@ -23,7 +25,8 @@ pub fn is_hub_folder(path: &Path) -> bool {
 /// The model in `folder`, as its GGUF file would hold it. No file there may change while it is in use.
 pub fn open_hub_folder(folder: &Path) -> Result<Gguf, ModelError> {
     let mut file = Gguf::default();
-    let config: config::Config = required(folder, CONFIG)?;
+    let config =
+        config::Config::of(required(folder, CONFIG)?).map_err(|it| unreadable(CONFIG, it))?;
     config.describe(&mut file)?;
     if let Some(name) = folder.canonicalize()?.file_name() {
         file.metadata.set_text("general.name", &name.to_string_lossy());

@@ -10,9 +10,11 @@ use crate::{ModelError, language::Metadata, text::splitter_with};
 
 /// GGUF's numbers for the kinds of token.
 const NORMAL: i32 = 1;
+const UNKNOWN: i32 = 2;
 const CONTROL: i32 = 3;
 const ADDED: i32 = 4;
 const UNUSED: i32 = 5;
+const BYTE: i32 = 6;
 const TOKENS_MAX: usize = 1 << 22;
 
 /// `tokenizer.json`.
@@ -31,6 +33,10 @@ struct Bpe {
     merges: Vec<Merge>,
     #[serde(default)]
     ignore_merges: bool,
+    /// Only SentencePiece's vocabularies have these two.
+    #[serde(default)]
+    byte_fallback: bool,
+    unk_token: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -53,21 +59,19 @@ struct AddedToken {
 /// The embedding has `count` rows, which may be more than there are tokens.
 pub(super) fn describe(folder: &Path, count: usize, to: &mut Metadata) -> Result<(), ModelError> {
     let tokenizer: Tokenizer = required(folder, "tokenizer.json")?;
-    let splitter = tokenizer.splitter();
-    let splitter =
-        splitter.ok_or_else(|| unsupported("its tokenizer.json is of a kind that is not read"))?;
     let (tokens, kinds) = tokenizer.vocabulary(count)?;
-    let spaced = |merge: &Merge| match merge {
-        Merge::Spaced(text) => text.clone(),
-        Merge::Pair(pair) => pair.join(" "),
-    };
-    let key = |name: &str| format!("tokenizer.ggml.{name}");
-    to.set_text(&key("model"), "gpt2");
-    to.set_text(&key("pre"), splitter);
-    to.set_flag(&key("normalizer.nfc"), !tokenizer.normalizer.is_null());
+    let unread = || unsupported("its tokenizer.json is of a kind that is not read");
+    if tokenizer.model.byte_fallback {
+        tokenizer.describe_pieces(&tokens, to).ok_or_else(unread)?;
+    } else {
+        to.set_text(&key("model"), "gpt2");
+        to.set_text(&key("pre"), tokenizer.splitter().ok_or_else(unread)?);
+        to.set_flag(&key("normalizer.nfc"), !tokenizer.normalizer.is_null());
+        let merges = Vec::from_iter(tokenizer.model.merges.iter().map(Merge::spaced));
+        to.set_texts(&key("merges"), &merges);
+    }
     to.set_texts(&key("tokens"), &tokens);
     to.set_integers(&key("token_type"), &kinds);
-    to.set_texts(&key("merges"), &Vec::from_iter(tokenizer.model.merges.iter().map(spaced)));
 
     let settings: Value = required(folder, "tokenizer_config.json")?;
     let spelling = |name: &str| settings[name].as_str().or(settings[name]["content"].as_str());
@@ -83,7 +87,9 @@ pub(super) fn describe(folder: &Path, count: usize, to: &mut Metadata) -> Result
         }
         _ => return Err(unsupported("its tokenizer.json adds other tokens than `bos_token`")),
     }
-    match (text_of(folder, "chat_template.jinja")?, &settings["chat_template"]) {
+    let apart: Option<Value> = optional(folder, "chat_template.json")?;
+    let in_json = &apart.as_ref().unwrap_or(&settings)["chat_template"];
+    match (text_of(folder, "chat_template.jinja")?, in_json) {
         (Some(template), _) => to.set_text("tokenizer.chat_template", &template),
         (None, Value::String(template)) => to.set_text("tokenizer.chat_template", template),
         (None, Value::Null) => {}
@@ -105,11 +111,48 @@ pub(super) fn describe(folder: &Path, count: usize, to: &mut Metadata) -> Result
     Ok(())
 }
 
+fn key(name: &str) -> String {
+    format!("tokenizer.ggml.{name}")
+}
+
+impl Merge {
+    fn spaced(&self) -> String {
+        match self {
+            Self::Spaced(text) => text.clone(),
+            Self::Pair(pair) => pair.join(" "),
+        }
+    }
+}
+
 impl Tokenizer {
+    /// Sets the keys of SentencePiece's kind, which Mixtral has, if its way with spaces is known.
+    fn describe_pieces(&self, tokens: &[String], to: &mut Metadata) -> Option<()> {
+        let space_before_each = json!({"type": "Sequence", "normalizers": [
+            {"type": "Prepend", "prepend": "▁"},
+            {"type": "Replace", "pattern": {"String": " "}, "content": "▁"},
+        ]});
+        let spaces = &self.pre_tokenizer;
+        if self.normalizer.is_null() && spaces["type"] == "Metaspace" && spaces["split"] == false {
+            to.set_text(&key("metaspace.prepend_scheme"), spaces["prepend_scheme"].as_str()?);
+        } else if self.normalizer != space_before_each || !spaces.is_null() {
+            return None;
+        }
+        // Only the order of scores matters, and the merges are in that order.
+        let merged = self.model.merges.iter().map(|merge| merge.spaced().replace(' ', ""));
+        let ranks = BTreeMap::from_iter(merged.enumerate().rev().map(|(rank, it)| (it, rank)));
+        let score = |token| -(*ranks.get(token).unwrap_or(&self.model.merges.len()) as i32);
+        to.set_integers(&key("scores"), &Vec::from_iter(tokens.iter().map(score)));
+        to.set_text(&key("model"), "llama");
+        self.has_plain_tokens().then_some(())
+    }
+
+    fn has_plain_tokens(&self) -> bool {
+        !self.added_tokens.iter().any(|token| token.lstrip || token.rstrip || token.single_word)
+    }
+
     /// GGUF's name for how it cuts text into pieces, if that is known.
     fn splitter(&self) -> Option<&'static str> {
-        let is_plain = |token: &AddedToken| !(token.lstrip || token.rstrip || token.single_word);
-        let is_understood = self.added_tokens.iter().all(is_plain)
+        let is_understood = self.has_plain_tokens()
             && [Value::Null, json!({"type": "NFC"})].contains(&self.normalizer);
         let [first, bytes] = self.pre_tokenizer["pretokenizers"].as_array()?.as_slice() else {
             return None;
@@ -130,8 +173,15 @@ impl Tokenizer {
     fn vocabulary(&self, count: usize) -> Result<(Vec<String>, Vec<i32>), ModelError> {
         let unused = |id| (format!("[PAD{id}]"), UNUSED);
         let mut entries: Vec<_> = (0..count.min(TOKENS_MAX)).map(unused).collect();
-        let normal = self.model.vocab.iter().map(|(spelling, id)| (*id, spelling, NORMAL));
-        let kind = |token: &AddedToken| if token.special { CONTROL } else { ADDED };
+        let Bpe { vocab, byte_fallback, unk_token, .. } = &self.model;
+        let is_byte = |it: &str| *byte_fallback && it.len() == 6 && it.starts_with("<0x");
+        let normal =
+            vocab.iter().map(|(it, id)| (*id, it, if is_byte(it) { BYTE } else { NORMAL }));
+        let kind = |token: &AddedToken| match token.special {
+            true if *byte_fallback && unk_token.as_ref() == Some(&token.content) => UNKNOWN,
+            true => CONTROL,
+            false => ADDED,
+        };
         let added = self.added_tokens.iter().map(|it| (it.id, &it.content, kind(it)));
         for (id, spelling, kind) in normal.chain(added) {
             let why = || format!("its tokenizer has a token {id}, and its `vocab_size` is {count}");

@@ -1,0 +1,92 @@
+//! What a model's `config.json` says of how positions turn queries and keys.
+
+use std::f64::consts::TAU;
+
+use serde::Deserialize;
+
+use super::unsupported;
+use crate::{
+    ModelError,
+    language::{
+        Gguf, Quantisation, Stored,
+        family::{ROTARY_FACTORS, yarn::lengthening},
+    },
+};
+
+#[derive(Default, Deserialize)]
+pub(super) struct Rope {
+    rope_type: Option<String>,
+    /// The older name of that.
+    r#type: Option<String>,
+    pub rope_theta: Option<f64>,
+    factor: Option<f64>,
+    original_max_position_embeddings: Option<f64>,
+    /// These two are Llama 3's, and the rest YaRN's.
+    low_freq_factor: Option<f64>,
+    high_freq_factor: Option<f64>,
+    beta_fast: Option<f64>,
+    beta_slow: Option<f64>,
+    attention_factor: Option<f64>,
+    mscale: Option<f64>,
+    mscale_all_dim: Option<f64>,
+    truncate: Option<bool>,
+    llama_4_scaling_beta: Option<f64>,
+}
+
+impl Rope {
+    /// Puts any scaling of positions in `file`.
+    pub fn describe(
+        &self,
+        family: &str,
+        base: f64,
+        head_size: usize,
+        file: &mut Gguf,
+    ) -> Result<(), ModelError> {
+        let context = self.original_max_position_embeddings;
+        let mut set = |key: &str, number: Option<f64>| {
+            if let Some(number) = number {
+                file.metadata.set_number(&format!("{family}.{key}"), number as f32);
+            }
+        };
+        set("attention.temperature_scale", self.llama_4_scaling_beta);
+        set("rope.scaling.original_context_length", context);
+
+        let kind = self.rope_type.as_deref().or(self.r#type.as_deref()).unwrap_or("default");
+        let bounds = self.low_freq_factor.zip(self.high_freq_factor);
+        // GGUF has no key for this, so it goes by the family.
+        let rounds_as_usual = self.truncate.unwrap_or(true) == (family != "gpt-oss");
+        let divisors = match (kind, self.factor, bounds, context) {
+            ("default", ..) => return Ok(()),
+            ("linear", Some(factor), ..) => vec![factor as f32; head_size / 2],
+            // A pair that turns seldom in the original context is slowed, and one that turns often is not.
+            ("llama3", Some(factor), Some((low, high)), Some(context)) => {
+                let of_pair = |pair: usize| {
+                    let turns =
+                        context * libm::pow(base, -2.0 * pair as f64 / head_size as f64) / TAU;
+                    let kept = ((turns - low) / (high - low)).clamp(0.0, 1.0);
+                    (kept + (1.0 - kept) / factor).recip() as f32
+                };
+                (0..head_size / 2).map(of_pair).collect()
+            }
+            ("yarn", Some(factor), ..) if rounds_as_usual => {
+                let strengths = self.mscale.zip(self.mscale_all_dim).filter(|(a, b)| a * b != 0.0);
+                let ratio = strengths.map(|(a, b)| lengthening(factor, a) / lengthening(factor, b));
+                let stated = self.attention_factor.or(ratio);
+                set("rope.scaling.attn_factor", stated.map(|it| it / lengthening(factor, 1.0)));
+                set("rope.scaling.factor", Some(factor));
+                set("rope.scaling.yarn_beta_fast", self.beta_fast);
+                set("rope.scaling.yarn_beta_slow", self.beta_slow);
+                file.metadata.set_text(&format!("{family}.rope.scaling.type"), "yarn");
+                return Ok(());
+            }
+            _ => {
+                return Err(unsupported(format!(
+                    "its scaling of positions, `{kind:.40}`, is not read"
+                )));
+            }
+        };
+        let stored = Stored::quantise(&divisors, divisors.len(), Quantisation::F32);
+        file.tensors.insert(ROTARY_FACTORS.into(), stored);
+        Ok(())
+    }
+}

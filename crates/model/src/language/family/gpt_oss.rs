@@ -1,0 +1,17 @@
+//! gpt-oss: experts with a clamped activation, a sink for each head, and a window in every other layer.
+
+use super::{Activation, Architecture, Attention, Keys, WINDOW, experts};
+use crate::{
+    ModelError,
+    language::layer::{ATTENTION, EXPERTS, Operator::*},
+};
+
+pub(super) const NAME: &str = "gpt-oss";
+
+pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelError> {
+    model.layer = &[ATTENTION, Residual(&[Norm("post_attention_norm"), EXPERTS])];
+    model.activation = Activation::Clamped;
+    model.has_sinks = true;
+    model.local = Some((2, Attention { window: Some(keys.size(WINDOW)?), ..model.global.clone() }));
+    experts::read(model, keys)
+}

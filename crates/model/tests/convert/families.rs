@@ -1,0 +1,203 @@
+//! Mixtures of experts, YaRN and Mistral 3, against what `transformers` gave: see `make_families.py`.
+
+use std::{fs, path::Path};
+
+use hearthmesh_audit::Calibrated;
+use hearthmesh_exact::{Rows, definition};
+use hearthmesh_model::{
+    Matrix, Model,
+    language::{
+        Architecture, Cache, Ends, Exact, Gguf, Layers, Quantisation, Stored,
+        convert::{Weights, open_hub_folder, ordinary, read_embedding, read_head, read_stage},
+        stage_of,
+    },
+    text::{Allowed, CallReader, Part, Text, Tool},
+};
+use serde_json::Value;
+
+use crate::{converted, error, to};
+
+const MIXTURES: [&str; 3] = ["mixtral", "qwen3-moe", "gpt-oss"];
+
+#[derive(serde::Deserialize)]
+struct Recorded {
+    text: String,
+    tokens: Vec<u32>,
+    /// After each token, with its log-probability.
+    likeliest: Vec<(usize, f32)>,
+}
+
+impl Recorded {
+    /// How far each row of `logits` is off, the least first.
+    fn errors(&self, logits: &[f32]) -> Vec<f32> {
+        let rows = logits.chunks(logits.len() / self.tokens.len()).zip(&self.likeliest);
+        let mut errors = Vec::from_iter(rows.map(|(row, (token, theirs))| {
+            (row[*token] - row.iter().map(|it| it.exp()).sum::<f32>().ln() - theirs).abs()
+        }));
+        errors.sort_by(f32::total_cmp);
+        errors
+    }
+}
+
+fn open(name: &str) -> (Gguf, Recorded) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/convert/families").join(name);
+    let recorded = serde_json::from_slice(&fs::read(folder.join("recorded.json")).unwrap());
+    (open_hub_folder(&folder).unwrap(), recorded.unwrap())
+}
+
+fn put(file: &mut Gguf, name: &str, values: &[f32], width: usize) {
+    file.tensors.insert(name.into(), Stored::quantise(values, width, Quantisation::F32));
+}
+
+/// With all experts' matrices in one tensor, as a GGUF file has them.
+fn stacked(source: &Gguf) -> Gguf {
+    let mut file = source.clone();
+    for name in source.tensors.keys().filter_map(|name| name.strip_suffix(".0.weight")) {
+        let each =
+            (0..).map_while(|expert| file.tensors.remove(&format!("{name}.{expert}.weight")));
+        let each = Vec::from_iter(each);
+        let values = Vec::from_iter(each.iter().flat_map(Stored::to_f32));
+        put(&mut file, &format!("{name}_exps.weight"), &values, each[0].width());
+    }
+    Gguf::parse(crate::bytes_of(&file).into()).unwrap()
+}
+
+#[test]
+fn the_tokens_and_the_reference_match_transformers() {
+    for name in MIXTURES.into_iter().chain(["mistral3"]) {
+        let (folder, recorded) = open(name);
+        for file in [stacked(&folder), folder] {
+            let (ends, layers) = (Ends::new(file.clone()).unwrap(), Layers::new(&file).unwrap());
+            assert_eq!(Text::of(&ends).unwrap().prompt(&recorded.text).unwrap(), recorded.tokens);
+            let x = ends.embed(&recorded.tokens);
+            let y = layers.reference(&x);
+            let worst = recorded.errors(ends.logits(&y).values()).pop().unwrap();
+            println!("{name}: off by at most {worst} nats");
+            assert!(worst < 1e-4, "{name}");
+
+            let mut cache = Cache::default();
+            for rows in [0..1, 1..20, 20..21] {
+                let step = layers.forward(&x.slice(rows.clone()), &mut cache, &mut Exact);
+                assert_eq!(step, y.slice(rows), "{name}");
+            }
+        }
+    }
+}
+
+/// A few rows go to other experts than in `f32`, so this does not judge by the worst.
+#[test]
+fn the_integers_lie_near_transformers() {
+    for name in MIXTURES.into_iter().chain(["mistral3"]) {
+        let (source, recorded) = open(name);
+        for (weights, most) in [(Weights::W8, 0.04), (Weights::W4, 0.25)] {
+            let (files, quality) = converted(&source, &to(weights)).unwrap();
+            let embedding = read_embedding(&files[2]).unwrap();
+            let mut rows = Rows::new(embedding.width);
+            for token in recorded.tokens.iter().map(|token| *token as usize) {
+                rows.append(&embedding.slice(token..token + 1));
+            }
+            for file in &files[..2] {
+                let input = Matrix::new(rows.width, rows.decode()).unwrap();
+                rows = definition::run_stage(&read_stage(file).unwrap(), &rows);
+                let floats = Layers::new(&ordinary(file, Quantisation::F32).unwrap()).unwrap();
+                let right = floats.reference(&input);
+                let is_near =
+                    |at: &usize| error(&rows.slice(*at..at + 1).decode(), right.row(*at)) < 0.04;
+                let near = (0..right.rows()).filter(is_near).count();
+                assert!(
+                    10 * near > 9 * right.rows(),
+                    "{name}, {weights}: {near} of {}",
+                    right.rows()
+                );
+            }
+            let errors =
+                recorded.errors(&definition::logits(&read_head(&files[2]).unwrap(), &rows));
+            let median = errors[errors.len() / 2];
+            println!("{name}, {weights}: usually off by {median} nats; {quality}");
+            assert!(median < most, "{name}, {weights}");
+        }
+    }
+}
+
+#[test]
+fn an_expert_that_calibration_never_chose_is_as_good_as_one_that_it_always_chose() {
+    let (source, recorded) = open("mixtral");
+    let favouring_the_first = |bias: f32| {
+        let mut file = source.clone();
+        put(&mut file, "blk.0.ffn_gate_inp.bias", &[bias, 0.0, 0.0, 0.0], 4);
+        // A huge channel, which only calibration can find.
+        crate::change(&mut file, "blk.0.ffn_norm.weight", |gains| gains[5] *= 50.0);
+        file
+    };
+    let x = Ends::new(source.clone()).unwrap().embed(&recorded.tokens);
+    let right =
+        Layers::new(&stage_of(&favouring_the_first(1e3), 0..1).unwrap()).unwrap().reference(&x);
+    let [never, always] = [-1e3, 1e3].map(|bias| {
+        let (files, _) = converted(&favouring_the_first(bias), &to(Weights::W8)).unwrap();
+        let mut stage = read_stage(&files[0]).unwrap();
+        stage.layers[0].router.as_mut().unwrap().projection.biases = Some(vec![1e3, 0.0, 0.0, 0.0]);
+        let y = definition::run_stage(&stage, &Rows::encode(x.width(), x.values()));
+        error(&y.decode(), right.values())
+    });
+    println!("never chosen: {never}; always chosen: {always}");
+    assert!(never < 1.2 * always && always < 0.04);
+}
+
+#[test]
+fn experts_are_not_served_in_floats_nor_with_other_routing() {
+    for name in MIXTURES {
+        let refusal = Model::split(open(name).0, 2).err().unwrap().to_string();
+        assert!(refusal.contains("served only in integers"), "{refusal}");
+    }
+    for (key, value) in [("llama.expert_gating_func", 2), ("llama.expert_used_count", 5)] {
+        let (mut file, _) = open("mixtral");
+        file.metadata.set_integer(key, value);
+        assert!(Architecture::of(&file).unwrap_err().to_string().contains(key));
+    }
+}
+
+#[test]
+fn mistral_3_ends_its_context_where_it_would_scale_queries() {
+    assert_eq!(Architecture::of(&open("mistral3").0).unwrap().context_length, 256);
+}
+
+#[test]
+fn an_answer_in_channels_comes_apart_into_thinking_words_and_a_call() {
+    let text = Text::new(&open("gpt-oss").0.metadata).unwrap();
+    assert_eq!(text.ends(), text.encode("<|return|><|call|>").unwrap());
+    let tools = vec![Tool::new("sum", &Value::Null, false).unwrap()];
+    let allowed =
+        Allowed { tools, thinking: text.thinking("<|start|>assistant"), ..Allowed::default() };
+    let read = |said: &str| {
+        let (mut decoder, mut reader) =
+            (text.calls().decoder(&allowed), CallReader::new(text.calls(), &allowed));
+        let mut parts = Vec::new();
+        for token in text.encode(said).unwrap() {
+            parts.extend(reader.push(&decoder.push(text.shown(token), &[]).0, false));
+        }
+        parts.extend(reader.push(&decoder.finish(&[]).0, true));
+        let [mut thought, mut words, mut call] = [const { String::new() }; 3];
+        for part in parts {
+            match part {
+                Part::Thought(more) => thought += &more,
+                Part::Words(more) => words += &more,
+                Part::Call(name) => call += &name,
+                Part::Argument(letter) => call.push(letter),
+            }
+        }
+        [thought, words, call]
+    };
+    let call =
+        "<|channel|>commentary to=functions.sum <|constrain|>json<|message|>{\"a\": 1}<|call|>";
+    let remark = format!("<|channel|>commentary<|message|>Wait.<|end|><|start|>assistant{call}");
+    for (said, words, called) in [
+        ("<|channel|>final<|message|>1 < 2 <<|return|>", "1 < 2 <", ""),
+        ("<|channel|>fin", "", ""),
+        (call, "", "sum{\"a\": 1}"),
+        (&remark, "Wait.", "sum{\"a\": 1}"),
+    ] {
+        assert_eq!(read(said), ["", words, called]);
+        let thinking = "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant";
+        assert_eq!(read(&format!("{thinking}{said}")), ["Hm.", words, called]);
+    }
+}
