@@ -58,4 +58,4 @@ Each expert is a job of its own for the threads. One job for all of them is the 
 
 Converted files used to stay in memory until the pool was written. Each now goes, as it is made, to a nameless file on the disk of the pool's folder. A folder for temporary files may itself be memory,
 and named files would be left behind by a refusal or a kill, or would replace a running pool's. The price is that the disk holds the model twice until `init` ends.
-A mixture is calibrated on its mapped source, since it has no noise bound that would need the converted weights in another form. MEMORY
+A mixture is calibrated on its mapped source, since it has no noise bound that would need the converted weights in another form.

@@ -6,7 +6,7 @@ use hearthmesh_model::{
     Language, Model, ModelError,
     language::{
         self, Gguf,
-        convert::{Options, Quality, Weights, is_hub_folder, open_hub_folder},
+        convert::{Options, Quality, is_hub_folder, open_hub_folder},
     },
 };
 
@@ -27,8 +27,11 @@ pub trait Calibrated: Sized {
 
     /// Converts a GGUF file, a folder of safetensors, or the word `tiny`, to integers in `stages` stages.
     /// The result is cached for this user.
-    fn convert(path: &Path, stages: usize, weights: Weights)
-    -> Result<(Self, Quality), ModelError>;
+    fn convert(
+        path: &Path,
+        stages: usize,
+        options: impl Into<Options>,
+    ) -> Result<(Self, Quality), ModelError>;
 
     /// The block at `position`, which counts from 0. Panics past the last, or if a language
     /// model's stage cannot be read: [`Model::exact`] says why.
@@ -67,7 +70,7 @@ impl Calibrated for Model {
     fn convert(
         path: &Path,
         stages: usize,
-        weights: Weights,
+        options: impl Into<Options>,
     ) -> Result<(Self, Quality), ModelError> {
         let whole = match path {
             _ if path == Path::new("tiny") => language::tiny(),
@@ -79,14 +82,14 @@ impl Calibrated for Model {
                 ));
             }
         };
-        let options = Options { weights, ..Options::default() };
+        let options = options.into();
         let anew = || {
             let (language, quality) =
                 Language::convert(&whole, stages, &options, calibration::measure)?;
             Ok((language.into(), quality))
         };
         match Conversions::for_source(&whole) {
-            Some(cache) => cache.get(&whole, (stages, weights), anew),
+            Some(cache) => cache.get(&whole, (stages, options.weights), anew),
             None => anew(),
         }
     }

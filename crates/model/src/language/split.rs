@@ -67,14 +67,22 @@ pub(super) fn converted(
     Text::of(&Ends::new(whole.clone())?).map_err(|it| ModelError::Unsupported(it.to_string()))?;
     let (mut parts, mut calibration, mut files) = (Vec::new(), Vec::new(), HashMap::new());
     let quality = convert::convert(whole, &cuts, options, |position, file| {
-        if position.is_some() {
-            let layers = Layers::new(&convert::ordinary(&file, Quantisation::Q8_0)?)?;
+        if let Some(position) = position {
+            // No noise bound rests on a mixture's calibration, so its source will do, which takes no memory.
+            let layers = Layers::new(&match model.experts {
+                Some(_) => stage_of(whole, cuts[position].clone())?,
+                None => convert::ordinary(&file, Quantisation::Q8_0)?,
+            })?;
             let (usual, y) = calibrate(&layers, &x)?;
             calibration.push(usual.into());
             x = y;
         }
         let part = describe(&file, position.map_or(0..0, |at| cuts[at].clone()), position)?;
         parts.push(Part { file: Part::converted_name(position), ..part });
+        let file = match &options.scratch {
+            Some(folder) => file.moved_to_disk(folder)?,
+            None => file,
+        };
         files.insert(Part::converted_name(position), file);
         Ok(())
     })?;

@@ -1,6 +1,9 @@
 //! Mixtures of experts, YaRN and Mistral 3, against what `transformers` gave: see `make_families.py`.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use hearthmesh_audit::Calibrated;
 use hearthmesh_exact::{Rows, definition};
@@ -8,7 +11,9 @@ use hearthmesh_model::{
     Matrix, Model,
     language::{
         Architecture, Cache, Ends, Exact, Gguf, Layers, Quantisation, Stored,
-        convert::{Weights, open_hub_folder, ordinary, read_embedding, read_head, read_stage},
+        convert::{
+            Options, Weights, open_hub_folder, ordinary, read_embedding, read_head, read_stage,
+        },
         stage_of,
     },
     text::{Allowed, CallReader, Part, Text, Tool},
@@ -39,8 +44,12 @@ impl Recorded {
     }
 }
 
+fn folder_of(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/convert/families").join(name)
+}
+
 fn open(name: &str) -> (Gguf, Recorded) {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/convert/families").join(name);
+    let folder = folder_of(name);
     let recorded = serde_json::from_slice(&fs::read(folder.join("recorded.json")).unwrap());
     (open_hub_folder(&folder).unwrap(), recorded.unwrap())
 }
@@ -154,6 +163,22 @@ fn experts_are_not_served_in_floats_nor_with_other_routing() {
         file.metadata.set_integer(key, value);
         assert!(Architecture::of(&file).unwrap_err().to_string().contains(key));
     }
+}
+
+#[test]
+fn files_that_wait_on_a_disk_are_the_same_and_leave_nothing_behind() {
+    let disk = tempfile::tempdir().unwrap();
+    let pool = disk.path().join("new/pool");
+    let [in_memory, on_disk] = [None, Some(pool.clone())].map(|scratch| {
+        let options = Options { scratch, ..Options::default() };
+        Model::convert(&folder_of("gpt-oss"), 2, options).unwrap().0
+    });
+    assert_eq!(fs::read_dir(disk.path()).unwrap().count(), 0);
+    on_disk.save(&pool).unwrap();
+    let saved = Model::open(&pool).unwrap();
+    assert_eq!(saved.id(), in_memory.id());
+    let language = saved.language().unwrap();
+    assert!(language.exact(1).is_ok() && language.manifest().is_exact_only);
 }
 
 #[test]

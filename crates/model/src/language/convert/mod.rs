@@ -19,7 +19,7 @@ mod projection;
 mod quality;
 mod sessions;
 
-use std::{fmt, ops::Range, str::FromStr};
+use std::{fmt, ops::Range, path::PathBuf, str::FromStr};
 
 use hearthmesh_exact::{BLOCK, Rows};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,9 @@ pub enum Weights {
 pub struct Options {
     /// What the matrices become.
     pub weights: Weights,
+    /// A folder, which need not exist yet, on whose disk each converted file waits until the model is
+    /// saved. Without one they all wait in memory.
+    pub scratch: Option<PathBuf>,
     /// The text to use in place of the built-in one.
     pub sessions: Option<Sessions>,
     /// Techniques to do without, which is good only for measuring what they gain.
@@ -186,6 +189,12 @@ fn convert_ends(
 impl Options {
     fn uses(&self, technique: Technique) -> bool {
         !self.without.contains(&technique)
+    }
+}
+
+impl From<Weights> for Options {
+    fn from(weights: Weights) -> Self {
+        Self { weights, ..Self::default() }
     }
 }
 

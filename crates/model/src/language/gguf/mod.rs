@@ -11,7 +11,7 @@ mod tensor;
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{self, Write},
+    io::{self, BufWriter, Write},
     path::Path,
 };
 
@@ -46,8 +46,23 @@ impl Gguf {
     }
 
     fn map(path: &Path) -> Result<Self, ModelError> {
+        Self::map_file(&File::open(path)?)
+    }
+
+    /// The same, in a nameless file that goes when this does. That is in `folder`, or in the nearest
+    /// folder above it that exists.
+    pub(super) fn moved_to_disk(self, folder: &Path) -> Result<Self, ModelError> {
+        let mut folder = std::path::absolute(folder)?;
+        while !folder.is_dir() && folder.pop() {}
+        let mut to = BufWriter::new(tempfile::tempfile_in(folder)?);
+        self.write(&mut to)?;
+        to.flush()?;
+        Self::map_file(to.get_ref())
+    }
+
+    fn map_file(file: &File) -> Result<Self, ModelError> {
         // SAFETY: only commands that split or measure a model map it, while nothing writes it.
-        let map = unsafe { Mmap::map(&File::open(path)?)? };
+        let map = unsafe { Mmap::map(file)? };
         Self::parse(Bytes::from_owner(map))
     }
 
@@ -95,13 +110,14 @@ impl Gguf {
         for (name, tensor) in &self.tensors {
             put_text(&mut header, name);
             tensor.write_entry(&mut header, offset);
-            offset += tensor.bytes().len().next_multiple_of(ALIGNMENT);
+            offset += tensor.byte_count().next_multiple_of(ALIGNMENT);
         }
         header.resize(header.len().next_multiple_of(ALIGNMENT), 0);
         to.write_all(&header)?;
-        for bytes in self.tensors.values().map(Stored::bytes) {
-            to.write_all(bytes)?;
-            to.write_all(&[0; ALIGNMENT][..bytes.len().next_multiple_of(ALIGNMENT) - bytes.len()])?;
+        for tensor in self.tensors.values() {
+            tensor.write_values(to)?;
+            let count = tensor.byte_count();
+            to.write_all(&[0; ALIGNMENT][..count.next_multiple_of(ALIGNMENT) - count])?;
         }
         Ok((header.len() + offset) as u64)
     }

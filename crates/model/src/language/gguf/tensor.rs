@@ -4,6 +4,7 @@
 //! and at least one value.
 
 use std::{
+    io::{self, Write},
     ops::Range,
     panic::RefUnwindSafe,
     sync::{Arc, OnceLock},
@@ -201,7 +202,28 @@ impl Stored {
         self.dimensions[1..].iter().product::<u64>() as usize
     }
 
-    /// The blocks, unchecked. In a pool's files they are aligned to 32 bytes.
+    /// What it takes in a file.
+    pub fn byte_count(&self) -> usize {
+        match self.computed {
+            Some(_) => self.rows() * self.width() * size_of::<f32>(),
+            None => self.bytes.len(),
+        }
+    }
+
+    /// Writes [`Self::bytes`], with only one computed row in memory at a time.
+    pub(super) fn write_values(&self, to: &mut impl Write) -> io::Result<()> {
+        if self.computed.is_none() {
+            return to.write_all(&self.bytes);
+        }
+        let mut values = vec![0.0; self.width()];
+        (0..self.rows()).try_for_each(|row| {
+            self.dequantise(row..row + 1, &mut values);
+            to.write_all(&encode(&values, Element::F32))
+        })
+    }
+
+    /// The blocks, unchecked. In a pool's files they are aligned to 32 bytes. A computed tensor's stay
+    /// in memory from then on.
     pub fn bytes(&self) -> &Bytes {
         match &self.computed {
             Some(it) => it.whole.get_or_init(|| encode(&self.to_f32(), Element::F32).into()),
