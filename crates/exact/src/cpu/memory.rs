@@ -12,7 +12,6 @@ use std::ops::{Deref, DerefMut};
 use bytemuck::{Pod, Zeroable};
 use memmap2::{MmapMut, MmapOptions};
 
-use super::isa::{Isa, Portable};
 use crate::DeviceError;
 
 /// The words in a [`Line`].
@@ -59,13 +58,6 @@ pub fn factors<T>(place: *const T) -> &'static [i32; 4] {
 #[inline(always)]
 pub fn weighed(word: i32, factors: i32) -> i32 {
     (word << 16 >> 16) * (factors << 16 >> 16) + (word >> 16) * (factors >> 16)
-}
-
-/// Makes `lines` sealed, by setting the last of them.
-pub fn seal(lines: &mut [Line]) {
-    assert!(lines.len() <= RUN_LINES_MAX);
-    let (last, others) = lines.split_last_mut().expect("there is a line for the checksum");
-    *last = Portable.sum(Line::ZERO, others);
 }
 
 /// Lines straight from the system. They start as zeros, and take no memory until they are written.

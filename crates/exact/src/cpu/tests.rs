@@ -9,9 +9,10 @@ use super::{
     Cpu, CpuOptions, Instructions,
     isa::{Isa, Portable},
     kernels::{PackedLayer, PackedStage},
-    memory::{LINE_BYTES, Line, Lines, RUN_LINES_MAX, seal},
+    memory::{LINE_BYTES, Line, Lines, RUN_LINES_MAX},
     processor::Processor,
     team::Team,
+    weights::seal,
 };
 use crate::{
     Chunk, DeviceError, HeadKernel, HeadNorms, Rows, Shape, StageKernel,

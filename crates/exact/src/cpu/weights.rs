@@ -9,8 +9,8 @@ use std::ops::Range;
 use bytemuck::cast_slice_mut;
 
 use super::{
-    isa::Isa,
-    memory::{LANES, Line, Lines, seal},
+    isa::{Isa, Portable},
+    memory::{LANES, Line, Lines, RUN_LINES_MAX},
     shared::Shared,
     team::{Effort, Team},
     tiles::{GROUP_LINES, PANELS, STEP},
@@ -131,6 +131,13 @@ impl Weights {
         let multipliers = projection.multipliers.clone();
         Ok(Self { layout, multipliers, precision: projection.precision, lines })
     }
+}
+
+/// Makes `lines` sealed, by setting the last of them.
+pub fn seal(lines: &mut [Line]) {
+    assert!(lines.len() <= RUN_LINES_MAX);
+    let (last, others) = lines.split_last_mut().expect("there is a line for the checksum");
+    *last = Portable.sum(Line::ZERO, others);
 }
 
 /// Puts the `range` of `values`, which is part of one row, at its `place` in a `block`.
