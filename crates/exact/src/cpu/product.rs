@@ -18,7 +18,7 @@ use super::{
     weights::{BLOCK_COLUMNS, STRIP, Weights},
 };
 use crate::{
-    DeviceError, GROUP, Precision,
+    Activation, DeviceError, GROUP, Precision,
     definition::{
         scalar::{gated, tame},
         vector::norm_factor,
@@ -280,9 +280,11 @@ impl Product<'_> {
         // SAFETY: these results of this row are one task's.
         let output = unsafe { self.output.part(start..start + length) };
         if let Some(activation) = layout.gate {
-            let (gates, ups) = values.split_at(STRIP / 2);
-            for ((result, gate), up) in output[..STRIP / 2].iter_mut().zip(gates).zip(ups) {
-                *result = gated(activation, *gate, *up);
+            // With the choice inside the loop, the compiler would not vectorise it.
+            match activation {
+                Activation::Silu => write_gated(Activation::Silu, &values, output),
+                Activation::Gelu => write_gated(Activation::Gelu, &values, output),
+                Activation::Clamped => write_gated(Activation::Clamped, &values, output),
             }
         } else if let Ok(whole) = <&mut [f32; STRIP]>::try_from(&mut *output) {
             *whole = values;
@@ -290,6 +292,16 @@ impl Product<'_> {
             output.copy_from_slice(&values[..length]);
         }
     }
+}
+
+/// `values` has the gates, and then what they multiply.
+#[inline(always)]
+fn write_gated(activation: Activation, values: &[f32; STRIP], output: &mut [f32]) {
+    let mut results = [0.0; STRIP / 2];
+    for (at, result) in results.iter_mut().enumerate() {
+        *result = gated(activation, values[at], values[STRIP / 2 + at]);
+    }
+    output[..STRIP / 2].copy_from_slice(&results);
 }
 
 /// Writes the bytes that a block of W4 stands for to `lines`. Gives the codes' checksum.
