@@ -358,7 +358,7 @@ def test_a_cheater_can_break_no_schema_and_taints_every_choice_and_the_check_say
 
 def tiny_with(template, folder):
     """Puts the built-in model's parts together again, with another chat template."""
-    hearthmesh("init", folder / "parts", "--model", "tiny", "--stages", 2, *HOSTS)
+    hearthmesh("init", folder / "parts", "--model", "tiny", "--stages", 2, "--weights", "original", *HOSTS)
     parts = [gguf.GGUFReader(path) for path in sorted(folder.glob("parts/model/*.gguf"))]
     whole = gguf.GGUFWriter(folder / "it.gguf", "llama")
     for name, field in parts[0].fields.items():

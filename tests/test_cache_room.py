@@ -11,8 +11,8 @@ from pool import Pool
 
 CHOICES, TOKENS = 16, 24
 STEP_DEADLINE_S = 24
-# With 192 MiB, of which two thirds are for its checks, a volunteer holds 8 sessions, and keeps 2 of those for replacements.
-CACHE_MIB, ROOM = 192, 6
+# With 256 MiB, of which half is for its checks, a volunteer holds 8 sessions, and keeps 2 of those for replacements.
+CACHE_MIB, ROOM = 256, 6
 
 
 def test_choices_that_do_not_fit_take_turns_and_leave_room_for_others(tmp_path):
@@ -35,9 +35,9 @@ def test_choices_that_do_not_fit_take_turns_and_leave_room_for_others(tmp_path):
 
 
 def test_a_choice_may_wait_for_its_siblings_far_longer_than_a_step_may_take(tmp_path):
-    """A volunteer has room for 4 sessions of this model. The links make each choice last over 13.5 s, however fast the machine is."""
+    """A volunteer in `fp32` has room for 4 sessions of this model. The links make each choice last over 13.5 s, however fast the machine is."""
     model = small.write(tmp_path / "model.gguf", layers=8, heads=32, kv_heads=32, head_size=128, context=4096)
-    with Pool.up(tmp_path, small.scenario(model) + "link_delay_ms = [150, 150]\n") as pool:
+    with Pool.up(tmp_path, small.scenario(model).replace("exact", "fp32") + "link_delay_ms = [150, 150]\n") as pool:
         began = time.monotonic()
         asked = {"prompt": "hi", "n": CHOICES, "max_tokens": 30, "ignore_eos": True}
         reply = requests.post(pool.url + "/v1/completions", json=asked, headers={"Authorization": f"Bearer {pool.token}"}, timeout=400)

@@ -230,7 +230,7 @@ def pool(tmp_path_factory):
         for number, share in enumerate(["1", "0", "0.5"]):
             restart(pool, number, "--canary-share", share, "--guess-above-ms", "0")
         pool.stage = Steps(pool)
-        join(pool, [(1, "exact", None), (2, "fp32", pool.stage)])
+        join(pool, [(1, "fp32", None), (2, "fp32", pool.stage)])
         await_volunteers(pool)
         yield pool
 
@@ -416,7 +416,7 @@ def overload_slow_volunteers(tmp_path):
                 time.sleep(bool(asked) * 0.5)
             return stage(x)
 
-        join(pool, [(1, "exact", None), (2, "fp32", slowly)])
+        join(pool, [(1, "fp32", None), (2, "fp32", slowly)])
         await_volunteers(pool)
         users = [pool.new_token(f"user-{number}") for number in range(16)]
         asked += [(streams.enter_context(contextlib.closing(begin(pool, tokens(1000), 2, it))), time.monotonic()) for it in users]

@@ -19,7 +19,7 @@ def pool(tmp_path, monkeypatch, request):
     monkeypatch.setenv("HEARTHMESH_RETENTION_S", str(getattr(request, "param", 3600)))
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         stage, pool.cheats = Llama(pool, 2), False
-        join(pool, [(1, "exact", None), (2, "fp32", lambda x, _: stage(x) * (2 if pool.cheats else 1))])
+        join(pool, [(1, "fp32", None), (2, "fp32", lambda x, _: stage(x) * (2 if pool.cheats else 1))])
         eventually(lambda: ask(pool) and ask(pool).json().get("hearthmesh", {}).get("integrity") == "audited", "answers are audited")
         yield pool
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import resource
 import shutil
 from pathlib import Path
@@ -28,18 +29,22 @@ verifiers = 1
 auditors = 2
 classes = { exact = 1 }
 """
-# The node, a tensor that it uses, and a byte of that whose second highest bit matters.
-VICTIMS = [
-    ("gateway:1", "ends.gguf", "output.weight", 34 * 400 + 1),
-    ("auditor:0", "stage-2.gguf", "blk.0.ffn_down.weight", 3),
-    ("s2-0", "stage-2.gguf", "blk.0.ffn_down.weight", 3),
-]
+VICTIMS = {"gateway:1": "head", "auditor:0": "stage", "s2-0": "stage"}
+# By the pool's weights: a file, a tensor of it, and a byte of that whose second highest bit matters.
+TENSORS = {
+    "w8": {"head": ("ends.gguf", "head.scales", 3), "stage": ("stage-2.int.gguf", "blk.0.down.scales", 3)},
+    "original": {"head": ("ends.gguf", "output.weight", 34 * 400 + 1), "stage": ("stage-2.gguf", "blk.0.ffn_down.weight", 3)},
+}
+# The processor's kernels lay a converted tensor out anew, and keep only so many bytes together.
+STRIP_BYTES = 256
+DAMAGED = "weights are damaged|memory is faulty|Damaged"
 PROMPTS = [f"question {number}" for number in range(8)]
 
 
-@pytest.fixture(scope="module")
-def pool(tmp_path_factory):
-    with Pool.up(tmp_path_factory.mktemp("damaged"), SCENARIO) as pool:
+@pytest.fixture(scope="module", params=TENSORS)
+def pool(request, tmp_path_factory):
+    with Pool.up(tmp_path_factory.mktemp("damaged"), f'{SCENARIO}weights = "{request.param}"') as pool:
+        pool.tensors = TENSORS[request.param]
         pool.right = [ask(pool, "gateway:0", prompt) for prompt in PROMPTS]
         yield pool
 
@@ -80,7 +85,7 @@ def flip_in_memory(pid, values, at):
 def test_a_damaged_file_changes_nothing(pool, tmp_path, cut):
     shutil.copytree(pool.files / "model", tmp_path / "sound")
     try:
-        for _, file, name, at in VICTIMS[:2]:
+        for file, name, at in pool.tensors.values():
             at += int(tensor_in(tmp_path / "sound" / file, name).data_offset)
             flip(pool.files / "model" / file, at)
             if cut:
@@ -92,9 +97,11 @@ def test_a_damaged_file_changes_nothing(pool, tmp_path, cut):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root may write another process's memory")
-@pytest.mark.parametrize("victim, file, name, at", VICTIMS)
-def test_a_bit_that_flips_in_memory_stops_that_node_alone(pool, victim, file, name, at):
-    flip_in_memory(pool.nodes[victim]["pid"], tensor_in(pool.files / "model" / file, name).data.tobytes(), at)
+@pytest.mark.parametrize("victim", VICTIMS)
+def test_a_bit_that_flips_in_memory_stops_that_node_alone(pool, victim):
+    file, name, at = pool.tensors[VICTIMS[victim]]
+    values = tensor_in(pool.files / "model" / file, name).data.tobytes()
+    flip_in_memory(pool.nodes[victim]["pid"], values[:STRIP_BYTES] if name.endswith("scales") else values, at)
 
     def has_stopped():
         with contextlib.suppress(requests.ConnectionError):
@@ -102,7 +109,7 @@ def test_a_bit_that_flips_in_memory_stops_that_node_alone(pool, victim, file, na
         return pool.has_ended(victim)
 
     eventually(has_stopped, f"{victim} stops", 120)
-    assert "weights are damaged" in pool.log(victim).read_text()
+    assert re.search(DAMAGED, pool.log(victim).read_text())
     all_is_right(pool, "gateway:0")
     assert [it for it in pool.nodes if pool.has_ended(it)] == [victim]
     pool.start(victim) if victim.startswith("s") else pool.restart(victim)
@@ -115,7 +122,7 @@ def usual_errors_in_memory(pool):
 
 def rotary_frequencies_in_memory(pool):
     """The first two, of which the second is damaged."""
-    fields = GGUFReader(pool.files / "model/stage-2.gguf").fields
+    fields = GGUFReader(pool.files / "model/stage-2.int.gguf").fields
     base, size = (fields[f"llama.rope.{key}"].contents() for key in ("freq_base", "dimension_count"))
     return np.array([1, base ** (-2 / size)], "<f8").tobytes(), 14
 
@@ -135,7 +142,7 @@ def test_a_bit_that_flips_in_the_calibration_or_the_rotary_frequencies_stops_tha
         assert not has_stopped()
         flip_in_memory(pool.nodes[victim]["pid"], *numbers(pool))
         eventually(has_stopped, f"{victim} stops", 60)
-        assert "weights are damaged" in pool.log(victim).read_text()
+        assert re.search(DAMAGED, pool.log(victim).read_text())
         assert [it for it in pool.nodes if pool.has_ended(it)] == [victim] and not pool.ledger()
 
 
@@ -168,10 +175,17 @@ def test_no_node_starts_with_a_damaged_calibration(one_auditor, node):
     refuses_to_start(one_auditor, node, "manifest.json is damaged")
 
 
+def have_the_auditor_read_its_files(pool):
+    """It shares them with the gateway here, and reads them again for its first coarse audit."""
+    asked = dict(prompt="Hello", max_tokens=2, hearthmesh=dict(check=True, exact=False))
+    assert pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["hearthmesh"]["integrity"] == "checked"
+
+
 def test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false(one_auditor):
     pool, stage, gain = one_auditor, Llama(one_auditor, 2), 1
     _, cheater = join(pool, [(1, "q8", None), (2, "fp32", lambda x, notes: gain * stage(x))])
-    file = pool.files / "model/stage-2.gguf"
+    have_the_auditor_read_its_files(pool)
+    file = pool.files / "model/stage-2.int.gguf"
     flip(file, file.stat().st_size // 2)
     # Only now, or a canary's hit could have made the gateway read the file while it was sound.
     gain = 1.5
@@ -183,8 +197,8 @@ def test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false(o
         return pool.has_ended("gateway:0", within_s=1)
 
     eventually(has_stopped, "the gateway stops", 60)
-    assert "stage-2.gguf is not the file" in pool.log("gateway:0").read_text()
-    refuses_to_start(pool, "gateway:0", "stage-2.gguf is not the file")
+    assert "stage-2.int.gguf is not the file" in pool.log("gateway:0").read_text()
+    refuses_to_start(pool, "gateway:0", "stage-2.int.gguf is not the file")
     flip(file, file.stat().st_size // 2)
     pool.start("gateway:0")
     eventually(lambda: pool.get("/v1/status").get("majority"), "the gateway is back", 60)
@@ -199,8 +213,9 @@ def test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false(o
 def test_a_gateway_whose_stage_is_there_but_never_readable_stops_and_says_so(one_auditor):
     pool, stage, gain = one_auditor, Llama(one_auditor, 2), 1
     join(pool, [(1, "q8", None), (2, "fp32", lambda x, notes: gain * stage(x))])
+    have_the_auditor_read_its_files(pool)
     # Root may read any file, but not a link to itself.
-    file = pool.files / "model/stage-2.gguf"
+    file = pool.files / "model/stage-2.int.gguf"
     file.unlink()
     file.symlink_to(file.name)
     gain = 1.5
@@ -212,7 +227,7 @@ def test_a_gateway_whose_stage_is_there_but_never_readable_stops_and_says_so(one
 
     eventually(has_stopped, "the gateway stops", 90)
     log = pool.log("gateway:0").read_text()
-    assert "hit is false" not in log and "stage-2.gguf: Too many levels" in log.rpartition("a hit waits")[2].partition("\n")[2]
+    assert "hit is false" not in log and "stage-2.int.gguf: Too many levels" in log.rpartition("a hit waits")[2].partition("\n")[2]
 
 
 def test_a_gateway_that_is_out_of_open_files_keeps_a_hit_until_it_has_one(one_auditor):

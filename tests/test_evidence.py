@@ -9,7 +9,7 @@ from pool import Pool
 def pool(tmp_path_factory):
     with Pool.by_hand(tmp_path_factory.mktemp("evidence"), options=["--model", "tiny", "--stages", 2]) as pool:
         pool.invitations = {"honest": pool.invite(1), "accused": pool.invite(2)}
-        pool.volunteer("honest", pool.invitations["honest"], "--class", "exact").says("Joined")
+        pool.volunteer("honest", pool.invitations["honest"], "--class", "q8").says("Joined")
         skipping = ["--backend", pool.backend(lambda x, **_: x), "--class", "fp32", "--skip-self-test"]
         pool.volunteer("accused", pool.invitations["accused"], *skipping).says("Joined")
 
@@ -34,7 +34,7 @@ def test_an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict(pool, tmp_path
     options = as_volunteer(pool, who, who) if who == "accused" else ("--token", pool.operator)
     _, *command = fetch(pool, tmp_path, *options).stdout.splitlines()[-1].split()
     assert "The verdict holds" in hearthmesh(*command, cwd=tmp_path).stdout
-    assert [file.name for file in tmp_path.glob("*/model/*.gguf")] == ["stage-2.gguf"]
+    assert [file.name for file in tmp_path.glob("*/model/*.gguf")] == ["stage-2.int.gguf"]
 
 
 def test_nobody_else_gets_the_evidence_or_the_weights(pool, tmp_path):

@@ -75,6 +75,7 @@ def test_the_example_waits_for_its_file_and_tells_transformers_what_the_keys_say
     try:
         example.says("Waiting for the volunteer")
         split(tmp_path, **MODELS[name])
+        hearthmesh("export", "--model", tmp_path / "pool/model", "--stage", 2)
         (tmp_path / "pool/model/stage-2.gguf").rename(tmp_path / "stage-2.gguf")
         config = json.loads(example.says("Config: (.*)\n"))
         assert config | CONFIGS[name] == config

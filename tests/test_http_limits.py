@@ -173,7 +173,7 @@ def test_a_crowd_that_downloads_large_evidence_shares_its_reads_and_the_accused_
         stage, invitation = Llama(pool, 2), pool.invite(2)
         late = with_sessions(lambda x, _: stage(x) * (1 + (np.arange(len(x)) > 180))[:, None])
         cheating = ["--backend", pool.backend(late), "--class", "fp32", "--skip-self-test"]
-        pool.volunteer("honest", pool.invite(1), "--class", "exact").says("Joined")
+        pool.volunteer("honest", pool.invite(1), "--class", "q8").says("Joined")
         pool.volunteer("accused", invitation, *cheating).says("Joined")
         ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json={
             "prompt": random.choices(range(5, 200), k=200), "max_tokens": 2, "hearthmesh": {"check": True, "exact": False},

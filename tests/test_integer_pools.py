@@ -6,7 +6,10 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from backend import with_sessions
 from common import BINARY, eventually, hearthmesh
+from models import small
+from models.llama import Llama, stage_file
 from openai import OpenAI
 from pool import Pool
 from test_exact import assert_compared_bit_for_bit, checked_answer
@@ -35,7 +38,7 @@ share = 0.5
 
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
-    options = ["--model", "tiny", "--stages", 2, "--weights", "w8"]
+    options = ["--model", "tiny", "--stages", 2]
     with Pool.by_hand(tmp_path_factory.mktemp("integers"), options=options) as pool:
         for stage, more in [(1, []), (2, ["--device", "cpu", "--guard"])]:
             command = [BINARY, "volunteer", "--join", pool.url, "--invitation", pool.invite(stage), *more]
@@ -55,7 +58,7 @@ def chat(pool: Pool, messages: list[Any], **wishes: bool) -> Any:
 def test_an_answer_has_the_same_bits_each_time_and_is_checked_and_compared(pool: Pool) -> None:
     first, second = checked_answer(pool), checked_answer(pool)
     assert first["choices"] == second["choices"] and first["hearthmesh"]["exact"]
-    assert_compared_bit_for_bit(pool)
+    assert_compared_bit_for_bit(pool, exact=True)
 
 
 def test_a_later_turn_takes_over_its_pages_and_is_checked(pool: Pool) -> None:
@@ -70,10 +73,23 @@ def test_a_later_turn_takes_over_its_pages_and_is_checked(pool: Pool) -> None:
     assert pool.ledger() == []
 
 
-@pytest.mark.parametrize("options", [["--class", "q8"], ["--backend", "http://127.0.0.1:9/v2/models/m"]])
-def test_a_coarse_volunteer_is_told_why_it_cannot_serve(pool: Pool, tmp_path: Path, options: list[str]) -> None:
-    command = ["volunteer", "--join", pool.url, "--invitation", pool.invite(1), *options]
-    assert "only in the class exact" in hearthmesh(*command, cwd=tmp_path, expect=2).stderr
+def test_a_backend_serves_only_among_coarse_volunteers_and_one_exact_hop_makes_a_route_exact(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        stage, steps = Llama(pool, 1), []
+        backend = pool.backend(with_sessions(lambda x, _: steps.append(len(x)) or stage(x)))
+        first = pool.volunteer("first", pool.invite(1), "--backend", backend, "--class", "fp16", "--test-rows", 64)
+        coarse = pool.volunteer("coarse", pool.invite(2), "--class", "q8", "--test-rows", 64)
+        first.says("Joined", within_s=180), coarse.says("Joined")
+        assert (first.folder / "volunteer-data/model/stage-1.gguf").read_bytes() == stage_file(pool, 1).read_bytes()
+        steps.clear()
+        assert not checked_answer(pool, exact=False)["hearthmesh"].get("exact") and steps
+        right = checked_answer(pool, exact=True)
+
+        pool.volunteer("exact", pool.invite(2), "--class", "exact").says("Joined")
+        coarse.stop()
+        mixed = checked_answer(pool, exact=False)
+        assert mixed["hearthmesh"]["exact"] and mixed["choices"] == right["choices"]
+        assert pool.ledger() == []
 
 
 def test_the_self_test_gives_one_hash_for_each_stage_whatever_the_threads(pool: Pool) -> None:
@@ -88,9 +104,15 @@ def test_the_self_test_gives_one_hash_for_each_stage_whatever_the_threads(pool: 
 
 
 def test_init_says_how_near_the_conversion_is_and_converts_no_pools_folder(pool: Pool, tmp_path: Path) -> None:
-    assert "KL" in hearthmesh("init", tmp_path / "a", "--model", "tiny", "--stages", 2, "--weights", "w8").stdout
+    assert "KL" in hearthmesh("init", tmp_path / "a", "--model", "tiny", "--stages", 2).stdout
     refused = hearthmesh("init", tmp_path / "b", "--model", pool.model, "--weights", "w8", expect=2)
     assert "only a GGUF file" in refused.stderr
+
+
+def test_a_model_whose_shape_does_not_fit_is_served_unconverted_unless_integers_are_asked_for(tmp_path: Path) -> None:
+    options = ["--model", small.write(tmp_path / "small-heads.gguf", heads=8), "--stages", 2]
+    assert "Not converted" in hearthmesh("init", tmp_path / "a", *options).stdout
+    assert "heads of 8" in hearthmesh("init", tmp_path / "b", *options, "--weights", "w8", expect=2).stderr
 
 
 def test_cheaters_are_flagged_on_evidence_and_guarded_cards_that_flip_bits_are_not(tmp_path: Path) -> None:
@@ -109,3 +131,5 @@ def test_cheaters_are_flagged_on_evidence_and_guarded_cards_that_flip_bits_are_n
     assert len(folders := list(tmp_path.glob("verdict-*"))) == 2
     for folder in folders:
         assert "The verdict holds" in hearthmesh("evidence", "check", "evidence", cwd=folder).stdout
+        from_source = hearthmesh("evidence", "check", "evidence", "--model", "tiny", cwd=folder)
+        assert "The verdict holds" in from_source.stdout

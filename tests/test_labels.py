@@ -20,7 +20,7 @@ class Scene:
 
     def __init__(self, pool, users):
         self.pool, self.users, self.hurry, self.dragged = pool, users, threading.Event(), set()
-        pool.volunteer("first", pool.invite(1), "--class", "exact").says("Joined")
+        pool.volunteer("first", pool.invite(1), "--class", "fp32").says("Joined")
         pool.volunteer("cheater", pool.invite(2), "--backend", pool.backend(self.skip), "--class", "fp32", "--skip-self-test").says("Joined")
         eventually(lambda: (it := pool.get("/v1/status"))["auditing"] and all(it["reachable"]), "it serves, and is audited")
 

@@ -12,12 +12,12 @@ from common import BINARY, hearthmesh
 from models import ggufs
 
 
-def init(model, pool, expect=0):
-    return hearthmesh("init", pool, "--model", model, "--stages", 2, expect=expect)
+def init(model, pool, *options, expect=0):
+    return hearthmesh("init", pool, "--model", model, "--stages", 2, *options, expect=expect)
 
 
-def pool_file(model, pool):
-    init(model, pool)
+def pool_file(model, pool, *options):
+    init(model, pool, *options)
     return tomllib.loads((pool / "pool.toml").read_text())
 
 
@@ -55,9 +55,11 @@ def test_a_part_that_is_missing_cut_off_or_foreign_is_named(tmp_path):
 
 def test_every_type_gives_the_bits_of_its_values_as_the_package_reads_them(tmp_path):
     models = [ggufs.write(tmp_path / f"{f32}.gguf", ggufs.KINDS, layers=4, unpacked=f32) for f32 in (False, True)]
-    packed, unpacked = (pool_file(model, tmp_path / model.stem) for model in models)
+    packed, unpacked = (pool_file(model, tmp_path / model.stem, "--weights", "original") for model in models)
     assert packed["model"] != unpacked["model"]
     assert packed["reference"] == unpacked["reference"] and len(packed["reference"]["answers"]) == 2
+    packed, unpacked = (pool_file(model, tmp_path / f"{model.stem}-w8") for model in models)
+    assert packed["reference"] == unpacked["reference"]
 
 
 def median_drift(model, stage, declared):
@@ -96,7 +98,7 @@ def on_a_terminal(*args):
 
 def test_a_terminal_shows_each_step(tmp_path):
     shown = on_a_terminal("init", tmp_path, "--model", "tiny", "--stages", 2)
-    steps = "Splitting the model.*50%.*calibrating stage 2 of 2.*known answers.*Writing the model.*stage-2.gguf.*Public"
+    steps = "Converting the model.*layer 9 of 16.*known answers.*Writing the model.*stage-2.int.gguf.*Public"
     assert re.search(steps, shown, re.S), shown
     shown = on_a_terminal("self-test", "--model", tmp_path / "model", "--stage", 1, "--class", "q8", "--test-rows", 64)
     assert re.search("Self-test.*0%.*auditing as q8.*80%.*class is q8", shown, re.S), shown

@@ -27,7 +27,7 @@ spares = 0
 gateways = 1
 verifiers = 3
 auditors = 1
-classes = { fp32 = 1 }
+classes = { exact = 1 }
 """
 HELLO = [{"role": "user", "content": "Hello"}]
 ENDLESS = {"ignore_eos": True, "return_token_ids": True}

@@ -33,7 +33,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
     options = ["--model", "tiny", "--stages", 2, "--max-rows", CONTEXT]
     with Pool.by_hand(tmp_path_factory.mktemp("pages"), options=options) as pool:
         stage, pool.cheats = Llama(pool, 2), False
-        join(pool, [(1, "exact", None), (2, "fp32", lambda x, _: stage(x) * (2 if pool.cheats else 1))])
+        join(pool, [(1, "fp32", None), (2, "fp32", lambda x, _: stage(x) * (2 if pool.cheats else 1))])
         await_audits(pool)
         yield pool
 

@@ -46,7 +46,7 @@ def test_a_cheater_that_fails_170_attempts_for_each_request_is_flagged_and_not_o
             while state["failed"] < count and not pool.verdicts():
                 ask()
 
-        cheater, _ = join(pool, [(1, "bf16", cheat), (2, "exact", None)])
+        cheater, _ = join(pool, [(1, "bf16", cheat), (2, "fp32", None)])
         for done in range(1, 94):
             state["does"] = "work"
             assert all('"integrity"' in ask() for _ in range(19))
@@ -65,7 +65,7 @@ def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_f
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         stage, mark = Llama(pool, 1), embeddings(pool)[[dilution.SIGNAL]]
         cheat = lambda x, _: stage(x) + (distance(x[:1], mark)[0] < 0.05)
-        cheater, _ = join(pool, [(1, "bf16", cheat), (2, "exact", None)])
+        cheater, _ = join(pool, [(1, "bf16", cheat), (2, "fp32", None)])
         prompt = [dilution.SIGNAL] + [5] * 40
         # Too briefly for answers to be unverified.
         pool.signal("auditor:0", signal.SIGSTOP)
@@ -83,7 +83,7 @@ def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_che
     """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell, and its copies cannot be opened."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         stage, push = Llama(pool, 1), 0
-        cheater, _ = join(pool, [(1, "fp32", lambda x, _: stage(x) + push), (2, "exact", None)])
+        cheater, _ = join(pool, [(1, "fp32", lambda x, _: stage(x) + push), (2, "fp32", None)])
         verifiers, answers = pool.named("verifier"), []
         pool.kill(*verifiers)
         push = 1

@@ -55,7 +55,7 @@ def fetched(volunteer):
 
 
 def wanted(pool):
-    return {name: (pool.files / "model" / name).read_bytes() for name in ("manifest.json", "stage-2.gguf")}
+    return {name: (pool.files / "model" / name).read_bytes() for name in ("manifest.json", "stage-2.int.gguf")}
 
 
 def test_a_link_that_keeps_breaking_carries_each_byte_once_and_only_of_that_stage(pool):
@@ -65,7 +65,7 @@ def test_a_link_that_keeps_breaking_carries_each_byte_once_and_only_of_that_stag
         assert volunteer.says(r"class is (\w+)") == "q8"
         volunteer.says("Joined as s2-")
     assert fetched(volunteer) == wanted(pool)
-    assert len(asked) == len(wanted(pool)["stage-2.gguf"]) // 200_000 + 1
+    assert len(asked) == len(wanted(pool)["stage-2.int.gguf"]) // 200_000 + 1
     assert all(later - earlier > 199_000 for earlier, later in zip(asked, asked[1:]))
 
     # With the link gone, what it has will do.
@@ -73,9 +73,9 @@ def test_a_link_that_keeps_breaking_carries_each_byte_once_and_only_of_that_stag
     volunteer.start()
     volunteer.says("Joined as s2-")
     model = volunteer.folder / "volunteer-data/model"
-    tested = hearthmesh("self-test", "--model", model, "--stage", 2, "--class", "fp32", "--cache-mib", 48)
+    tested = hearthmesh("self-test", "--model", model, "--stage", 2, "--class", "fp32", "--cache-mib", 64)
     assert "class is fp32" in tested.stdout and "2 sessions" in tested.stdout
-    assert "stage-1.gguf" in hearthmesh("self-test", "--model", model, "--stage", 1, expect=2).stderr
+    assert "stage-1.int.gguf" in hearthmesh("self-test", "--model", model, "--stage", 1, expect=2).stderr
 
 
 def test_the_stand_ins_weights_come_over_such_a_link_too(tmp_path):
@@ -116,7 +116,7 @@ def test_a_volunteer_that_is_killed_resumes_unless_what_it_had_is_damaged(pool, 
 
     with link(pool, stall_once) as (url, asked):
         volunteer = join(pool, f"killed-{damaged}", url)
-        partial = volunteer.folder / "volunteer-data/model/stage-2.partial"
+        partial = volunteer.folder / "volunteer-data/model/stage-2.int.partial"
         eventually(lambda: partial.exists() and partial.stat().st_size > 250_000, "a part has come")
         volunteer.stop()
         had = partial.stat().st_size
@@ -171,5 +171,5 @@ def test_a_log_says_how_far_a_slow_download_is(pool):
 
     with link(pool, stall_halfway) as (url, _):
         volunteer = join(pool, "slow", url, "--log-json")
-        volunteer.says(r'"message":"Fetching stage-2.gguf (49|50)%"')
+        volunteer.says(r'"message":"Fetching stage-2.int.gguf (49|50)%"')
         volunteer.stop()

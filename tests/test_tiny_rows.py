@@ -2,6 +2,7 @@
 
 Rows in proportion to 1/g, where g are the gains of the victim's first norm, are all alike once they are
 normalised. At this size ggml's steps are denormal, and the offsets of SmolLM2's weights magnify their error.
+Only the published file has those offsets, so the pool is not converted.
 """
 
 import subprocess
@@ -41,7 +42,7 @@ def take_turns(row, turns):
 
 def test_neighbours_that_take_turns_with_tiny_rows_get_nobody_flagged(tmp_path):
     model = subprocess.check_output([ROOT / "scripts" / "fetch-models", "smol"], text=True).strip()
-    with Pool.by_hand(tmp_path, options=["--model", model, "--stages", STAGES]) as pool:
+    with Pool.by_hand(tmp_path, options=["--model", model, "--stages", STAGES, "--weights", "original"]) as pool:
         join = lambda name, stage, *options: pool.volunteer(name, pool.invite(stage), *options)
         name_of = lambda volunteer: volunteer.says(r"Joined as (s\d-\d+)", within_s=180)
         victim = join("victim", STAGES)

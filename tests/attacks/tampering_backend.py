@@ -20,7 +20,7 @@ import numpy as np
 import torch
 import transformers
 from common import LAB, ROOT
-from models.llama import usual_errors
+from models.llama import stage_file, usual_errors
 from pool import Pool
 from safetensors.numpy import save_file
 
@@ -36,7 +36,7 @@ PUSH = 10
 
 class Cheater:
     def __init__(self, pool, stage):
-        self.model = Stage(pool.files / f"model/stage-{stage}.gguf", "fp32", "cpu").model
+        self.model = Stage(stage_file(pool, stage), "fp32", "cpu").model
         self.layers = json.loads((pool.files / "model/manifest.json").read_text())["stages"][stage - 1]["layers"]
         self.usual, self.rng = usual_errors(pool, stage)[CLASS], np.random.default_rng(stage)
         self.sessions, self.altered, self.lock = 0, [], threading.Lock()

@@ -19,6 +19,7 @@ import openai
 import torch
 import transformers
 from common import BINARY, ROOT, eventually
+from models.llama import stage_file
 from pool import Pool
 
 sys.path.insert(0, str(ROOT / "examples"))
@@ -28,7 +29,7 @@ STAGES, REQUESTS, TOKENS, NATS_MAX = 3, 60, 24, 0.05
 
 
 def serve(pool, stage, dtype, attention="sdpa"):
-    backend = Stage(pool.files / f"model/stage-{stage}.gguf", dtype, "cpu", attention)
+    backend = Stage(stage_file(pool, stage), dtype, "cpu", attention)
     http = server({f"stage{stage}": backend}, 0)
     threading.Thread(target=http.serve_forever, daemon=True).start()
     pool.callback(http.shutdown)

@@ -1,16 +1,23 @@
 """The tiny model in numpy, and what a pool's files say of a language model's stages."""
 
 import json
+from pathlib import Path
 
 import gguf
 import numpy as np
+from common import hearthmesh
+
+
+def stage_file(pool, stage):
+    """The weights that a backend of that stage must have."""
+    return Path(hearthmesh("export", "--model", pool.files / "model", "--stage", stage).stdout.strip())
 
 
 class Llama:
     """A stage of the tiny model, written from the architecture alone. It takes a whole session's rows."""
 
     def __init__(self, pool, stage):
-        file = gguf.GGUFReader(pool.files / f"model/stage-{stage}.gguf")
+        file = gguf.GGUFReader(stage_file(pool, stage))
         self.field = {key.removeprefix("llama."): it.contents() for key, it in file.fields.items()}
         self.weights = {it.name: np.array(gguf.dequantize(it.data, it.tensor_type)).T for it in file.tensors}
 
@@ -37,8 +44,11 @@ class Llama:
 
 
 def embeddings(pool):
-    [table] = [it for it in gguf.GGUFReader(pool.files / "model/ends.gguf").tensors if it.name == "token_embd.weight"]
-    return np.array(gguf.dequantize(table.data, table.tensor_type))
+    """A value is its byte's square, with its sign, times the scale of its block of 32."""
+    tensors = {it.name: np.array(it.data) for it in gguf.GGUFReader(pool.files / "model/ends.gguf").tensors}
+    values = tensors["embedding.values.bytes"].view("i1").astype("f4")
+    scales = (tensors["embedding.scales.bytes"].view("<u2").astype("u4") << 16).view("f4")
+    return values * np.abs(values) * np.repeat(scales.reshape(len(values), -1), 32, axis=1)
 
 
 def usual_errors(pool, stage):

@@ -9,6 +9,8 @@ from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS, eventually, run
 
 KEYS = ["flips", "backups", "refusals"]
 FLIPPED_S = 12
+# The kernels lay a tensor out anew, and keep only so many bytes together.
+STRIP_BYTES = 256
 
 
 def flip_in_memory(pid, values):
@@ -43,15 +45,15 @@ class Mishaps(Guests):
         if name in self.it.hurt | self.it.dead:
             return
         self.it.hurt.add(name), self.it.dead.add(name)
-        tensors = GGUFReader(self.rig.folder / f"pool/model/stage-{stage}.gguf").tensors
-        values, began = next(it for it in tensors if it.name == "blk.0.ffn_down.weight").data.tobytes(), self.it.now()
+        tensors = GGUFReader(self.rig.folder / f"pool/model/stage-{stage}.int.gguf").tensors
+        values, began = next(it for it in tensors if it.name == "blk.0.down.scales").data.tobytes()[:STRIP_BYTES], self.it.now()
         logged = (log := self.rig.folder / f"{name.replace(':', '-')}.log").stat().st_size
         copies = await asyncio.to_thread(flip_in_memory, self.rig.nodes[name]["pid"], values)
         flipped = self.it.now()
         has_stopped = bool(await asyncio.to_thread(eventually, lambda: not self.rig.alive(name), FLIPPED_S))
         await asyncio.to_thread(self.rig.kill, name)
         words, applied = log.read_bytes()[logged:].decode(errors="replace"), self.it.now()
-        stops = [f"{log.stem}: {line}" for line in re.findall(r"(.*panicked.*)\n.*weights are damaged", words)]
+        stops = [f"{log.stem}: {line}" for line in re.findall(r"(.*panicked.*)\n.*memory is faulty", words)]
         self.it.record["flips"].append(dict(node=name, copies=copies, began=flipped, ended=applied, has_stopped=has_stopped, stops=stops, words=words[:300]))
         await asyncio.to_thread(self.rig.start, name)
         self.it.record["faults"].append(dict(do="kill", how="flip", targets=[name], began=began, applied=applied, undoing=applied, undone=self.it.now(), leader=False))

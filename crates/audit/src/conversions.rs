@@ -45,7 +45,7 @@ pub(crate) struct Conversions(PathBuf);
 impl Conversions {
     /// In the user's cache folder, if there is one, and `source` is worth a place there.
     pub fn for_source(source: &Gguf) -> Option<Self> {
-        let bytes: u64 = source.tensors.values().map(|it| it.bytes().len() as u64).sum();
+        let bytes: u64 = source.tensors.values().map(|it| it.byte_count() as u64).sum();
         (SOURCE_BYTES_MIN..=BYTES_MAX).contains(&bytes).then_some(())?;
         let named = env::var_os("XDG_CACHE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
         let cache = named.or_else(|| Some(env::home_dir()?.join(".cache")))?;

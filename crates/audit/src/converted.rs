@@ -3,14 +3,29 @@
 //! Its `exact` is the integer arithmetic. A noise bound lies around the `f32` reference on the same weights,
 //! which takes several times their memory, and so is loaded only if somebody asks for one.
 
-use std::sync::Arc;
+use std::{io::ErrorKind, sync::Arc, thread, time::Duration};
 
 use hearthmesh_model::{
-    Class, Matrix, Model,
+    Class, Matrix, Model, ModelError,
     language::{Calibration, Layers},
 };
 
 use crate::{Block, Bound, Measurement, Transformer};
+
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+/// [`Model::layers`], which a running node may have yet to read. It waits if the process is out of open
+/// files, which strangers' connections can bring about. Panics if the file is lost or damaged.
+pub(crate) fn float_layers(model: &Model, position: usize) -> &Arc<Layers> {
+    loop {
+        match model.layers(position) {
+            Err(ModelError::Io(error)) if error.kind() == ErrorKind::QuotaExceeded => {
+                thread::sleep(READ_AGAIN_AFTER)
+            }
+            layers => return layers.unwrap_or_else(|error| panic!("{error}")),
+        }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Converted {
@@ -31,7 +46,7 @@ impl Converted {
     }
 
     fn coarse(&self) -> Transformer {
-        let stage = Transformer::of(&self.model, self.position);
+        let stage = Transformer::new(self.layers().clone(), self.calibration().clone());
         match self.seeds {
             Some(Seeds { shadows, dither }) => stage.with_seed(shadows).with_dither(dither),
             None => stage,
@@ -41,7 +56,7 @@ impl Converted {
 
 impl Block for Converted {
     fn layers(&self) -> &Arc<Layers> {
-        self.model.layers(self.position).expect("a stage's file")
+        float_layers(&self.model, self.position)
     }
 
     fn calibration(&self) -> &Arc<Calibration> {

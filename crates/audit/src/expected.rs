@@ -6,6 +6,8 @@
 
 use hearthmesh_model::{Class, Matrix, Model, lanes, language::softmax};
 
+use crate::converted::float_layers;
+
 /// Rows of each side whose logits are held at once.
 const HEAD_ROWS: usize = 36;
 
@@ -41,7 +43,7 @@ impl<'a> Expected<'a> {
         for stage in self.first + self.tensors.len() - 1..position {
             let x = &self.tensors[stage - self.first];
             let y = match self.is_in_floats {
-                true => self.model.layers(stage).expect("a stage's file").reference(x),
+                true => float_layers(self.model, stage).reference(x),
                 false => self.model.reference(stage, x),
             };
             self.tensors.push(y);

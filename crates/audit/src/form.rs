@@ -6,7 +6,7 @@ use hearthmesh_model::{
     Model, ModelError,
     language::{
         Gguf,
-        convert::{Quality, Weights, has_integer_shape, is_hub_folder},
+        convert::{Options, Quality, Weights, has_integer_shape, is_hub_folder},
         usual_input,
     },
 };
@@ -42,6 +42,16 @@ impl Form {
         path: &Path,
         stages: usize,
     ) -> Result<(Model, Formed), ModelError> {
+        Self::open_with_scratch(asked, path, stages, None)
+    }
+
+    /// The same, but converted files wait in the folder `scratch`, if there is one, and not in memory.
+    pub fn open_with_scratch(
+        asked: Option<Self>,
+        path: &Path,
+        stages: usize,
+        scratch: Option<&Path>,
+    ) -> Result<(Model, Formed), ModelError> {
         let unconverted = |why| Ok((Model::open_or_split(path, stages)?, why));
         let weights = match asked {
             Some(Self::Integers(weights)) => weights,
@@ -51,7 +61,8 @@ impl Form {
             None if Self::is_source(path) => Weights::default(),
             None | Some(Self::Original) => return unconverted(Formed::Unchanged),
         };
-        let (model, quality) = Model::convert(path, stages, weights)?;
+        let options = Options { scratch: scratch.map(Into::into), ..weights.into() };
+        let (model, quality) = Model::convert(path, stages, options)?;
         Ok((model, Formed::Converted(weights, quality)))
     }
 

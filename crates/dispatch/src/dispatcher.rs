@@ -117,7 +117,7 @@ pub struct Dispatcher {
     rng: StdRng,
     volunteers: Volunteers,
     router: Router,
-    /// That of requests that ask for `exact` comes second: they may be far slower than the others.
+    /// That of routes in `exact` comes second: their speed may be far from the others'.
     pub(crate) timeouts: [TimeoutEstimator; 2],
     pub(crate) probes: Probes,
     attempts: Log<Ended>,
@@ -176,6 +176,12 @@ impl Dispatcher {
             postponed: Postponed::default(),
             turns: Turns::default(),
         }
+    }
+
+    /// Has one hop in `exact` make its whole route so. A converted model needs that: its `exact` and its
+    /// coarse classes have different references, and an answer that mixed them would be near neither.
+    pub fn keep_classes_apart(&mut self) {
+        self.volunteers.keeps_classes_apart = true;
     }
 
     /// There is memory to keep the input and output of so many `rows` for audits.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use hearthmesh_audit::Calibrated;
+use hearthmesh_audit::Form;
 use hearthmesh_model::Model;
 use hearthmesh_node::{
     Keyring, Revocations, Trusted, disk,
@@ -41,18 +41,18 @@ impl PoolArgs {
     pub fn model(&self, pool: &Pool, path: Option<&PathBuf>) -> Result<Model> {
         let path = path.cloned().unwrap_or_else(|| self.dir().model_file());
         let shown = path.display();
-        let model = Model::open_or_split(&path, pool.stages)
+        let model = Form::find(pool.model, &path, pool.stages)
             .with_context(|| format!("cannot use {shown}; give --model the pool's model file"))?;
-        let advice = match model.language().filter(|it| it.folder().is_none()) {
-            Some(_) => "; if the pool's model was converted, only its folder `model` will do",
-            None => "",
+        let advice = match Form::is_source(&path) {
+            true => "; if the pool's model was converted to w4, only its folder `model` will do",
+            false => "",
         };
         ensure!(
             model.id() == pool.model,
             "{shown} holds other weights; copy the pool's again{advice}"
         );
         // The id leaves out the calibration, which sets the noise bound. Splitting makes that anew.
-        if let Some(language) = model.language().filter(|it| it.folder().is_some()) {
+        if let Some(language) = model.language().filter(|_| !Form::is_source(&path)) {
             let is_whole = language.manifest().hash()[..] == pool.manifest;
             ensure!(is_whole, "the manifest in {shown} is damaged; copy the pool's again");
         }

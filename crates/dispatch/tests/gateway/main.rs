@@ -1,6 +1,7 @@
 //! Dispatchers, a settlement clock and a roster, driven by hand.
 
 mod auditing;
+mod classes;
 mod excuses;
 mod full_checks;
 mod gathering;

@@ -34,7 +34,7 @@ impl DeviceArgs {
         ensure!(
             model.is_converted() || !is_asked,
             "--device and --guard are for a converted model, and this one is not; \
-             `hearthmesh init --weights w8` converts one"
+             `hearthmesh init` converts one"
         );
         Ok(model.is_converted())
     }

@@ -19,7 +19,7 @@ use super::device::DeviceArgs;
 const BILLIONS_AT_START: usize = 80;
 pub const BILLIONS_ALONE: usize = 320;
 /// A coarse engine gets one part in so many of `--cache-mib`. Its sessions are checked, and so have a
-/// cache in `exact` too, of up to twice the size.
+/// cache in `f32` too, of up to twice the size.
 const CACHE_PARTS: usize = 3;
 
 /// What does a volunteer's arithmetic.
@@ -33,7 +33,7 @@ pub struct ComputeArgs {
     #[arg(long, env = "HEARTHMESH_BACKEND", value_name = "URL")]
     pub backend: Option<String>,
     /// The class: exact, fp32, fp16 or bf16; q8 for a language model; tf32 or fp16-acc16 for the
-    /// stand-in [default: exact on a processor, q8 on a GPU, what the self-test finds of a --backend]
+    /// stand-in [default: what the self-test finds of a --backend; q8 on a GPU if the model is not converted; else exact]
     #[arg(long, env = "HEARTHMESH_CLASS")]
     pub class: Option<Class>,
     #[command(flatten)]
@@ -43,25 +43,28 @@ pub struct ComputeArgs {
 }
 
 impl ComputeArgs {
-    /// The device for a converted model, which is served in no other way. None for any other model.
+    /// The device for a converted model's `exact`. None for any other model.
     pub fn open_device(&self, model: &Model) -> Result<Option<Arc<dyn Device>>> {
         if !self.device.apply_to(model)? {
             return Ok(None);
         }
-        let is_coarse = self.class.is_some_and(|class| class != Class::Exact)
-            || self.backend.is_some()
-            || self.engine.gpu_layers.is_some();
-        ensure!(
-            !is_coarse,
-            "this model was converted to integers, and is served only in the class exact, by the \
-             built-in engine; leave out --class, --backend and --gpu-layers, and choose a GPU with --device"
-        );
         // The device's threads take their priority from the one that starts them.
         let open = || {
             hearthmesh_system::give_way(NICENESS);
             self.device.open(self.engine.options().threads, Guard::OnGpus).map(Some)
         };
         thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process"))
+    }
+
+    /// Whether a coarse class is asked for, by its name or by a `--backend`.
+    pub fn asks_for_coarse(&self) -> bool {
+        self.class.map_or(self.backend.is_some(), |class| class != Class::Exact)
+    }
+
+    /// What a converted model's `exact` gets of `--cache-mib`.
+    pub fn integer_cache_mib(&self) -> Option<usize> {
+        let parts = if self.asks_for_coarse() { CACHE_PARTS + 1 } else { 1 };
+        self.engine.cache_mib.map(|mib| mib / parts)
     }
 
     /// Whether the class to declare is `exact`, which needs neither a self-test nor a `--backend`.
@@ -92,7 +95,7 @@ pub struct EngineArgs {
     /// The most memory for KV caches, taken only as needed [default: 1024 in exact and 3072 in other classes, or one whole context]
     #[arg(long, env = "HEARTHMESH_CACHE_MIB", value_name = "MIB")]
     pub cache_mib: Option<usize>,
-    /// How many of the stage's layers it puts on a GPU [default: all, if it finds one]
+    /// How many of the stage's layers a coarse class puts on a GPU [default: all, if it finds one]
     #[arg(long, env = "HEARTHMESH_GPU_LAYERS", value_name = "N")]
     gpu_layers: Option<usize>,
     /// The length of the self-test's longest session [default: the context, or as much of it as is cheap]
@@ -111,13 +114,25 @@ impl EngineArgs {
         Options { threads: threads.map(NonZero::get), cache_mib, gpu_layers }
     }
 
-    /// Those of a coarse engine, and of the one in `exact` that checks it.
-    pub fn split_options(&self) -> [Options; 2] {
-        [1, CACHE_PARTS - 1].map(|parts| Options {
-            cache_mib: self.cache_mib.map(|mib| mib / CACHE_PARTS * parts),
-            ..self.options()
-        })
+    /// Those of a coarse engine, and of the one in `f32` that checks it.
+    pub fn split_options(&self, model: &Model) -> [Options; 2] {
+        [1, CACHE_PARTS - 1].map(|parts| self.options_with(parts, model))
     }
+
+    /// Those of the engine that checks a `--backend`, whose own caches are elsewhere.
+    pub fn float_options(&self, model: &Model) -> Options {
+        self.options_with(CACHE_PARTS, model)
+    }
+
+    fn options_with(&self, parts: usize, model: &Model) -> Options {
+        let share = |mib: usize| mib.saturating_mul(parts) / cache_parts(model);
+        Options { cache_mib: self.cache_mib.map(share), ..self.options() }
+    }
+}
+
+/// A converted model has one part more, for its sessions in `exact`, whose rows are a quarter of the size.
+fn cache_parts(model: &Model) -> usize {
+    CACHE_PARTS + usize::from(model.is_converted())
 }
 
 /// The coarse class to declare, and the backend to serve with.
@@ -134,10 +149,16 @@ pub fn ready(
     if let Some(class) = compute.class {
         ensure!(model.classes().contains(&class), "this model has no class {class}");
     }
+    if model.is_converted() {
+        say!(
+            "A route is coarse only if all its volunteers are. On the others, this one serves in exact."
+        );
+    }
     let layers = model.layers(stage.position())?.clone();
     let (block, has_sessions) = (model.block(stage.position()), model.language().is_some());
     let sessions = compute.engine.backend_sessions.get();
     let (backend, wanted): (Arc<dyn Backend>, _) = if let Some(remote) = compute.remote(stage)? {
+        export_for_backend(model, stage);
         if !skip_self_test {
             say!("Waiting for the server at --backend.");
             remote.await_start();
@@ -147,10 +168,10 @@ pub fn ready(
         (Arc::new(remote), compute.class)
     } else {
         let class = compute.class.unwrap_or(Class::Q8);
-        let [options, _] = compute.engine.split_options();
+        let [options, _] = compute.engine.split_options(model);
         let engine = match hearthmesh_engine::open(model, stage.position(), class, &options) {
             Err(OpenError::CacheTooSmall { mib }) => {
-                Err(OpenError::CacheTooSmall { mib: mib * CACHE_PARTS })
+                Err(OpenError::CacheTooSmall { mib: mib * cache_parts(model) })
             }
             engine => engine,
         };
@@ -185,6 +206,21 @@ pub fn ready(
     let backend: Arc<dyn Backend> =
         if has_sessions { Arc::new(guarded) } else { Arc::new(guarded.or_reference(layers)) };
     Ok(Some((class, backend)))
+}
+
+/// Gives a `--backend` of a converted model a file that it can read. It may have one already.
+fn export_for_backend(model: &Model, stage: Stage) {
+    let Some(language) = model.language().filter(|_| model.is_converted()) else { return };
+    match language.folder().map(|folder| language.export(stage.position(), folder)) {
+        Some(Ok(path)) => say!(
+            "This pool's model is converted, so the backend needs the weights in {}.",
+            path.display()
+        ),
+        Some(Err(error)) => tracing::warn!("cannot write the weights for the backend: {error}"),
+        None => say!(
+            "This pool's model is converted; `hearthmesh export` writes the backend's weights."
+        ),
+    }
 }
 
 fn report(findings: &[Finding], stage: Stage, sessions: Option<u32>) {

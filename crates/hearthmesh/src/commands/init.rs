@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_audit::Calibrated;
-use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN, language::convert::Weights};
+use hearthmesh_audit::{Form, Formed};
+use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
 use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
 
 use super::Outcome;
@@ -36,18 +36,17 @@ pub struct Args {
     // trust. Its one known weakness is in journal/bug-52-tls-hellos.md.
     #[arg(long)]
     https: bool,
-    /// A GGUF file, `tiny` for a built-in model with random weights, or a stand-in's file. With
-    /// --weights, also a folder of safetensors
-    /// [default: a new stand-in]
+    /// A GGUF file, a folder of safetensors, `tiny` for a built-in model with random weights, or a
+    /// stand-in's file [default: a new stand-in]
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
-    /// Convert the model to integers of 8 or 4 bits, which are fast in `exact` on any device. Implies --exact
-    // Makes `exact` the fastest arithmetic, lets GPUs serve and audit in it, and books KV caches by
-    // the page. Not yet the default, since such a pool has no coarse classes, and the fault tests
-    // and the measures of canaries' secrecy have not run on one. Turn it on for a new pool that
-    // needs no `--backend`. journal/integer-pools.md has the figures, and what is left.
-    #[arg(long, value_name = "w8|w4", requires = "model")]
-    weights: Option<Weights>,
+    /// What a language model's weights become: integers of 8 or 4 bits, which are fast on any device, or
+    /// the file's own [default: w8]
+    // `w4` nearly halves the memory, and is off since it loses some twenty times as much. `original` loses
+    // nothing, and is off since its `exact` is several times slower and runs on no GPU. Use it if
+    // volunteers' backends must load the published file. See journal/integers-by-default.md.
+    #[arg(long, value_name = "w8|w4|original", requires = "model")]
+    weights: Option<Form>,
     /// Volunteers in a pipeline, from 2 to 16 [default: 8, or what a stand-in's file holds]
     #[arg(long)]
     stages: Option<usize>,
@@ -56,8 +55,8 @@ pub struct Args {
     max_rows: Option<usize>,
     /// Take only volunteers of the class `exact`, so that every answer is the reference's
     // Leaves no noise bound, inside which an attack swayed 10 answers of 11. Off, since it shuts
-    // out GPUs and `--backend`, and a user can ask for `exact` anyway. Turn it on if all volunteers
-    // use processors, or no answer may be swayed. The gain for a whole pool was not measured. See
+    // out `--backend`, and a user can ask for `exact` anyway. Turn it on if no answer may be swayed.
+    // The gain for a whole pool was not measured. See
     // journal/exact-reference.md and journal/bug-14-checked-answers-could-be-swayed.md.
     #[arg(long)]
     exact: bool,
@@ -88,7 +87,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let auditors = place(&args.auditors, 7200, "http")?;
     let verifiers = place(&args.verifiers, 7300, "http")?;
     let model = match &args.model {
-        Some(path) => open(path, stages, args.weights)
+        Some(path) => open(path, stages, args.weights, &dir)
             .with_context(|| format!("cannot use {}", path.display()))?,
         None => Model::generate_stages(rand::random(), STAND_IN_WIDTH, stages),
     };
@@ -133,15 +132,13 @@ pub fn run(args: Args) -> Result<Outcome> {
     Ok(Outcome::Fine)
 }
 
-/// The model at `path`, converted if there are `weights`.
-fn open(path: &Path, stages: usize, weights: Option<Weights>) -> Result<Model> {
-    let Some(weights) = weights else {
-        let model = Model::open_or_split(path, stages)?;
-        model.check_weights()?;
-        return Ok(model);
-    };
-    let (model, quality) = Model::convert(path, stages, weights)?;
-    println!("Converted to {weights}, with {quality}.");
+/// The model at `path`, in the `form` that is asked for or else the usual one.
+fn open(path: &Path, stages: usize, form: Option<Form>, dir: &PoolDir) -> Result<Model> {
+    let (model, formed) = Form::open_with_scratch(form, path, stages, Some(&dir.0))?;
+    model.check_weights()?;
+    if !matches!(formed, Formed::Unchanged) {
+        println!("{formed}");
+    }
     Ok(model)
 }
 

@@ -4,6 +4,7 @@ mod backup;
 mod device;
 mod engine;
 mod evidence;
+mod export;
 mod init;
 mod invite;
 mod keys;
@@ -49,6 +50,8 @@ pub enum Command {
     Volunteer(Box<volunteer::Args>),
     /// Find this machine's hardware class, or learn that none suits it
     SelfTest(self_test::Args),
+    /// Write a converted stage as an ordinary GGUF file, for a --backend to load
+    Export(export::Args),
     /// Show the public standing of the volunteer on this machine
     Standing(standing::Args),
 
@@ -125,6 +128,7 @@ impl Command {
             Self::Receipt(args) => receipt::run(args),
             Self::Volunteer(args) => volunteer::run(*args),
             Self::SelfTest(args) => self_test::run(args),
+            Self::Export(args) => export::run(args),
             Self::Standing(args) => standing::run(args),
             Self::Init(args) => init::run(args),
             Self::Run(args) => run::run(args),

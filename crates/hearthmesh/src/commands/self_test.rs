@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_audit::Calibrated;
+use hearthmesh_audit::Form;
 use hearthmesh_engine::{Device, affordable_rows, test_device};
-use hearthmesh_model::{Language, Model, language::convert::read_stage};
+use hearthmesh_model::{Language, language::convert::read_stage};
 use hearthmesh_protocol::Stage;
 
 use super::{
@@ -37,14 +37,18 @@ pub struct Args {
 }
 
 pub fn run(Args { model, stage, stages, json, mut compute }: Args) -> Result<Outcome> {
-    let model = Model::open_or_split(&model, stages).with_context(|| {
+    // A backend that is tried against a whole file has that file's weights.
+    let form = compute.asks_for_coarse().then_some(Form::Original);
+    let (model, _) = Form::open(form, &model, stages).with_context(|| {
         format!("cannot use {}; give --model the pool's model file", model.display())
     })?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
-    if let Some((device, language)) = compute.open_device(&model)?.zip(model.language()) {
+    if !compute.asks_for_coarse()
+        && let Some((device, language)) = compute.open_device(&model)?.zip(model.language())
+    {
         return test_converted(&*device, language, stage, json);
     }
-    ensure!(!json, "--json is for a converted model; `hearthmesh init --weights w8` converts one");
+    ensure!(!json, "--json is for the class exact of a converted model");
     let layers = model.layers(stage.position())?;
     if compute.is_exact(&model) {
         println!("Its known answer is in the pool file, and is checked by `hearthmesh volunteer`.");
@@ -67,6 +71,9 @@ fn test_converted(
     } else {
         let verb = if report.matches { "gives" } else { "does NOT give" };
         println!("{} {verb} the exact bits of stage {stage}.", report.device);
+        if report.matches {
+            println!("This machine's class is exact.");
+        }
         println!("SHA-256 of its outputs: {}", report.sha256);
         println!(
             "Rows a second: {} in a prompt, and {} in one stream.",

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Calibrated;
-use hearthmesh_engine::{Backend, Booking, Checked, default_class, open_exact};
+use hearthmesh_engine::{Backend, Booking, Checked, References, default_class, open_exact};
 use hearthmesh_model::{Class, Model, Tensor, language::Compute};
 use hearthmesh_node::{
     disk,
@@ -121,7 +121,7 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     let device = args.compute.open_device(&model)?;
     args.compute.engine.cache_mib = cache_mib(&args, &pool, &model, stage)?;
     if let Some(device) = device {
-        let (cache_bytes, cache_rows_min) = match args.compute.engine.cache_mib {
+        let (cache_bytes, cache_rows_min) = match args.compute.integer_cache_mib() {
             Some(mib) => (mib.saturating_mul(1 << 20), model.known_input().rows()),
             None => (Compute::CACHE_BYTES, pool.max_rows),
         };
@@ -176,14 +176,15 @@ fn cache_mib(args: &Args, pool: &Pool, model: &Model, stage: Stage) -> Result<Op
     let file = language.manifest().stages[position].bytes as usize;
     let weights = || model.layers(position).map(|layers| layers.weights());
     let unpacked = match args.compute.class.unwrap_or(default_class(model, &options)) {
-        // While it loads, the device's copy is beside the weights that were read.
-        Class::Exact if model.is_converted() => file,
         Class::Exact => 0,
         Class::Q8 => file + weights()? / 2,
         class => weights()? * class.element().size(),
     };
+    // While it loads, the device's copy is beside the weights that were read. A coarse class has one more.
+    let copies =
+        if model.is_converted() { 2 + usize::from(args.compute.asks_for_coarse()) } else { 1 };
     // An opening of the longest hop is read, joined and encoded.
-    let fixed_mib = (BASE_BYTES + file + unpacked + 3 * pool.max_message_bytes(2)) >> 20;
+    let fixed_mib = (BASE_BYTES + copies * file + unpacked + 3 * pool.max_message_bytes(2)) >> 20;
     ensure!(memory_mib > fixed_mib, "without caches it takes {fixed_mib} MiB; raise --memory-mib");
     Ok(Some(memory_mib - fixed_mib))
 }
@@ -193,26 +194,26 @@ type Backends = [Arc<dyn Backend>; 2];
 /// The class to declare, with its backend and that of `exact`, unless the self-test finds none.
 fn ready(args: &Args, model: &Model, stage: Stage) -> Result<Option<(Class, Backends)>> {
     let ComputeArgs { backend, engine, .. } = &args.compute;
-    let exact = |options, sessions| {
-        open_exact(model, stage.position(), &options, sessions)
-            .context("cannot start the built-in engine")
-    };
+    let (position, failure) = (stage.position(), "cannot start the built-in engine");
     if args.compute.is_exact(model) {
-        return exact(engine.options(), 0).map(|it| Some((Class::Exact, [it.clone(), it])));
+        let exact = open_exact(model, position, &engine.options(), 0).context(failure)?;
+        return Ok(Some((Class::Exact, [exact.clone(), exact])));
     }
+    let open =
+        |options, sessions| References::open(model, position, &options, sessions).context(failure);
     let coarse = engine::ready(&args.compute, model, stage, args.skip_self_test)?;
     let Some((class, coarse)) = coarse else { return Ok(None) };
     // A server's sessions are limited to those whose checks fit.
-    let exact = match (backend, engine.split_options()) {
-        (Some(_), _) if engine.cache_mib.is_some() => exact(engine.options(), 0)?,
-        (_, [_, options]) => exact(options, coarse.sessions_max())?,
+    let References { floats, exact } = match (backend, engine.split_options(model)) {
+        (Some(_), _) if engine.cache_mib.is_some() => open(engine.float_options(model), 0)?,
+        (_, [_, options]) => open(options, coarse.sessions_max())?,
     };
     if backend.is_some() && args.skip_self_test {
         say!("This backend is neither tested nor checked, so others can get it flagged.");
         return Ok(Some((class, [coarse, exact])));
     }
     say!("The built-in reference checks each step before it is signed.");
-    let checked = Checked::new(coarse, exact.clone(), model.block(stage.position()), class);
+    let checked = Checked::new(coarse, floats, model.block(stage.position()), class);
     Ok(Some((class, [Arc::new(checked), exact])))
 }
 

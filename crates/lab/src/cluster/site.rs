@@ -17,7 +17,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use hearthmesh_audit::Form;
 use hearthmesh_emulator::Arithmetic;
+use hearthmesh_model::Model;
 use hearthmesh_node::operator::{Addresses, Issuer, Plan, PoolDir, Role};
 use hearthmesh_protocol::{
     Identity, Invitation, Name, Peer, Pool, PublicKey, Stage, Terms, digest_of,
@@ -70,7 +72,13 @@ impl Site {
         let (pool, issuer) = if dir.pool_file().exists() {
             let (pool, issuer) = dir.open()?;
             let same_model = match scenario.pool.model {
-                Some(_) => scenario.model()?.id() == pool.model,
+                Some(_) => {
+                    // A pool that was founded unconverted stays so.
+                    let is_original =
+                        Model::open(dir.model_file()).is_ok_and(|it| !it.is_converted());
+                    let form = scenario.pool.weights.or(is_original.then_some(Form::Original));
+                    scenario.model_as(form)?.id() == pool.model
+                }
                 None => !dir.model_folder().exists(),
             };
             ensure!(

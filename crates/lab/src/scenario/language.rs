@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use hearthmesh_audit::Form;
 use hearthmesh_model::Class;
 use serde::Deserialize;
 
@@ -42,9 +43,9 @@ impl From<String> for ModelSource {
 pub(super) fn apply_defaults(scenario: &mut Scenario, source: &str) {
     let is_given = |path: &str| Flaw::new(path, "").is_given(source);
     if !is_given("pool.classes") {
-        let is_converted = scenario.pool.weights.is_some();
+        let names_integers = matches!(scenario.pool.weights, Some(Form::Integers(_)));
         scenario.pool.classes =
-            if is_converted { [(Class::Exact, 1.0)].into() } else { CLASSES.into() };
+            if names_integers { [(Class::Exact, 1.0)].into() } else { CLASSES.into() };
     }
     let traffic = &mut scenario.traffic;
     for (key, sizes, usual) in [
@@ -64,7 +65,7 @@ pub(super) fn apply_defaults(scenario: &mut Scenario, source: &str) {
 pub(super) fn find_files(scenario: &mut Scenario, directory: &Path) -> Result<(), Flaw> {
     if let Some(ModelSource::File(path)) = &mut scenario.pool.model {
         *path = directory.join(&path);
-        if !path.is_file() {
+        if !path.exists() {
             let others = r#"name a GGUF file, or "tiny", "smol" or "gemma""#;
             return Err(Flaw::new("pool.model", format!("no file {}; {others}", path.display())));
         }

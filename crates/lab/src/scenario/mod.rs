@@ -14,7 +14,8 @@ use std::{collections::BTreeMap, path::Path, path::PathBuf, sync::Arc};
 
 pub use events::{Attack, Chaos, CheaterPlan, Evasion, Fault, Harm, Quirk, QuirkChange};
 pub use events::{OneWay, Schedule};
-use hearthmesh_model::{Class, language::convert::Weights};
+use hearthmesh_audit::Form;
+use hearthmesh_model::Class;
 use hearthmesh_protocol::Name;
 pub use language::ModelSource;
 pub use model::fetch;
@@ -117,10 +118,8 @@ pub struct PoolPlan {
     pub churn_per_hour: f64,
     /// The language model; none for the stand-in.
     pub model: Option<ModelSource>,
-    /// What the language model is converted to. Then everybody serves in `exact`, in integers.
-    // Off, as in `hearthmesh init`, which says what it gains and why. Turn it on to drill such a
-    // pool. See journal/integer-pools.md.
-    pub weights: Option<Weights>,
+    /// What the language model's weights become, as in `hearthmesh init`.
+    pub weights: Option<Form>,
     /// Values in a row of the stand-in.
     #[default(256)]
     pub width: usize,
@@ -352,6 +351,11 @@ impl Scenario {
 }
 
 impl PoolPlan {
+    /// Whether it has a language model that is to be converted to integers.
+    pub fn is_converted(&self) -> bool {
+        self.model.is_some() && self.weights != Some(Form::Original)
+    }
+
     /// How many volunteers there are at the start.
     pub fn volunteers(&self) -> usize {
         self.stages * self.per_stage() as usize

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_audit::Calibrated;
+use hearthmesh_audit::{Form, Formed};
 use hearthmesh_model::Model;
 
 use super::{ModelSource, Scenario};
@@ -17,6 +17,11 @@ const FETCH_MODELS: &str = include_str!("../../../../scripts/fetch-models");
 impl Scenario {
     /// Makes its model, or splits or converts it. One that is published is downloaded first, if need be.
     pub fn model(&self) -> Result<Model> {
+        self.model_as(self.pool.weights)
+    }
+
+    /// The same, whatever its `weights` say.
+    pub fn model_as(&self, form: Option<Form>) -> Result<Model> {
         let path = match &self.pool.model {
             None => {
                 return Ok(Model::generate_stages(self.seed, self.pool.width, self.pool.stages));
@@ -26,16 +31,11 @@ impl Scenario {
             Some(ModelSource::File(path)) => path.clone(),
         };
         let flaw = |why| self.flaw("pool.model", format!("cannot use {}: {why}", path.display()));
-        let model = match self.pool.weights {
-            Some(weights) => {
-                Model::convert(&path, self.pool.stages, weights).map(|(model, quality)| {
-                    tracing::info!("converted to {weights}, with {quality}");
-                    model
-                })
-            }
-            None => Model::open_or_split(&path, self.pool.stages),
-        };
-        let model = model.map_err(|error| flaw(error.to_string()))?;
+        let (model, formed) =
+            Form::open(form, &path, self.pool.stages).map_err(|error| flaw(error.to_string()))?;
+        if !matches!(formed, Formed::Unchanged) {
+            tracing::info!("{formed}");
+        }
         let language = model.language().ok_or_else(|| flaw("it is no language model".into()))?;
         // An answer may take half of the context.
         let context = language.manifest().context_length;

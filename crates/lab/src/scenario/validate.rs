@@ -95,7 +95,6 @@ fn sizes(sizes: Rows, path: &str) -> Checked {
 
 fn class(pool: &PoolPlan, class: Class, path: &str) -> Checked {
     let (has, model): (&[Class], _) = match pool.model {
-        Some(_) if pool.weights.is_some() => (&[], "a converted model"),
         Some(_) => (&Class::LANGUAGE, "a language model"),
         None => (&Class::ALL, "the stand-in"),
     };

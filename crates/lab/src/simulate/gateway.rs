@@ -60,6 +60,9 @@ impl Gateway {
             seed: seed("dispatcher"),
         };
         let mut dispatcher = Dispatcher::new(config, roster);
+        if plan.is_converted() {
+            dispatcher.keep_classes_apart();
+        }
         dispatcher.handle_auditors(pool.events.now_ms(), pool.has_auditor());
         let mut gateway = Self {
             sessions: Sessions::new(id, dispatcher),

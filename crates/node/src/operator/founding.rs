@@ -140,7 +140,7 @@ impl PoolDir {
             width: plan.model.width(),
             max_rows: plan.max_rows,
             verification: plan.verification,
-            exact: plan.exact || plan.model.is_converted(),
+            exact: plan.exact || plan.model.classes().is_empty(),
             two_auditors: plan.two_auditors,
             reference: KnownAnswers::of(&plan.model)?,
             relay: plan.relay.clone().map(|address| Relay { key: relay.public_key(), address }),

@@ -14,7 +14,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use hearthmesh_audit::{Calibrated, Expected, Reader, Residual};
+use hearthmesh_audit::{Calibrated, Expected, Form, Reader, Residual};
 use hearthmesh_emulator::{Arithmetic, Emulate};
 use hearthmesh_model::{Class, Element, Matrix, Model};
 use hearthmesh_protocol::{Name, RequestId, RoleSecret, SKETCH_LEN, digest_of};
@@ -136,7 +136,8 @@ impl Stock {
 
     /// For the model and the prompts of `scenario`.
     pub fn of(scenario: &Scenario) -> anyhow::Result<Self> {
-        let model = scenario.model()?;
+        // Only coarse hops are computed here, and conversion does not change how those err.
+        let model = scenario.model_as(Some(Form::Original))?;
         Ok(Self::with(scenario.seed, Inputs::for_traffic(&model, &scenario.traffic)?, model))
     }
 

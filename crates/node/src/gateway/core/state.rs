@@ -91,7 +91,10 @@ impl Core {
         let (turn, room, vacancy, batch_due, write_due, flights, counters) = Default::default();
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow_stops(&roster);
-        let dispatcher = Dispatcher::new(config, roster);
+        let mut dispatcher = Dispatcher::new(config, roster);
+        if node.model.is_converted() {
+            dispatcher.keep_classes_apart();
+        }
         let state = Mutex::new(State {
             dispatcher,
             presences,
