@@ -56,6 +56,14 @@ impl Backend for Integers {
         self.0.engine.close(session);
     }
 
+    fn fork(&self, source: u64, new: u64, rows: usize) -> bool {
+        self.0.engine.fork(source, new, rows, Keeping::Firm) == rows
+    }
+
+    fn caches_agree(&self, one: u64, other: u64) -> bool {
+        self.0.engine.caches_agree(one, other)
+    }
+
     fn sessions_max(&self) -> u32 {
         (self.0.engine.cache_rows() / Booking::Paged.planned_rows()).max(1) as u32
     }

@@ -25,7 +25,7 @@ pub use booking::Booking;
 pub use checked::Checked;
 pub use devices::{DEVICES, DeviceChoice, DeviceKind, Guard, NoDevice};
 pub use guarded::Guarded;
-pub use hearthmesh_exact::Device;
+pub use hearthmesh_exact::{Device, PAGE_ROWS};
 pub use open::{References, classes, default_class, open, open_exact};
 pub use options::{OpenError, Options};
 pub use remote::{Remote, read_answer as read_backend_answer};

@@ -28,6 +28,11 @@ pub struct GatewayArgs {
     // read prompts. See journal/canary-sessions.md.
     #[arg(long, env = "HEARTHMESH_CANARY_CORPUS", value_name = "FILE")]
     canary_corpus: Option<PathBuf>,
+    /// A system prompt whose cache all users share. It is no secret from them. May be repeated
+    // Spares each user the wait for those tokens, and volunteers their upload. Off, since only the
+    // operator knows what its users have in common. See journal/declared-prefixes.md.
+    #[arg(long, env = "HEARTHMESH_SHARED_PREFIX", value_name = "FILE")]
+    shared_prefix: Vec<PathBuf>,
     /// Send guesses of the next tokens along, where a round trip takes at least this [default: never]
     // A round trip then brings 1.1 to 1.2 tokens of prose in place of one, and 1.6 to 2.9 of code
     // that is being edited. Off, since audits get 14 to 22% more rows, and its effect on canaries'
@@ -57,6 +62,12 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     };
     Template::run_all_with(gateway::language::run_template);
     let corpus = args.canary_corpus.as_ref().map(read).transpose()?;
+    let shared_prefixes: Vec<_> = args.shared_prefix.iter().map(read).collect::<Result<_>>()?;
+    let can_share = node.model.is_converted() && node.pool.verification;
+    ensure!(
+        can_share || shared_prefixes.is_empty(),
+        "--shared-prefix needs a pool in integers that has auditors"
+    );
     run_node(
         args.threads,
         gateway::run(
@@ -64,6 +75,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
             Duration::from_secs(args.retention_s),
             (args.canary_share, corpus),
             args.guess_above_ms.map(Duration::from_millis),
+            shared_prefixes,
         ),
     )
 }

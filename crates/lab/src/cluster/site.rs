@@ -29,6 +29,7 @@ use super::process::Recipe;
 use crate::{
     cheater::shared_secret,
     faults,
+    inputs::Prompts,
     machines::{self, Machine},
     scenario::{Attack, CheaterPlan, Harm, Node, Rows, Scenario},
     scripted::{
@@ -121,7 +122,27 @@ impl Site {
             fs::remove_file(stale).ok();
         }
         site.write_map()?;
+        site.write_system_prompt()?;
         Ok(site)
+    }
+
+    /// Where gateways read the system prompt that users share, if it is there.
+    fn system_prompt_file(&self) -> PathBuf {
+        self.dir.0.join("system-prompt.txt")
+    }
+
+    /// Only a pool in integers that has auditors can share one.
+    fn write_system_prompt(&self) -> Result<()> {
+        fs::remove_file(self.system_prompt_file()).ok();
+        if self.scenario.traffic.system_prompt_tokens == 0 || !self.pool.verification {
+            return Ok(());
+        }
+        let model = self.scenario.model()?;
+        if let Some(language) = model.language().filter(|_| model.is_converted()) {
+            let prompts = Prompts::new(language.text()?, &self.scenario.traffic);
+            fs::write(self.system_prompt_file(), prompts.system())?;
+        }
+        Ok(())
     }
 
     /// Where nodes read of each other's lines, if there is anything to those.
@@ -274,6 +295,9 @@ impl Site {
             let own =
                 Stage::all(stages).filter(|it| it.position() * parts / stages == index % parts);
             command.extend(own.flat_map(|stage| ["--stages".into(), stage.to_string()]));
+        }
+        if matches!(node, Node::Gateway(_)) && self.system_prompt_file().exists() {
+            command.extend(["--shared-prefix".into(), text(&self.system_prompt_file())?]);
         }
         if let Some(map) = map {
             let region = self.scenario.pool.region_of(node).to_string();

@@ -44,6 +44,11 @@ impl Prompts {
         prompts
     }
 
+    /// What every prompt begins with.
+    pub fn system(&self) -> &str {
+        &self.system
+    }
+
     /// The system prompt, if there is one, and more text, up to `tokens` tokens in all.
     pub fn make(&self, tokens: usize, seed: u64) -> Prompt {
         let text = self.join(&self.system, tokens, seed);

@@ -28,11 +28,13 @@ use crate::{Trusted, date_ms, http};
 /// Receipts can be looked up for `retention`. Canaries take the
 /// place of a `canary_share` of sessions, and a language model's take their words from `corpus`, or
 /// else from the built-in one. Its next tokens are guessed on routes whose round trip is at least `guess_above`.
+/// All users share the caches of the `shared_prefixes`.
 pub async fn run(
     (node, port): (Trusted, std::net::TcpListener),
     retention: Duration,
     (canary_share, corpus): (f64, Option<String>),
     guess_above: Option<Duration>,
+    shared_prefixes: Vec<String>,
 ) -> Result<()> {
     let corpus = corpus.as_deref().unwrap_or(BUILT_IN_CORPUS);
     let completions = Completions::open(&node.model, node.pool.max_rows, corpus)?;
@@ -67,6 +69,7 @@ pub async fn run(
     let api = api::Api::new(&node, gateway.clone(), book.clone());
     let peers = api.peers.clone();
     gateway.start(Box::new(move |question| peers.clone().reply(question).boxed()))?;
+    gateway.share_prefixes(shared_prefixes);
     tokio::spawn(book.keep());
     tokio::spawn(api.peers.clone().keep(node.data_dir.clone()));
     tokio::spawn(api.feed.clone().keep());

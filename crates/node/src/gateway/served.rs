@@ -21,8 +21,19 @@ pub struct Caller {
     pub check: bool,
     /// Only requests with the same take over each other's caches, and so their routes.
     pub cache_key: u128,
+    /// What it has declared as a prefix of its own.
+    pub declared: Option<Declared>,
     /// When it began to wait for room, if that may have taken long.
     pub asked: Option<Instant>,
+}
+
+/// A request's word that others of its user will begin as it does.
+#[derive(Clone, Copy, Debug)]
+pub struct Declared {
+    /// For so many tokens.
+    pub tokens: usize,
+    /// They are to be made ready now, and not only once a second conversation has begun with them.
+    pub is_urgent: bool,
 }
 
 impl From<Caller> for Payload {

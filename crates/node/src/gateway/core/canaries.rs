@@ -237,7 +237,9 @@ impl Canaries {
             let displaced = async {
                 let (kept, seat) = chosen?;
                 let short_prompts = self.short_prompts.clone();
-                let made_up = language.make_up((kept, tokens.len()), short_prompts).await;
+                let made_up = language
+                    .make_up((kept, tokens.len()), request.prefixes.tokens().into(), short_prompts)
+                    .await;
                 let prompt = self.displace(&mut request, made_up.rows.clone());
                 Some(Displaced { prompt, made_up, seat, earlier: caches })
             };

@@ -20,9 +20,10 @@ use super::{
     exchange::Exchange,
     flights::{Listener, News},
     liveness,
+    prefixes::Found,
     records::Draft,
     state::{Core, State, start_now},
-    turns::{Owner, Parked},
+    turns::{Owner, Parked, rows_to_match},
 };
 use crate::gateway::{answers::Entry, generator::Generator};
 
@@ -37,8 +38,8 @@ pub(super) struct Request<'a> {
     pub(super) turn: (Owner, &'a [u32]),
     /// The attempt that it follows, and the rows that they have in common.
     pub(super) earlier: Option<(Parked, u32)>,
-    /// How many rows a later turn has to have in common with it.
-    pub(super) rows_to_match: usize,
+    /// The declared prefixes that its prompt begins with.
+    pub(super) prefixes: Found,
     pub(super) draft: &'a Draft<'a>,
     /// Whether its user can have a first step within 30 s, so that what it has waited counts.
     pub(super) is_hurried: bool,
@@ -70,13 +71,23 @@ pub(super) async fn carry(
     request: Request<'_>,
     generator: &mut dyn Generator,
 ) -> Result<(), SessionError> {
-    let Request { payload, prompt, mut earlier, draft, is_hurried, .. } = request;
+    let Request { payload, prompt, mut earlier, mut prefixes, draft, is_hurried, .. } = request;
     let (user, tokens) = request.turn;
     let (listener, mut news) = mpsc::unbounded_channel();
     let steps = if core.node.model.language().is_some() { Steps::Many } else { Steps::One };
     let follows = earlier.as_ref().and_then(|(it, rows)| Some((it.exchange.serial?, *rows)));
     let turns = earlier.as_ref().map_or(0, |(it, _)| it.turns + 1);
-    let payload = Payload { rows: prompt.rows() as u32, follows, ..payload };
+    // A canary's conversation begins with no prefix that was declared after it.
+    earlier.iter().for_each(|(it, _)| prefixes.limit(it.prefix_rows));
+    let prefix = prefixes.ready();
+    let payload = Payload {
+        rows: prompt.rows() as u32,
+        follows,
+        prefix_rows: prefix.as_ref().map_or(0, |it| it.tokens.len() as u32),
+        prefix_route: prefix.as_ref().and_then(|it| it.route()),
+        shared_rows: prefixes.shared_rows(),
+        ..payload
+    };
     let mut session = Session::new(core.now_ms(), &core.lock().dispatcher, payload, steps);
     draft
         .waited()
@@ -103,6 +114,14 @@ pub(super) async fn carry(
         let (room, mut output) = (core.room.notified(), None);
         for action in event.take().map(|event| driver.handle(event)).unwrap_or_default() {
             match action {
+                Action::Open(Departure { request, first, reused: 1.., .. }) if first == request => {
+                    let prefix = prefix.as_ref().expect("its rows were in the payload");
+                    let prompt = driver.input[0].clone();
+                    drop(turn.take());
+                    if !prefix.begin(driver.exchange(request), &prompt).await {
+                        _ = driver.listener.send(News::Event(Event::Failed(request, None)));
+                    }
+                }
                 Action::Open(Departure { request, reused: 1.., .. }) => {
                     let (earlier, _) = earlier.take().expect("only one attempt follows it");
                     let prompt = driver.input[0].clone();
@@ -129,6 +148,7 @@ pub(super) async fn carry(
                     if let Some(last) = driver.exchanges.drain(..).rfind(|it| it.has_released)
                         && let Some(rows) = last.rows_to_park().filter(|_| steps == Steps::Many)
                     {
+                        let to_match = rows_to_match(tokens.len(), prefixes.declared());
                         let made_up = generator.made_up().map(Vec::from);
                         let made_up =
                             made_up.and_then(|it| Some((it, Tensor::join(&driver.input, 0..1)?)));
@@ -140,7 +160,8 @@ pub(super) async fn carry(
                             tokens,
                             made_up,
                             kept,
-                            rows_to_match: request.rows_to_match,
+                            rows_to_match: to_match,
+                            prefix_rows: prefixes.tokens().len(),
                             turns,
                             is_moved: false,
                             exchange: last.into(),

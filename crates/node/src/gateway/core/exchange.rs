@@ -22,13 +22,14 @@ use hearthmesh_protocol::{
     Ticket, Trail, encode,
     message::{AuditJob, Job, Resume, Return, Scope, ToVolunteer},
 };
+use hearthmesh_transport::Link;
 
 use super::presence::Contact;
 
 /// Fewer rows take less time to compute than to ask for.
 pub(super) const REUSED_ROWS_MIN: usize = 32;
 /// Enough to read and hash a long conversation's tensors.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const RESUME_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What an attempt's volunteers have signed, and the two tensors of which the gateway is a holder.
 #[derive(Clone, Default)]
@@ -143,13 +144,24 @@ impl Exchange {
             contact.link.call(encode(&ToVolunteer::Resume(resume)), RESUME_TIMEOUT)
         });
         join_all(calls).await;
-        let cut = |all| Tensor::join(all, 0..rows as usize).expect("each token has its row");
-        let (input, output) = (cut(std::slice::from_ref(&prompt)), cut(&kept.output));
+        self.take_over(&prompt, &kept.output);
+        self.transcript.taint = kept.taint.clone();
+        self.transcript.dithers = kept.dithers.clone();
+    }
+
+    /// Makes the reused rows of `prompt`, and of the last stage's `output` for it, its first step.
+    pub(super) fn take_over(&mut self, prompt: &Tensor, output: &[Tensor]) {
+        let rows = self.departure.reused as usize;
+        let cut = |all| Tensor::join(all, 0..rows).expect("each token has its row");
+        let (input, output) = (cut(std::slice::from_ref(prompt)), cut(output));
         self.input_digest.add(&input);
         self.output_digest.add(&output);
         (self.transcript.input, self.transcript.output) = (vec![input], vec![output]);
-        self.transcript.taint = kept.taint.clone();
-        self.transcript.dithers = kept.dithers.clone();
+    }
+
+    /// To its volunteers, from the first stage on.
+    pub(super) fn links(&self) -> impl Iterator<Item = &Link> {
+        self.contacts.iter().map(|contact| &contact.link)
     }
 
     /// Its rows, if it gave a token and they are enough to keep for a later turn.

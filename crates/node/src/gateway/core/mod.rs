@@ -19,6 +19,8 @@ mod leader;
 mod ledger;
 mod liveness;
 mod moves;
+mod prefix;
+mod prefixes;
 mod presence;
 mod records;
 mod spool;
@@ -52,6 +54,7 @@ use self::{
     handler::{GatewayHandler, Replier},
     ledger::Ledger,
     moves::Moves,
+    prefixes::Prefixes,
     records::Draft,
     state::{Core, State},
 };
@@ -77,6 +80,7 @@ pub(super) struct Gateway {
     core: Arc<Core>,
     canaries: Canaries,
     moves: Arc<Moves>,
+    prefixes: Arc<Prefixes>,
     recent: Mutex<RecentInputs>,
     endpoint: Endpoint,
     gateways: Vec<Client>,
@@ -98,8 +102,9 @@ impl Gateway {
         let core = Core::new(node, (index, incarnation), Roster::default(), &endpoint, book);
         let gateway = Arc::new(Self {
             ledger: Ledger::new(core.clone(), &endpoint),
+            prefixes: Prefixes::new(core.clone(), completions.clone()),
             canaries: Canaries::new(core.clone(), canary_share, completions)?,
-            moves: Moves::new(core.clone(), &endpoint),
+            moves: Moves::new(core.clone(), &endpoint, canary_share),
             recent: Mutex::default(),
             gateways: Client::all(&endpoint, &core.node, Role::Gateway),
             lone_keepers: [Role::Auditor, Role::Verifier]
@@ -137,6 +142,12 @@ impl Gateway {
         Ok(())
     }
 
+    /// Has volunteers hold these `texts`, for all users whose prompts begin with one.
+    pub(super) fn share_prefixes(&self, texts: Vec<String>) {
+        let prefixes = self.prefixes.clone();
+        tokio::spawn(async move { prefixes.keep(texts).await });
+    }
+
     /// Runs the stand-in's one step. An answer that is known to be tainted is made again.
     pub(super) async fn infer(
         &self,
@@ -152,7 +163,7 @@ impl Gateway {
                 prompt: prompt.clone(),
                 turn: ((0, 0), &[]),
                 earlier: None,
-                rows_to_match: 0,
+                prefixes: Default::default(),
                 draft: &draft,
                 is_hurried: true,
             };
@@ -213,14 +224,15 @@ impl Gateway {
             generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
                 failure.get().copied().map_or(Ok(()), Err)?;
                 let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, &tokens[..]));
-                let rows_to_match = turns::rows_to_match(tokens.len(), 0);
-                self.moves.claim(user, tokens, rows_to_match).await;
+                self.moves.bring(user, tokens).await;
+                let prefixes = self.prefixes.find(user, tokens, caller.declared);
+                self.moves.announce(user, tokens, prefixes.declared());
                 let request = Request {
                     payload,
                     prompt,
                     turn,
                     earlier: None,
-                    rows_to_match,
+                    prefixes,
                     draft,
                     is_hurried: true,
                 };

@@ -36,7 +36,7 @@ use super::{
     client::Client,
     exchange::Exchange,
     state::{Core, State},
-    turns::{Fingerprint, Owner, Parked, fingerprint_index},
+    turns::{Fingerprint, Owner, Parked, fingerprint_index, rows_to_match},
 };
 use crate::operator::Role;
 
@@ -58,8 +58,9 @@ const UNTOLD_MAX: usize = 1 << 14;
 enum Call {
     /// It has taken on prompts with these fingerprints, and these turns that it gave are tainted.
     News(Vec<Fingerprint>, Vec<RequestId>),
-    /// It wants the turn that this prompt follows. The reply is a `Result<Given, Unmoved>`.
-    Give(Owner, Vec<u32>),
+    /// It wants the turn that this prompt follows, and has this share of canaries. The reply is a
+    /// `Result<Given, Unmoved>`.
+    Give(Owner, Vec<u32>, f64),
 }
 
 /// A parked turn on its way, cut to the rows that it has in common with the next.
@@ -70,11 +71,14 @@ struct Given {
     output: Tensor,
     dithers: Vec<u64>,
     turns: u32,
+    prefix_rows: usize,
     made_up: Option<(Vec<u32>, Tensor)>,
 }
 
 pub(super) struct Moves {
     core: Arc<Core>,
+    /// A conversation keeps its coin, so it moves only between gateways that have the same.
+    canary_share: f64,
     /// Every gateway, this one too.
     peers: Vec<Peer>,
     /// Which gateway last told of each fingerprint: the newer ones, and then the older.
@@ -106,16 +110,21 @@ struct Outbox {
 }
 
 impl Moves {
-    pub(super) fn new(core: Arc<Core>, endpoint: &Endpoint) -> Arc<Self> {
+    pub(super) fn new(core: Arc<Core>, endpoint: &Endpoint, canary_share: f64) -> Arc<Self> {
         let peer = |client| Peer { client, outbox: Mutex::default(), news_due: Notify::new() };
         let clients = Client::all(endpoint, &core.node, Role::Gateway);
         let peers = clients.into_iter().map(peer).collect();
-        Arc::new(Self { core, peers, holders: Mutex::default(), adopted: Mutex::default() })
+        Arc::new(Self {
+            core,
+            canary_share,
+            peers,
+            holders: Mutex::default(),
+            adopted: Mutex::default(),
+        })
     }
 
-    /// Brings the turn that `prompt` follows here, if another gateway has it. Then tells the others where
-    /// to ask for this one, which a later turn has to share so many `rows_to_match` with.
-    pub(super) async fn claim(&self, owner: Owner, prompt: &[u32], rows_to_match: usize) {
+    /// Brings the turn that `prompt` follows here, if another gateway has it.
+    pub(super) async fn bring(&self, owner: Owner, prompt: &[u32]) {
         if self.peers.len() == 1 {
             return;
         }
@@ -127,7 +136,12 @@ impl Moves {
         if let Some(peer) = self.holder(&fingerprints[known.map_or(0, |index| index + 1)..]) {
             self.fetch(peer, owner, prompt).await;
         }
-        let least = fingerprints.get(fingerprint_index(rows_to_match));
+    }
+
+    /// Tells the others where to ask for the turn of `prompt`, of which so many tokens are a declared `prefix`.
+    pub(super) fn announce(&self, owner: Owner, prompt: &[u32], prefix: usize) {
+        let fingerprints = self.core.turns.lock().fingerprints(owner, prompt);
+        let least = fingerprints.get(fingerprint_index(rows_to_match(prompt.len(), prefix)));
         for fingerprint in least.into_iter().chain(fingerprints.last()) {
             self.holders.lock().iter_mut().for_each(|holders| _ = holders.remove(fingerprint));
             for peer in self.others() {
@@ -143,7 +157,10 @@ impl Moves {
     pub(super) fn reply(&self, gateway: usize, call: &[u8]) -> Option<Bytes> {
         let peer = self.peers.get(gateway)?;
         match decode(call).ok()? {
-            Call::Give(owner, prompt) => {
+            Call::Give(.., share) if share != self.canary_share => {
+                Some(encode(&Err::<Given, _>(Unmoved::Never)))
+            }
+            Call::Give(owner, prompt, _) => {
                 let given =
                     self.core.decide(|it, _| self.give(&mut it.dispatcher, peer, owner, &prompt));
                 Some(encode(&given))
@@ -200,7 +217,9 @@ impl Moves {
         let limit = CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_S);
         let deadline = Instant::now() + Duration::from_millis(HAND_ON_WITHIN_MS);
         loop {
-            let Some(reply) = peer.call(&Call::Give(owner, prompt.into()), limit).await else {
+            let Some(reply) =
+                peer.call(&Call::Give(owner, prompt.into(), self.canary_share), limit).await
+            else {
                 peer.outbox.lock().silences += 1;
                 return None;
             };
@@ -213,7 +232,7 @@ impl Moves {
     }
 
     fn adopt(&self, owner: Owner, prompt: &[u32], given: Given) -> Option<()> {
-        let Given { turn, output, dithers, turns, made_up } = given;
+        let Given { turn, output, dithers, turns, prefix_rows, made_up } = given;
         let (pool, rows) = (&self.core.node.pool, output.rows());
         let tokens = prompt.get(..rows)?.to_vec();
         let fits = |it: &Tensor| it.width() == pool.width && it.rows() > 0;
@@ -231,6 +250,7 @@ impl Moves {
             user: owner,
             tokens,
             rows_to_match: rows,
+            prefix_rows,
             made_up,
             kept: None,
             turns,
@@ -256,7 +276,14 @@ impl Moves {
         let taint = exchange.transcript.taint.clone();
         peer.outbox.lock().given.push((exchange.departure.request, taint));
         let dithers = exchange.give_away();
-        Ok(Given { turn, output, dithers, turns: parked.turns, made_up: parked.made_up.take() })
+        Ok(Given {
+            turn,
+            output,
+            dithers,
+            turns: parked.turns,
+            prefix_rows: parked.prefix_rows,
+            made_up: parked.made_up.take(),
+        })
     }
 }
 

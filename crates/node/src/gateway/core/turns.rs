@@ -22,7 +22,7 @@ use hearthmesh_model::Tensor;
 use hearthmesh_protocol::message::ToVolunteer;
 
 use super::exchange::{Exchange, REUSED_ROWS_MIN};
-use crate::gateway::reference::Kept;
+use crate::gateway::{language::common_start, reference::Kept};
 
 /// A user may have so many attempts parked, however little room the volunteers have.
 const OWN_MIN: usize = 32;
@@ -48,6 +48,8 @@ pub(super) struct Parked {
     pub(super) tokens: Vec<u32>,
     /// A prompt with fewer of those is another conversation's; see [`rows_to_match`].
     pub(super) rows_to_match: usize,
+    /// So many of them were a declared prefix when its conversation began, and so are a canary's too.
+    pub(super) prefix_rows: usize,
     /// If it was a canary: the tokens that were sent in place of those, and its first row, which may be
     /// no token's.
     pub(super) made_up: Option<(Vec<u32>, Tensor)>,
@@ -149,7 +151,7 @@ impl Turns {
         let candidates = self.fingerprints(owner, prompt).into_iter().flat_map(with);
         let matches = candidates.filter_map(|&(_, number)| {
             let (parked, _) = &self.all[&number];
-            let rows = parked.tokens.iter().zip(prompt).take_while(|(a, b)| a == b).count();
+            let rows = common_start(&parked.tokens, prompt);
             let is_sound = parked.user == owner && !parked.exchange.transcript.taint.load(Relaxed);
             let found = Match { parked, rows: rows as u32, number };
             (is_sound && rows >= parked.rows_to_match).then_some(found)
@@ -284,6 +286,7 @@ mod tests {
             user: (user, 0),
             tokens: vec![token; REUSED_ROWS_MIN],
             rows_to_match: REUSED_ROWS_MIN,
+            prefix_rows: 0,
             made_up: None,
             kept: None,
             turns: 0,

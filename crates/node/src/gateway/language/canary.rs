@@ -91,20 +91,22 @@ struct Canary {
 impl Completions {
     /// A new prompt of so many `tokens`, which begins with those `kept` from an earlier turn, and with
     /// that one's first row. If none of that length is left, its first row is no token's, and so is new.
+    /// A first turn begins with its user's declared `prefix`.
     pub async fn make_up(
         &self,
         (kept, tokens): (Option<(Vec<u32>, Tensor)>, usize),
+        prefix: Vec<u32>,
         short: Arc<Mutex<ShortPrompts>>,
     ) -> MadeUp {
         let (model, prompts) = (self.model.clone(), self.prompts.clone());
         let made = spawn_blocking(move || {
             let ((kept, first), rng) = (kept.unzip(), &mut rand::rng());
-            let (is_later_turn, kept) = (kept.is_some(), kept.unwrap_or_default());
+            let (is_later_turn, kept) = (kept.is_some(), kept.unwrap_or(prefix));
             let claim =
                 |it: &[u32]| !kept.is_empty() || it.len() == tokens && short.lock().claim(it);
             let added = prompts.compose(&model.text, tokens - kept.len(), claim, rng);
             let added = added.unwrap_or_default();
-            let is_new = added.len() == tokens;
+            let is_new = added.len() == tokens || !kept.is_empty();
             let mut any = |count| {
                 Vec::from_iter(
                     (0..count).map(|_| rng.random_range(0..model.text.vocabulary()) as u32),
@@ -407,7 +409,7 @@ mod tests {
             let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let seat = is_canary.then(|| reference.seat(place, 230))?;
-                let made_up = shared.make_up((None, 200), short.clone()).await;
+                let made_up = shared.make_up((None, 200), Vec::new(), short.clone()).await;
                 Some(Displaced { prompt: prompt.clone(), made_up, seat, earlier: None })
             };
             let opening = async {
@@ -451,7 +453,7 @@ mod tests {
             let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let kept = later.then(|| (vec![5], shared.model.embed(&[5])));
-                let made_up = shared.make_up((kept, 9), short.clone()).await;
+                let made_up = shared.make_up((kept, 9), Vec::new(), short.clone()).await;
                 let (prompt, seat) = (shared.model.embed(&[5; 9]), reference.seat(place, 30));
                 Some(Displaced { prompt, made_up, seat, earlier: None })
             };
@@ -482,9 +484,13 @@ mod tests {
         let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
         let mut sent = std::collections::HashSet::new();
         for _ in 0..2 * shared.model.text.vocabulary() {
-            let MadeUp { rows, tokens, .. } = shared.make_up((None, 1), short.clone()).await;
+            let MadeUp { rows, tokens, .. } =
+                shared.make_up((None, 1), Vec::new(), short.clone()).await;
             assert!(rows.rows() == 1 && sent.insert(rows.bytes().to_vec()));
-            let later = shared.make_up((Some((tokens, rows.clone())), 9), short.clone()).await.rows;
+            let later = shared
+                .make_up((Some((tokens, rows.clone())), 9), Vec::new(), short.clone())
+                .await
+                .rows;
             assert!(later.rows() == 9 && later.bytes().starts_with(rows.bytes()));
         }
     }

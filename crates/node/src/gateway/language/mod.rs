@@ -10,6 +10,7 @@ mod grammar;
 mod head;
 mod look_up;
 mod loosening;
+mod openings;
 mod patterns;
 mod scores;
 mod short_prompts;
@@ -33,6 +34,7 @@ pub use self::{
     comparison::Given,
     completion::{Completion, Finish, Piece, Reader, Settings},
     grammar::{Grammar, serve_grammars},
+    openings::{common_start, openings},
     short_prompts::ShortPrompts,
     template::{run_template, serve_templates},
 };

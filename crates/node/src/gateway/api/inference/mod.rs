@@ -80,6 +80,7 @@ async fn infer(api: &Api, request: Request) -> Result<Response, Problem> {
         streams: false,
         check: false,
         cache_key: 0,
+        declared: None,
         asked: None,
     };
     let (output, served) = keep_open(api.core.infer(caller, input)).await?;

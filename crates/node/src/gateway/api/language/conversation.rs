@@ -230,6 +230,17 @@ impl Conversation {
         Ok(self)
     }
 
+    /// Another chat with the same system prompt and tools, if it has either.
+    pub fn opening(&self) -> Option<Self> {
+        let system = self.messages.iter().take_while(|it| it["role"] == "system");
+        let mut messages = Vec::from_iter(system.cloned());
+        (!messages.is_empty() || !self.tools.is_empty()).then_some(())?;
+        // Hardly any user's words begin with this.
+        messages.push(json!({ "role": "user", "content": "\u{fffd}" }));
+        let (tools, variables) = (self.tools.clone(), self.variables.clone());
+        Some(Self { messages, tools, variables, ..Self::default() })
+    }
+
     /// The prompt's text at `time_s`. If the time is not known, the text must not depend on it.
     pub fn render(self, text: &Text, time_s: Option<u64>, param: &str) -> Result<String, Problem> {
         let Some(time_s) = time_s else {

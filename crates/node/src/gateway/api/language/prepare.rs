@@ -40,6 +40,9 @@ const NUMBER_BYTES: usize = 16;
 /// Schemas are kept as a tree, and in less than as much again as text.
 const SCHEMA_COPIES: usize = 2;
 
+/// Each API has this key in several places. Inside a text, its quotes would be escaped.
+const CACHE_CONTROL: &str = r#""cache_control""#;
+
 /// What a request is sent for.
 pub(super) enum Purpose {
     /// This is told whether it is to be streamed, once that has been read.
@@ -69,7 +72,8 @@ pub(super) fn read(
     shelf: &Shelf,
 ) -> Result<(Request, usize), Problem> {
     let tree_bytes = Extent::default().and(body).check("the body", context)?;
-    let request = endpoint.read(body, &|id| shelf.recall(id))?;
+    let mut request = endpoint.read(body, &|id| shelf.recall(id))?;
+    request.manner.asks_to_cache = str::from_utf8(body).is_ok_and(|it| it.contains(CACHE_CONTROL));
     check_model(model, request.model.as_deref().unwrap_or(MODEL))?;
     Ok((request, tree_bytes))
 }

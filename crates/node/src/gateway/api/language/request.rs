@@ -9,7 +9,10 @@ use super::{
     Endpoint, conversation::Conversation, fields::Fields, form::Form, plain::Plain, wishes::Wishes,
 };
 use crate::{
-    gateway::language::{Given, Settings},
+    gateway::{
+        language::{Given, Settings, common_start},
+        served::Declared,
+    },
     http::Problem,
 };
 
@@ -50,6 +53,10 @@ pub(super) struct Manner {
     pub created: u64,
     /// A hash of its `prompt_cache_key`.
     pub cache_key: u128,
+    /// Some part of it has a `cache_control`.
+    pub asks_to_cache: bool,
+    /// Its system prompt and its tools, if it has either of the above. Known once it is fitted.
+    pub declared: Option<Declared>,
 }
 
 /// A request's `hearthmesh` object.
@@ -110,6 +117,8 @@ impl Request {
             assurance: fields.take("hearthmesh")?.unwrap_or_default(),
             created: now_s(),
             cache_key: fields.take::<String>("prompt_cache_key")?.as_deref().map_or(0, hash_key),
+            asks_to_cache: false,
+            declared: None,
         };
         Ok(Self {
             endpoint,
@@ -135,7 +144,14 @@ impl Request {
     /// Fits it to a model with this `context` length.
     pub fn fit(self, text: &Text, context: usize) -> Result<Fitted, Problem> {
         let Self {
-            endpoint, mut prompts, mut settings, max_tokens, mut answer, manner, form, ..
+            endpoint,
+            mut prompts,
+            mut settings,
+            max_tokens,
+            mut answer,
+            mut manner,
+            form,
+            ..
         } = self;
         let is_chat = endpoint != Endpoint::Text;
         settings.sampling = self.wishes.over(text.sampling());
@@ -155,11 +171,21 @@ impl Request {
         }
         let given = answer.as_ref().map_or(&[][..], |it| &it.token_ids);
         let time_s = answer.as_ref().map_or(Some(manner.created), |it| it.created.map(u64::from));
+        let opening = match &prompts {
+            Prompts::Chat(chat) if manner.asks_to_cache || manner.cache_key != 0 => chat.opening(),
+            _ => None,
+        };
         let prompts = prompts.render(text, time_s, endpoint)?;
         if is_chat && let [Plain::Text(prompt)] = &prompts[..] {
             settings.allowed.thinking = text.thinking(prompt);
         }
         let prompts = tokenize(text, prompts, endpoint, context)?;
+        manner.declared = opening.and_then(|opening| {
+            let opening = Prompts::Chat(opening.into()).render(text, time_s, endpoint).ok()?;
+            let tokens =
+                common_start(&prompts[0], &tokenize(text, opening, endpoint, context).ok()?[0]);
+            Some(Declared { tokens, is_urgent: manner.asks_to_cache })
+        });
         check_ids(text, "logit_bias", settings.biases.iter().map(|it| it.0))?;
         check_ids(text, "answer", given.iter().copied())?;
         if is_chat && !settings.ignore_eos {

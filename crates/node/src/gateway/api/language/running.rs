@@ -74,6 +74,7 @@ impl Running {
                 streams: manner.streams,
                 check,
                 cache_key: manner.cache_key,
+                declared: manner.declared,
                 asked: Some(asked),
             };
             let served = api.core.generate(caller, &prompts, &mut choices, at_once).await;
