@@ -88,6 +88,7 @@ impl Model {
     /// The coarse classes that its volunteers may have.
     pub fn classes(&self) -> &'static [Class] {
         match self.language() {
+            Some(language) if language.manifest().is_exact_only => &[],
             Some(_) => &Class::LANGUAGE,
             None => &Class::ALL,
         }
