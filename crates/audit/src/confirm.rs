@@ -7,7 +7,7 @@ use crate::recheck;
 
 /// Whether the volunteer signed this row, and it is beyond the bound of `model`.
 pub fn is_hit(model: &Model, row_proof: &RowProof, stated_drift: f32) -> bool {
-    let hop = &row_proof.hop;
+    let (hop, model) = (&row_proof.hop, model.or_former(row_proof.hop.model));
     // A stage that cannot be read is left to end the process. To say no would clear a cheater.
     let is_own = (hop.model, hop.width as usize) == (model.id(), model.width())
         && hop.stage.position() < model.stages()

@@ -14,6 +14,7 @@ mod heap;
 mod hours;
 mod hub;
 mod logs;
+mod model_watch;
 mod output;
 mod settings;
 

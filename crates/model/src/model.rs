@@ -18,6 +18,8 @@ pub struct Model {
     language: Option<Arc<Language>>,
     /// Empty for a language model.
     stand_in: Arc<[Weights]>,
+    /// Those that its pool served before.
+    former: Arc<[Model]>,
 }
 
 impl Model {
@@ -32,7 +34,7 @@ impl Model {
     }
 
     fn of_stand_in((id, stages): (blake3::Hash, Vec<Weights>)) -> Self {
-        Self { id: id.into(), language: None, stand_in: stages.into() }
+        Self { id: id.into(), language: None, stand_in: stages.into(), former: [].into() }
     }
 
     /// Opens a language model's folder or manifest, or the stand-in's file.
@@ -110,6 +112,16 @@ impl Model {
         self.id
     }
 
+    /// The same, knowing of the models that its pool served before, so that hits on them can still be tested.
+    pub fn with_former(self, former: impl IntoIterator<Item = Self>) -> Self {
+        Self { former: former.into_iter().collect(), ..self }
+    }
+
+    /// The former model with this `id`, or else this one.
+    pub fn or_former(&self, id: [u8; 32]) -> &Self {
+        self.former.iter().find(|it| it.id == id && id != self.id).unwrap_or(self)
+    }
+
     /// The number of values in a row.
     pub fn width(&self) -> usize {
         self.language().map_or_else(|| self.stand_in[0].width(), |it| it.manifest().width)
@@ -152,7 +164,7 @@ impl Model {
 
 impl From<Language> for Model {
     fn from(language: Language) -> Self {
-        Self { id: language.manifest().id(), language: Some(language.into()), stand_in: [].into() }
+        Self { id: language.manifest().id(), language: Some(language.into()), stand_in: [].into(), former: [].into() }
     }
 }
 

@@ -109,6 +109,12 @@ impl Keyring {
         _ = self.pool.subscribe().wait_for(|pool| role.peers(pool).get(seat) != Some(peer)).await;
     }
 
+    /// Returns once the pool has another model than this node started with.
+    pub async fn other_model(&self) {
+        let own = self.first.present_model();
+        _ = self.pool.subscribe().wait_for(|pool| pool.present_model() != own).await;
+    }
+
     /// Takes a pool file, if it is a later edition. Never waits for the disk.
     pub fn adopt(&self, next: &SignedPool) {
         self.adopt_if(next, |own| next.succeeds(own));

@@ -33,7 +33,7 @@ pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};
 pub use legend::{Legend, LegendDigest};
 pub use names::{Holder, Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
-pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, Relay, RoleSecret, SignedPool};
+pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, PoolModel, Relay, RoleSecret, SignedPool};
 pub use prefix::{PrefixCall, PrefixHop};
 pub use register::{Binding, BindingState, Notice, Register, Serial};
 pub use report::{

@@ -242,6 +242,9 @@ pub enum ToAuditor {
     /// A gateway's call, to gather this job's tensors for another auditor, and recompute nothing. The reply
     /// is an `Option<Shown>`.
     Fetch(Box<AuditJob>),
+    /// Any call of a gateway that serves this model, which is not the one that the pool was founded with. While
+    /// a pool's model changes, an auditor must do nothing for a gateway that has the other one.
+    Of([u8; 32], Bytes),
 }
 
 /// A gateway's call to an auditor or a verifier, about the copies that this node keeps by itself. The

@@ -1,11 +1,14 @@
 //! The pool file, which is public. It is the pool's one certificate: the root key signs it, and
 //! whatever else is signed counts only if the file lists its signer for that purpose.
 
+mod models;
+
 use std::sync::Arc;
 
 use hearthmesh_model::{KnownAnswers, Model, STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use serde::{Deserialize, Serialize};
 
+pub use self::models::PoolModel;
 use crate::{Address, Identity, PublicKey, STEP_ROWS_MAX, Signature, digest_of};
 
 /// Promise 2 lets a volunteer have 150 unsettled attempts in all, and each gateway needs at least one.
@@ -62,6 +65,9 @@ pub struct Pool {
     pub routine_keys: Vec<PublicKey>,
     /// What its reference must compute.
     pub reference: KnownAnswers,
+    /// The models that it served before, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_models: Vec<PoolModel>,
     /// The pool's own relay, for volunteers that cannot reach each other directly.
     // Off by default. `init --relay`, in crates/hearthmesh/src/commands/init.rs, says what it
     // gains, why it is off and when to turn it on, and names the journal entry.
@@ -225,9 +231,10 @@ impl Pool {
         self.max_message_bytes(3 * self.stages)
     }
 
-    /// The largest honest message that carries `tensors` tensors.
+    /// The largest honest message that carries `tensors` tensors. A hit on a former model may still be on its way.
     pub fn max_message_bytes(&self, tensors: usize) -> usize {
-        self.message_bytes(tensors * self.max_rows)
+        let former = self.former_models.iter().map(|it| (it.max_rows * it.width).div_ceil(self.width));
+ self.message_bytes(tensors * former.fold(self.max_rows, usize::max))
     }
 
     /// The largest job for a volunteer of `model`. A language model's sessions come in steps.

@@ -2,10 +2,11 @@
 
 use std::{fs, io, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hearthmesh_judge::{BadEvidence, Evidence, Grounds, Summary};
+use hearthmesh_model::language::Manifest;
 use hearthmesh_node::{
-    http::get,
+    http::{Resource, get},
     operator::{PoolDir, read_secret},
     volunteer::{fetch_stage, identity},
 };
@@ -78,21 +79,45 @@ fn fetch(Fetch { index, from, token, invitation, key }: Fetch) -> Result<Outcome
     fetch_stage(&dir, (&url, &word), accused.stage, invitation.map(|it| it.root))?;
     let (file, body) = (dir.0.join("evidence"), get(&format!("{url}/evidence"), Some(&word))?);
     io::copy(&mut body.into_reader(), &mut fs::File::create(&file)?)?;
+    fetch_former_models(&dir, (&url, &word), &fs::read(&file)?)?;
     println!("Fetched the verdict on {accused}. This checks it, with no network:");
     println!("hearthmesh evidence check {} --pool {}", file.display(), dir.pool_file().display());
     Ok(Outcome::Fine)
 }
 
+/// Adds the accused's stage of each model that `evidence` is about, and that the pool serves no longer.
+fn fetch_former_models(dir: &PoolDir, (url, word): (&str, &str), evidence: &[u8]) -> Result<()> {
+    let pool = PoolArgs { pool: dir.pool_file() }.load()?;
+    let evidence = Evidence::open(evidence, pool.evidence)?;
+    for id in evidence.models().into_iter().filter(|id| *id != pool.model) {
+        let (url, hash) = (format!("{url}/former/{}", hex::encode(id)), pool.while_serving(id).manifest);
+        let manifest = Manifest::parse(&get(&format!("{url}/manifest"), Some(word))?.read_to_vec()?)?;
+        ensure!(manifest.hash()[..] == hash, "{url} is not a model of this pool");
+        let folder = dir.later_model_folder(&hash);
+        fs::create_dir_all(&folder)?;
+        let part = manifest.stages.get(evidence.summary().volunteer.stage.position());
+        Resource::at_node(&format!("{url}/model"), Some(word)).download_part(part.context("the accused has no stage of that model")?, &folder)?;
+        fs::write(folder.join(Manifest::FILE), manifest.to_json())?;
+    }
+    Ok(())
+}
+
 fn check(file: PathBuf, model: Option<PathBuf>, pool_args: &PoolArgs) -> Result<Outcome> {
     let pool = pool_args.load()?;
-    let model = pool_args.model(&pool, model.as_ref())?;
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let evidence = Evidence::open(&bytes, pool.evidence);
     let stage =
         evidence.as_ref().map(|evidence| evidence.summary().volunteer.stage.position()).ok();
+    let load = |id| {
+        let then = pool.while_serving(id);
+        let model = pool_args.model(&then, model.as_ref())?;
     if let Some(position) = stage.filter(|position| *position < model.stages()) {
-        pool.reference.check(&model, position).context("cannot compute the accused's stage")?;
+        then.reference.check(&model, position).context("cannot compute the accused's stage")?;
     }
+        anyhow::Ok(model)
+    };
+    let mut ids = evidence.as_ref().map(Evidence::models).unwrap_or_default().into_iter();
+    let model = load(ids.next().unwrap_or(pool.model))?.with_former(ids.map(load).collect::<Result<Vec<_>>>()?);
     let checked = evidence.and_then(|evidence| {
         evidence.check(&model, hearthmesh_audit::recheck).map(|()| evidence.summary())
     });

@@ -1,4 +1,4 @@
-//! `hearthmesh rotate` and `hearthmesh publish`: the two commands that use the root key.
+//! `hearthmesh rotate` and `hearthmesh publish`, and how a command signs with the root key.
 
 use std::{
     fs::{self, File},
@@ -18,7 +18,7 @@ use crate::settings::PoolArgs;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    pool: PoolArgs,
+    pub(super) pool: PoolArgs,
     /// The root key [default: root.key, beside the pool file]
     #[arg(long, env = "HEARTHMESH_ROOT_FILE", value_name = "FILE")]
     root: Option<PathBuf>,
@@ -27,7 +27,7 @@ pub struct Args {
     // pool learns nothing until the file is sent. Turn it on there, or before the pool's first
     // start. See journal/keys.md.
     #[arg(long)]
-    offline: bool,
+    pub(super) offline: bool,
 }
 
 #[derive(clap::Args)]
@@ -97,22 +97,22 @@ pub fn publish(args: Args) -> Result<Outcome> {
 
 impl Args {
     /// Two commands at once would make two editions of one file. Some file systems have no locks.
-    fn lock_folder(&self) -> Option<File> {
+    pub(super) fn lock_folder(&self) -> Option<File> {
         File::open(self.pool.dir().0.join(".")).ok().filter(|it| it.lock().is_ok())
     }
 
-    fn check(&self, next: &Pool) -> Result<()> {
+    pub(super) fn check(&self, next: &Pool) -> Result<()> {
         if self.offline { Ok(()) } else { register::check_succession(next) }
     }
 
-    fn root(&self, pool: &Pool) -> Result<Identity> {
+    pub(super) fn root(&self, pool: &Pool) -> Result<Identity> {
         let path = self.root.clone().unwrap_or_else(|| self.pool.dir().root_file());
         let root = Identity::from_seed(read_secret(&path).context("give --root the root key")?);
         ensure!(root.public_key() == pool.root, "{} is another pool's root key", path.display());
         Ok(root)
     }
 
-    fn send(&self, pool: SignedPool) -> Result<Outcome> {
+    pub(super) fn send(&self, pool: SignedPool) -> Result<Outcome> {
         println!("Edition {} of the pool file is signed.", pool.edition);
         if !self.offline {
             let saved = register::save(&pool, &Notice::Pool(pool.clone()));

@@ -1,6 +1,7 @@
 //! The commands. Each builds the runtime that suits it.
 
 mod backup;
+mod change_model;
 mod device;
 mod engine;
 mod evidence;
@@ -82,6 +83,8 @@ pub enum Command {
     Rotate(keys::RotateArgs),
     /// Sign the pool file if it was edited, and give it to the running pool
     Publish(keys::Args),
+    /// Serve another model, or convert the present one; takes the root key
+    ChangeModel(change_model::Args),
     /// Copy the ledger of a running pool to a file
     Backup(backup::BackupArgs),
     /// Put a backup on a verifier's empty disk, after a majority has lost theirs
@@ -143,6 +146,7 @@ impl Command {
             Self::Revoke(args) => revoke::run(args),
             Self::Rotate(args) => keys::rotate(args),
             Self::Publish(args) => keys::publish(args),
+            Self::ChangeModel(args) => change_model::run(args),
             Self::Backup(args) => backup::backup(args),
             Self::Restore(args) => backup::restore(args),
             Self::Templates => serve_templates().map(|()| Outcome::Fine),

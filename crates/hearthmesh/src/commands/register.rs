@@ -62,6 +62,11 @@ pub fn check_succession(next: &Pool) -> Result<()> {
     bail!("{why}, so nothing was changed; put {url} in the place of yours, and begin again")
 }
 
+/// Whether no verifier can be reached.
+pub fn is_stopped(pool: &Pool) -> bool {
+ pool.verifiers.iter().all(|it| get(&url(it, "pool.toml"), None).is_err())
+}
+
 pub fn read(pool: &Pool, issuer: &Issuer) -> Result<Register> {
     let token = issuer.token_for("register")?;
     let body =

@@ -5,11 +5,11 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::Guard;
 use hearthmesh_model::text::Template;
-use hearthmesh_node::{auditor, gateway, http, operator::Role, verifier};
+use hearthmesh_node::{Trusted, auditor, gateway, http, operator::Role, verifier};
 use hearthmesh_protocol::{Stage, StageSet};
 
 use super::{Outcome, device::DeviceArgs, run_node};
-use crate::settings::TrustedArgs;
+use crate::{model_watch::follow_model, settings::TrustedArgs};
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
@@ -68,8 +68,9 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         can_share || shared_prefixes.is_empty(),
         "--shared-prefix needs a pool in integers that has auditors"
     );
-    run_node(
+    run_with_model(
         args.threads,
+        (node.clone(), &args.node),
         gateway::run(
             (node, port),
             Duration::from_secs(args.retention_s),
@@ -104,7 +105,17 @@ pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     ensure!(stages.without(all).is_empty(), "the model has {} stages", model.stages());
     let known = stages.iter().try_for_each(|it| node.pool.reference.check(model, it.position()));
     known.context("an auditor needs the file of each of its --stages, and its known answer")?;
-    run_node(1, auditor::run(node, stages))
+    run_with_model(1, (node.clone(), &args.node), auditor::run(node, stages))
+}
+
+/// Runs a `role` that computes with the model, and so has to follow a change of it.
+fn run_with_model(threads: usize, (node, args): (Trusted, &TrustedArgs), role: impl Future<Output = Result<()>>) -> Result<Outcome> {
+    run_node(threads, async {
+        tokio::select! {
+            ended = role => ended,
+            failed = follow_model(node, &args.public, args.model.as_ref()) => failed,
+        }
+    })
 }
 
 /// One thread: the log is applied in order anyway, and handing tasks between threads costs CPU.

@@ -12,6 +12,8 @@
 mod check;
 mod summary;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
@@ -62,6 +64,11 @@ impl Evidence {
     /// None unless the verdict blames.
     pub fn grounds(&self) -> Option<Grounds> {
         (self.kind == VerdictKind::Flagged).then(|| self.proof.grounds())
+    }
+
+    /// The ids of the models that its rows are of. There are several if the pool's changed between two hits.
+    pub fn models(&self) -> BTreeSet<[u8; 32]> {
+        self.proof.hits.iter().map(|hit| hit.row_proof.hop.model).collect()
     }
 
     /// The evidence file, which the verifiers' shared `key` signs, less its attachments.

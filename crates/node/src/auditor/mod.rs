@@ -31,7 +31,7 @@ use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Reader};
 use hearthmesh_dispatch::Passes;
 use hearthmesh_model::Tensor;
-use hearthmesh_protocol::{
+use hearthmesh_protocol::{Pool, 
     Attestation, Finding, Outcome, PublicKey, RequestId, Stage, StageSet, decode, encode,
     message::{AuditJob, AuditReply, Refusal, Shown, ToAuditor, Vouchers},
 };
@@ -290,6 +290,14 @@ impl Monitored for Auditor {
     }
 }
 
+/// A gateway's call, unless that gateway serves another model than `pool` has.
+fn of_own_model(message: ToAuditor, pool: &Pool) -> Option<ToAuditor> {
+    match message {
+        ToAuditor::Of(model, call) => decode(&call).ok().filter(|_| model == pool.model),
+        call => (pool.first_model() == pool.model).then_some(call),
+    }
+}
+
 struct LinkHandler(Arc<Auditor>);
 
 impl Handler for LinkHandler {
@@ -310,6 +318,8 @@ impl Handler for LinkHandler {
         // A volunteer's frames may be as large as an opening, but of its own accord it says only hello.
         let message = (is_gateway || body.len() <= HELLO_BYTES_MAX).then(|| decode(&body));
         let (Some(Ok(message)), Some(reply)) = (message, reply) else { return link.close() };
+        let message = if is_gateway { of_own_model(message, &auditor.node.pool) } else { Some(message) };
+ let Some(message) = message else { return link.close() };
         match (message, is_gateway) {
             (ToAuditor::Audit(job), true) => {
                 let (auditor, link, job) = (auditor.clone(), link.clone(), Arc::from(job));

@@ -1,5 +1,6 @@
 //! What an operator makes: a pool's files, tokens for its users and invitations for its volunteers.
 
+mod changing;
 mod copy_secrets;
 mod founding;
 mod issuer;

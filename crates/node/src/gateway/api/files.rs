@@ -15,7 +15,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use hearthmesh_model::Model;
+use hearthmesh_model::{Language, Model};
 use hearthmesh_protocol::{Stage, encode};
 use tokio::{
     sync::{OnceCell, Semaphore},
@@ -68,20 +68,21 @@ impl Files {
         encode(&(&self.keyring.pool().text, &self.manifest))
     }
 
+    /// The `manifest` of the model with this `id`, or as `model` that stage's weights.
+    pub(super) async fn of_former_model(&self, (id, file): (&str, &str), stage: Stage, request: Request) -> Result<Response, Problem> {
+        let id = hex::FromHex::from_hex(id).unwrap_or_default();
+        let language = Some(self.model.or_former(id)).filter(|it| it.id() == id).and_then(Model::language);
+        match (language, file) {
+            (Some(language), "manifest") => Ok(language.manifest().to_json().into_response()),
+            (Some(language), "model") => stage_file(language, stage, request).await,
+            _ => Err(Problem::not_found("this gateway has not kept the model that the verdict is about")),
+        }
+    }
+
     /// The stand-in's weights from any byte on, or else that stage's, from disk and in any range.
     pub(super) async fn stage(&self, stage: Stage, request: Request) -> Result<Response, Problem> {
         if let Some(language) = self.model.language() {
-            let part = language.folder().zip(language.manifest().stages.get(stage.position()));
-            let (folder, part) =
-                part.ok_or(Problem::not_found("this gateway has no file for that stage"))?;
-            let opened = from_disk(ServeFile::new(folder.join(&part.file)).try_call(request)).await;
-            let response = opened.flatten().map_err(Problem::unavailable)?.into_response();
-            return Ok(response.map(|body| {
-                Body::from_stream(stream::try_unfold(body.into_data_stream(), async |rest| {
-                    let (piece, rest) = from_disk(rest.into_future()).await?;
-                    io::Result::Ok(piece.transpose().map_err(io::Error::other)?.zip(Some(rest)))
-                }))
-            }));
+return stage_file(language, stage, request).await;
         }
         let file = self.model_file.get_or_try_init(async || {
             let model = self.model.clone();
@@ -100,6 +101,20 @@ impl Files {
             }
         })
     }
+}
+
+async fn stage_file(language: &Language, stage: Stage, request: Request) -> Result<Response, Problem> {
+            let part = language.folder().zip(language.manifest().stages.get(stage.position()));
+            let (folder, part) =
+                part.ok_or(Problem::not_found("this gateway has no file for that stage"))?;
+            let opened = from_disk(ServeFile::new(folder.join(&part.file)).try_call(request)).await;
+            let response = opened.flatten().map_err(Problem::unavailable)?.into_response();
+            Ok(response.map(|body| {
+                Body::from_stream(stream::try_unfold(body.into_data_stream(), async |rest| {
+                    let (piece, rest) = from_disk(rest.into_future()).await?;
+                    io::Result::Ok(piece.transpose().map_err(io::Error::other)?.zip(Some(rest)))
+                }))
+            }))
 }
 
 fn range_start(headers: &HeaderMap) -> Option<usize> {

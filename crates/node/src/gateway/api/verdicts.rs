@@ -75,6 +75,10 @@ pub fn routes(api: Arc<Api>, files: Arc<Files>) -> Router {
         let (_, stage) = this.for_recheck(index, request.headers()).await?;
         this.files.stage(stage, request).await
     };
+    let former = async |this: Shared, Path((index, id, file)): Path<(u64, String, String)>, request: Request| {
+        let (_, stage) = this.for_recheck(index, request.headers()).await?;
+        this.files.of_former_model((&id, &file), stage, request).await
+    };
     let (checkpoints, summaries, shared, attachments, downloads) = Default::default();
     Router::new()
         .route("/v1/verdicts", get(list))
@@ -83,6 +87,7 @@ pub fn routes(api: Arc<Api>, files: Arc<Files>) -> Router {
         .route("/v1/verdicts/{index}/evidence", get(evidence))
         .route("/v1/verdicts/{index}/pool", get(pool))
         .route("/v1/verdicts/{index}/model", get(model))
+        .route("/v1/verdicts/{index}/former/{id}/{file}", get(former))
         .route("/v1/checkpoint", get(checkpoint))
         .with_state(Arc::new(Verdicts {
             api,

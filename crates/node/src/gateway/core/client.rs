@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use hearthmesh_protocol::{encode, message::ToAuditor};
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +19,8 @@ pub(super) struct Client {
     keyring: Arc<Keyring>,
     role: Role,
     seat: usize,
+    /// The model that each call names, as [`ToAuditor::Of`] asks.
+    later_model: Option<[u8; 32]>,
     /// When the first call was made that has timed out since the last answer, or is large. Later by the
     /// time that large ones take.
     silent_since: Mutex<Option<Instant>>,
@@ -25,12 +28,17 @@ pub(super) struct Client {
 
 impl Client {
     pub(super) fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
+        let later_model = Some(node.pool.model).filter(|it| role == Role::Auditor && *it != node.pool.first_model());
         let one = |seat| {
             let (endpoint, keyring) = (endpoint.clone(), node.keyring.clone());
-            Self { endpoint, keyring, role, seat, silent_since: None.into() }
+            Self { endpoint, keyring, role, seat, later_model, silent_since: None.into() }
         };
         (0..role.peers(&node.pool).len()).map(one).collect()
     }
+
+    fn with_model(&self, message: Bytes) -> Bytes {
+ match self.later_model { Some(model) => encode(&ToAuditor::Of(model, message)), None => message }
+ }
 
     /// A large message is about to keep the link busy for so long, which is no stall.
     pub(super) fn expect_silence(&self, time: Duration) {
@@ -48,7 +56,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            reply = link.call(message, Duration::MAX) => reply.ok(),
+            reply = link.call(self.with_model(message), Duration::MAX) => reply.ok(),
             () = stalled => None,
         }
     }
@@ -64,7 +72,7 @@ impl Client {
                 .ok()?,
         };
         let pieces = link.pieces_received();
-        let reply = link.call(message, limit.saturating_sub(started.elapsed())).await.ok();
+        let reply = link.call(self.with_model(message), limit.saturating_sub(started.elapsed())).await.ok();
         let mut silent_since = self.silent_since.lock();
         if reply.is_some() || link.is_closed() || link.pieces_received() > pieces {
             *silent_since = None;

@@ -1,0 +1,50 @@
+//! `hearthmesh change-model`: a pool keeps its ledger, volunteers and tokens, and serves another model.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use hearthmesh_audit::Form;
+
+use super::{Outcome, init, keys};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// hf.co/ORG/NAME[:FILE], a folder of safetensors, or a GGUF file
+    model: PathBuf,
+    /// As for `init` [default: w8]
+    #[arg(long, value_name = "w8|w4|original")]
+    weights: Option<Form>,
+    /// The most tokens in one request [default: the model's context length]
+    #[arg(long)]
+    max_rows: Option<usize>,
+    #[command(flatten)]
+    signing: keys::Args,
+}
+
+pub fn run(Args { model: named, weights, max_rows, signing }: Args) -> Result<Outcome> {
+    // Converting takes minutes, so what can be refused without it is refused first.
+    let (pool, dir) = (signing.pool.load()?, signing.pool.dir());
+    let root = signing.root(&pool)?;
+    ensure!(!pool.manifest.is_empty(), "the stand-in is judged by other rules; make a new pool");
+    let model = init::open(&crate::find_model(&named)?, pool.stages, weights)
+        .with_context(|| format!("cannot use {}", named.display()))?;
+    ensure!(model.stages() == pool.stages, "the pool's {} stages cannot change", pool.stages);
+    let max_rows = init::rows_limit(max_rows, &model)?;
+
+    let _lock = signing.lock_folder();
+    let pool = signing.pool.load()?;
+    if (pool.model, pool.max_rows) == (model.id(), max_rows) {
+        println!("The pool file has that model already.");
+        return signing.send(pool.text.try_into()?);
+    }
+    let next = dir.add_model(&pool, &model, max_rows)?.sign(&root)?;
+    let folder = dir.folder_of(&next.manifest).context("the model's folder has gone")?;
+    println!("The model is in {}. Trusted nodes elsewhere need a copy.", folder.display());
+    signing.check(&next)?;
+    hearthmesh_node::disk::replace(&signing.pool.pool, &[next.text.as_bytes()])?;
+    if !signing.offline && super::register::is_stopped(&next) {
+        println!("No verifier answers. The pool takes the model once it starts from this pool file.");
+        return Ok(Outcome::Fine);
+    }
+    signing.send(next)
+}
