@@ -15,14 +15,14 @@ def test_a_running_pool_takes_a_new_model_and_volunteers_fetch_it(tmp_path: Path
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2, "--weights", "original"]) as pool:
         for stage in (1, 2):
             pool.run(f"stage-{stage}", BINARY, "volunteer", "--join", pool.url, "--invitation", pool.invite(stage))
-        before, old = checked_answer(pool), pool.get("/v1/status")["model"]
-        assert "The ledger has saved it" in pool.command("change-model", "tiny")
-        eventually(lambda: (get(pool.url + "/v1/status") or {}).get("model", old) != old, "the gateway follows", 60)
+        before = checked_answer(pool)
+        assert "The ledger has saved it" in pool.command("change-model", "tiny", "--max-rows", 1000)
+        eventually(lambda: (get(pool.url + "/v1/status") or {}).get("max_rows") == 1000, "the gateway follows", 60)
         checked_answer(pool)
         assert all(standing == "serving" for standing in standings(pool))
         assert pool.get(f"/v1/receipts/{before['id']}")["status"] == "checked"
         assert pool.ledger() == []
-        assert "already" in pool.command("change-model", "tiny")
+        assert "already" in pool.command("change-model", "tiny", "--max-rows", 1000)
 
 
 def standings(pool: Pool) -> list[str]:

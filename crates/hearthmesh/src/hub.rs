@@ -24,12 +24,13 @@ const ENDPOINT: &str = "https://huggingface.co";
 const WEIGHTS: &str = "model.safetensors";
 const INDEX: &str = "model.safetensors.index.json";
 /// All that is read of a folder, beside its weights.
-const SETTINGS: [&str; 6] = [
+const SETTINGS: [&str; 7] = [
     "config.json",
     "generation_config.json",
     "tokenizer.json",
     "tokenizer_config.json",
     "chat_template.jinja",
+    "chat_template.json",
     INDEX,
 ];
 const ACCESS: &str = "check its name; if it is gated or private, accept its terms on its page and \

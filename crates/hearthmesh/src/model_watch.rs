@@ -14,7 +14,8 @@ const LOOKS_PER_WARNING: usize = 120;
 /// Ends only if the program cannot be started again. `given` is its `--model`.
 pub async fn follow_model(node: Trusted, files: &PoolArgs, given: Option<&PathBuf>) -> Result<()> {
     let is_ready = || {
-        let pool = files.load().ok().filter(|it| it.present_model() != node.pool.present_model())?;
+        let pool =
+            files.load().ok().filter(|it| it.present_model() != node.pool.present_model())?;
         let next = Language::open(&files.folder_of(&pool.manifest, given)?).ok()?;
         // An auditor may hold only some stages.
         let mut held = whole_files(node.model.language()?).zip(whole_files(&next));

@@ -13,7 +13,7 @@ use hearthmesh_model::Model;
 use hearthmesh_node::{
     Keyring, Revocations, Trusted, disk,
     http::Certificate,
-    operator::{CopySecrets, Issuer, PoolDir, Role, read_secrets},
+    operator::{CopySecrets, Issuer, PoolDir, Role, has_manifest, read_secrets},
     volunteer::Home,
 };
 use hearthmesh_protocol::{Identity, Peer, Pool, RoleSecret, SignedPool};
@@ -39,7 +39,10 @@ impl PoolArgs {
 
     /// The model at `path`, or else beside the pool file, if it is the one that `pool` serves.
     pub fn model(&self, pool: &Pool, path: Option<&PathBuf>) -> Result<Model> {
-        let path = path.cloned().unwrap_or_else(|| self.dir().model_file());
+        // A command that names the folder of one of its models keeps working after a change.
+        let has_changed = !pool.former_models.is_empty();
+        let found = has_changed.then(|| self.folder_of(&pool.manifest, path)).flatten();
+        let path = found.or(path.cloned()).unwrap_or_else(|| self.dir().model_file());
         let shown = path.display();
         let model = Form::find(pool.model, &path, pool.stages)
             .with_context(|| format!("cannot use {shown}; give --model the pool's model file"))?;
@@ -61,6 +64,21 @@ impl PoolArgs {
         let stages = model.stages();
         ensure!(stages == pool.stages, "the pool file's `stages` must be {stages}, as in {shown}");
         Ok(model)
+    }
+
+    /// The model's folder that has this `manifest`: the one that is `given`, or one beside that or the pool file.
+    pub fn folder_of(&self, manifest: &[u8], given: Option<&PathBuf>) -> Option<PathBuf> {
+        let given = given.map(|it| if it.is_dir() { it.clone() } else { it.with_file_name("") });
+        let beside = given.as_ref().map(|it| PoolDir(it.join("..")));
+        let given = given.filter(|it| has_manifest(it, manifest));
+        given.or_else(|| beside.iter().chain([&self.dir()]).find_map(|it| it.folder_of(manifest)))
+    }
+
+    /// Those of the models that `pool` served before whose folders are still here.
+    fn former_models(&self, pool: &Pool, given: Option<&PathBuf>) -> Result<Vec<Model>> {
+        let folders =
+            pool.former_models.iter().filter_map(|it| self.folder_of(&it.manifest, given));
+        Ok(folders.map(Model::open).collect::<Result<_, _>>()?)
     }
 
     /// The folder of the pool file.
@@ -106,13 +124,13 @@ impl OperatorArgs {
 #[derive(clap::Args)]
 pub struct TrustedArgs {
     #[command(flatten)]
-    public: PoolArgs,
+    pub public: PoolArgs,
     /// This node's key file, which says which of the pool's nodes it is
     #[arg(long, env = "HEARTHMESH_KEY_FILE", value_name = "FILE")]
     key: PathBuf,
     /// The model file [default: model.safetensors, beside the pool file]
     #[arg(long, env = "HEARTHMESH_MODEL", value_name = "FILE")]
-    model: Option<PathBuf>,
+    pub model: Option<PathBuf>,
     /// Where this node keeps its state; made if missing
     #[arg(long, env = "HEARTHMESH_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
@@ -167,6 +185,7 @@ impl TrustedArgs {
         let revocations = Revocations::open(revoked.clone())
             .with_context(|| format!("cannot read {}", revoked.display()))?;
         let model = self.public.model(&pool, self.model.as_ref())?;
+        let model = model.with_former(self.public.former_models(&pool, self.model.as_ref())?);
         let certificate = self.certificate(&peer.url)?;
         let data_dir = self.data_dir.clone();
         let pool = Arc::clone(&*SignedPool::try_from(pool.text)?);

@@ -164,7 +164,12 @@ impl Model {
 
 impl From<Language> for Model {
     fn from(language: Language) -> Self {
-        Self { id: language.manifest().id(), language: Some(language.into()), stand_in: [].into(), former: [].into() }
+        Self {
+            id: language.manifest().id(),
+            language: Some(language.into()),
+            stand_in: [].into(),
+            former: [].into(),
+        }
     }
 }
 

@@ -233,8 +233,9 @@ impl Pool {
 
     /// The largest honest message that carries `tensors` tensors. A hit on a former model may still be on its way.
     pub fn max_message_bytes(&self, tensors: usize) -> usize {
-        let former = self.former_models.iter().map(|it| (it.max_rows * it.width).div_ceil(self.width));
- self.message_bytes(tensors * former.fold(self.max_rows, usize::max))
+        let former =
+            self.former_models.iter().map(|it| (it.max_rows * it.width).div_ceil(self.width));
+        self.message_bytes(tensors * former.fold(self.max_rows, usize::max))
     }
 
     /// The largest job for a volunteer of `model`. A language model's sessions come in steps.

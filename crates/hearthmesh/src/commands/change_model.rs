@@ -26,7 +26,7 @@ pub fn run(Args { model: named, weights, max_rows, signing }: Args) -> Result<Ou
     let (pool, dir) = (signing.pool.load()?, signing.pool.dir());
     let root = signing.root(&pool)?;
     ensure!(!pool.manifest.is_empty(), "the stand-in is judged by other rules; make a new pool");
-    let model = init::open(&crate::find_model(&named)?, pool.stages, weights)
+    let model = init::open(&crate::find_model(&named)?, pool.stages, weights, &dir)
         .with_context(|| format!("cannot use {}", named.display()))?;
     ensure!(model.stages() == pool.stages, "the pool's {} stages cannot change", pool.stages);
     let max_rows = init::rows_limit(max_rows, &model)?;
@@ -43,7 +43,9 @@ pub fn run(Args { model: named, weights, max_rows, signing }: Args) -> Result<Ou
     signing.check(&next)?;
     hearthmesh_node::disk::replace(&signing.pool.pool, &[next.text.as_bytes()])?;
     if !signing.offline && super::register::is_stopped(&next) {
-        println!("No verifier answers. The pool takes the model once it starts from this pool file.");
+        println!(
+            "No verifier answers. The pool takes the model once it starts from this pool file."
+        );
         return Ok(Outcome::Fine);
     }
     signing.send(next)

@@ -90,13 +90,16 @@ fn fetch_former_models(dir: &PoolDir, (url, word): (&str, &str), evidence: &[u8]
     let pool = PoolArgs { pool: dir.pool_file() }.load()?;
     let evidence = Evidence::open(evidence, pool.evidence)?;
     for id in evidence.models().into_iter().filter(|id| *id != pool.model) {
-        let (url, hash) = (format!("{url}/former/{}", hex::encode(id)), pool.while_serving(id).manifest);
-        let manifest = Manifest::parse(&get(&format!("{url}/manifest"), Some(word))?.read_to_vec()?)?;
+        let (url, hash) =
+            (format!("{url}/former/{}", hex::encode(id)), pool.while_serving(id).manifest);
+        let manifest =
+            Manifest::parse(&get(&format!("{url}/manifest"), Some(word))?.read_to_vec()?)?;
         ensure!(manifest.hash()[..] == hash, "{url} is not a model of this pool");
         let folder = dir.later_model_folder(&hash);
         fs::create_dir_all(&folder)?;
         let part = manifest.stages.get(evidence.summary().volunteer.stage.position());
-        Resource::at_node(&format!("{url}/model"), Some(word)).download_part(part.context("the accused has no stage of that model")?, &folder)?;
+        Resource::at_node(&format!("{url}/model"), Some(word))
+            .download_part(part.context("the accused has no stage of that model")?, &folder)?;
         fs::write(folder.join(Manifest::FILE), manifest.to_json())?;
     }
     Ok(())
@@ -111,13 +114,14 @@ fn check(file: PathBuf, model: Option<PathBuf>, pool_args: &PoolArgs) -> Result<
     let load = |id| {
         let then = pool.while_serving(id);
         let model = pool_args.model(&then, model.as_ref())?;
-    if let Some(position) = stage.filter(|position| *position < model.stages()) {
-        then.reference.check(&model, position).context("cannot compute the accused's stage")?;
-    }
+        if let Some(position) = stage.filter(|position| *position < model.stages()) {
+            then.reference.check(&model, position).context("cannot compute the accused's stage")?;
+        }
         anyhow::Ok(model)
     };
     let mut ids = evidence.as_ref().map(Evidence::models).unwrap_or_default().into_iter();
-    let model = load(ids.next().unwrap_or(pool.model))?.with_former(ids.map(load).collect::<Result<Vec<_>>>()?);
+    let model = load(ids.next().unwrap_or(pool.model))?
+        .with_former(ids.map(load).collect::<Result<Vec<_>>>()?);
     let checked = evidence.and_then(|evidence| {
         evidence.check(&model, hearthmesh_audit::recheck).map(|()| evidence.summary())
     });

@@ -36,8 +36,8 @@ pub struct Args {
     // trust. Its one known weakness is in journal/bug-52-tls-hellos.md.
     #[arg(long)]
     https: bool,
-    /// A GGUF file, a folder of safetensors, `tiny` for a built-in model with random weights, or a
-    /// stand-in's file [default: a new stand-in]
+    /// hf.co/ORG/NAME, with :FILE for a GGUF file there. Or a GGUF file, a folder of safetensors, `tiny` for a
+    /// built-in model with random weights, or a stand-in's file [default: a new stand-in]
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
     /// What a language model's weights become: integers of 8 or 4 bits, which are fast on any device, or
@@ -87,17 +87,13 @@ pub fn run(args: Args) -> Result<Outcome> {
     let auditors = place(&args.auditors, 7200, "http")?;
     let verifiers = place(&args.verifiers, 7300, "http")?;
     let model = match &args.model {
-        Some(path) => open(path, stages, args.weights, &dir)
+        Some(path) => open(&crate::find_model(path)?, stages, args.weights, &dir)
             .with_context(|| format!("cannot use {}", path.display()))?,
         None => Model::generate_stages(rand::random(), STAND_IN_WIDTH, stages),
     };
     let held = model.stages();
     ensure!(args.stages.is_none() || stages == held, "that model has {held} stages, not {stages}");
-    let context = model.language().map(|language| language.manifest().context_length);
-    let max_rows = args.max_rows.or(context).unwrap_or(STAND_IN_ROWS_MAX);
-    if let Some(context) = context {
-        ensure!(max_rows <= context, "--max-rows must be at most the model's context, {context}");
-    }
+    let max_rows = rows_limit(args.max_rows, &model)?;
     let (pool, _) = dir.found(&Plan {
         model,
         max_rows,
@@ -128,18 +124,31 @@ pub fn run(args: Args) -> Result<Outcome> {
         println!("relay:             {}  at {}", dir.relay_key_file().display(), relay.address);
     }
     println!("To change a port, edit the pool file, and `hearthmesh publish --offline`.");
-    println!("Next: docs/operating.md");
+    println!(
+        "Next: `hearthmesh run {}` for this machine, or docs/operating.md for several.",
+        dir.0.display()
+    );
     Ok(Outcome::Fine)
 }
 
 /// The model at `path`, in the `form` that is asked for or else the usual one.
-fn open(path: &Path, stages: usize, form: Option<Form>, dir: &PoolDir) -> Result<Model> {
+pub(super) fn open(path: &Path, stages: usize, form: Option<Form>, dir: &PoolDir) -> Result<Model> {
     let (model, formed) = Form::open_with_scratch(form, path, stages, Some(&dir.0))?;
     model.check_weights()?;
     if !matches!(formed, Formed::Unchanged) {
         println!("{formed}");
     }
     Ok(model)
+}
+
+/// The most rows in one request: what was `asked` for, or else all that `model` takes.
+pub(super) fn rows_limit(asked: Option<usize>, model: &Model) -> Result<usize> {
+    let context = model.language().map(|language| language.manifest().context_length);
+    let max_rows = asked.or(context).unwrap_or(STAND_IN_ROWS_MAX);
+    if let Some(context) = context {
+        ensure!(max_rows <= context, "--max-rows must be at most the model's context, {context}");
+    }
+    Ok(max_rows)
 }
 
 /// A host that is named again gets the next ports.

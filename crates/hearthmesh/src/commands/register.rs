@@ -64,7 +64,7 @@ pub fn check_succession(next: &Pool) -> Result<()> {
 
 /// Whether no verifier can be reached.
 pub fn is_stopped(pool: &Pool) -> bool {
- pool.verifiers.iter().all(|it| get(&url(it, "pool.toml"), None).is_err())
+    pool.verifiers.iter().all(|it| get(&url(it, "pool.toml"), None).is_err())
 }
 
 pub fn read(pool: &Pool, issuer: &Issuer) -> Result<Register> {

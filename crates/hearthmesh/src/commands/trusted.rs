@@ -109,7 +109,11 @@ pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
 }
 
 /// Runs a `role` that computes with the model, and so has to follow a change of it.
-fn run_with_model(threads: usize, (node, args): (Trusted, &TrustedArgs), role: impl Future<Output = Result<()>>) -> Result<Outcome> {
+fn run_with_model(
+    threads: usize,
+    (node, args): (Trusted, &TrustedArgs),
+    role: impl Future<Output = Result<()>>,
+) -> Result<Outcome> {
     run_node(threads, async {
         tokio::select! {
             ended = role => ended,

@@ -60,8 +60,8 @@ impl Evidence {
         let mut requests = BTreeSet::new();
         for (hit, number) in self.proof.hits.iter().zip(1..) {
             let hop = &hit.row_proof.hop;
- let model = model.or_former(hop.model);
- let accused = (self.key, self.name.stage, model.id(), model.width());
+            let model = model.or_former(hop.model);
+            let accused = (self.key, self.name.stage, model.id(), model.width());
             if (hop.volunteer, hop.stage, hop.model, hop.width as usize) != accused
                 || !model.has_class(hop.class)
             {

@@ -6,14 +6,16 @@ use crate::{
     cluster::{Cluster, Site},
     demo::{self, Demo},
     progress::say,
-    scenario::{self, ModelSource, Scenario},
+    scenario::{ModelSource, Scenario},
 };
 use anyhow::{Context, Result, ensure};
+use hearthmesh::find_model;
 use tokio::{net::TcpListener, time::sleep};
 
 use super::{Outcome, stop_signal};
 
 const SCENARIO: &str = include_str!("../../../../scenarios/demo-llm.toml");
+const MODEL: &str = "hf.co/HuggingFaceTB/SmolLM2-135M-Instruct";
 const STAND_IN_SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 
 #[derive(clap::Args)]
@@ -21,11 +23,11 @@ pub struct Args {
     /// End after this long [default: on Ctrl-C]
     #[arg(long, value_name = "SECONDS")]
     duration_s: Option<f64>,
-    /// Serve this Llama, Qwen or Gemma 3 model [default: SmolLM2, which is downloaded once]
-    #[arg(long, value_name = "FILE.gguf")]
+    /// Serve this model, named as for `hearthmesh init` [default: SmolLM2, which is downloaded once]
+    #[arg(long, value_name = "MODEL")]
     model: Option<PathBuf>,
     /// Serve a block of random weights that stands in for a model, and download nothing
-    // Saves a download of 100 MB. Off, since the stand-in cannot chat. Turn it on with no network.
+    // Saves a download of 270 MB. Off, since the stand-in cannot chat. Turn it on with no network.
     // No journal entry.
     #[arg(long, conflicts_with = "model")]
     stand_in: bool,
@@ -68,20 +70,18 @@ pub async fn run(args: Args) -> Result<Outcome> {
 
 /// The language model's scenario, if that model can be had.
 fn choose(args: &Args) -> Result<Scenario> {
+    let path = match &args.model {
+        _ if args.stand_in => None,
+        Some(named) => Some(find_model(named)?),
+        None => find_model(MODEL.as_ref())
+            .inspect_err(|why| eprintln!("{why:#}\nSo this demo serves the stand-in block."))
+            .ok(),
+    };
+    let Some(path) = path else { return Ok(Scenario::parse(STAND_IN_SCENARIO)?) };
+    ensure!(path.exists(), "there is no file {}", path.display());
     let mut scenario = Scenario::parse(SCENARIO)?;
-    if let (Some(ModelSource::Published(name)), false) = (&scenario.pool.model, args.stand_in) {
-        match args.model.clone().map_or_else(|| scenario::fetch(name), Ok) {
-            Ok(path) => {
-                ensure!(path.is_file(), "there is no file {}", path.display());
-                scenario.pool.model = Some(ModelSource::File(path));
-                return Ok(scenario);
-            }
-            Err(why) => eprintln!(
-                "SmolLM2 cannot be fetched ({why:#}), so this demo serves the stand-in block."
-            ),
-        }
-    }
-    Ok(Scenario::parse(STAND_IN_SCENARIO)?)
+    scenario.pool.model = Some(ModelSource::File(path));
+    Ok(scenario)
 }
 
 fn introduce(cluster: &Cluster, url: &str, args: &Args) {

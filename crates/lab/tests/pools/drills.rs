@@ -183,11 +183,13 @@ fn without_verification_answers_are_right_and_nothing_is_promised() {
     assert_eq!(report["hops"]["recomputed_by_trusted"], 0);
 }
 
-/// With no `python3` to be found, the model cannot be fetched.
+/// With no hub and no cache, the model cannot be fetched.
 #[test]
 fn the_demo_shows_its_dashboard_and_the_cheater_caught() {
     let _turn = turn();
-    let ended = lab().args(["demo", "--duration-s", "50"]).env("PATH", "").output().unwrap();
+    let (cache, mut demo) = (tempfile::tempdir().unwrap(), lab());
+    demo.env("HF_ENDPOINT", "nowhere").env("XDG_CACHE_HOME", cache.path());
+    let ended = demo.args(["demo", "--duration-s", "50"]).output().unwrap();
     assert!(String::from_utf8_lossy(&ended.stderr).contains("serves the stand-in"));
     let said = String::from_utf8(ended.stdout).unwrap();
     assert!(ended.status.success(), "{said}{}", String::from_utf8_lossy(&ended.stderr));

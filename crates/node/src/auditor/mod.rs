@@ -31,8 +31,8 @@ use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Reader};
 use hearthmesh_dispatch::Passes;
 use hearthmesh_model::Tensor;
-use hearthmesh_protocol::{Pool, 
-    Attestation, Finding, Outcome, PublicKey, RequestId, Stage, StageSet, decode, encode,
+use hearthmesh_protocol::{
+    Attestation, Finding, Outcome, Pool, PublicKey, RequestId, Stage, StageSet, decode, encode,
     message::{AuditJob, AuditReply, Refusal, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
@@ -318,8 +318,9 @@ impl Handler for LinkHandler {
         // A volunteer's frames may be as large as an opening, but of its own accord it says only hello.
         let message = (is_gateway || body.len() <= HELLO_BYTES_MAX).then(|| decode(&body));
         let (Some(Ok(message)), Some(reply)) = (message, reply) else { return link.close() };
-        let message = if is_gateway { of_own_model(message, &auditor.node.pool) } else { Some(message) };
- let Some(message) = message else { return link.close() };
+        let message =
+            if is_gateway { of_own_model(message, &auditor.node.pool) } else { Some(message) };
+        let Some(message) = message else { return link.close() };
         match (message, is_gateway) {
             (ToAuditor::Audit(job), true) => {
                 let (auditor, link, job) = (auditor.clone(), link.clone(), Arc::from(job));

@@ -3,7 +3,7 @@
 //! Invariant: each model has a folder of its own, which never moves. So a running node keeps its files,
 //! and a change that is cut short has changed nothing: only the pool file says which model is served.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use hearthmesh_model::{KnownAnswers, Language, Model, language::Manifest};
@@ -11,6 +11,11 @@ use hearthmesh_protocol::{Pool, PoolModel};
 
 use super::PoolDir;
 use crate::disk;
+
+/// Whether `folder` holds the model whose manifest has this `hash`.
+pub fn has_manifest(folder: &Path, hash: &[u8]) -> bool {
+    Language::open(folder).is_ok_and(|it| it.manifest().hash() == hash)
+}
 
 impl PoolDir {
     /// Where a model goes that the pool was not founded with. Its manifest has this hash.
@@ -20,8 +25,9 @@ impl PoolDir {
 
     /// The folder that has the manifest with this hash, if one here does.
     pub fn folder_of(&self, manifest: &[u8]) -> Option<PathBuf> {
-        let has_it = |it: &PathBuf| Language::open(it).is_ok_and(|it| it.manifest().hash() == manifest);
-        [self.model_folder(), self.later_model_folder(manifest)].into_iter().find(has_it)
+        [self.model_folder(), self.later_model_folder(manifest)]
+            .into_iter()
+            .find(|it| has_manifest(it, manifest))
     }
 
     /// Saves `model`, and gives the pool that serves it. That has yet to be signed.

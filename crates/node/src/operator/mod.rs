@@ -7,6 +7,7 @@ mod issuer;
 mod secret_file;
 mod token;
 
+pub use changing::has_manifest;
 pub use copy_secrets::CopySecrets;
 pub use founding::{Addresses, Plan, PoolDir, Role};
 pub use issuer::{Issued, Issuer};

@@ -69,20 +69,28 @@ impl Files {
     }
 
     /// The `manifest` of the model with this `id`, or as `model` that stage's weights.
-    pub(super) async fn of_former_model(&self, (id, file): (&str, &str), stage: Stage, request: Request) -> Result<Response, Problem> {
+    pub(super) async fn of_former_model(
+        &self,
+        (id, file): (&str, &str),
+        stage: Stage,
+        request: Request,
+    ) -> Result<Response, Problem> {
         let id = hex::FromHex::from_hex(id).unwrap_or_default();
-        let language = Some(self.model.or_former(id)).filter(|it| it.id() == id).and_then(Model::language);
+        let language =
+            Some(self.model.or_former(id)).filter(|it| it.id() == id).and_then(Model::language);
         match (language, file) {
             (Some(language), "manifest") => Ok(language.manifest().to_json().into_response()),
             (Some(language), "model") => stage_file(language, stage, request).await,
-            _ => Err(Problem::not_found("this gateway has not kept the model that the verdict is about")),
+            _ => Err(Problem::not_found(
+                "this gateway has not kept the model that the verdict is about",
+            )),
         }
     }
 
     /// The stand-in's weights from any byte on, or else that stage's, from disk and in any range.
     pub(super) async fn stage(&self, stage: Stage, request: Request) -> Result<Response, Problem> {
         if let Some(language) = self.model.language() {
-return stage_file(language, stage, request).await;
+            return stage_file(language, stage, request).await;
         }
         let file = self.model_file.get_or_try_init(async || {
             let model = self.model.clone();
@@ -103,18 +111,22 @@ return stage_file(language, stage, request).await;
     }
 }
 
-async fn stage_file(language: &Language, stage: Stage, request: Request) -> Result<Response, Problem> {
-            let part = language.folder().zip(language.manifest().stages.get(stage.position()));
-            let (folder, part) =
-                part.ok_or(Problem::not_found("this gateway has no file for that stage"))?;
-            let opened = from_disk(ServeFile::new(folder.join(&part.file)).try_call(request)).await;
-            let response = opened.flatten().map_err(Problem::unavailable)?.into_response();
-            Ok(response.map(|body| {
-                Body::from_stream(stream::try_unfold(body.into_data_stream(), async |rest| {
-                    let (piece, rest) = from_disk(rest.into_future()).await?;
-                    io::Result::Ok(piece.transpose().map_err(io::Error::other)?.zip(Some(rest)))
-                }))
-            }))
+async fn stage_file(
+    language: &Language,
+    stage: Stage,
+    request: Request,
+) -> Result<Response, Problem> {
+    let part = language.folder().zip(language.manifest().stages.get(stage.position()));
+    let (folder, part) =
+        part.ok_or(Problem::not_found("this gateway has no file for that stage"))?;
+    let opened = from_disk(ServeFile::new(folder.join(&part.file)).try_call(request)).await;
+    let response = opened.flatten().map_err(Problem::unavailable)?.into_response();
+    Ok(response.map(|body| {
+        Body::from_stream(stream::try_unfold(body.into_data_stream(), async |rest| {
+            let (piece, rest) = from_disk(rest.into_future()).await?;
+            io::Result::Ok(piece.transpose().map_err(io::Error::other)?.zip(Some(rest)))
+        }))
+    }))
 }
 
 fn range_start(headers: &HeaderMap) -> Option<usize> {

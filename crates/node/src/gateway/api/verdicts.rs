@@ -75,7 +75,9 @@ pub fn routes(api: Arc<Api>, files: Arc<Files>) -> Router {
         let (_, stage) = this.for_recheck(index, request.headers()).await?;
         this.files.stage(stage, request).await
     };
-    let former = async |this: Shared, Path((index, id, file)): Path<(u64, String, String)>, request: Request| {
+    let former = async |this: Shared,
+                        Path((index, id, file)): Path<(u64, String, String)>,
+                        request: Request| {
         let (_, stage) = this.for_recheck(index, request.headers()).await?;
         this.files.of_former_model((&id, &file), stage, request).await
     };

@@ -28,7 +28,8 @@ pub(super) struct Client {
 
 impl Client {
     pub(super) fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
-        let later_model = Some(node.pool.model).filter(|it| role == Role::Auditor && *it != node.pool.first_model());
+        let later_model = Some(node.pool.model)
+            .filter(|it| role == Role::Auditor && *it != node.pool.first_model());
         let one = |seat| {
             let (endpoint, keyring) = (endpoint.clone(), node.keyring.clone());
             Self { endpoint, keyring, role, seat, later_model, silent_since: None.into() }
@@ -37,8 +38,11 @@ impl Client {
     }
 
     fn with_model(&self, message: Bytes) -> Bytes {
- match self.later_model { Some(model) => encode(&ToAuditor::Of(model, message)), None => message }
- }
+        match self.later_model {
+            Some(model) => encode(&ToAuditor::Of(model, message)),
+            None => message,
+        }
+    }
 
     /// A large message is about to keep the link busy for so long, which is no stall.
     pub(super) fn expect_silence(&self, time: Duration) {
@@ -72,7 +76,8 @@ impl Client {
                 .ok()?,
         };
         let pieces = link.pieces_received();
-        let reply = link.call(self.with_model(message), limit.saturating_sub(started.elapsed())).await.ok();
+        let reply =
+            link.call(self.with_model(message), limit.saturating_sub(started.elapsed())).await.ok();
         let mut silent_since = self.silent_since.lock();
         if reply.is_some() || link.is_closed() || link.pieces_received() > pieces {
             *silent_since = None;
