@@ -114,6 +114,18 @@ def test_upload_is_capped_without_failing_a_request_and_the_status_says_so(pool)
     free.stop(), capped.stop()
 
 
+def test_the_only_volunteer_of_a_stage_holds_its_cap_under_long_prompts_and_the_pool_goes_on(pool):
+    cap_kbit, capped = 500, join(pool, "alone", 2, "--upload-kbit", 500)
+    prompts = [[10 + user] * 500 for user in range(8)]
+    with ThreadPoolExecutor(len(prompts)) as users:
+        assert set(users.map(lambda prompt: ask(pool, 40, prompt=prompt).status_code, prompts)) == {200}
+    assert ask(pool, 2).status_code == 200
+    capped.says(r"[1-9]\d* kbit/s")
+    sent_kbit = [int(kbit) for *_, kbit in re.findall(STATUS, capped.log.read_text())]
+    assert cap_kbit / 2 < max(sent_kbit) <= cap_kbit, sent_kbit
+    capped.stop()
+
+
 def test_it_serves_only_in_its_hours_by_its_own_time_zone(pool):
     zone = datetime.timezone(datetime.timedelta(hours=5, minutes=30))
     at = lambda seconds: (datetime.datetime.now(zone) + datetime.timedelta(seconds=seconds)).strftime("%H:%M:%S")

@@ -308,9 +308,11 @@ impl Dispatcher {
             self.has_auditor && !self.holdings.has_room(payload.user, payload.rows);
         let has_room = &|id, it: &Volunteer| {
             it.has_room(quota, || self.settlement.below(id), history.is_retry())
+                && (history.is_retry() || !it.uplink.is_full())
                 && !(is_audit_too_many && it.is_quarantined(self.outbox.acted_on()))
         };
-        let wish = Wish { now_ms, failed, earlier, is_urgent, is_paced, has_room };
+        let wish =
+            Wish { now_ms, rows: payload.rows, failed, earlier, is_urgent, is_paced, has_room };
         self.router.choose(&mut self.volunteers, &wish, &mut self.rng)
     }
 
@@ -589,6 +591,17 @@ impl Dispatcher {
     pub fn handle_exact_speed(&mut self, volunteer: VolunteerId, speed: f32) {
         let lag = speed.clamp(EXACT_SPEED_MIN, 1.0).recip() - 1.0;
         self.volunteers.update(&[volunteer], |_, it| it.exact_lag = lag);
+    }
+
+    /// A volunteer says that its upload takes so long for each row.
+    pub fn handle_uplink(&mut self, volunteer: VolunteerId, row_time: Duration) {
+        let gateways = self.config.gateways;
+        self.volunteers.update(&[volunteer], |_, it| it.uplink.handle_word(row_time, gateways));
+    }
+
+    /// An attempt that had so many rows to bring back through `route` `before` has so many `now`.
+    pub(crate) fn rebook(&mut self, route: &Route, before: u32, now: u32) {
+        self.volunteers.update(route, |_, it| it.uplink.rebook(before, now));
     }
 
     /// A volunteer says that it is behind, and that each attempt keeps it busy for so long.

@@ -17,6 +17,7 @@ mod routing;
 mod session;
 mod settlement;
 mod timeouts;
+mod uplink;
 mod volunteers;
 
 pub use attempts::{CheckError, Departure, Ending, Payload};
@@ -30,4 +31,5 @@ pub use routing::NoRoute;
 pub use session::{Action, Event, Session, SessionError};
 pub use settlement::{Asked, LEASE_MS, QUICKEST_PACE_MS};
 pub use timeouts::Steps;
+pub use uplink::CHUNK_ROWS_MIN;
 pub use volunteers::{Keep, Volunteers};

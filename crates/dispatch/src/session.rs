@@ -21,7 +21,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Stage, StageSet, VolunteerId};
+use hearthmesh_protocol::{RequestId, Route, Stage, StageSet, VolunteerId};
 
 use crate::{
     attempts::{Departure, Ending, History, Payload, Sent},
@@ -29,6 +29,7 @@ use crate::{
     dispatcher::{Dispatcher, Release},
     routing::NoRoute,
     timeouts::{Steps, Waits},
+    uplink::RouteUplinks,
 };
 
 /// Attempts in a row that may fail to get a token to the user.
@@ -169,6 +170,9 @@ struct Attempt {
     phase: Phase,
     sent_rows: u32,
     back_rows: u32,
+    uplinks: RouteUplinks,
+    /// The rows that those are known to have ahead of them.
+    booked_rows: u32,
     /// When it began to wait for its oldest step.
     since_ms: u64,
     /// The steps that are out, oldest first.
@@ -235,7 +239,7 @@ impl Session {
             refused_ms: None,
             unrouted: Some((now_ms, NoRoute::Congested)),
             waits: dispatcher.timeouts[usize::from(payload.exact)]
-                .waits(steps.next(0, payload.rows), steps),
+                .waits(steps.next(&RouteUplinks::default(), 0, payload.rows), steps),
             is_covered: true,
             actions: VecDeque::new(),
         }
@@ -260,6 +264,12 @@ impl Session {
         // Nothing moves while a token is being picked.
         if !matches!(self.actions.back(), Some(Action::Pick(_))) {
             self.advance(dispatcher);
+        }
+        let rows = self.rows();
+        for attempt in &mut self.attempts {
+            // Between two tokens a stream still counts for one row.
+            let ahead = rows.saturating_sub(attempt.back_rows).max(1);
+            attempt.book(dispatcher, if attempt.phase.is_open() { ahead } else { 0 });
         }
         self.attempts.retain(|attempt| attempt.phase != Phase::Over);
     }
@@ -299,6 +309,7 @@ impl Session {
 
     /// Gives up every attempt at once, for a driver that cannot go on. No answer may stand on them.
     pub fn abandon(&mut self, dispatcher: &mut Dispatcher) {
+        self.attempts.iter_mut().for_each(|attempt| attempt.book(dispatcher, 0));
         for attempt in self.attempts.drain(..).filter(|it| !matches!(it.phase, Phase::Held(_))) {
             dispatcher.abandon(&attempt.departure);
         }
@@ -436,7 +447,7 @@ impl Session {
         let (is_moved, waited_ms) = (self.is_moved, self.now_ms - since_ms);
         let history = History { failed: &self.failed, is_moved, waited_ms };
         match dispatcher.start_after(self.now_ms, &mut self.payload, history) {
-            Ok(departure) => self.open(departure),
+            Ok(departure) => self.open(dispatcher, departure),
             Err(why) => self.unrouted = Some((since_ms, why)),
         }
     }
@@ -453,11 +464,11 @@ impl Session {
             && let Ok(departure) = dispatcher.start_after(self.now_ms, &mut self.payload, history)
         {
             self.close(dispatcher, at, Ending::BrokenOff);
-            self.open(departure);
+            self.open(dispatcher, departure);
         }
     }
 
-    fn open(&mut self, departure: Departure) {
+    fn open(&mut self, dispatcher: &Dispatcher, departure: Departure) {
         if self.steps == Steps::Many && self.tries == 0 {
             self.moved_ms = self.now_ms;
         }
@@ -469,6 +480,8 @@ impl Session {
             phase: Phase::Out,
             sent_rows: departure.reused,
             back_rows: departure.reused,
+            uplinks: dispatcher.volunteers().uplinks(&departure.route),
+            booked_rows: 0,
             since_ms: self.now_ms,
             out: VecDeque::new(),
             has_given: false,
@@ -482,14 +495,17 @@ impl Session {
     fn send(&mut self, dispatcher: &mut Dispatcher, at: usize) {
         let rows = self.rows();
         let attempt = &mut self.attempts[at];
-        let window = attempt.departure.route.len() as u32 * chunk_rows(attempt.back_rows);
+        let timeouts = &dispatcher.timeouts[usize::from(attempt.is_exact())];
+        let stages = attempt.departure.route.len() as u32;
+        let window = attempt.uplinks.window_rows(attempt.back_rows, stages, timeouts.usual(1));
         let window_end = attempt.back_rows + window;
         while attempt.phase.is_open() && attempt.sent_rows < rows.min(window_end) {
-            let step = attempt.sent_rows..self.steps.next(attempt.sent_rows, rows);
+            let step =
+                attempt.sent_rows..self.steps.next(&attempt.uplinks, attempt.sent_rows, rows);
             if attempt.sent_rows == attempt.back_rows {
                 attempt.since_ms = self.now_ms;
-                let timeouts = &dispatcher.timeouts[usize::from(attempt.is_exact())];
-                self.waits = timeouts.waits(step.len() as u32, self.steps);
+                let allowance = attempt.uplinks.allowance(step.len() as u32, attempt.has_given);
+                self.waits = timeouts.waits(step.len() as u32, self.steps).longer_by(allowance);
             }
             (attempt.sent_rows, attempt.departure.rows) = (step.end, step.end);
             let begun = dispatcher.volunteers().begun(&attempt.departure.route);
@@ -527,7 +543,7 @@ impl Session {
             attempt.phase = Phase::Overdue;
             return self.actions.push_back(Action::Ping(attempt.departure.route, self.waits.ping));
         }
-        let rows = self.steps.next(attempt.back_rows, attempt.sent_rows);
+        let rows = self.steps.next(&attempt.uplinks, attempt.back_rows, attempt.sent_rows);
         self.actions.push_back(Action::Trace(attempt.departure, rows, self.waits.trace()));
         if is_given_up {
             // It is closed, since its one step would be back before any replay.
@@ -565,7 +581,7 @@ impl Session {
         if let Some(sent) = attempt.out.pop_front().filter(|_| went) {
             dispatcher.handle_step(&mut attempt.departure, sent);
         }
-        let back_rows = self.steps.next(attempt.back_rows, attempt.sent_rows);
+        let back_rows = self.steps.next(&attempt.uplinks, attempt.back_rows, attempt.sent_rows);
         // A chunk that follows another through the pipeline tells nothing of a whole passage.
         if went && (attempt.back_rows == attempt.departure.reused || attempt.has_given) {
             let timeouts = &mut dispatcher.timeouts[usize::from(attempt.is_exact())];
@@ -755,16 +771,20 @@ impl Session {
 
 impl Steps {
     /// Where the step ends that starts at `position`, in an input of so many `rows`.
-    fn next(self, position: u32, rows: u32) -> u32 {
+    fn next(self, uplinks: &RouteUplinks, position: u32, rows: u32) -> u32 {
         match self {
             Self::One => rows,
-            Self::Many => rows.min(position + chunk_rows(position)),
+            Self::Many => rows.min(position + uplinks.chunk_rows(position)),
         }
     }
 }
 
-/// A row attends to all before it, and other users' tokens wait for a chunk at every stage. So chunks
-/// far into a prompt are shorter.
-fn chunk_rows(position: u32) -> u32 {
-    (STEP_ROWS_MAX / (1 + position / 1_024)).max(16)
+impl Attempt {
+    /// Has so many `rows` booked on its route's uplinks from now on.
+    fn book(&mut self, dispatcher: &mut Dispatcher, rows: u32) {
+        let before = std::mem::replace(&mut self.booked_rows, rows);
+        if before != rows {
+            dispatcher.rebook(&self.departure.route, before, rows);
+        }
+    }
 }

@@ -100,6 +100,17 @@ pub(crate) struct Waits {
 }
 
 impl Waits {
+    /// For a step that is known to spend so long on uplinks.
+    pub(crate) fn longer_by(self, allowance: Duration) -> Self {
+        Self {
+            overdue: self.overdue + allowance,
+            hedge: self.hedge + allowance,
+            suspicious: self.suspicious + allowance,
+            slow: self.slow + allowance,
+            ..self
+        }
+    }
+
     /// How long a late attempt's volunteers have to say whether they passed it on.
     pub(crate) fn trace(&self) -> Duration {
         SHORTEST_FOR_HEDGE.max(self.hedge / 2)
@@ -175,7 +186,8 @@ impl TimeoutEstimator {
         SHORTEST_IN_SESSION[2] + chunks + self.usual(1) * tokens
     }
 
-    fn usual(&self, rows: u32) -> Duration {
+    /// What a step of so many `rows` takes when it waits for nothing.
+    pub(crate) fn usual(&self, rows: u32) -> Duration {
         self.time_for(rows, |it| Duration::from_secs_f32(it.quartile_s))
     }
 

@@ -15,7 +15,10 @@ use hearthmesh_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::pace::Pace;
+use crate::{
+    pace::Pace,
+    uplink::{RouteUplinks, Uplink},
+};
 
 /// The rest of what is kept is slack, for attempts that are on their way while an auditor asks.
 pub(crate) const HOPS_COUNTED_ON: u64 = HOPS_KEPT as u64 * 4 / 5;
@@ -66,6 +69,7 @@ pub struct Volunteer {
     /// The most that it had when one of them gave its first token, since it last kept failing.
     pub(crate) sessions_borne: u32,
     pub(crate) pace: Pace,
+    pub(crate) uplink: Uplink,
     /// The recent mean of the time that a token took on routes through it.
     token_ms: Option<f32>,
 
@@ -307,6 +311,10 @@ impl Volunteers {
         let holds =
             |it: &Volunteer, then| it.begun <= it.kept_since(request, then) + HOPS_COUNTED_ON;
         route.iter().zip(begun).all(|(id, then)| self.get(*id).is_none_or(|it| holds(it, *then)))
+    }
+
+    pub(crate) fn uplinks(&self, route: &Route) -> RouteUplinks {
+        RouteUplinks::of(route.iter().filter_map(|id| Some(self.get(*id)?.uplink)))
     }
 
     pub(crate) fn can_work(&self, id: VolunteerId) -> bool {

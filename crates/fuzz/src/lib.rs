@@ -75,6 +75,9 @@ fn use_tensor(tensor: &Tensor) {
     assert_eq!(matrix.values().len(), tensor.rows() * tensor.width());
     assert_eq!(tensor.is_finite(), matrix.values().iter().all(|value| value.is_finite()));
     Digest::of(tensor);
+    if tensor.element() == hearthmesh_model::Element::Int8 {
+        assert_eq!(tensor.to_rows(), Tensor::from(matrix).to_rows());
+    }
 }
 
 /// `bytes` after a few changes of the kinds that upset decoders.

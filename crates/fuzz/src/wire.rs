@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use hearthmesh_judge::{Evidence, HITS_MIN, Judge, vet};
 use hearthmesh_ledger::wire::{Reply, Request, Stamped};
-use hearthmesh_model::{Class, Element, Matrix, Tensor};
+use hearthmesh_model::{Class, Element, Embedding, Matrix, Tensor, Tokens};
 use hearthmesh_node::{
     gateway::{
         answers::{Known, NewsPage, Status, Unsure},
@@ -21,7 +21,13 @@ use crate::{Decoder, SECRET, WIDTH, http::pool, invitation, key, message, raw, u
 const REQUEST: RequestId = RequestId([1; 16]);
 
 pub fn decoders() -> Vec<Decoder> {
-    let frames = [(Kind::Call, "a question"), (Kind::Decline, ""), (Kind::Message, "news")];
+    let frames = [
+        (Kind::Piece, "long"),
+        (Kind::Call, "a question"),
+        (Kind::LastPiece, " news"),
+        (Kind::Decline, ""),
+        (Kind::Message, "news"),
+    ];
     let frames = frames.map(|(kind, body)| Frame { kind, call: 3, body: body.into() });
     let stream = frames.map(|frame| [&frame.head()[..], &frame.body].concat()).concat();
     let [input, output] = [Element::F32, Element::F16].map(|it| Some(tensor(it)));
@@ -106,13 +112,29 @@ fn read_frames(bytes: &[u8]) -> bool {
     whole.is_ok_and(|frames| !frames.is_empty())
 }
 
+fn embedding() -> Embedding {
+    Embedding::new(Tensor::pack(&Matrix::zeros(9, 32)).to_rows())
+}
+
 fn to_volunteer() -> Decoder {
     let Trail { ticket, signed_hops } = trail();
     let ticket = ticket.mac(&[MacKey::of(&SECRET.signer(), key()); 8]);
+    let input = embedding().embed(&[3, 8]).expect("two of its tokens");
+    let tokens = (ticket.clone(), Tokens::of(&input, true).expect("it was made of tokens"));
+    let abridged = ticket.abridged_for(Stage::FIRST);
+    let later = Job { ticket: abridged, signed_hops: Vec::new(), input };
     let job = Job { ticket, signed_hops, input: tensor(Element::F16) };
     let open = Open { request: REQUEST, rows: 1, input: true, output: false };
-    message(&[ToVolunteer::Job(job.into()), ToVolunteer::Open(open)], |message| {
-        let ToVolunteer::Job(job) = message else { return };
+    let [job, later] = [job, later].map(|it| ToVolunteer::Job(it.into()));
+    message(&[job, later, ToVolunteer::Tokens(tokens.into()), ToVolunteer::Open(open)], |message| {
+        if let ToVolunteer::Tokens(step) = &message {
+            step.1.to_input(|ids| embedding().embed(ids)).inspect(use_tensor);
+        }
+        let ToVolunteer::Job(mut job) = message else { return };
+        if job.ticket.is_abridged() {
+            job.ticket.restore(&trail().ticket);
+        }
+        _ = job.ticket.verify(Stage::FIRST, &MacKey::of(&SECRET.signer(), key()));
         job.ticket.ticket.fits(&job.input);
         use_trail(&job.ticket.ticket, &job.signed_hops);
         use_tensor(&job.input);

@@ -2,24 +2,16 @@
 //! and so whether an answer was on time. Drills and simulations share it.
 
 use hearthmesh_model::{Class, Element};
+pub use hearthmesh_transport::frame::with_headers;
 
 use crate::{
     machines::Machine,
     scenario::{Node, PoolPlan},
 };
 
-/// TLS 1.3 adds so many bytes to each record of up to so many, and TCP over IPv4 to each packet.
-const RECORD_BYTES: (usize, usize) = (22, 16_384);
-const PACKET_BYTES: (usize, usize) = (52, 1_448);
 /// An answer is on time with these waits, or with so many times what the lines alone take.
 const ON_TIME: Waits = Waits { first_token_ms: 2_000.0, gap_ms: 200.0 };
 const TIMES_THE_LINES: f64 = 1.3;
-
-/// What a frame of so many bytes takes on a line.
-pub fn with_headers(frame_bytes: usize) -> usize {
-    let wrap = |bytes: usize, (header, most): (usize, usize)| bytes + header * bytes.div_ceil(most);
-    wrap(wrap(frame_bytes, RECORD_BYTES), PACKET_BYTES)
-}
 
 /// How long a user waits. The stand-in's answer is its first token.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -71,7 +63,7 @@ impl<'a> Lines<'a> {
 
     /// The bytes of a row that is computed in `class`.
     pub fn row_bytes(&self, class: Class) -> usize {
-        let is_integers = class == Class::Exact && self.pool.weights.is_some();
+        let is_integers = class == Class::Exact && self.pool.is_converted();
         if is_integers { Element::Int8 } else { class.element() }.row_bytes(self.width)
     }
 

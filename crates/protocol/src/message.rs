@@ -1,7 +1,7 @@
 //! Everything that crosses a link, but for the verifiers' traffic among themselves. Each enum is
 //! named for its receiver; a variant that is a call names its reply.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor, Tokens};
@@ -40,6 +40,8 @@ pub enum ToVolunteer {
     Keep(u64, Vec<RequestId>),
     /// In place of [`Pool`](Self::Pool), if that is the very file that the ledger has saved.
     SavedPool(String),
+    /// In place of a [`Job`](Self::Job), from a gateway to a first stage that [takes tokens](Line::takes_tokens).
+    Tokens(Box<(MacTicket, Tokens)>),
     /// A call from a gateway, about a declared prefix.
     Prefix(crate::PrefixCall),
 }
@@ -110,6 +112,10 @@ pub enum ToGateway {
     Leave,
     /// The sender has lately fallen behind, and each attempt keeps it busy for so many microseconds.
     Behind(u32),
+    /// Sent after each welcome, and whenever it changes.
+    Line(Line),
+    /// A call that a volunteer times, to learn its line's speed; the reply is empty.
+    Probe(Bytes),
     /// A call from another gateway, about the copies of its unsaved batches that this one holds.
     Copies(Bytes),
     /// A call from another gateway, about conversations whose caches one of the two has.
@@ -137,6 +143,15 @@ pub struct Hello {
     pub sessions_max: u32,
     /// Its speed in `exact`, as a share of that in its declared class.
     pub exact_speed: f32,
+}
+
+/// A volunteer's word on how work can travel through it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Line {
+    /// How long it takes to send a row on. Zero if its upload has no limit.
+    pub row_time: Duration,
+    /// Whether it has the embedding.
+    pub takes_tokens: bool,
 }
 
 /// The volunteer is enrolled.

@@ -229,9 +229,33 @@ pub struct MacTicket {
 }
 
 impl MacTicket {
+    /// What `stage` needs of it, if that has had the ticket of the step before. A token's step is mostly
+    /// ticket otherwise, on a small model.
+    pub fn abridged_for(&self, stage: Stage) -> Self {
+        let ticket = &self.ticket;
+        let macs = self.macs.iter().rev().take(ticket.route.len() - stage.position()).rev();
+        let new = ticket.rewinds.0.iter().filter(|rewind| rewind.row >= ticket.position);
+        let rewinds = Rewinds(new.copied().collect());
+        let ticket = Ticket { first: None, route: Vec::new(), rewinds, ..*ticket };
+        Self { ticket, macs: macs.copied().collect() }
+    }
+
+    /// Whether it has to be [restored](Self::restore).
+    pub fn is_abridged(&self) -> bool {
+        self.ticket.route.is_empty()
+    }
+
+    /// Takes what was left out from the ticket `before`. The MACs cover all of it.
+    pub fn restore(&mut self, before: &Ticket) {
+        let ticket = &mut self.ticket;
+        (ticket.first, ticket.route) = (before.first, before.route.clone());
+        ticket.rewinds.0.splice(..0, before.rewinds.0.iter().copied());
+    }
+
     /// Checks that a gateway issued it, as the volunteer at `stage` with its own `key`.
     pub fn verify(&self, stage: Stage, key: &MacKey) -> Result<(), BadSignature> {
-        let own_and_later = self.macs.get(stage.position()..).and_then(<[_]>::split_first);
+        let own = (self.macs.len() + stage.position()).checked_sub(self.ticket.route.len());
+        let own_and_later = own.and_then(|at| self.macs.get(at..)?.split_first());
         let (own, later) = own_and_later.ok_or(BadSignature)?;
         verify_slices_are_equal(&key.mac_ticket(&self.ticket.digest(), later), own)
             .map_err(|_| BadSignature)
@@ -452,6 +476,25 @@ mod tests {
         let digest = running.add(&rows(&values[4..], Element::F32));
         assert_eq!(digest, Some(Digest::of(&rows(&values, Element::F32))));
         assert_eq!(running.add(&rows(&values, Element::F16)), None);
+    }
+
+    #[test]
+    fn an_abridged_ticket_holds_at_each_stage_only_after_the_ticket_that_it_follows() {
+        let (mut before, _, keys) = ticket();
+        before.first = Some(RequestId([2; _]));
+        before.rewinds.0.push(hearthmesh_model::Rewind { row: 5, back: 1 });
+        let mut later = Ticket { position: 9, rows: 10, ..before.clone() };
+        later.rewinds.0.push(hearthmesh_model::Rewind { row: 9, back: 2 });
+        let mut passed_on = later.clone().mac(&keys);
+        for (stage, key) in Stage::all(8).zip(&keys) {
+            passed_on = passed_on.abridged_for(stage);
+            assert!(crate::encode(&passed_on).len() < 200 && passed_on.is_abridged());
+            let mut misled = passed_on.clone();
+            misled.restore(&Ticket { rewinds: Rewinds::default(), ..before.clone() });
+            assert!(passed_on.verify(stage, key).is_err() && misled.verify(stage, key).is_err());
+            passed_on.restore(&before);
+            assert!(passed_on.verify(stage, key).is_ok() && passed_on.ticket == later);
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Cuts a byte stream into frames. No I/O.
 //!
-//! A frame is a kind (1 byte), a call number and a length (4 each, little-endian), then its body.
+//! A frame is a kind (1 byte), a call number and a length (4 each, little-endian), then its body. A long
+//! message may come in pieces, so that other frames can pass between them.
 //!
 //! Invariant: a length above the limit is refused before any of the body is kept, and memory for a
 //! long body is taken only as the body arrives.
@@ -15,6 +16,18 @@ pub const HEAD_BYTES: usize = 9;
 /// The most memory that a peer can reserve by announcing a length alone.
 const RESERVED_BYTES: usize = 64 << 10;
 
+/// With its head, such a piece fills eleven packets.
+pub const PIECE_BYTES_MAX: usize = 11 * PACKET_BYTES.1 - RECORD_BYTES.0 - HEAD_BYTES;
+/// TLS 1.3 adds so many bytes to each record of up to so many, and TCP over IPv4 to each packet.
+const RECORD_BYTES: (usize, usize) = (22, 16_384);
+const PACKET_BYTES: (usize, usize) = (52, 1_448);
+
+/// What a frame of so many bytes takes on a line.
+pub fn with_headers(frame_bytes: usize) -> usize {
+    let wrap = |bytes: usize, (header, most): (usize, usize)| bytes + header * bytes.div_ceil(most);
+    wrap(wrap(frame_bytes, RECORD_BYTES), PACKET_BYTES)
+}
+
 /// What a frame is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -26,6 +39,10 @@ pub enum Kind {
     Reply,
     /// Says that a call will get no answer.
     Decline,
+    /// Part of a `Message`, of which more follows. A [`Deframer`] gives only the whole.
+    Piece,
+    /// The rest of it.
+    LastPiece,
 }
 
 impl Kind {
@@ -61,17 +78,37 @@ impl Frame {
     }
 }
 
-/// Reassembles frames from pieces of any size.
+/// Reassembles frames from reads of any size.
 #[derive(Default)]
 pub struct Deframer {
     head: [u8; HEAD_BYTES],
     head_bytes: usize,
     body: Vec<u8>,
+    /// Of a message that has not ended.
+    pieces: Vec<u8>,
 }
 
 impl Deframer {
     /// Consumes `input` up to the end of one frame and returns it, or consumes it all.
     pub fn next(
+        &mut self,
+        input: &mut Bytes,
+        limit_bytes: usize,
+    ) -> Result<Option<Frame>, PeerMisbehaved> {
+        while let Some(frame) = self.cut(input, limit_bytes)? {
+            if !matches!(frame.kind, Kind::Piece | Kind::LastPiece) {
+                return Ok(Some(frame));
+            }
+            self.pieces.extend_from_slice(&frame.body);
+            if frame.kind == Kind::LastPiece {
+                let body = std::mem::take(&mut self.pieces).into();
+                return Ok(Some(Frame { kind: Kind::Message, call: 0, body }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn cut(
         &mut self,
         input: &mut Bytes,
         limit_bytes: usize,
@@ -83,10 +120,13 @@ impl Deframer {
             return Ok(None);
         }
 
-        let kinds = [Kind::Message, Kind::Call, Kind::Reply, Kind::Decline];
+        let kinds =
+            [Kind::Message, Kind::Call, Kind::Reply, Kind::Decline, Kind::Piece, Kind::LastPiece];
         let kind = *kinds.get(usize::from(self.head[0])).ok_or(PeerMisbehaved::UnknownFrame)?;
         let length = self.word(5) as usize;
-        if length > limit_bytes {
+        let earlier =
+            if matches!(kind, Kind::Piece | Kind::LastPiece) { self.pieces.len() } else { 0 };
+        if earlier + length > limit_bytes {
             return Err(PeerMisbehaved::FrameTooLarge);
         }
 
@@ -109,7 +149,8 @@ impl Deframer {
         Ok(Some(Frame { kind, call: self.word(1), body: std::mem::take(&mut self.body).into() }))
     }
 
-    /// How much of an unfinished frame has arrived; zero between frames.
+    /// How much of an unfinished frame has arrived; zero between frames. Pieces do not count, since a
+    /// sender with a cap may take any time between two.
     pub(crate) fn unfinished_bytes(&self) -> usize {
         self.head_bytes + self.body.len()
     }

@@ -85,6 +85,8 @@ impl Outbox {
 pub struct Traffic {
     /// Bytes handed to links.
     pub sent_bytes: u64,
+    /// What those took on the line that no [`Pacer`](crate::Pacer) sent, packets' headers included.
+    pub unpaced_bytes: u64,
     /// Bytes received in whole frames.
     pub received_bytes: u64,
 }
@@ -159,6 +161,11 @@ impl Link {
     }
 
     fn post(&self, frame: Frame) -> Result<(), LinkError> {
+        self.enqueue(frame, None)
+    }
+
+    /// A pacer knows how many `paced_bytes` its frame takes on the line.
+    fn enqueue(&self, frame: Frame, paced_bytes: Option<usize>) -> Result<(), LinkError> {
         let shared = &*self.0;
         let mut outbox = shared.outbox.lock();
         if self.is_closed() {
@@ -175,10 +182,14 @@ impl Link {
         if outbox.bytes >= limit_bytes || u32::try_from(frame.body.len()).is_err() {
             return Err(LinkError::Full);
         }
-        let hold = shared.path.hold(&frame);
+        let line_bytes = paced_bytes.unwrap_or_else(|| shared.path.weigh(&frame));
+        let hold = shared.path.hold(line_bytes);
         let may_leave_now = hold.is_none() && shared.path.passes(Direction::Outbound);
         shared.used.store(true, Relaxed);
-        shared.traffic.lock().sent_bytes += frame.size_bytes() as u64;
+        let mut traffic = shared.traffic.lock();
+        traffic.sent_bytes += frame.size_bytes() as u64;
+        traffic.unpaced_bytes += paced_bytes.map_or(line_bytes as u64, |_| 0);
+        drop(traffic);
         let is_alone = !std::mem::take(&mut outbox.expects_several);
         match &outbox.shortcut {
             Some(write_now) if may_leave_now && is_alone && !outbox.task_is_writing => {
@@ -230,6 +241,15 @@ impl Link {
         &self.0.path
     }
 
+    pub(crate) fn post_paced(&self, frame: Frame, line_bytes: usize) -> Result<(), LinkError> {
+        self.enqueue(frame, Some(line_bytes))
+    }
+
+    /// That of all its endpoint's links.
+    pub(crate) fn traffic(&self) -> Traffic {
+        *self.0.traffic.lock()
+    }
+
     pub(crate) fn frame_limit_bytes(&self) -> usize {
         self.0.frame_limit_bytes.load(Relaxed)
     }
@@ -261,7 +281,7 @@ impl Link {
         let Frame { kind, call, body } = frame;
         match kind {
             _ if self.is_closed() => None,
-            Kind::Message => Some((body, None)),
+            Kind::Message | Kind::Piece | Kind::LastPiece => Some((body, None)),
             Kind::Call => Some((body, Some(Reply { link: Some(self.clone()), call }))),
             Kind::Reply | Kind::Decline => {
                 // A reply to no call is one that came too late.

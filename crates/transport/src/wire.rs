@@ -8,7 +8,10 @@ use std::{sync::Arc, time::Duration};
 use hearthmesh_protocol::PublicKey;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Uplink, frame::Frame};
+use crate::{
+    Uplink,
+    frame::{Frame, with_headers},
+};
 
 /// How often held traffic asks whether the cut has healed.
 const RECHECK: Duration = Duration::from_millis(20);
@@ -30,7 +33,8 @@ pub trait Wire: Send + Sync + 'static {
     /// Whether traffic with `peer` now gets through in `direction`.
     fn passes(&self, peer: &PublicKey, direction: Direction) -> bool;
 
-    /// The bytes that `frame` takes on the line. Asked once for each frame that the node sends.
+    /// The bytes that `frame` takes on the line. Asked once for each frame that the node sends,
+    /// and for a message in pieces as a whole.
     fn weigh(&self, _peer: &PublicKey, frame: &Frame) -> usize {
         frame.size_bytes()
     }
@@ -78,10 +82,18 @@ impl Path {
         Some(self.delay()).filter(|delay| !delay.is_zero()).map(|delay| Instant::now() + delay)
     }
 
-    /// For a frame that is sent now; `None` if it may leave at once.
-    pub fn hold(&self, frame: &Frame) -> Option<Hold> {
+    /// The bytes that `frame` takes on the line. Ask once for each.
+    pub fn weigh(&self, frame: &Frame) -> usize {
+        match &self.wire {
+            Some(wire) => wire.weigh(&self.peer, frame),
+            None => with_headers(frame.size_bytes()),
+        }
+    }
+
+    /// For a frame of so many `bytes` on the line that is sent now; `None` if it may leave at once.
+    pub fn hold(&self, bytes: usize) -> Option<Hold> {
         let wire = self.wire.as_ref()?;
-        let (delay, bytes) = (wire.delay(&self.peer), wire.weigh(&self.peer, frame));
+        let delay = wire.delay(&self.peer);
         let uplink_bytes = wire.uplink().map_or(0, |_| bytes);
         (uplink_bytes > 0 || !delay.is_zero())
             .then(|| Hold { due: Instant::now() + delay, uplink_bytes })

@@ -11,6 +11,7 @@
 //! - While others are merely slow or full, a separated pair meets only for a request that would
 //!   otherwise soon be refused.
 //! - Pipelines are drawn evenly. A slow volunteer gives up its own turns, and never its neighbours'.
+//!   So does one whose uplink is busy, to whoever would have sent the prompt on soonest.
 //! - A conversation keeps its route, but only while that has no penalty and is not much busier than a
 //!   pipeline drawn at random. So no user can bring its load to bear on a volunteer of its choice.
 
@@ -40,6 +41,8 @@ const BUSIER_BY: u32 = 6;
 const STAND_IN: i64 = 1 << 24;
 /// Each turn that a volunteer is owed takes this off. One that is not nearby costs it twice.
 const TURN: i64 = 2 * STAND_IN;
+/// Each millisecond until its uplink would be done with the prompt, up to so many.
+const UPLINK_MS: (i64, u128) = (TURN / 256, 30_000);
 /// A volunteer that has failed this request before.
 const TRIED: i64 = TURN << 10;
 /// A pair that has a penalty from this gateway.
@@ -63,6 +66,8 @@ pub enum NoRoute {
 /// What a route is wanted for.
 pub(crate) struct Wish<'a> {
     pub(crate) now_ms: u64,
+    /// Those of the prompt.
+    pub(crate) rows: u32,
     /// The routes that have failed this request, end to end.
     pub(crate) failed: &'a [VolunteerId],
     /// The route of its conversation's earlier turn.
@@ -131,7 +136,11 @@ impl Router {
         }
         let holders =
             Stage::all(volunteers.stages).filter_map(|stage| volunteers.holder(stage, pipeline));
-        let due: Route = holders.filter(|id| self.is_free(wish, *id, &volunteers[*id])).collect();
+        let due: Route = holders
+            .filter(|id| {
+                self.is_free(wish, *id, &volunteers[*id]) && !volunteers[*id].uplink.is_busy()
+            })
+            .collect();
         let is_owed_most = due.iter().any(|id| volunteers[*id].owed + 1 >= OWED_MAX);
         let is_calm = volunteers.attempts >= self.calm_from && wish.failed.is_empty();
         let width = if is_calm && due.len() == volunteers.stages { 1 } else { NEARBY };
@@ -214,6 +223,7 @@ impl Router {
                 path.cost += doubt + i64::from(rank >= NEARBY) * 2 * TURN;
                 path.cost +=
                     own_cost(&volunteers[id], holder == Some(id), volunteers.attempts, wish.now_ms);
+                path.cost += uplink_cost(&volunteers[id], holder == Some(id), wish.rows);
                 longer.push(path);
             }
             if longer.is_empty() {
@@ -275,6 +285,14 @@ fn cheapest(paths: &[Path], penalty: impl Fn(VolunteerId) -> Option<i64>) -> Opt
         }
     }
     best
+}
+
+/// What its uplink adds, for a prompt of so many `rows`. However slow that is, it keeps its own turn while idle.
+fn uplink_cost(volunteer: &Volunteer, is_holder: bool, rows: u32) -> i64 {
+    if is_holder && !volunteer.uplink.is_busy() {
+        return 0;
+    }
+    UPLINK_MS.0 * volunteer.uplink.time_with(rows).as_millis().min(UPLINK_MS.1) as i64
 }
 
 /// What a volunteer adds to a route's cost, once the gateway has begun so many `attempts`.

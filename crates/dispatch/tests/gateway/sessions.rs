@@ -1,5 +1,7 @@
 //! Sessions of many steps, through routes that fail, stall and fall under suspicion.
 
+mod uplinks;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use hearthmesh_dispatch::{

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Calibrated;
-use hearthmesh_engine::{Backend, Booking, Checked, References, default_class, open_exact};
+use hearthmesh_engine::{Backend, Checked, References, default_class, open_exact};
 use hearthmesh_model::{Class, Model, Tensor, language::Compute};
 use hearthmesh_node::{
     disk,
@@ -85,9 +85,9 @@ pub struct Args {
     // if memory is short. See journal/a-volunteer-s-say.md.
     #[arg(long, env = "HEARTHMESH_MEMORY_MIB", value_name = "MIB", conflicts_with_all = ["cache_mib", "backend"])]
     memory_mib: Option<usize>,
-    /// The most kilobits a second to send, on average; less means fewer sessions
-    // A cap of 400 kept it to 378 to 443 kbit/s beside another volunteer. Off, since it costs
-    // sessions. Turn it on for a slow or metered line. See journal/a-volunteer-s-say.md.
+    /// The most kilobits a second to send; less means fewer and slower sessions [default: what the line is measured to carry]
+    // Leaves the rest of the line to its owner. Off, since it costs sessions. Turn it on for a shared or
+    // metered line. See journal/uplinks.md.
     #[arg(long, env = "HEARTHMESH_UPLOAD_KBIT", value_name = "KBIT")]
     upload_kbit: Option<NonZero<u32>>,
     /// Serve only between these times of each day, such as 22:00-07:30
@@ -132,7 +132,7 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     let is_timed = class != Class::Exact && !args.skip_self_test;
     let exact_speed = is_timed.then(|| exact_speed(&backends, &model)).flatten().unwrap_or(1.0);
 
-    let config = Config::new(identity, pool.clone(), invitation, class, backends);
+    let config = Config::new(identity, pool.clone(), invitation, class, backends).for_model(&model);
     let (runtime, mut ram) = (Builder::new_current_thread().enable_all().build()?, None);
     let outcome = runtime.block_on(async {
         let (listen, scope) = network(&args, &pool).await?;
@@ -144,10 +144,7 @@ pub fn run(mut args: Args) -> Result<Outcome> {
             hops_dir: Some(home.hops_dir()),
             binding_file: Some(home.binding_file()),
             pool_file: Some(args.pool.pool.clone()),
-            booking: Booking::of(&model),
             exact_speed,
-            slow_row_time: model.slow_row_time(),
-            job_bytes: pool.max_job_bytes(&model),
             ..config
         };
         // Whoever caps its memory has the hops on disk, and so has a machine with no shared memory.
@@ -183,8 +180,12 @@ fn cache_mib(args: &Args, pool: &Pool, model: &Model, stage: Stage) -> Result<Op
     // While it loads, the device's copy is beside the weights that were read. A coarse class has one more.
     let copies =
         if model.is_converted() { 2 + usize::from(args.compute.asks_for_coarse()) } else { 1 };
+    // A first stage reads the embedding out of the ends' file.
+    let embeds = stage == Stage::FIRST && model.is_converted();
+    let ends = if embeds { 3 * language.manifest().ends.bytes as usize / 2 } else { 0 };
     // An opening of the longest hop is read, joined and encoded.
-    let fixed_mib = (BASE_BYTES + copies * file + unpacked + 3 * pool.max_message_bytes(2)) >> 20;
+    let fixed_mib =
+        (BASE_BYTES + copies * file + ends + unpacked + 3 * pool.max_message_bytes(2)) >> 20;
     ensure!(memory_mib > fixed_mib, "without caches it takes {fixed_mib} MiB; raise --memory-mib");
     Ok(Some(memory_mib - fixed_mib))
 }

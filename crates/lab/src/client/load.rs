@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_model::{Matrix, Model, Tensor};
 use hearthmesh_protocol::{Digest, STEP_ROWS_MAX};
 use rayon::prelude::*;
@@ -169,6 +170,7 @@ impl Load {
             if has_paused || answer.route.len() != self.model.stages() {
                 stream.replays = self.note_replays(&stream.prompt, &stream.tokens)?;
             }
+            stream.replays.extend(self.short_chunks(&stream.prompt).map(|it| self.fingerprint(it)));
         }
         // Volunteers know a later turn by the first input of its conversation.
         let mut inputs = FxHashMap::<_, Vec<u64>>::default();
@@ -193,14 +195,26 @@ impl Load {
         let language = self.model.language().context("the stand-in has no sessions")?;
         let all = [prompt, tokens].concat();
         let note = |rows: usize| {
-            let x = language.embed(&all[..rows]);
-            self.truth.record(&x)?;
-            Ok(fingerprint(&Digest::of(&Tensor::round(&x, self.model.exact_element())).hash))
+            self.truth.record(&language.embed(&all[..rows]))?;
+            Ok(self.fingerprint(&all[..rows]))
         };
         (prompt.len() + 1..=all.len().min(STEP_ROWS_MAX as usize)).map(note).collect()
     }
 
-    /// The same for the streams of a request that came to nothing, since the record does not keep those.
+    fn fingerprint(&self, tokens: &[u32]) -> u64 {
+        let language = self.model.language().expect("only a language model takes tokens");
+        fingerprint(&Digest::of(&language.input(tokens)).hash)
+    }
+
+    /// The first steps that `prompt` may have besides its usual one, on a route with slow uplinks.
+    fn short_chunks<'a>(&self, prompt: &'a [u32]) -> impl Iterator<Item = &'a [u32]> + use<'a> {
+        let has_uplinks = self.scenario.pool.uplink_mbit[1] > 0.0;
+        let sizes = std::iter::successors(has_uplinks.then_some(CHUNK_ROWS_MIN), |it| Some(2 * it));
+        let usual = STEP_ROWS_MAX.min(prompt.len() as u32);
+        sizes.take_while(move |rows| *rows < usual).map(|rows| &prompt[..rows as usize])
+    }
+
+    /// Notes replays for the streams of a request that came to nothing, since the record does not keep those.
     fn note_broken_streams(&self, exchange: &Exchange, question: &Question) -> Result<()> {
         let Kind::Text { prompt, .. } = &question.kind else { return Ok(()) };
         let shown = question.shown.lock();
@@ -344,6 +358,9 @@ impl Load {
         let context = language.manifest().context_length;
         let max_tokens = arrival.input.output.min(context / 2);
         let prompt = prompt(context - max_tokens);
+        for chunk in self.short_chunks(&prompt.tokens) {
+            self.truth.record(&language.embed(chunk))?;
+        }
         let x = language.embed(&prompt.tokens[..prompt.tokens.len().min(STEP_ROWS_MAX as usize)]);
         let exchange = self.note(
             arrival,

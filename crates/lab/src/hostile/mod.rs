@@ -21,6 +21,7 @@ use hearthmesh_protocol::{
     message::{Failure, Hello, Job, Refusal, Return, ToAuditor, ToGateway, ToVolunteer, Welcome},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 const LONG: Duration = Duration::from_secs(10);
@@ -72,6 +73,8 @@ struct Peer {
     /// The link to each, with its address and the hello that was said there.
     gateways: Vec<OnceLock<(Link, Address, Bytes)>>,
     jobs: mpsc::Sender<Job>,
+    /// Each attempt's latest.
+    tickets: Mutex<HashMap<RequestId, Ticket>>,
 }
 
 /// Joins `pool`, and plays `trick` for ever.
@@ -83,7 +86,16 @@ pub async fn run(pool: Pool, model: Model, invitation: Invitation, trick: Trick)
     let endpoint = Endpoint::bind(Config::new(identity.clone(), listen)).await?;
     let ((jobs, inbox), stage) = (mpsc::channel(), invitation.terms.stage);
     let gateways = pool.gateways.iter().map(|_| OnceLock::new()).collect();
-    let peer = Arc::new(Peer { trick, model, stage, identity, endpoint, gateways, jobs });
+    let peer = Arc::new(Peer {
+        trick,
+        model,
+        stage,
+        identity,
+        endpoint,
+        gateways,
+        jobs,
+        tickets: Mutex::default(),
+    });
     peer.endpoint.serve(peer.clone());
     println!("Joined as {}.", peer.join(&pool, invitation).await?);
 
@@ -116,7 +128,15 @@ impl Handler for Peer {
     }
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
-        let Ok(message) = decode(&body) else { return };
+        let Ok(mut message) = decode(&body) else { return };
+        if let ToVolunteer::Job(job) = &mut message {
+            let (ticket, mut tickets) = (&mut job.ticket, self.tickets.lock());
+            if ticket.is_abridged() {
+                let Some(before) = tickets.get(&ticket.ticket.request) else { return };
+                ticket.restore(before);
+            }
+            tickets.insert(ticket.ticket.request, ticket.ticket.clone());
+        }
         match (message, reply, self.trick) {
             (ToVolunteer::Ping, Some(reply), _) => reply.send(Bytes::new()),
             (ToVolunteer::Job(job), _, Trick::Refuse) => self.fail(&job, Failure::BadHop),
@@ -233,7 +253,10 @@ impl Peer {
             }
             let Some(link) = self.next(&job.ticket.ticket) else { continue };
             let earlier = digests.entry(request).or_default();
-            let message = self.onward(job, Tensor::round(&y, Element::F32), earlier);
+            // Int8 has no NaN.
+            let needs_nan = matches!(self.trick, Trick::Nan | Trick::LateNan);
+            let element = if needs_nan { Element::F32 } else { self.model.exact_element() };
+            let message = self.onward(job, Tensor::round(&y, element), earlier);
             send_after(
                 if self.trick == Trick::Drip { DRIP } else { Duration::ZERO },
                 link,

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, sync::Arc};
 use anyhow::{Result, bail};
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_engine::{Backend, Booking, Checked, Guarded, Options, References};
+use hearthmesh_engine::{Backend, Checked, Guarded, Options, References};
 use hearthmesh_model::{Class, Model, language::Compute};
 use hearthmesh_node::volunteer::{Config, Volunteer};
 use hearthmesh_protocol::{Identity, Pool, message::Refusal};
@@ -79,11 +79,9 @@ pub async fn run(
         listen: if quic { Listen::Quic(script.listen) } else { Listen::Tcp(script.listen) },
         hops_dir: Some(hops_dir),
         conduct: conduct.clone(),
-        booking: Booking::of(&model),
-        slow_row_time: model.slow_row_time(),
-        job_bytes: pool.max_job_bytes(&model),
         wire,
         ..Config::new(identity, pool, script.invitation.parse()?, arithmetic.class, backends)
+            .for_model(&model)
     };
 
     let mut terminate = signal(SignalKind::terminate())?;

@@ -10,8 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use hearthmesh_dispatch::Steps;
+use hearthmesh_model::Tokens;
 use hearthmesh_protocol::{
-    PublicKey, SignedPool, Ticket, decode, encode,
+    MacTicket, PublicKey, STEP_ROWS_MAX, SignedPool, Ticket, decode, encode,
     message::{Failure, Job, Open, Opening, Resume, ToGateway, ToVolunteer},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -20,7 +21,6 @@ use super::{
     Arrival, Node,
     sessions::Session,
     tickets::{self, Unwanted},
-    upload::AHEAD_MAX,
 };
 use crate::operator::Role;
 
@@ -43,13 +43,11 @@ impl Handler for LinkHandler {
         let (at, peer) = (Instant::now(), link.peer());
         let gateway = || self.node.keyring.seat(Role::Gateway, peer);
         match (decode(&body), reply) {
-            (Ok(ToVolunteer::Job(job)), None) => match self.take(link, *job, at) {
-                // An honest neighbour that was paused delivers old tickets too.
-                Ok(()) | Err(Unwanted::Replayed | Unwanted::Overtaken) => {}
-                Err(why) => {
-                    tracing::debug!(?peer, "closing a link: {why}");
-                    link.close();
-                }
+            (Ok(ToVolunteer::Job(job)), None) => self.receive(link, *job, at),
+            (Ok(ToVolunteer::Tokens(step)), None) if gateway().is_some() => match self.embed(*step)
+            {
+                Some(job) => self.receive(link, job, at),
+                None => link.close(),
             },
             (Ok(ToVolunteer::Ping), Some(reply)) if self.is_trusted(peer) => {
                 reply.send(Bytes::new());
@@ -61,6 +59,7 @@ impl Handler for LinkHandler {
             (Ok(ToVolunteer::Close(request)), None) if let Some(gateway) = gateway() => {
                 // Its first step may still be on its way, through the stages before.
                 self.node.membership.refuse(gateway, request);
+                self.node.upload.pacer.forget(request.0);
                 self.node.close(request);
             }
             (Ok(ToVolunteer::Quarantine(why)), None) if let Some(gateway) = gateway() => {
@@ -112,19 +111,38 @@ impl LinkHandler {
         self.is_auditor(key) || self.node.keyring.seat(Role::Gateway, key).is_some()
     }
 
-    /// Asks for less work if it is behind, or ahead of its cap on upload. False if far ahead.
-    fn pace_itself(&self, ticket: &Ticket, at: Instant) -> bool {
-        let Node { config, endpoint, upload, started, .. } = &*self.node;
+    /// Asks for less work if it is behind.
+    fn pace_itself(&self, ticket: &Ticket, at: Instant) {
         let steps = if ticket.is_only_step { Steps::One } else { Steps::Many };
         let cost_us = self.node.backlog.lock().handle_attempt(at - self.node.started, steps);
-        let ahead = |cap| upload.lock().ahead(at - *started, endpoint.traffic().sent_bytes, cap);
-        let ahead = config.upload_bytes_per_s.map(ahead).filter(|ahead| !ahead.is_zero());
-        // Each gateway takes the cost for that of an attempt from every one.
-        let share = ahead.map(|it| it.min(AHEAD_MAX) / config.pool.gateways.len() as u32);
-        if let Some(cost_us) = cost_us.max(share.map(|it| it.as_micros() as u32)) {
+        if let Some(cost_us) = cost_us {
             self.node.membership.tell_gateway(ticket, &ToGateway::Behind(cost_us));
         }
-        ahead < Some(AHEAD_MAX)
+    }
+
+    /// The job that a gateway's `tokens` stand for. None if they are not one step of this model.
+    fn embed(&self, (ticket, tokens): (MacTicket, Tokens)) -> Option<Job> {
+        let embedding = self.node.config.embedding.as_ref()?;
+        (tokens.ids.len() <= STEP_ROWS_MAX as usize).then_some(())?;
+        let input = tokens.to_input(|ids| embedding.embed(ids))?;
+        Some(Job { ticket, signed_hops: Vec::new(), input })
+    }
+
+    fn receive(&self, link: &Link, mut job: Job, at: Instant) {
+        if job.ticket.is_abridged() {
+            // Its gateway knows that the session has ended: it has said so, been told, or lost its link.
+            let Some(session) = self.node.sessions.get(job.ticket.ticket.request) else { return };
+            let Some(before) = &*session.ticket.lock() else { return };
+            job.ticket.restore(before);
+        }
+        match self.take(link, job, at) {
+            // An honest neighbour that was paused delivers old tickets too.
+            Ok(()) | Err(Unwanted::Replayed | Unwanted::Overtaken) => {}
+            Err(why) => {
+                tracing::debug!(peer = ?link.peer(), "closing a link: {why}");
+                link.close();
+            }
+        }
     }
 
     fn take(&self, link: &Link, job: Job, at: Instant) -> Result<(), Unwanted> {
@@ -163,8 +181,11 @@ impl LinkHandler {
         if ticket.position == 0 || room(ticket.rows) > room(ticket.position) {
             queue.free(sessions.make_room(config.backend.sessions_max()));
         }
-        let has_room = ticket.position != session.reused || self.pace_itself(ticket, at);
-        let able = has_room && class == session.class && config.backend(class).is_some();
+        if ticket.position == session.reused {
+            self.pace_itself(ticket, at);
+        }
+        *session.ticket.lock() = (!ticket.is_only_step).then(|| ticket.clone());
+        let able = class == session.class && config.backend(class).is_some();
         if !(able && queue.push(arrival.clone(), session.clone(), vouched.clone())) {
             return fail(Failure::Unable);
         }

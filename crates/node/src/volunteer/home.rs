@@ -107,7 +107,22 @@ fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
     let oldest = serde_json::from_slice::<Value>(&status)?["oldest_version"].as_u64();
     ensure!(oldest <= Some(VERSION.into()), Refusal::Outdated);
     let (url, invitation) = (format!("{url}/v1/join"), pass.invitation);
-    fetch_stage(dir, (&url, &pass.to_string()), invitation.terms.stage, Some(invitation.root))
+    let (word, stage) = (pass.to_string(), invitation.terms.stage);
+    fetch_stage(dir, (&url, &word), stage, Some(invitation.root))?;
+    if stage == Stage::FIRST { fetch_embedding(dir, (&url, &word)) } else { Ok(()) }
+}
+
+/// Adds a converted model's ends to `dir`, with which a first stage is sent token ids in place of rows.
+fn fetch_embedding(dir: &PoolDir, (url, word): (&str, &str)) -> Result<()> {
+    let folder = dir.model_folder();
+    // The stand-in has none.
+    let Ok(manifest) = fs::read(folder.join(Manifest::FILE)) else { return Ok(()) };
+    match Manifest::parse(&manifest)? {
+        Manifest { weights: Some(_), ends, .. } => {
+            download::stage(&format!("{url}/embedding"), word, &ends, &folder)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Fills `dir` from `url/pool` and `url/model`, showing `word`. The pool must have this `root`, if one

@@ -15,10 +15,9 @@ use std::{
 };
 
 use futures::future::join_all;
-use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Binding, MacKey, Peer, Pool, RequestId, SignedHop, Stage, Ticket, decode, encode,
-    message::{Failure, Hello, Refusal, Return, ToAuditor, ToGateway, Welcome},
+    Binding, MacKey, Peer, Pool, RequestId, Stage, Ticket, decode, encode,
+    message::{Failure, Hello, Refusal, ToAuditor, ToGateway, Welcome},
 };
 use hearthmesh_transport::{DialError, Link, LinkError};
 use parking_lot::Mutex;
@@ -32,6 +31,7 @@ use tokio::{
 use super::{
     Config, Node,
     tickets::{Count, SeenAttempts, Unwanted},
+    upload,
 };
 use crate::{disk, operator::Role};
 
@@ -159,16 +159,14 @@ impl Membership {
         self.gateways[gateway].lock().seen.refuse(request);
     }
 
-    /// Returns a step to the gateway of its checked ticket.
-    pub fn give_back(&self, ticket: &Ticket, signed_hops: Vec<SignedHop>, output: Tensor) {
-        let returned = Return { request: ticket.request, signed_hops, output };
-        self.tell_gateway(ticket, &ToGateway::Return(returned));
+    /// The link to the gateway of a checked ticket.
+    pub fn link(&self, ticket: &Ticket) -> Option<Link> {
+        self.gateways[usize::from(ticket.gateway)].lock().link.clone()
     }
 
     /// Sends to the gateway of a checked ticket. With no link, the gateway's timeout has to do.
     pub fn tell_gateway(&self, ticket: &Ticket, message: &ToGateway) {
-        let link = self.gateways[usize::from(ticket.gateway)].lock().link.clone();
-        if let Some(link) = link {
+        if let Some(link) = self.link(ticket) {
             let _ = link.send(encode(message));
         }
     }
@@ -298,7 +296,10 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
                 tracing::debug!(gateway = index, "joined as {}", welcome.name);
                 // The first welcome stands, and never hides a final refusal.
                 membership.answer.send_modify(|answer| _ = answer.get_or_insert(Ok(welcome)));
-                retry.hold(&link).await;
+                tokio::select! {
+                    () = retry.hold(&link) => {}
+                    () = upload::keep_told(&node, &link) => {}
+                }
                 // The gateway has moved those sessions elsewhere, or has died with them.
                 node.queue.free(node.sessions.close_from(index as u16));
             }

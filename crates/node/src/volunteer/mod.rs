@@ -30,11 +30,11 @@ use std::{
 
 pub use conduct::{Arrival, Conduct, Honest};
 use hearthmesh_engine::{Backend, Booking};
-use hearthmesh_model::Class;
+use hearthmesh_model::{Class, Element, Embedding, Model, Tensor};
 use hearthmesh_protocol::{
-    Address, Identity, Invitation, MacKey, Pool, PublicKey, RequestId, STEP_ROWS_MAX, Stage,
-    digest_of,
-    message::{Hello, Refusal, Welcome},
+    Address, Identity, Invitation, MacKey, Pool, PublicKey, RequestId, STEP_ROWS_MAX, SignedHop,
+    Stage, Ticket, digest_of, encode,
+    message::{Hello, Refusal, Return, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Endpoint, Listen, RelayPass, Scope, Wire};
 pub use home::{Home, fetch_stage};
@@ -72,6 +72,10 @@ pub struct Config {
     pub backend: Arc<dyn Backend>,
     /// What computes it in `exact`, for the tickets that ask for that.
     pub exact: Arc<dyn Backend>,
+    /// How that gives its rows.
+    pub exact_element: Element,
+    /// With it, a first stage is sent token ids in place of rows.
+    pub embedding: Option<Arc<Embedding>>,
     /// How the pool counts sessions' KV caches.
     pub booking: Booking,
     /// The speed of that, as a share of the speed of `backend`.
@@ -86,7 +90,7 @@ pub struct Config {
     pub advertise: Option<Address>,
     /// The most private addresses at which it dials the next stage.
     pub scope: Scope,
-    /// The most that it sends, on average.
+    /// The most that it sends, packets' headers included.
     pub upload_bytes_per_s: Option<f64>,
     /// A folder for its recent hops alone. With none they are kept in memory.
     pub hops_dir: Option<PathBuf>,
@@ -124,6 +128,8 @@ impl Config {
             class,
             backend,
             exact,
+            exact_element: Element::F32,
+            embedding: None,
             booking: Booking::Doubling,
             exact_speed: 1.0,
             slow_row_time: Duration::ZERO,
@@ -135,6 +141,30 @@ impl Config {
             conduct: Arc::new(Honest),
             wire: None,
         }
+    }
+
+    /// With all that follows from the pool's `model`. Blocks, while a first stage loads the embedding. It
+    /// can serve without that, as from a folder that has only its own stage.
+    pub fn for_model(self, model: &Model) -> Self {
+        let language = model.language().filter(|_| self.stage() == Stage::FIRST);
+        let embedding = language.and_then(|it| {
+            it.embedding()
+                .inspect_err(|error| tracing::warn!("{error}; it will be sent rows, not tokens"))
+                .ok()?
+        });
+        Self {
+            exact_element: model.exact_element(),
+            embedding: embedding.cloned(),
+            booking: Booking::of(model),
+            slow_row_time: model.slow_row_time(),
+            job_bytes: self.pool.max_job_bytes(model),
+            ..self
+        }
+    }
+
+    /// How it passes on the rows that it computes in `class`.
+    fn element(&self, class: Class) -> Element {
+        if class == Class::Exact { self.exact_element } else { class.element() }
     }
 
     /// None unless it serves `class`: signing as another than it computes in would get it flagged.
@@ -173,7 +203,7 @@ struct Node {
     queue: Queue,
     hops_served: AtomicU64,
     rows_served: AtomicU64,
-    upload: Mutex<Upload>,
+    upload: Upload,
     started: Instant,
     backlog: Mutex<hearthmesh_dispatch::Backlog>,
     /// The latest steps that it passed on, each by the row at which it ends.
@@ -185,6 +215,15 @@ impl Node {
     fn gateway(&self, seat: u16) -> Option<(PublicKey, MacKey)> {
         let key = self.keyring.pool().gateways.get(usize::from(seat))?.key;
         self.keyring.seat(Role::Gateway, key).map(|_| (key, MacKey::of(&self.config.identity, key)))
+    }
+
+    /// Returns a step to the gateway of its checked ticket. With no link, the gateway's timeout has to do.
+    fn give_back(&self, ticket: &Ticket, signed_hops: Vec<SignedHop>, output: Tensor) {
+        let (request, priority) = (ticket.request, upload::priority(&output));
+        if let Some(link) = self.membership.link(ticket) {
+            let message = encode(&ToGateway::Return(Return { request, signed_hops, output }));
+            _ = self.upload.pacer.send(&link, message, request.0, priority);
+        }
     }
 
     /// Ends a session, if it is open, and frees its KV cache.
@@ -241,7 +280,7 @@ impl Volunteer {
             queue,
             hops_served: AtomicU64::new(0),
             rows_served: AtomicU64::new(0),
-            upload: Mutex::default(),
+            upload: Upload::new(&config),
             started: Instant::now(),
             backlog: Mutex::default(),
             passed_on: Mutex::default(),
@@ -252,6 +291,7 @@ impl Volunteer {
         node.endpoint.serve(Arc::new(LinkHandler::new(node.clone())));
         let mut tasks = membership::keep_links(&node);
         tasks.spawn(node.clone().close_idle_sessions());
+        tasks.spawn(node.upload.pacer.clone().run());
         Ok(Self { _tasks: tasks, node })
     }
 

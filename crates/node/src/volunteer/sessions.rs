@@ -54,6 +54,8 @@ pub struct Session {
     pub output: Mutex<RunningDigest>,
     /// The rows that it has signed for, with the digests of their input and output.
     pub signed: Mutex<Option<(u32, [Digest; 2])>>,
+    /// That of its latest step, from which the next one's is restored.
+    pub ticket: Mutex<Option<Ticket>>,
     /// The latest step that had to wait for a dial. Later ones stay behind it.
     pub dialling: Mutex<Option<JoinHandle<()>>>,
     is_closed: AtomicBool,
@@ -75,6 +77,7 @@ impl Session {
             input,
             output,
             signed,
+            ticket: Mutex::default(),
             dialling,
             is_closed,
         }
@@ -278,6 +281,11 @@ impl Sessions {
     pub fn close_idle(&self, slack: Duration) -> Vec<Arc<Session>> {
         let limit = |open: &Open| if open.is_parked { PARKED_MAX } else { IDLE_MAX + slack };
         self.close_if(|open| open.gateway != NO_GATEWAY && open.used.elapsed() > limit(open))
+    }
+
+    /// One that is open or parked.
+    pub fn get(&self, request: RequestId) -> Option<Arc<Session>> {
+        Some(self.open.lock().get(&request)?.session.clone())
     }
 
     pub fn is_parked(&self, request: RequestId) -> bool {

@@ -1,26 +1,131 @@
-//! A cap on what a volunteer sends. It is kept by taking less work, and never by holding back what
-//! is due: a late tensor would look like a withheld one.
+//! How fast a volunteer sends: as its line allows, which it measures, or as its owner does if that is less.
+//! Gateways are told, so that they send it no more than that can carry.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-/// Further ahead of its cap than this, it declines the sessions that gateways send it anyway.
-pub const AHEAD_MAX: Duration = Duration::from_secs(10);
+use hearthmesh_model::Tensor;
+use hearthmesh_protocol::{
+    GUESSES_MAX, encode,
+    message::{Line, ToGateway},
+};
+use hearthmesh_transport::{Link, Pacer, Priority, Scope, frame::with_headers};
+use tokio::{
+    sync::{Mutex, watch},
+    time::{Instant, sleep},
+};
 
-/// Times are on any clock that does not jump.
-#[derive(Default)]
+use super::{Config, Node, worker::backlog_bytes};
+
+/// A faster line has no queue that a user would notice: 500 Mbit/s.
+const UNLIMITED_BYTES_PER_S: f64 = 62.5e6;
+/// Work keeps just below the measured speed, so that no queue builds up in the home's router.
+const USED_SHARE: f64 = 0.97;
+/// A probe grows from the first to the last of these, until it takes long enough to be timed well.
+const PROBE_BYTES: [usize; 2] = [32 << 10, 1 << 20];
+const PROBE_TIME: Duration = Duration::from_millis(60);
+/// So many of that size are timed. The first ones also wait for TCP to gather speed.
+const PROBES: usize = 3;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The line may have been busy, so it is measured again when idle: after the first of these, and then at
+/// intervals that double up to the last.
+const AGAIN_AFTER: [Duration; 2] = [Duration::from_secs(600), Duration::from_secs(4 * 3_600)];
+const IDLE_POLL: Duration = Duration::from_secs(1);
+
 pub struct Upload {
-    counted_bytes: u64,
-    counted_at: Duration,
-    /// When the cap will have allowed all that was counted.
-    paid_at: Duration,
+    /// All work leaves through it.
+    pub pacer: Arc<Pacer>,
+    /// In bytes a second. Infinite if there is no limit.
+    speed: watch::Sender<f64>,
+    /// Held for as long as one gateway's link is the one that measures.
+    measuring: Mutex<()>,
 }
 
 impl Upload {
-    /// How far `sent_bytes` in all are ahead of the cap. Time spent idle earns nothing.
-    pub fn ahead(&mut self, now: Duration, sent_bytes: u64, bytes_per_s: f64) -> Duration {
-        let cost = Duration::from_secs_f64((sent_bytes - self.counted_bytes) as f64 / bytes_per_s);
-        self.paid_at = self.paid_at.max(self.counted_at) + cost;
-        (self.counted_bytes, self.counted_at) = (sent_bytes, now);
-        self.paid_at.saturating_sub(now)
+    pub fn new(config: &Config) -> Self {
+        let pacer = Pacer::new((backlog_bytes(&config.pool) as f64 * padding(config)) as usize);
+        let upload = Self { pacer, speed: watch::Sender::new(0.0), measuring: Mutex::default() };
+        upload.set_speed(config, f64::INFINITY);
+        upload
     }
+
+    fn set_speed(&self, config: &Config, measured: f64) {
+        let line = if measured < UNLIMITED_BYTES_PER_S { measured } else { f64::INFINITY };
+        let speed = USED_SHARE * config.upload_bytes_per_s.map_or(line, |cap| cap.min(line));
+        self.pacer.set_speed(speed);
+        self.speed.send_replace(speed);
+    }
+}
+
+/// That of a step with this `output`.
+pub fn priority(output: &Tensor) -> Priority {
+    if output.rows() <= 1 + GUESSES_MAX { Priority::Urgent } else { Priority::Bulk }
+}
+
+/// Keeps the gateway at the other end of `link` told of this volunteer's line. Never ends.
+pub async fn keep_told(node: &Node, link: &Link) {
+    let (config, mut speed) = (&node.config, node.upload.speed.subscribe());
+    let row_bytes = config.element(config.class).row_bytes(config.pool.width);
+    let row_bytes = with_headers((row_bytes as f64 * padding(config)) as usize) as f64;
+    let tell = async {
+        loop {
+            let row_time = Duration::from_secs_f64(row_bytes / *speed.borrow_and_update());
+            let line = Line { row_time, takes_tokens: config.embedding.is_some() };
+            _ = link.send(encode(&ToGateway::Line(line)));
+            _ = speed.changed().await;
+        }
+    };
+    tokio::join!(tell, keep_measuring(node, link));
+}
+
+async fn keep_measuring(Node { config, upload, sessions, .. }: &Node, link: &Link) {
+    let has_test_line = config.wire.as_ref().is_some_and(|wire| wire.uplink().is_some());
+    if config.scope == Scope::Machine && !has_test_line {
+        return;
+    }
+    let _only_this_link = upload.measuring.lock().await;
+    let (mut pause, mut before) = (AGAIN_AFTER[0], 0.0);
+    loop {
+        while sessions.count() > 0 {
+            sleep(IDLE_POLL).await;
+        }
+        if let Some(measured) = measure(config, link).await {
+            tracing::debug!("this line sends {:.1} Mbit/s", measured / 125e3);
+            upload.set_speed(config, measured.max(std::mem::replace(&mut before, measured)));
+        }
+        sleep(pause).await;
+        pause = AGAIN_AFTER[1].min(2 * pause);
+    }
+}
+
+/// The line's bytes a second, or infinity if it is more than is wanted. Other traffic only ever slows a
+/// probe, so the quickest counts.
+async fn measure(config: &Config, link: &Link) -> Option<f64> {
+    let time = async |bytes: usize| {
+        let (probe, began) = (encode(&ToGateway::Probe(vec![0; bytes].into())), Instant::now());
+        link.call(probe, PROBE_TIMEOUT).await.ok().map(|_| began.elapsed())
+    };
+    let mut round_trip = Duration::MAX;
+    for _ in 0..PROBES {
+        round_trip = round_trip.min(time(0).await?);
+    }
+    let wanted = config.upload_bytes_per_s.unwrap_or(UNLIMITED_BYTES_PER_S);
+    let bytes_max = PROBE_BYTES[1].min(config.pool.max_message_bytes(1) / 2);
+    let (mut bytes, mut speeds) = (PROBE_BYTES[0].min(bytes_max), Vec::new());
+    while speeds.len() < PROBES {
+        let (took, line_bytes) = (time(bytes).await?, with_headers(bytes) as f64);
+        if line_bytes / took.as_secs_f64() >= wanted {
+            return Some(f64::INFINITY);
+        }
+        let sending = took.saturating_sub(round_trip);
+        if sending < PROBE_TIME && bytes < bytes_max {
+            bytes = bytes_max.min(4 * bytes);
+        } else {
+            speeds.push(line_bytes / sending.as_secs_f64());
+        }
+    }
+    speeds.into_iter().reduce(f64::max)
+}
+
+fn padding(config: &Config) -> f64 {
+    config.wire.as_ref().map_or(1.0, |wire| wire.padding())
 }

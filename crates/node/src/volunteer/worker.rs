@@ -18,7 +18,7 @@ use std::{
 
 use hearthmesh_audit::Dither;
 use hearthmesh_engine::{BackendError, Step};
-use hearthmesh_model::{Class, Element, Tensor};
+use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     GUESSES_MAX, MacTicket, Pool, SignedHop, Ticket, encode,
     message::{Failure, Job, ToVolunteer},
@@ -34,6 +34,7 @@ use super::{
     Arrival, Node,
     segments::{KeptStep, Tensors, Times},
     sessions::Session,
+    upload,
 };
 
 /// The backlog is counted in these.
@@ -310,8 +311,7 @@ impl Worker<'_> {
             };
         let mut output = config.conduct.output(&task.arrival, computed)?;
         // One hash runs over all steps, so all are stored alike.
-        let is_integers = (task.session.class, output.element()) == (Class::Exact, Element::Int8);
-        let element = if is_integers { Element::Int8 } else { task.session.class.element() };
+        let element = config.element(task.session.class);
         if !ticket.is_only_step && output.element() != element {
             output = Tensor::round(&output.unpack(), element);
         }
@@ -365,7 +365,7 @@ impl Worker<'_> {
             let parts: Vec<_> =
                 earlier.map(|[input, _]| input).into_iter().chain([input.clone()]).collect();
             match Tensor::join(&parts, 0..ticket.rows as usize) {
-                Some(whole) => node.membership.give_back(ticket, signed_hops.clone(), whole),
+                Some(whole) => node.give_back(ticket, signed_hops.clone(), whole),
                 None => node.membership.report(ticket, Failure::BadHop),
             }
         };
@@ -379,16 +379,23 @@ impl Worker<'_> {
     fn pass_on(&self, task: Task, signed_hops: Vec<SignedHop>, output: Tensor, has_company: bool) {
         let Some(next) = task.ticket().route.get(self.node.config.stage().position() + 1).cloned()
         else {
-            return self.node.membership.give_back(task.ticket(), signed_hops, output);
+            return self.node.give_back(task.ticket(), signed_hops, output);
         };
-        let onward = Job { ticket: task.arrival.job.ticket.clone(), signed_hops, input: output };
+        let (whole, stages) = (&task.arrival.job.ticket, task.ticket().route.len());
+        let is_first = task.ticket().position == task.session.reused;
+        let knows_route = self.node.config.stage().next(stages).filter(|_| !is_first);
+        let ticket = knows_route.map_or_else(|| whole.clone(), |stage| whole.abridged_for(stage));
+        let (flow, priority) = (task.session.request.0, upload::priority(&output));
+        let onward = Job { ticket, signed_hops, input: output };
         let message = encode(&ToVolunteer::Job(Box::new(onward)));
         let (node, session) = (self.node.clone(), task.session.clone());
         let mut dialling = session.dialling.lock();
         let earlier = dialling.take().filter(|earlier| !earlier.is_finished());
         let link = node.endpoint.connected(&next.key).filter(|_| earlier.is_none());
         link.iter().filter(|_| has_company).for_each(Link::expect_several);
-        if link.is_some_and(|link| link.send(message.clone()).is_ok()) {
+        if link.is_some_and(|link| {
+            node.upload.pacer.send(&link, message.clone(), flow, priority).is_ok()
+        }) {
             return;
         }
         *dialling = Some(self.runtime.spawn(async move {
@@ -396,7 +403,9 @@ impl Worker<'_> {
                 _ = earlier.await;
             }
             let link = node.endpoint.connect(next.key, &next.address).await;
-            if !link.is_ok_and(|link| link.send(message).is_ok()) {
+            if !link
+                .is_ok_and(|link| node.upload.pacer.send(&link, message, flow, priority).is_ok())
+            {
                 node.membership.report(task.ticket(), Failure::NextUnreachable);
                 node.close(task.session.request);
             }

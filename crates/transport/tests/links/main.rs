@@ -2,6 +2,7 @@
 
 mod delivery;
 mod hostile;
+mod pacer;
 mod relay;
 mod scope;
 mod versions;

@@ -15,7 +15,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use hearthmesh_model::{Language, Model};
+use hearthmesh_model::{Language, Model, language::Part};
 use hearthmesh_protocol::{Stage, encode};
 use tokio::{
     sync::{OnceCell, Semaphore},
@@ -51,7 +51,7 @@ impl Files {
         })
     }
 
-    /// `GET /v1/join/pool` and `GET /v1/join/model`, for anyone who shows an invitation that is good.
+    /// `GET /v1/join/pool`, `/model` and `/embedding`, for anyone who shows an invitation that is good.
     pub fn for_joiners(self: Arc<Self>) -> Router {
         let pool = async |State(files): State<Arc<Self>>, headers: HeaderMap| {
             invited(&headers, &files.keyring).map(|_| files.pool())
@@ -59,7 +59,14 @@ impl Files {
         let model = async |State(files): State<Arc<Self>>, request: Request| {
             files.stage(invited(request.headers(), &files.keyring)?.0.stage, request).await
         };
+        let embedding = async |State(files): State<Arc<Self>>, request: Request| {
+            invited(request.headers(), &files.keyring)?;
+            let language =
+                files.model.language().ok_or(Problem::not_found("the stand-in has none"))?;
+            part_file(language, Some(&language.manifest().ends), request).await
+        };
         let router = Router::new().route("/v1/join/pool", get(pool));
+        let router = router.route("/v1/join/embedding", get(embedding));
         router.route("/v1/join/model", get(model)).with_state(self)
     }
 
@@ -116,7 +123,15 @@ async fn stage_file(
     stage: Stage,
     request: Request,
 ) -> Result<Response, Problem> {
-    let part = language.folder().zip(language.manifest().stages.get(stage.position()));
+    part_file(language, language.manifest().stages.get(stage.position()), request).await
+}
+
+async fn part_file(
+    language: &Language,
+    part: Option<&Part>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let part = language.folder().zip(part);
     let (folder, part) =
         part.ok_or(Problem::not_found("this gateway has no file for that stage"))?;
     let opened = from_disk(ServeFile::new(folder.join(&part.file)).try_call(request)).await;

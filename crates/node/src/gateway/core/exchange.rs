@@ -16,7 +16,7 @@ use std::{
 
 use futures::future::join_all;
 use hearthmesh_dispatch::{Departure, Event, Steps};
-use hearthmesh_model::{Rewind, Rewinds, Tensor};
+use hearthmesh_model::{Rewind, Rewinds, Tensor, Tokens};
 use hearthmesh_protocol::{
     Digest, GUESSES_MAX, MacKey, PerStage, Pool, REWINDS_MAX, RequestId, RunningDigest, Stage,
     Ticket, Trail, encode,
@@ -252,9 +252,15 @@ impl Exchange {
             route: self.contacts.iter().map(|contact| contact.waypoint.clone()).collect(),
         };
         self.out.push_back((ticket.clone(), input.clone(), Instant::now()));
-        let job =
-            Job { ticket: ticket.mac(&self.transcript.mac_keys), signed_hops: Vec::new(), input };
-        self.contacts[0].link.send(encode(&ToVolunteer::Job(job.into()))).is_ok()
+        let (mut ticket, first) = (ticket.mac(&self.transcript.mac_keys), &self.contacts[0]);
+        if position > self.departure.reused {
+            ticket = ticket.abridged_for(Stage::FIRST);
+        }
+        let message = match Tokens::of(&input, position == 0).filter(|_| first.line.takes_tokens) {
+            Some(tokens) => ToVolunteer::Tokens((ticket, tokens).into()),
+            None => ToVolunteer::Job(Job { ticket, signed_hops: Vec::new(), input }.into()),
+        };
+        first.link.send(encode(&message)).is_ok()
     }
 
     /// Checks what came back `from` a stage. None if nothing is awaited.

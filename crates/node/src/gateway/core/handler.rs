@@ -69,6 +69,9 @@ impl Handler for GatewayHandler {
             {
                 self.greet(link, hello, reply);
             }
+            (Ok(ToGateway::Probe(_)), Some(reply)) if !link.is_stranger() => {
+                reply.send(Bytes::new())
+            }
             (Ok(ToGateway::Leave), Some(reply)) => self.see_off(link, reply),
             (Ok(ToGateway::Question(question)), Some(reply)) if self.is_gateway(link.peer()) => {
                 let answer = (self.replier)(question);
@@ -126,6 +129,10 @@ impl GatewayHandler {
             }
             (Some(by), ToGateway::Failure(request, why)) => _ = flights.fail(by, request, why),
             (Some(by), ToGateway::Behind(cost_us)) => dispatcher.handle_behind(now_ms, by, cost_us),
+            (Some(_), ToGateway::Line(line)) => {
+                presences.on(link).into_iter().for_each(|presence| presence.contact.line = line);
+                presences.review(dispatcher, link.peer());
+            }
             _ => link.close(),
         }
     }

@@ -12,7 +12,7 @@ use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Enrolment, MacKey, Orders, PublicKey, Report, Roster, RosterUpdate, Serial, Settled, Standing,
     VolunteerId, Waypoint, encode,
-    message::{Hello, Refusal, ToVolunteer, Welcome},
+    message::{Hello, Line, Refusal, ToVolunteer, Welcome},
 };
 use hearthmesh_transport::Link;
 use tokio::time::{Instant, sleep};
@@ -29,6 +29,7 @@ pub(super) struct Contact {
     pub(super) link: Link,
     pub(super) waypoint: Arc<Waypoint>,
     pub(super) mac_key: MacKey,
+    pub(super) line: Line,
 }
 
 pub(super) struct Presence {
@@ -156,7 +157,8 @@ impl Presences {
         let (Enrolment { key, class, .. }, address) = (&enrolment, enrolment.address.clone());
         let (key, class) = (*key, *class);
         let waypoint = Arc::new(Waypoint { key, class, address, link: hello.link });
-        let contact = Contact { link: link.clone(), waypoint, mac_key: hello.mac_key };
+        let contact =
+            Contact { link: link.clone(), waypoint, mac_key: hello.mac_key, line: Line::default() };
         let (ping, round_trip, since, stay) =
             (Ping::Answered, Duration::ZERO, Instant::now(), Stay::Staying);
         let (asked_ms, is_revoked, told) = (None, false, None);
@@ -316,11 +318,12 @@ impl Presences {
                 && it.stay != Stay::Leaving
         });
         dispatcher.handle_reachable(id, fit.is_some());
-        if let Some(Presence { hello, .. }) = fit {
+        if let Some(Presence { hello, contact, .. }) = fit {
             // One that keeps no KV caches has room for any number.
             dispatcher
                 .handle_sessions_max(id, Some(hello.sessions_max).filter(|it| *it < u32::MAX));
             dispatcher.handle_exact_speed(id, hello.exact_speed);
+            dispatcher.handle_uplink(id, contact.line.row_time);
         }
     }
 }

@@ -1,0 +1,106 @@
+//! What a gateway has booked of each volunteer's upload, and what follows from a route's uplinks.
+//!
+//! Invariants:
+//! - Rows stay booked until they are back. So what other gateways send, and a speed that is overstated, both
+//!   show as rows that stay for longer.
+//! - A volunteer's word on its speed takes no turn from another that is idle. If it claims to be slow, it gets
+//!   fewer attempts, and holds each for at most [`ALLOWANCE_MAX`] longer than it could anyway.
+
+use std::time::Duration;
+
+use hearthmesh_protocol::STEP_ROWS_MAX;
+
+/// The fewest rows in a chunk of a prompt. Each step has signatures to make, send and check.
+pub const CHUNK_ROWS_MIN: u32 = 16;
+/// A stage sends a chunk on only when it has all of it. So the time that one chunk takes on all uplinks is
+/// added to the first token's. It is kept below this.
+const CHUNK_PASSAGE: Duration = Duration::from_millis(150);
+/// With more than this booked, an uplink's turns go to whoever would be done soonest.
+const BUSY: Duration = Duration::from_millis(100);
+/// With more than this booked by all gateways, new requests wait at the gateway, where any volunteer can take them.
+const FULL: Duration = Duration::from_secs(8);
+/// The most that uplinks add to the time for which a step is waited.
+const ALLOWANCE_MAX: Duration = Duration::from_secs(5);
+
+/// One volunteer's.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Uplink {
+    /// What a row takes, by its own word. Zero if it has no limit.
+    row_time: Duration,
+    /// How many share it.
+    gateways: u32,
+    booked_rows: u32,
+}
+
+impl Uplink {
+    pub(crate) fn handle_word(&mut self, row_time: Duration, gateways: usize) {
+        (self.row_time, self.gateways) = (row_time.min(FULL), gateways as u32);
+    }
+
+    /// An attempt that had booked so many rows `before` has so many `now`.
+    pub(crate) fn rebook(&mut self, before: u32, now: u32) {
+        self.booked_rows = self.booked_rows.saturating_sub(before) + now;
+    }
+
+    /// When it would be done with so many more `rows`.
+    pub(crate) fn time_with(&self, rows: u32) -> Duration {
+        self.row_time * (self.booked_rows + rows)
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.time_with(0) > BUSY
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.queue() > FULL
+    }
+
+    /// If each gateway has booked as much.
+    fn queue(&self) -> Duration {
+        self.time_with(0) * self.gateways
+    }
+}
+
+/// Those of one route, as they were when an attempt began.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RouteUplinks {
+    /// What a row takes on all of them, one after the other, and on the slowest.
+    passage: Duration,
+    slowest: Duration,
+    /// The longest that earlier attempts may keep one busy.
+    queue: Duration,
+}
+
+impl RouteUplinks {
+    pub(crate) fn of(uplinks: impl Iterator<Item = Uplink>) -> Self {
+        uplinks.fold(Self::default(), |route, it| Self {
+            passage: route.passage + it.row_time,
+            slowest: route.slowest.max(it.row_time),
+            queue: route.queue.max(it.queue()),
+        })
+    }
+
+    /// The rows of a prompt's chunk that starts at `position`. A row attends to all before it, and other
+    /// users' tokens wait for a chunk's arithmetic at every stage. So chunks far into a prompt are shorter too.
+    pub(crate) fn chunk_rows(&self, position: u32) -> u32 {
+        let mut rows = STEP_ROWS_MAX;
+        while rows > CHUNK_ROWS_MIN && self.passage * rows > CHUNK_PASSAGE {
+            rows /= 2;
+        }
+        (STEP_ROWS_MAX / (1 + position / 1_024)).clamp(CHUNK_ROWS_MIN, rows)
+    }
+
+    /// How many rows may be out beyond `position`: a chunk for each of the `stages`, and what keeps the slowest
+    /// uplink busy for a round `trip`. More would only stand in others' way.
+    pub(crate) fn window_rows(&self, position: u32, stages: u32, trip: Duration) -> u32 {
+        let on_their_way = trip.as_nanos().checked_div(self.slowest.as_nanos()).unwrap_or(0);
+        let rows = u128::from(stages * self.chunk_rows(position)) + on_their_way;
+        rows.min((stages * STEP_ROWS_MAX).into()) as u32
+    }
+
+    /// What they may add to a step of so many `rows`. A token's step passes every queue.
+    pub(crate) fn allowance(&self, rows: u32, is_token: bool) -> Duration {
+        let queue = if is_token { Duration::ZERO } else { self.queue };
+        ALLOWANCE_MAX.min(queue + self.passage * rows)
+    }
+}

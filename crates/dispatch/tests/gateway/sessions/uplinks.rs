@@ -1,0 +1,56 @@
+//! Sessions through volunteers whose uploads are limited.
+
+use std::time::Duration;
+
+use super::*;
+
+/// Its third stage's two volunteers take so many milliseconds to send a row.
+fn pool_with(row_ms: [u64; 2]) -> Pool {
+    let mut pool = Pool::new(2, 1, 1);
+    for (pipeline, ms) in (0..).zip(row_ms) {
+        pool.gateways[0].handle_uplink(seat(3, pipeline), Duration::from_millis(ms));
+    }
+    pool
+}
+
+#[test]
+fn a_slow_uplink_keeps_its_turns_while_idle_and_has_its_share_by_speed_when_busy() {
+    let mut pool = pool_with([4, 1]);
+    let is_slow = |user: &User| user.third() == seat(3, 0);
+    let one_at_a_time = (0..200).filter(|_| {
+        let mut user = User::new(&mut pool, 100, 1);
+        let was_slow = is_slow(&user);
+        user.tell(&mut pool, Event::Cancelled);
+        was_slow
+    });
+    assert!((75..125).contains(&one_at_a_time.count()));
+    let together = Vec::from_iter((0..30).map(|_| User::new(&mut pool, 100, 1)));
+    assert!((5..=7).contains(&together.iter().filter(|it| is_slow(it)).count()));
+}
+
+#[test]
+fn a_request_waits_while_all_uplinks_are_full_and_leaves_when_rows_are_back() {
+    let mut pool = pool_with([10, 10]);
+    let [mut first, _second, mut third] = [(); 3].map(|()| User::new(&mut pool, 1_000, 2));
+    assert_eq!(third.open().count(), 0);
+    assert_eq!(first.attempts[&first.current()].out[0], 16, "its chunks are short");
+    first.steps(&mut pool, 1_000usize.div_ceil(16));
+    third.tell(&mut pool, Event::Tick);
+    assert_eq!(third.third(), first.third());
+}
+
+#[test]
+fn a_chunk_behind_a_booked_prompt_is_not_late_but_no_claim_holds_it_for_long() {
+    let attempts_after = |row_ms, waited_ms| {
+        let mut pool = pool_with([row_ms; 2]);
+        let _ahead = [(); 2].map(|()| User::new(&mut pool, 1_000, 2));
+        let (mut user, until_ms) = (User::new(&mut pool, 100, 2), pool.now_ms + waited_ms);
+        while let Some(alarm_ms) = user.session.next_alarm_ms().filter(|it| *it < until_ms) {
+            pool.now_ms = alarm_ms;
+            user.tell(&mut pool, Event::Tick);
+        }
+        user.attempts.len()
+    };
+    assert_eq!([attempts_after(0, 6_000), attempts_after(4, 6_000)], [2, 1]);
+    assert_eq!(attempts_after(4, 10_000), 2);
+}
