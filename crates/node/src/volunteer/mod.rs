@@ -280,7 +280,7 @@ impl Volunteer {
             queue,
             hops_served: AtomicU64::new(0),
             rows_served: AtomicU64::new(0),
-            upload: Upload::new(&config),
+            upload: Upload::new(&config, worker::backlog_bytes(&config.pool)),
             started: Instant::now(),
             backlog: Mutex::default(),
             passed_on: Mutex::default(),

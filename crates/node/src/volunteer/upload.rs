@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Config, Node, worker::backlog_bytes};
+use super::{Config, Node};
 
 /// A faster line has no queue that a user would notice: 500 Mbit/s.
 const UNLIMITED_BYTES_PER_S: f64 = 62.5e6;
@@ -41,8 +41,9 @@ pub struct Upload {
 }
 
 impl Upload {
-    pub fn new(config: &Config) -> Self {
-        let pacer = Pacer::new((backlog_bytes(&config.pool) as f64 * padding(config)) as usize);
+    /// At most `queue_bytes` wait to be sent.
+    pub fn new(config: &Config, queue_bytes: usize) -> Self {
+        let pacer = Pacer::new((queue_bytes as f64 * padding(config)) as usize);
         let upload = Self { pacer, speed: watch::Sender::new(0.0), measuring: Mutex::default() };
         upload.set_speed(config, f64::INFINITY);
         upload
