@@ -7,9 +7,10 @@ from typing import Any
 
 import pytest
 from backend import with_sessions
-from common import BINARY, eventually, hearthmesh
+from common import BINARY, eventually, hearthmesh, lab
+from faithful import files
 from models import small
-from models.llama import Llama, stage_file
+from models.llama import Llama, embeddings, stage_file
 from openai import OpenAI
 from pool import Pool
 from test_exact import assert_compared_bit_for_bit, checked_answer
@@ -78,18 +79,32 @@ def test_a_backend_serves_only_among_coarse_volunteers_and_one_exact_hop_makes_a
         stage, steps = Llama(pool, 1), []
         backend = pool.backend(with_sessions(lambda x, _: steps.append(len(x)) or stage(x)))
         first = pool.volunteer("first", pool.invite(1), "--backend", backend, "--class", "fp16", "--test-rows", 64)
-        coarse = pool.volunteer("coarse", pool.invite(2), "--class", "q8", "--test-rows", 64)
+        coarse = pool.volunteer("coarse", pool.invite(2), "--class", "fp32", "--test-rows", 64)
         first.says("Joined", within_s=180), coarse.says("Joined")
         assert (first.folder / "volunteer-data/model/stage-1.gguf").read_bytes() == stage_file(pool, 1).read_bytes()
         steps.clear()
         assert not checked_answer(pool, exact=False)["hearthmesh"].get("exact") and steps
         right = checked_answer(pool, exact=True)
+        # A coarse answer is compared with the run in `f32`, from which that in integers is far off.
+        asked = {"prompt": "Once", "max_tokens": 32, "ignore_eos": True, "logprobs": 0, "return_token_ids": True}
+        [choice] = pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["choices"]
+        asked["answer"] = {"token_ids": choice["token_ids"]}
+        found = pool.gateways[0].call("POST", "/v1/comparisons", json=asked).json()
+        assert found["reference_logprobs"] == pytest.approx(choice["logprobs"]["token_logprobs"], abs=0.1)
 
         pool.volunteer("exact", pool.invite(2), "--class", "exact").says("Joined")
         coarse.stop()
         mixed = checked_answer(pool, exact=False)
         assert mixed["hearthmesh"]["exact"] and mixed["choices"] == right["choices"]
         assert pool.ledger() == []
+
+
+def test_a_session_is_scored_against_the_weights_that_a_pool_serves(pool: Pool, tmp_path: Path) -> None:
+    x = embeddings(pool)[40:60]
+    y = Llama(pool, 1)(x).astype("f4")
+    for name, expect in [("fp32", 0), ("exact", 1)]:
+        files.save({"input": x, f"output.{name}.numpy": y}, tmp_path / name, {"layers": "0..8"})
+        lab("score", tmp_path / name, "--model", pool.files / "model", expect=expect)
 
 
 def test_the_self_test_gives_one_hash_for_each_stage_whatever_the_threads(pool: Pool) -> None:

@@ -11,8 +11,8 @@ def draw_weights(rng, width):
     return {name: draw(shape).astype("f4") for name, shape in shapes.items()}
 
 
-def save(path, tensors):
-    header, at = {}, 0
+def save(path, tensors, metadata=None):
+    header, at = {"__metadata__": metadata} if metadata else {}, 0
     for name, values in tensors.items():
         header[name] = {"dtype": "F32", "shape": values.shape, "data_offsets": [at, at := at + 4 * values.size]}
     head = json.dumps(header).encode()

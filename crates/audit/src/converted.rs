@@ -27,8 +27,9 @@ pub(crate) fn float_layers(model: &Model, position: usize) -> &Arc<Layers> {
     }
 }
 
+/// One stage of a converted model. Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Converted {
+pub struct Converted {
     model: Model,
     position: usize,
     seeds: Option<Seeds>,
@@ -41,6 +42,7 @@ struct Seeds {
 }
 
 impl Converted {
+    /// The stage at `position`, which counts from 0.
     pub fn new(model: Model, position: usize) -> Self {
         Self { model, position, seeds: None }
     }

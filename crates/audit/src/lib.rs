@@ -29,6 +29,7 @@ pub use bound::{Bound, RowBound, with_running_mean};
 pub use calibrated::Calibrated;
 pub use calibration::measure as calibrate;
 pub use confirm::is_hit;
+pub use converted::Converted;
 pub use dither::Dither;
 pub use expected::Expected;
 pub use form::{Form, Formed};

@@ -68,20 +68,18 @@ impl Recording {
     }
 }
 
-impl Recording<Transformer> {
+impl<B: Block> Recording<B> {
     /// Reads a language model's session. `stage` makes the stage that has the layers it names.
     pub fn open_session(
         path: impl AsRef<Path>,
-        stage: impl FnOnce(Range<usize>) -> Result<Transformer, ModelError>,
+        stage: impl FnOnce(Range<usize>) -> Result<B, ModelError>,
     ) -> Result<Self, RecordingError> {
         let bytes = std::fs::read(path)?;
         let file = SafeTensors::deserialize(&bytes)?;
         let layers = layers_of(&bytes).ok_or(RecordingError::NoLayers)?;
         Self::read(&file, stage(layers)?, &Class::LANGUAGE)
     }
-}
 
-impl<B: Block> Recording<B> {
     fn read(file: &SafeTensors, block: B, classes: &[Class]) -> Result<Self, RecordingError> {
         let input = matrix(file, "input")?;
         if input.width() != block.width() {

@@ -56,6 +56,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     if let Some(language) = node.model.language() {
         let each = language.manifest().stages.iter().try_for_each(|it| language.file(it).map(drop));
         each.context("a gateway needs the file of each stage; copy the pool's again")?;
+        language.load_ends().context("a gateway needs the model's head; copy the pool's again")?;
     }
     let read = |path: &PathBuf| {
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))

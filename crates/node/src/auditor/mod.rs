@@ -28,9 +28,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use hearthmesh_audit::{Calibrated, Reader};
+use hearthmesh_audit::{Calibrated, Expected, Reader};
 use hearthmesh_dispatch::Passes;
-use hearthmesh_model::Tensor;
+use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     Attestation, Finding, Outcome, Pool, PublicKey, RequestId, Stage, StageSet, decode, encode,
     message::{AuditJob, AuditReply, Refusal, Shown, ToAuditor, Vouchers},
@@ -222,7 +222,8 @@ impl Auditor {
         self.cores.run(u64::MAX, Lane::Due, move || this.confirm(&hit)).await
     }
 
-    /// The output of some `stages` for a session, by the reference alone.
+    /// The output of some `stages` for a session, by the reference alone. Rows of floats get the `f32`
+    /// one, as those of a coarse route do.
     async fn reference(
         self: Arc<Self>,
         stages: Range<usize>,
@@ -233,7 +234,15 @@ impl Auditor {
         let (work, model) = (self.work(stages.len(), input.rows()), self.node.model.clone());
         let bytes = arithmetic_bytes(&model, (stages.start, 1), input.rows());
         let _room = self.memory.arithmetic.book(Lane::Of(user), bytes).await?;
-        let output = move || stages.fold(input.unpack(), |x, at| model.reference(at, &x)).into();
+        let output = move || {
+            let class =
+                if input.element() == model.exact_element() { Class::Exact } else { Class::Fp32 };
+            let mut run =
+                Expected::resume(&model, stages.start, input.unpack()).for_classes([class]);
+            let element =
+                if class == Class::Exact { model.exact_element() } else { class.element() };
+            Tensor::round(run.tensor(stages.end), element)
+        };
         self.cores.run(work, Lane::Of(user), output).await
     }
 

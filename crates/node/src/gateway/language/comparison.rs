@@ -3,9 +3,10 @@
 //! The user's word is all there is for what the answer was, so nothing follows for any volunteer.
 
 use hearthmesh_model::{
-    Matrix,
+    Class, Element, Matrix, Tensor,
     text::{Sampling, Steering},
 };
+use hearthmesh_protocol::{Roster, StageSet};
 use serde::Deserialize;
 
 use super::{
@@ -44,32 +45,54 @@ impl Given {
     pub fn tolerance(&self) -> f32 {
         if self.exact == Some(true) { 0.0 } else { COARSE_TOLERANCE }
     }
+
+    /// The session's `rows`, once for each reference that its tokens may have come by. A converted pool
+    /// has a second one, in `f32`, if its `roster` allows a coarse route. An answer can move between the two.
+    pub fn inputs(&self, rows: Tensor, roster: &Roster) -> Vec<Tensor> {
+        let coarse = roster.members.values().filter(|it| it.class != Class::Exact);
+        let stages: StageSet = coarse.map(|it| it.name.stage).collect();
+        let may_be_coarse =
+            self.exact != Some(true) && stages == StageSet::first(roster.seats.len());
+        match may_be_coarse && rows.element() == Element::Int8 {
+            true => vec![Tensor::round(&rows.unpack(), Element::F32), rows],
+            false => vec![rows],
+        }
+    }
 }
 
 impl Completion {
-    /// For each token of `given`, the reference's log-probability and whether it agrees. The last of
-    /// the reference's `rows` are those from which the tokens were picked.
-    pub async fn compare(&mut self, rows: Matrix, given: &Given) -> Vec<(f32, bool)> {
+    /// For each token of `given`, the reference's log-probability and whether it agrees, in the first of
+    /// its `runs` that does, or else in the first. The last rows of each are those from which the tokens were picked.
+    pub async fn compare(&mut self, runs: Vec<Matrix>, given: &Given) -> Vec<(f32, bool)> {
         let (&Given { can_replay, choice, .. }, tolerance) = (given, given.tolerance());
         let (sampling, skipped) =
-            (self.settings.sampling.of_choice(choice), rows.rows() - given.token_ids.len());
+            (self.settings.sampling.of_choice(choice), runs[0].rows() - given.token_ids.len());
         let mut found = Vec::new();
         for tokens in given.token_ids.chunks(BATCH) {
-            let (mut batch, mut steps) = (Matrix::zeros(tokens.len(), rows.width()), Vec::new());
-            for (row, token) in tokens.iter().enumerate() {
-                batch.row_mut(row).copy_from_slice(rows.row(skipped + self.tokens.len()));
+            let (first, mut steps) = (skipped + self.tokens.len(), Vec::new());
+            let batches =
+                Vec::from_iter(runs.iter().map(|it| it.slice(first..first + tokens.len())));
+            for token in tokens {
                 let logprob = given.logprobs.as_ref().map(|it| it[self.tokens.len()]);
                 steps.push((*token, logprob, self.steering().await));
                 self.tokens.push(*token);
             }
             let compared = self.shared.aside(move |model| {
-                let logits = model.language().logits(&batch);
-                let compare = |(row, (token, given, steering)): (_, (_, Option<f32>, _))| {
-                    let own = score(logits.row(row), token, 0).logprob.expect("it was asked for");
-                    let is_close = given.is_none_or(|it| (it - own).abs() <= tolerance);
-                    let could_win =
-                        || could_win(sampling, logits.row(row), steering, token, tolerance);
-                    (own, is_close && (!can_replay || could_win()))
+                let runs = Vec::from_iter(batches.iter().map(|it| model.language().logits(it)));
+                let compare = |(row, (token, given, steering)): (_, (_, Option<f32>, Steering))| {
+                    let in_run = |logits: &Matrix| {
+                        let own =
+                            score(logits.row(row), token, 0).logprob.expect("it was asked for");
+                        let is_close = given.is_none_or(|it| (it - own).abs() <= tolerance);
+                        let could_win = || {
+                            could_win(sampling, logits.row(row), steering.clone(), token, tolerance)
+                        };
+                        (own, is_close && (!can_replay || could_win()))
+                    };
+                    runs.iter()
+                        .map(in_run)
+                        .min_by_key(|(_, agrees)| !agrees)
+                        .expect("there is a run")
                 };
                 steps.into_iter().enumerate().map(compare).collect::<Vec<_>>()
             });

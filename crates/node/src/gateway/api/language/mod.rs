@@ -188,14 +188,21 @@ impl Service {
             let (mut given, rows) = (fitted.answer.expect("it was required"), rows.remove(0));
             given.exact.get_or_insert(this.api.node.pool.exact);
             let count = rows.rows();
-            let Some(output) = this.api.core.reference(slot.user, rows).await else {
+            let inputs = given.inputs(rows, &this.api.core.roster());
+            let count = count * inputs.len();
+            let runs = inputs.into_iter().map(|rows| this.api.core.reference(slot.user, rows));
+            let Some(outputs) = Option::<Vec<_>>::from_iter(futures::future::join_all(runs).await)
+            else {
                 slot.settle(prepaid, 0);
                 return Err(Problem::unavailable("no auditor is there to run the reference"));
             };
-            let output = this.completions.aside(move |_| output.unpack()).await;
+            let outputs = this
+                .completions
+                .aside(move |_| outputs.iter().map(|it| it.unpack()).collect())
+                .await;
             let mut completion = Completion::several(this.completions, fitted.settings).0.remove(0);
             completion.grammar = grammars.pop();
-            let found = completion.compare(output, &given).await;
+            let found = completion.compare(outputs, &given).await;
             // A grammar that fails here allows no more tokens, so they differ.
             let (grammar_cost, _) = finish(Vec::from_iter(completion.grammar)).await;
             slot.settle(prepaid, CHECK_PRICE * count + grammar_cost);
