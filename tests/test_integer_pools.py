@@ -86,7 +86,7 @@ def test_a_backend_serves_only_among_coarse_volunteers_and_one_exact_hop_makes_a
         assert not checked_answer(pool, exact=False)["hearthmesh"].get("exact") and steps
         right = checked_answer(pool, exact=True)
         # A coarse answer is compared with the run in `f32`, from which that in integers is far off.
-        asked = {"prompt": "Once", "max_tokens": 32, "ignore_eos": True, "logprobs": 0, "return_token_ids": True}
+        asked = {"prompt": "Once", "max_tokens": 32, "seed": 5, "logprobs": 0, "return_token_ids": True}
         [choice] = pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["choices"]
         asked["answer"] = {"token_ids": choice["token_ids"]}
         found = pool.gateways[0].call("POST", "/v1/comparisons", json=asked).json()
@@ -103,7 +103,7 @@ def test_a_session_is_scored_against_the_weights_that_a_pool_serves(pool: Pool, 
     x = embeddings(pool)[40:60]
     y = Llama(pool, 1)(x).astype("f4")
     for name, expect in [("fp32", 0), ("exact", 1)]:
-        files.save({"input": x, f"output.{name}.numpy": y}, tmp_path / name, {"layers": "0..8"})
+        files.save(tmp_path / name, {"input": x, f"output.{name}.numpy": y}, {"layers": "0..8"})
         lab("score", tmp_path / name, "--model", pool.files / "model", expect=expect)
 
 
