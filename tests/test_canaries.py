@@ -223,15 +223,28 @@ class Steps:
         return self.model(x)
 
 
-@pytest.fixture(scope="module")
-def pool(tmp_path_factory):
+@contextlib.contextmanager
+def watched_pool(folder, *options):
     """Its first gateway displaces every answer, its second none, and its third half."""
-    with Pool.by_hand(tmp_path_factory.mktemp("canaries"), options=["--model", "tiny", "--stages", 2], gateways=3) as pool:
+    with Pool.by_hand(folder, options=["--model", "tiny", "--stages", 2, *options], gateways=3) as pool:
         for number, share in enumerate(["1", "0", "0.5"]):
             restart(pool, number, "--canary-share", share, "--guess-above-ms", "0")
         pool.stage = Steps(pool)
         join(pool, [(1, "fp32", None), (2, "fp32", pool.stage)])
         await_volunteers(pool)
+        yield pool
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    with watched_pool(tmp_path_factory.mktemp("canaries")) as pool:
+        yield pool
+
+
+@pytest.fixture
+def unconverted_pool(tmp_path):
+    """Only here does a route that a backend can watch give the very tokens that a displaced answer has."""
+    with watched_pool(tmp_path, "--weights", "original") as pool:
         yield pool
 
 
@@ -309,7 +322,9 @@ def converse(pool, gateway, first, more):
     return (pool.stage.seen.copy(), pool.stage.last) if metric(pool, gateway, "attempts") == attempts + 4 else None
 
 
-def test_a_canary_has_the_steps_guesses_ending_and_later_turns_of_the_session_that_it_displaced(pool):
+def test_a_canary_has_the_steps_guesses_ending_and_later_turns_of_the_session_that_it_displaced(unconverted_pool):
+    pool = unconverted_pool
+
     def both():
         first, more = tokens(140), tokens(20)
         seen = [converse(pool, gateway, first, more) for gateway in pool.gateways[:2]]

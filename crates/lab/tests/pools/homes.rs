@@ -20,7 +20,7 @@ fn no_token_beats_its_lines_and_a_later_turn_follows_the_answer_that_it_holds() 
         spares = 0
         verifiers = 1
         gateways = 1
-        classes = { exact = 1 }
+        classes = { fp32 = 1 }
         link_delay_ms = [5, 5]
         uplink_mbit = [80, 80]
         wire_width = 2048
