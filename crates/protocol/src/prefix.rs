@@ -8,6 +8,9 @@ use crate::{Digest, RequestId};
 /// One stage's part of a prefix, as a trusted node has computed it in `exact`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixHop {
+    /// Stands for the user whose own it is. Two users' are held apart, or the time that it takes to learn
+    /// one would tell of the other.
+    pub owner: Option<u64>,
     /// They fill whole pages of a KV cache.
     pub rows: u32,
     /// Of its input and its output.

@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     exchange::{Exchange, RESUME_TIMEOUT},
     state::{Core, State},
+    turns::{Fingerprint, Owner},
 };
 use crate::gateway::language::Completions;
 
@@ -50,7 +51,8 @@ pub(super) struct Prefix {
     pub(super) tokens: Vec<u32>,
     /// With those that do not.
     pub(super) declared: usize,
-    pub(super) is_operators: bool,
+    /// Stands for the user who declared it, and is another for each prefix. None for the operator's.
+    owner: Option<Fingerprint>,
     core: Arc<Core>,
     computed: OnceLock<Computed>,
     uses: Mutex<Uses>,
@@ -76,23 +78,28 @@ struct Uses {
 
 impl Prefix {
     /// None if `tokens` are too few.
-    pub(super) fn new(core: &Arc<Core>, tokens: &[u32], is_operators: bool) -> Option<Arc<Self>> {
+    pub(super) fn new(core: &Arc<Core>, tokens: &[u32], owner: Option<Owner>) -> Option<Arc<Self>> {
         let rows = tokens.len() / PAGE_ROWS * PAGE_ROWS;
         (rows >= ROWS_MIN).then_some(())?;
         Some(Arc::new(Self {
             tokens: tokens[..rows].into(),
             declared: tokens.len(),
-            is_operators,
+            owner: owner.and_then(|it| core.turns.lock().fingerprints(it, &tokens[..rows]).pop()),
             core: core.clone(),
             computed: OnceLock::new(),
             uses: Mutex::default(),
         }))
     }
 
+    /// Whether all users share it.
+    pub(super) fn is_operators(&self) -> bool {
+        self.owner.is_none()
+    }
+
     /// A route to try first. All volunteers are taught the operator's, so its sessions are dealt as ever.
     pub(super) fn route(&self) -> Option<Route> {
         let routes = &self.uses.lock().routes;
-        routes.iter().copied().choose(&mut rand::rng()).filter(|_| !self.is_operators)
+        routes.iter().copied().choose(&mut rand::rng()).filter(|_| !self.is_operators())
     }
 
     /// Whether some route has held it.
@@ -107,7 +114,7 @@ impl Prefix {
 
     fn hop(&self, stage: Stage) -> Option<PrefixHop> {
         let digests = *self.computed.get()?.digests.get(stage.position()..)?.first_chunk()?;
-        Some(PrefixHop { rows: self.tokens.len() as u32, digests })
+        Some(PrefixHop { owner: self.owner, rows: self.tokens.len() as u32, digests })
     }
 
     fn note_route(&self, route: Route) {
@@ -152,11 +159,10 @@ impl Prefix {
         while is_declared() && self.compute(&language).await.is_none() {
             sleep(REVIEW_EVERY).await;
         }
-        let Some(PrefixHop { digests: [input, _], .. }) = self.hop(Stage::FIRST) else { return };
         let teach = |route| self.clone().teach_route(route);
-        if !self.is_operators {
+        if let Some(owner) = self.owner {
             // Every gateway begins with the same pipeline.
-            let lot = u16::from_le_bytes([input.hash[0], input.hash[1]]);
+            let lot = owner as u16;
             for route in self.pipelines().into_iter().cycle().skip(lot.into()).take(TRIED_MAX) {
                 if !self.is_ready() {
                     teach(route).await;

@@ -49,34 +49,39 @@ struct Own {
     used: Instant,
 }
 
-/// The prefixes of one prompt, the shortest first.
+/// The prefixes of one prompt, each list with the shortest first.
 #[derive(Default)]
-pub(super) struct Found(Vec<Arc<Prefix>>);
+pub(super) struct Found {
+    known: Vec<Arc<Prefix>>,
+    /// Those that volunteers held when it came.
+    ready: Vec<Arc<Prefix>>,
+}
 
 impl Found {
     /// Those of the longest, which a canary begins with too.
     pub(super) fn tokens(&self) -> &[u32] {
-        self.0.last().map_or(&[], |prefix| &prefix.tokens)
+        self.known.last().map_or(&[], |prefix| &prefix.tokens)
     }
 
     /// How many tokens of the prompt are declared, whether or not they fill a page.
     pub(super) fn declared(&self) -> usize {
-        self.0.last().map_or(0, |prefix| prefix.declared)
+        self.known.last().map_or(0, |prefix| prefix.declared)
     }
 
     /// The rows that all users share.
     pub(super) fn shared_rows(&self) -> u32 {
-        self.0.iter().rfind(|it| it.is_operators).map_or(0, |it| it.tokens.len() as u32)
+        self.known.iter().rfind(|it| it.is_operators()).map_or(0, |it| it.tokens.len() as u32)
     }
 
     /// The longest that volunteers hold.
     pub(super) fn ready(&self) -> Option<Arc<Prefix>> {
-        self.0.iter().rfind(|prefix| prefix.is_ready()).cloned()
+        self.ready.last().cloned()
     }
 
     /// Keeps those of at most so many `rows`.
     pub(super) fn limit(&mut self, rows: usize) {
-        self.0.retain(|prefix| prefix.tokens.len() <= rows);
+        self.known.retain(|prefix| prefix.tokens.len() <= rows);
+        self.ready.retain(|prefix| prefix.tokens.len() <= rows);
     }
 }
 
@@ -106,13 +111,14 @@ impl Prefixes {
             }
         }
         known.sort_by_key(|prefix| prefix.tokens.len());
+        let ready = known.iter().filter(|prefix| prefix.is_ready()).cloned().collect();
         // The later turns of one conversation need no prefix.
         let is_first_turn = || self.core.turns.lock().find(owner, prompt).is_none();
-        let wanted = known.iter().filter(|it| it.is_operators || is_first_turn());
+        let wanted = known.iter().filter(|it| it.is_operators() || is_first_turn());
         wanted.for_each(|prefix| prefix.want(language));
         if let Some(Declared { tokens, is_urgent }) = declared
             && let Some(new) =
-                Prefix::new(&self.core, &prompt[..tokens.min(prompt.len() - 1)], false)
+                Prefix::new(&self.core, &prompt[..tokens.min(prompt.len() - 1)], Some(owner))
             && known.last().is_none_or(|longest| new.tokens.len() > longest.tokens.len())
             && self.admit(owner, &new)
         {
@@ -121,7 +127,7 @@ impl Prefixes {
             }
             known.push(new);
         }
-        Found(known)
+        Found { known, ready }
     }
 
     /// Keeps all volunteers taught what the operator has declared in these `texts`, and forgets users' old
@@ -151,7 +157,7 @@ impl Prefixes {
         let before = self.operators.lock().clone();
         for (place, tokens) in forms.into_iter().flat_map(|it| it.into_iter().enumerate()) {
             let tokens = &tokens[..tokens.len().min(language.context - 1)];
-            let Some(new) = Prefix::new(&self.core, tokens, true) else {
+            let Some(new) = Prefix::new(&self.core, tokens, None) else {
                 tracing::warn!("a shared prefix needs {ROWS_MIN} tokens; one has {}", tokens.len());
                 continue;
             };
