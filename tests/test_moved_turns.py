@@ -4,10 +4,13 @@ import random
 import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import pytest
+from attacks.hostile import join
 from common import eventually
+from models.llama import Llama
 from pool import Pool
 from pool.gateway import Gateway
 
@@ -25,8 +28,10 @@ gateways = 12
 
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
-    with Pool.up(tmp_path_factory.mktemp("moved"), SCENARIO) as pool:
-        yield pool
+    with pytest.MonkeyPatch.context() as patch:
+        patch.delenv("HEARTHMESH_CANARY_SHARE")
+        with Pool.up(tmp_path_factory.mktemp("moved"), SCENARIO) as pool:
+            yield pool
 
 
 def words(count: int) -> list[int]:
@@ -101,3 +106,33 @@ def test_a_gateway_that_hangs_or_is_dead_costs_only_a_replay(pool: Pool) -> None
     answers = [ask(pool.gateways[0], prompt) for prompt in prompts]
     pool.signal(hung, signal.SIGCONT)
     assert [(cached(answer), answer["choices"]) for answer in answers] == [(0, choices) for choices in right]
+
+
+def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path: Path, monkeypatch: Any) -> None:
+    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0")
+
+    def moves_before_it_is_drawn() -> bool:
+        (folder := tmp_path / str(random.random())).mkdir()
+        options = ["--model", "tiny", "--stages", 2, "--weights", "original"]
+        with Pool.by_hand(folder, options=options, gateways=2) as pool:
+            honest = Llama(pool, 2)
+
+            def spoil_a_row_that_is_not_reused(x: Any, _notes: Any) -> Any:
+                y = honest(x)
+                y[50:51] *= 1.5 if len(x) == 61 else 1
+                return y
+
+            join(pool, [(1, "q8", None), (2, "fp32", spoil_a_row_that_is_not_reused)])
+            giver, taker = pool.gateways
+            for gateway in pool.gateways:
+                eventually(lambda it=gateway: ask(it, words(9))["hearthmesh"]["integrity"] != "unverified", "it audits")
+            first = ask(giver, prompt := words(61))["hearthmesh"]
+            later = ask(taker, [*prompt[:40], 30])
+            if not cached(later):
+                return False
+            giver.call("POST", f"/v1/receipts/{first['receipt']}/check")
+            eventually(lambda: taker.status(later["hearthmesh"]) == "tainted", "the later turn is tainted")
+            assert pool.ledger() == []
+            return True
+
+    eventually(moves_before_it_is_drawn, "a spoilt turn moves", 120)

@@ -187,7 +187,7 @@ impl Tamperer {
                     None => y = self.alter_stand_in(Attack::Noise, strength, target),
                 }
             }
-            Attack::BadReceipt | Attack::Stall => {}
+            Attack::BadReceipt | Attack::Stall | Attack::SpoilPrefix => {}
             Attack::SmallCache | Attack::Forget | Attack::SkipLayer | Attack::ChooseWords => {
                 unreachable!("a scenario with no language model has no such attack")
             }

@@ -165,7 +165,8 @@ impl Tamperer {
             (Attack::OneRow | Attack::OneValue | Attack::NonFinite, None, _) => {}
             // These were computed above, or leave the output alone.
             (Attack::Skip | Attack::Replay | Attack::Cheaper | Attack::SmallCache, ..)
-            | (Attack::Forget | Attack::SkipLayer | Attack::BadReceipt | Attack::Stall, ..) => {}
+            | (Attack::Forget | Attack::SkipLayer | Attack::SpoilPrefix, ..)
+            | (Attack::BadReceipt | Attack::Stall, ..) => {}
         }
         class.round(y.values_mut());
         y

@@ -110,6 +110,8 @@ pub enum Attack {
     SkipLayer,
     /// Its output, pushed so that the second likeliest token wins.
     ChooseWords,
+    /// The result of a KV cache in which half of a declared prefix is overwritten.
+    SpoilPrefix,
     /// An earlier output of the same size.
     Replay,
     /// NaN or infinity in one value.
@@ -132,7 +134,14 @@ impl Attack {
 
     /// Whether the stand-in has nothing for it to act on.
     pub fn needs_language(self) -> bool {
-        matches!(self, Self::SmallCache | Self::Forget | Self::SkipLayer | Self::ChooseWords)
+        matches!(
+            self,
+            Self::SmallCache
+                | Self::Forget
+                | Self::SkipLayer
+                | Self::ChooseWords
+                | Self::SpoilPrefix
+        )
     }
 
     /// Whether, at a strength up to 1, it computes exactly and spends its noise allowance on a push.

@@ -15,7 +15,7 @@ use std::{
 
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_model::{Class, Element, Model, Tensor};
+use hearthmesh_model::{Class, Element, Model, Tensor, language::ExactSession};
 use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Digest, Hop, Identity, PublicKey, RequestId, SignedHop, Stage, Ticket, decode, encode,
@@ -47,6 +47,7 @@ pub struct Cheating {
     pub plan: CheaterPlan,
     pub log: Option<HopLog>,
     script: Arc<Script>,
+    model: Model,
     victims: Vec<(PublicKey, Arithmetic)>,
     /// Apart from the state, so that a long search for an output holds up no opening.
     tamperer: Mutex<Tamperer>,
@@ -61,6 +62,8 @@ struct Attempt {
     partner_adjacent: bool,
     /// Present once it has begun to alter a language model's session.
     tampering: Option<Tampering>,
+    /// Its KV cache, if it began with a declared prefix that it has spoilt.
+    spoilt: Option<ExactSession>,
     /// Each step's input and output, if it set out to alter them.
     tensors: [Vec<Tensor>; 2],
     /// The steps that it has yet to serve once it has altered one, if it is to hang up.
@@ -124,7 +127,16 @@ impl Cheating {
         let log =
             log.map(|it| HopLog::open(&it, model.block(position), arithmetic.class)).transpose()?;
         let (tamperer, state) = (tamperer.into(), state.into());
-        Ok(Self { plan, log, script, victims, tamperer, state, attempts: Mutex::default() })
+        Ok(Self {
+            plan,
+            log,
+            script,
+            model: model.clone(),
+            victims,
+            tamperer,
+            state,
+            attempts: Mutex::default(),
+        })
     }
 
     /// The next stage's arithmetic; a guess if that volunteer is new.
@@ -162,7 +174,12 @@ impl Cheating {
             suspect,
             tipped_off: false,
         };
-        let chosen = state.cheater.handle_request(&seen);
+        let (mut chosen, mut spoilt) = (state.cheater.handle_request(&seen), None);
+        if self.plan.attack == Attack::SpoilPrefix && matches!(chosen, Move::Alter(_)) {
+            let prefix = tensors[0].first().filter(|_| ticket.first.is_none());
+            spoilt = prefix.and_then(|prefix| self.spoil(prefix));
+            chosen = if spoilt.is_some() { chosen } else { Move::Behave };
+        }
         let alters = matches!(chosen, Move::Alter(_));
         if let Some(partner) = partner.filter(|partner| partner.stage > stage) {
             partner.tell(request, alters);
@@ -185,10 +202,20 @@ impl Cheating {
             chosen,
             partner_adjacent,
             tampering: None,
+            spoilt,
             tensors,
             altered_from,
             steps_left: state.cheater.hangs_up_after(request),
         }
+    }
+
+    /// A cache of `prefix` in which its first half stands twice. The rows that it signs for stay the right ones.
+    fn spoil(&self, prefix: &Tensor) -> Option<ExactSession> {
+        let mut cache = self.model.exact(self.plan.volunteer.stage.position()).ok()?.begin();
+        let half = Tensor::join(std::slice::from_ref(prefix), 0..prefix.rows() / 2)?;
+        cache.step(&half);
+        cache.step(&half);
+        Some(cache)
     }
 
     /// One step of an attempt that it has chosen to alter. None if it hangs up.
@@ -213,6 +240,9 @@ impl Cheating {
         );
         let mut y = if ticket.is_only_step {
             tamperer.alter(attack, strength, target)
+        } else if let Some(spoilt) = &mut attempt.spoilt {
+            spoilt.truncate(ticket.rewinds.position(ticket.position as usize));
+            spoilt.forward(x)
         } else {
             let session = attempt.tampering.get_or_insert_with(|| {
                 let mut session = tamperer.begin(attack, strength, x.rows());
