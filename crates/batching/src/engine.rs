@@ -5,12 +5,15 @@
 //!
 //! Invariant: a device that finds its memory damaged ends the process, which loads it anew when it starts again.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use hearthmesh_exact::{Device, DeviceError, PAGE_ROWS, Rows, Stage, StageKernel};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::{Keeping, Scheduler, Step, StepError, StepId};
+use crate::{Keeping, RIGHT_OF_WAY, Scheduler, Step, StepError, StepId};
 
 /// Callers name their sessions below this, and [`Engine::new_session`] from here on.
 const FIRST_OWN_SESSION: u64 = 1 << 62;
@@ -106,6 +109,18 @@ impl Engine {
                 self.batch_ended.wait(state);
                 continue;
             };
+            let (began, has_deadline) = (Instant::now(), state.scheduler.has_deadline());
+            let may_begin = if has_deadline {
+                RIGHT_OF_WAY.lock().claim(began, Duration::ZERO);
+                Ok(())
+            } else {
+                RIGHT_OF_WAY.lock().begin_other(began)
+            };
+            if let Err(later) = may_begin {
+                state.kernel = Some(kernel);
+                self.batch_ended.wait_until(state, later);
+                continue;
+            }
             if let Some(batch) = state.scheduler.poll_batch() {
                 let run = || kernel.run(&batch.chunks(), &batch.input);
                 let output = MutexGuard::unlocked(state, run);
@@ -113,6 +128,10 @@ impl Engine {
                     panic!("{damage}");
                 }
                 state.scheduler.handle_output(batch, output);
+            }
+            match has_deadline {
+                true => _ = RIGHT_OF_WAY.lock().claim(Instant::now(), began.elapsed()),
+                false => RIGHT_OF_WAY.lock().end_other(Instant::now(), began.elapsed()),
             }
             state.kernel = Some(kernel);
             self.batch_ended.notify_all();

@@ -7,6 +7,7 @@
 mod engine;
 mod floats;
 mod pages;
+mod right_of_way;
 mod scheduler;
 mod transcript;
 mod twice;
@@ -14,6 +15,7 @@ mod twice;
 pub use self::{
     engine::Engine,
     floats::to_rows,
+    right_of_way::{RIGHT_OF_WAY, RightOfWay},
     scheduler::{Batch, Keeping, Scheduler, Step, StepError, StepId},
     transcript::Transcript,
     twice::Twice,

@@ -196,6 +196,12 @@ impl Scheduler {
         rows
     }
 
+    /// Whether a step that has no result yet has a deadline.
+    pub fn has_deadline(&self) -> bool {
+        let running = self.running.iter().map(|it| &it.step);
+        self.waiting.iter().map(|it| &it.1).chain(running).any(|it| it.deadline.is_some())
+    }
+
     /// Queues a step.
     pub fn handle_step(&mut self, step: Step) -> StepId {
         assert!(step.input.width == self.width && step.input.count() > 0, "a misshapen step");

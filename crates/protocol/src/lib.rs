@@ -8,6 +8,7 @@
 mod admission;
 mod audit;
 mod bar;
+pub mod displaced;
 mod flag;
 mod identity;
 mod invitation;

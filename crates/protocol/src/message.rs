@@ -260,6 +260,10 @@ pub enum ToAuditor {
     /// Any call of a gateway that serves this model, which is not the one that the pool was founded with. While
     /// a pool's model changes, an auditor must do nothing for a gateway that has the other one.
     Of([u8; 32], Bytes),
+    /// A gateway's call, for an answer that a canary displaced. The reply is an `Option<Tensor>`.
+    Step(crate::displaced::AnswerStep),
+    /// A gateway's regular call, in a pool that has canaries. The reply is an `Option<Roll>`.
+    RollCall(crate::displaced::RollCall),
 }
 
 /// A gateway's call to an auditor or a verifier, about the copies that this node keeps by itself. The

@@ -250,10 +250,19 @@ impl Language {
 
     /// The same as the first stage is sent it. A converted model's remembers its [tokens](Tensor::tokens).
     pub fn input(&self, tokens: &[u32]) -> Tensor {
-        match self.embedding().expect("the model's ends") {
-            Some(embedding) => embedding.embed(tokens).expect("some of the vocabulary's tokens"),
-            None => self.ends().expect("the model's ends").embed(tokens).into(),
+        self.try_input(tokens).expect("some of the vocabulary's tokens")
+    }
+
+    /// The same, unless some token is not of this model.
+    pub fn try_input(&self, tokens: &[u32]) -> Option<Tensor> {
+        if let Some(embedding) = self.embedding().expect("the model's ends") {
+            return embedding.embed(tokens);
         }
+        let ends = self.ends().expect("the model's ends");
+        tokens
+            .iter()
+            .all(|it| (*it as usize) < ends.vocabulary())
+            .then(|| ends.embed(tokens).into())
     }
 
     /// The input that `tokens` stand for. None if they are not of this model.

@@ -8,6 +8,7 @@
 mod attest;
 mod baton;
 mod cores;
+mod displaced;
 mod examine;
 mod from_tokens;
 mod gather;
@@ -40,6 +41,7 @@ use parking_lot::Mutex;
 
 use self::{
     cores::{Cores, Lane},
+    displaced::Displaced,
     kept_jobs::KeptJobs,
     memory::{Memory, arithmetic_bytes, tensor_bytes},
     orphans::Orphans,
@@ -82,8 +84,10 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         .filter(|it| stages.contains(*it))
         .map(|it| node.model.exact(it.position()))
         .collect();
+    let held = held?;
     let auditor = Arc::new(Auditor {
-        prefixes: Prefixes::new(&held?, spare_bytes),
+        displaced: Displaced::new(&node.model, &held, node.pool.max_rows, spare_bytes),
+        prefixes: Prefixes::new(&held, spare_bytes),
         reader: Reader::new(&node.secret, &node.model),
         baton_key: node.secret.derive("hearthmesh baton"),
         stages,
@@ -111,6 +115,9 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         .map(|it| it.load_ends())
         .transpose()
         .context("an auditor needs the model's head")?;
+    if let Some(displaced) = &auditor.displaced {
+        tokio::spawn(displaced.timing.clone().keep_probing());
+    }
     auditor.endpoint.serve(Arc::new(LinkHandler(auditor.clone())));
     let Auditor { node, endpoint, volunteers, .. } = &*auditor;
     let review = || volunteers.retain(|it, key| node.keyring.admit(it, Some(key)).is_ok());
@@ -137,6 +144,8 @@ struct Auditor {
     passes: Mutex<Passes>,
     kept_jobs: Mutex<KeptJobs>,
     prefixes: Option<Prefixes>,
+    /// None for the stand-in.
+    displaced: Option<Arc<Displaced>>,
     started: Instant,
     /// An audit has failed since no volunteer could be reached, and none has answered since.
     is_cut_off: AtomicBool,
@@ -353,6 +362,15 @@ impl Handler for LinkHandler {
                 input.rewinds = rewinds;
                 let output = auditor.clone().reference(stages, input, user);
                 tokio::spawn(async move { reply.send_or_close(encode(&output.await)) });
+            }
+            (ToAuditor::Step(step), true) if auditor.holds(&step.stages) => {
+                let Some(displaced) = auditor.displaced.clone() else { return link.close() };
+                let output = displaced.compute(link.peer(), step);
+                tokio::spawn(async move { reply.send_or_close(encode(&output.await)) });
+            }
+            (ToAuditor::RollCall(call), true) => {
+                let roll = auditor.displaced.as_ref().map(|it| it.call_roll(link.peer(), &call));
+                reply.send(encode(&roll));
             }
             (ToAuditor::Confirm(hit), true) => {
                 let auditor = auditor.clone();

@@ -1,6 +1,6 @@
 //! What turns a session's outputs into an answer: a language model's sampler, or nothing at all.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use hearthmesh_model::Tensor;
@@ -56,7 +56,7 @@ pub trait Generator: Send + Sync {
     }
 
     /// The reference's caches of the answer that it displaced, likewise.
-    fn take_kept(&mut self) -> Option<Kept> {
+    fn take_kept(&mut self) -> Option<Arc<Kept>> {
         None
     }
 }

@@ -126,6 +126,29 @@ impl Auditors {
         Stage::all(self.stages).map(holders).min().unwrap_or(0)
     }
 
+    /// The stages that each is ready for.
+    pub(super) fn held(&self) -> Vec<StageSet> {
+        self.all.iter().map(|it| *it.1.borrow()).collect()
+    }
+
+    /// One call to the auditor at `seat`, which fails at once if that stops being ready.
+    pub(super) async fn call_one<T: DeserializeOwned>(
+        &self,
+        seat: usize,
+        call: ToAuditor,
+        limit: Duration,
+    ) -> Option<T> {
+        let (client, ready) = &self.all[seat];
+        let mut held = ready.subscribe();
+        let has_gone =
+            async { while held.changed().await.is_ok() && !held.borrow_and_update().is_empty() {} };
+        tokio::select! {
+            biased;
+            reply = client.call(encode(&call), limit) => decode(&reply?).ok()?,
+            () = has_gone => None,
+        }
+    }
+
     /// The least memory that any has to spare. One that is away gets no job, and so limits nobody.
     pub(super) fn spare_bytes(&self) -> u64 {
         let said = self.spare_bytes.lock().clone();

@@ -4,7 +4,8 @@
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
 //! - In an overload, a request is refused if its [`Floor`] has allowed no token in [its time](pace::wait_max),
 //!   or if it has none [soon after](pace::TRIP_MIN). It stays in an overload that it has met.
-//! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's.
+//! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's. If that
+//!   fails, the canary ends and volunteers compute the rest.
 
 use std::{
     future::pending,
@@ -22,6 +23,11 @@ use hearthmesh_dispatch::{
     canary::{self, Coin},
 };
 use hearthmesh_model::Tensor;
+use hearthmesh_protocol::{
+    StageSet,
+    displaced::{AnswerStep, Roll, RollCall},
+    message::ToAuditor,
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::SetOnce,
@@ -30,60 +36,40 @@ use tokio::{
 
 use super::{
     driver::{Output, Request, carry},
+    held::StandIn,
     state::Core,
     turns::{Owner, Parked},
 };
 use crate::gateway::{
-    answers::Entry,
     generator::Generator,
-    language::{Completion, Completions, Displaced, Paced, ShortPrompts},
+    language::{Completion, Completions, Displaced, Paced, Resumed, ShortPrompts},
     pace::{self, Floor},
-    reference::{Kept, Reference},
+    reference::{Earlier, Reference, Seat, Stages},
 };
-
-/// The stand-in's answer is held back for so many times what the reference needs for it, and so much more.
-const HELD_FOR: (f64, f64) = (3.0, 0.001);
 
 pub(super) struct Canaries {
     core: Arc<Core>,
     coin: Mutex<Coin>,
-    /// None in a pool without canaries.
+    /// A pool with canaries has one of these two.
     reference: Option<Arc<Reference>>,
+    stand_in: Option<StandIn>,
     language: Option<Arc<Completions>>,
     short_prompts: Arc<Mutex<ShortPrompts>>,
 }
 
-/// The stand-in's generator in a pool that has canaries. Every answer takes as long as a displaced one,
-/// or a user who waits for each would send the request after a canary later.
-struct Held<'a> {
-    output: &'a mut Output,
-    time: Duration,
-    /// With its user and that user's prompt.
-    displaced: Option<(&'a Arc<Reference>, u64, Tensor)>,
-}
-
 #[async_trait]
-impl Generator for Held<'_> {
-    async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
-        let held = sleep(self.time);
-        match &self.displaced {
-            None => self.output.0 = Some(output),
-            Some((reference, user, prompt)) if self.output.0.is_none() => {
-                let mut seat = reference.seat(reference.pace.enter(*user), prompt.rows());
-                self.output.0 = Tensor::join(&seat.forward(prompt.clone()).await, 0..prompt.rows());
-            }
-            Some(_) => {}
-        }
-        held.await;
-        None
+impl Stages for Core {
+    fn held(&self) -> Vec<StageSet> {
+        self.auditors.held()
     }
 
-    fn release(&mut self, _: usize, _: Option<&Entry>) {}
+    async fn step(&self, seat: usize, step: AnswerStep, limit: Duration) -> Option<Tensor> {
+        let output: Tensor = self.auditors.call_one(seat, ToAuditor::Step(step), limit).await?;
+        (output.width() == self.node.pool.width && output.rows() > 0).then_some(output)
+    }
 
-    fn rewind(&mut self, _: usize) {}
-
-    async fn cancelled(&self) {
-        self.output.cancelled().await;
+    async fn call_roll(&self, seat: usize, call: RollCall, limit: Duration) -> Option<Roll> {
+        self.auditors.call_one(seat, ToAuditor::RollCall(call), limit).await
     }
 }
 
@@ -95,23 +81,27 @@ impl Canaries {
         language: Option<Arc<Completions>>,
     ) -> Result<Self> {
         let (model, pool) = (&core.node.model, &core.node.pool);
-        let open = || {
-            (0..pool.stages).try_for_each(|position| pool.reference.check(model, position))?;
-            Reference::open(model, pool.max_rows, share)
-        };
-        let reference = (pool.verification && share > 0.0).then(open).transpose();
-        let reference = reference.context("for its canaries, a gateway has to run every stage")?;
+        let (mut reference, mut stand_in) = (None, None);
+        match model.language() {
+            _ if !pool.verification || share == 0.0 => {}
+            Some(it) => reference = Some(Reference::new(core.clone(), it, pool.max_rows, share)),
+            None => {
+                let known = (0..pool.stages).try_for_each(|at| pool.reference.check(model, at));
+                known.context("for its canaries, a gateway has to run every stage")?;
+                stand_in = Some(StandIn::new(model));
+            }
+        }
         let short_prompts =
             ShortPrompts::open(&core.node.data_dir, core.index, pool.gateways.len())?;
         let (coin, short_prompts) =
             (Coin::new(rand::random(), share).into(), Arc::new(short_prompts.into()));
-        Ok(Self { core, coin, reference, language, short_prompts })
+        Ok(Self { core, coin, reference, stand_in, language, short_prompts })
     }
 
     /// Never returns, in a pool that has a pace.
-    pub(super) async fn keep_probing(&self) {
-        if let Some(reference) = self.reference.as_ref().filter(|_| self.language.is_some()) {
-            reference.keep_probing().await;
+    pub(super) async fn keep_calling_rolls(&self) {
+        if let Some(reference) = &self.reference {
+            reference.keep_calling_rolls().await;
         }
     }
 
@@ -121,19 +111,16 @@ impl Canaries {
         mut request: Request<'_>,
         output: &mut Output,
     ) -> Result<(), SessionError> {
-        let Some(reference) = &self.reference else {
+        let Some(stand_in) = &self.stand_in else {
             return carry(&self.core, request, output).await;
         };
         // Every request takes the time that this does.
         let prompt = &request.prompt;
         let made_up = canary::rows(prompt.rows(), prompt.width(), &mut rand::rng());
         let made_up = Tensor::round(&made_up, prompt.element());
-        let held_s = HELD_FOR.0 * reference.costs.prompt(0..prompt.rows()) + HELD_FOR.1;
-        let user = request.payload.user.unwrap_or_default();
-        let is_chosen = self.coin.lock().toss(None);
-        let displaced = is_chosen.then(|| (reference, user, self.displace(&mut request, made_up)));
-        let mut held = Held { output, time: Duration::from_secs_f64(held_s), displaced };
-        carry(&self.core, request, &mut held).await
+        let (rows, is_chosen) = (prompt.rows(), self.coin.lock().toss(None));
+        let displaced = is_chosen.then(|| self.displace(&mut request, made_up));
+        carry(&self.core, request, &mut stand_in.hold(output, rows, displaced)).await
     }
 
     /// Runs the session of one `answer`, as a later turn if it can be one.
@@ -143,26 +130,30 @@ impl Canaries {
         answer: &mut Completion,
     ) -> Result<(), SessionError> {
         let ((owner, tokens), user) = (request.turn, request.payload.user.unwrap_or_default());
-        let Some((reference, language)) = self.reference.as_ref().zip(self.language.as_ref())
+        // While some stage has no auditor nothing is being checked, so there is no canary to hide.
+        let costs = self.reference.as_ref().and_then(|it| it.costs());
+        let (Some(reference), Some(language), Some(costs)) =
+            (&self.reference, &self.language, costs)
         else {
-            request.earlier = self.core.turns.lock().take(owner, tokens);
+            let earlier = self.core.turns.lock().take(owner, tokens);
+            request.earlier = earlier.filter(|(it, _)| it.made_up.is_none());
             return carry(&self.core, request, answer).await;
         };
-        let (draft, costs, scores_prompt) =
-            (request.draft, reference.costs, answer.scores_prompt());
+        let (draft, payload, scores_prompt) =
+            (request.draft, request.payload, answer.scores_prompt());
         let new_rows = |reused: usize| if scores_prompt { 0 } else { reused }..tokens.len();
         let (wait_max, waited) = (pace::wait_max(costs.prompt(0..tokens.len())), draft.waited());
         let deadline = Instant::now() + wait_max.saturating_sub(waited.unwrap_or_default());
         let has_met_overload = AtomicBool::new(false);
         let is_overloaded = || {
-            let is_now = reference.pace.is_overloaded(user);
+            let is_now = reference.prompts.is_overloaded(user);
             has_met_overload.fetch_or(is_now, Relaxed) || is_now
         };
         let refused = async |floor: Option<&Floor>| {
             let within = deadline - Instant::now();
             while !draft.is_refused.load(Relaxed) {
                 let left = deadline - Instant::now();
-                let gives_way = |it: &Floor| it.place.gives_way(it.work(), (left, within));
+                let gives_way = |it: &Floor| it.places.prompt.gives_way(it.work(), (left, within));
                 // Once one choice may have a token, the others take their time.
                 if is_overloaded()
                     && waited.is_some()
@@ -181,7 +172,7 @@ impl Canaries {
             admit(reference, (user, waited.unwrap_or_default()), &draft.is_admitted).await?;
             while let left = deadline - Instant::now()
                 && !left.is_zero()
-                && !reference.pace.has_room(user, work, left)
+                && !reference.prompts.has_room(user, work, left)
             {
                 sleep(pace::LOOK_EVERY).await;
                 admit(reference, (user, Duration::ZERO), &draft.is_admitted).await?;
@@ -198,8 +189,8 @@ impl Canaries {
         (request.earlier, reused) = self.take_earlier(owner, tokens);
         let caches = request.earlier.as_mut().and_then(|(it, _)| it.kept.take());
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
-        let (place, entered) = (reference.pace.enter(user), Instant::now());
-        let floor = Floor::new(place.clone(), costs, new_rows(reused));
+        let (places, entered) = (reference.enter(user), Instant::now());
+        let floor = Floor::new(places.clone(), costs, new_rows(reused));
         let refusal = SetOnce::new();
         let mut paced = Paced::new(answer, &floor, &refusal);
         let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
@@ -207,7 +198,8 @@ impl Canaries {
             let (tokens, first) = it.made_up.as_ref()?;
             Some((tokens.get(..*rows as usize)?.into(), first.clone()))
         });
-        let chosen = is_chosen.then(|| (kept, reference.seat(place.clone(), most)));
+        let chosen = is_chosen
+            .then(|| (kept, Seat::new(reference, places, most, caches.map(Earlier::Turn))));
         // Opens the floor, and returns only if the session is to be refused.
         let opening = async {
             tokio::select! {
@@ -240,8 +232,8 @@ impl Canaries {
                 let made_up = language
                     .make_up((kept, tokens.len()), request.prefixes.tokens().into(), short_prompts)
                     .await;
-                let prompt = self.displace(&mut request, made_up.rows.clone());
-                Some(Displaced { prompt, made_up, seat, earlier: caches })
+                self.displace(&mut request, made_up.rows.clone());
+                Some(Displaced { prompt: tokens.into(), made_up, seat })
             };
             paced.wait_to_leave(displaced).await?;
             request.is_hurried = entered.elapsed() < pace::LONG_WAIT
@@ -253,6 +245,16 @@ impl Canaries {
             never = refusing => never,
             ended = session => ended,
         };
+        if paced.is_stranded() {
+            paced.end(&Ok(())).await;
+            self.core.lock().counters.late_canaries += 1;
+            let mut rest = Resumed::new(answer);
+            let ((tokens, prompt), (earlier, prefixes, is_hurried)) =
+                (rest.prompt(tokens), Default::default());
+            let turn = (owner, &tokens[..]);
+            let request = Request { payload, prompt, turn, earlier, prefixes, draft, is_hurried };
+            return carry(&self.core, request, &mut rest).await;
+        }
         let ended = ended.map_err(|why| paced.explain(why));
         let has_failed = ended == Err(SessionError::Overloaded) && draft.waited().is_some();
         draft.is_refused.fetch_or(has_failed, Relaxed);
@@ -269,7 +271,7 @@ impl Canaries {
         let mut turns = self.core.turns.lock();
         let (reused, earlier) = (turns.reusable_rows(owner, tokens), turns.take(owner, tokens));
         drop(turns);
-        if earlier.as_ref().and_then(|(it, _)| it.kept.as_ref()).is_some_and(Kept::is_lost) {
+        if earlier.as_ref().and_then(|(it, _)| it.kept.as_ref()).is_some_and(|it| it.is_lost()) {
             self.core.lock().counters.late_canaries += 1;
             return (None, 0);
         }
@@ -302,19 +304,17 @@ async fn admit(
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_audit::Calibrated;
-    use hearthmesh_model::Model;
-
     use super::*;
+    use crate::gateway::reference::tests::{open, seat};
 
     #[tokio::test(start_paused = true)]
     async fn a_choice_outwaits_its_displaced_siblings_and_another_request_is_refused() {
         let (context, asker) = (1 << 30, (1, Duration::ZERO));
-        let reference = Reference::open(&Model::tiny(2), context, 1.0).unwrap();
+        let (reference, _) = open(context, 1.0);
         let ([request, other], mut seats) = ([false; 2].map(AtomicBool::new), Vec::new());
         for _ in 0..2 {
             admit(&reference, asker, &request).await.unwrap();
-            seats.push(reference.seat(reference.pace.enter(1), context));
+            seats.push(seat(&reference, 1, context));
         }
         let siblings = async {
             tokio::time::sleep(Duration::from_secs(600)).await;

@@ -15,6 +15,7 @@ mod exchange;
 mod flights;
 mod handler;
 mod hashed_file;
+mod held;
 mod leader;
 mod ledger;
 mod liveness;
@@ -132,7 +133,7 @@ impl Gateway {
             tokio::join!(
                 ledger.keep(),
                 copying,
-                this.canaries.keep_probing(),
+                this.canaries.keep_calling_rolls(),
                 this.moves.keep_telling(),
                 core.watch_auditors(),
                 core.node.keyring.keep_telling(|| core.lock().presences.links()),

@@ -12,7 +12,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
-    sync::atomic::Ordering::Relaxed,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -54,7 +54,7 @@ pub(super) struct Parked {
     /// no token's.
     pub(super) made_up: Option<(Vec<u32>, Tensor)>,
     /// And the reference's caches of its user's answer, until it is too old.
-    pub(super) kept: Option<Kept>,
+    pub(super) kept: Option<Arc<Kept>>,
     /// The turns of its conversation that came before it.
     pub(super) turns: u32,
     /// It came from another gateway.

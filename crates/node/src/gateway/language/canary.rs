@@ -55,11 +55,10 @@ pub struct MadeUp {
 /// What turns a session into a canary.
 pub(in crate::gateway) struct Displaced {
     /// The user's.
-    pub prompt: Tensor,
+    pub prompt: Vec<u32>,
     pub made_up: MadeUp,
-    /// Where the user's answer is computed, and its caches from the turn before.
+    /// Where the user's answer is computed.
     pub seat: Seat,
-    pub earlier: Option<Kept>,
 }
 
 /// The generator of one session.
@@ -77,7 +76,7 @@ type Written = (Piece, Duration, Instant);
 struct Canary {
     writer: JoinHandle<Option<Grammar>>,
     news: UnboundedReceiver<Written>,
-    kept: Option<Kept>,
+    kept: Option<Arc<Kept>>,
     /// All that has come from the writer. A rewind takes back none of it.
     written: Vec<Written>,
     /// Its own prompt, and then its own answer.
@@ -86,6 +85,8 @@ struct Canary {
     /// What was last guessed of the user's answer, and from which place on.
     guessed: Mutex<(usize, Vec<u32>)>,
     is_late: bool,
+    /// The reference has failed, and all that it wrote has been taken.
+    is_stranded: bool,
 }
 
 impl Completions {
@@ -164,25 +165,27 @@ impl<'a> Paced<'a> {
             displaced = &mut displaced => displaced,
         };
         let is_late = due.is_terminated();
-        self.canary = displaced.map(|Displaced { prompt, made_up, mut seat, earlier }| {
+        self.canary = displaced.map(|Displaced { prompt, made_up, seat }| {
             if made_up.is_later_turn {
-                self.floor.place.note_choosing();
+                self.floor.places.note_choosing();
             }
             let (sender, news) = unbounded_channel();
             let (answer, kept) = (self.answer.twin(), Some(seat.keep()));
-            let reused = self.floor.reused_rows();
-            let writer = tokio::spawn(async move {
-                let part = |rows| Tensor::join(std::slice::from_ref(&prompt), rows);
-                let new = part(reused..prompt.rows()).expect("the last row is never reused");
-                if reused > 0 {
-                    seat.take_over(earlier, part(0..reused).expect("it has those rows")).await;
-                }
-                drop(prompt);
-                write(answer, new, seat, sender).await
-            });
+            let writer =
+                tokio::spawn(write(answer, (prompt, self.floor.reused_rows()), seat, sender));
             let (tokens, seed) = (made_up.tokens, rand::random());
             let (written, guessed) = Default::default();
-            Canary { writer, news, kept, written, tokens, seed, guessed, is_late }
+            Canary {
+                writer,
+                news,
+                kept,
+                written,
+                tokens,
+                seed,
+                guessed,
+                is_late,
+                is_stranded: false,
+            }
         });
         let ready = async {
             // Every other session leaves at a tick.
@@ -195,6 +198,11 @@ impl<'a> Paced<'a> {
         }
     }
 
+    /// Whether it is a canary that has ended early, since the reference could not finish its user's answer.
+    pub fn is_stranded(&self) -> bool {
+        self.canary.as_ref().is_some_and(|it| it.is_stranded)
+    }
+
     /// Its session takes a refusal for a hang-up.
     pub fn explain(&self, why: SessionError) -> SessionError {
         let is_refused = why == SessionError::Cancelled && !self.answer.was_cancelled();
@@ -204,7 +212,7 @@ impl<'a> Paced<'a> {
     /// Stops the reference, and waits until it has. True if this was a canary that had to wait for it.
     pub async fn end(self, ended: &Result<(), SessionError>) -> bool {
         if *ended == Err(SessionError::Cancelled) {
-            self.floor.place.note_choosing();
+            self.floor.places.note_choosing();
         }
         let Some(Canary { writer, news, is_late, .. }) = self.canary else { return false };
         drop(news);
@@ -224,13 +232,18 @@ async fn cancelled(answer: &Completion, refusal: Option<&SetOnce<()>>) {
 }
 
 impl Canary {
-    /// Waits for the displaced `answer`'s next token, and as long as its grammar took to allow it.
-    async fn wait_for_token(&mut self, answer: &Completion) {
+    /// Waits for the displaced `answer`'s next token, and as long as its grammar took to allow it. False if
+    /// none will come.
+    async fn wait_for_token(&mut self, answer: &Completion) -> bool {
         let (place, wanted, was_late) = (answer.picked(), Instant::now(), self.is_late);
         if place == self.written.len() {
             // It counts as late if it is cancelled meanwhile.
             self.is_late = true;
-            self.written.push(self.news.recv().await.expect("the reference writes to the end"));
+            let Some(written) = self.news.recv().await else {
+                self.is_stranded = true;
+                return false;
+            };
+            self.written.push(written);
         }
         let (_, grammar_took, ready) = self.written[place];
         let asked = answer.last_picked.filter(|_| !grammar_took.is_zero());
@@ -240,6 +253,7 @@ impl Canary {
         if allowed > Instant::now() {
             sleep_until(allowed).await;
         }
+        true
     }
 
     /// Stands in for a guess of the user's token at `place`. Its prompt has so many `rows`.
@@ -254,13 +268,14 @@ impl Generator for Paced<'_> {
         let Self { answer, floor, refusal, canary } = self;
         let ready = async {
             floor.wait_for_token(answer.picked()).await;
-            if let Some(canary) = canary {
-                canary.wait_for_token(answer).await;
+            match canary {
+                Some(canary) => canary.wait_for_token(answer).await,
+                None => true,
             }
         };
         tokio::select! {
             biased;
-            () = ready => true,
+            is_ready = ready => is_ready,
             () = cancelled(answer, *refusal) => false,
         }
     }
@@ -329,26 +344,33 @@ impl Generator for Paced<'_> {
         self.canary.as_ref().map(|canary| &canary.tokens[..])
     }
 
-    fn take_kept(&mut self) -> Option<Kept> {
+    fn take_kept(&mut self) -> Option<Arc<Kept>> {
         self.canary.as_mut()?.kept.take()
     }
 }
 
-/// Writes the whole `answer` by the reference, or until nobody reads it. Gives back its grammar.
+/// Writes the whole `answer` by the reference, or until that fails or nobody reads it. Its auditors may have so many `reused` rows.
+/// Gives back its grammar.
 async fn write(
     mut answer: Completion,
-    prompt: Tensor,
+    (prompt, reused): (Vec<u32>, usize),
     mut seat: Seat,
     reader: UnboundedSender<Written>,
 ) -> Option<Grammar> {
     let grammar_cpu = |it: &Completion| it.grammar.as_ref().map_or(Duration::ZERO, |it| it.cpu);
-    let mut input = Some(prompt);
-    while let Some(rows) = input.take() {
-        let asked = Instant::now();
+    let scores_prompt = answer.scores_prompt();
+    loop {
+        let (asked, last) = (Instant::now(), answer.tokens.last().copied());
+        let outputs = async {
+            match last {
+                Some(token) => Some(vec![seat.go_on(token).await?]),
+                None => seat.begin(&prompt, reused, scores_prompt).await,
+            }
+        };
         let mut outputs = tokio::select! {
             biased;
             () = reader.closed() => break,
-            outputs = seat.forward(rows) => outputs,
+            outputs = outputs => outputs.unwrap_or_default(),
         };
         answer.hear_outputs(&outputs);
         let Some(output) = outputs.pop() else { break };
@@ -358,7 +380,6 @@ async fn write(
             if let Ok(steering) = timeout(TICK, &mut steering).await {
                 steering
             } else {
-                seat.rest();
                 let steering = steering.await;
                 waited = asked.elapsed();
                 steering
@@ -366,20 +387,17 @@ async fn write(
         };
         let took = grammar_cpu(&answer).saturating_sub(before).max(waited);
         let (model, sampling) = (answer.shared.model.clone(), answer.sampling());
-        let picked = seat.pick(move || {
+        let picked = spawn_blocking(move || {
             let last = output.unpack().slice(output.rows() - 1..output.rows());
-            let pick = sampling.pick(model.language().logits(&last).row_mut(0), &steering);
-            (model.embed(&[pick.token]), pick)
+            sampling.pick(model.language().logits(&last).row_mut(0), &steering)
         });
-        let (next, pick) = tokio::select! {
-            biased;
-            () = reader.closed() => break,
-            picked = picked => picked,
-        };
-        let piece = answer.take(pick).await;
-        input = piece.finish.is_none().then_some(next);
+        let piece = answer.take(picked.await.expect("a panic ends the process")).await;
+        let is_last = piece.finish.is_some();
         _ = reader.send((piece, took, Instant::now()));
         answer.release(answer.picked(), None);
+        if is_last {
+            break;
+        }
     }
     answer.grammar
 }
@@ -390,27 +408,27 @@ mod tests {
     use hearthmesh_model::Model;
 
     use super::*;
-    use crate::gateway::{language::Settings, reference::Reference};
+    use crate::gateway::{language::Settings, reference::tests::open};
 
     /// Here volunteers take no time, and a clock that is paused lets the reference take none either.
     #[tokio::test(start_paused = true)]
     async fn a_session_keeps_the_pace_whether_or_not_it_is_a_canary() {
         let (model, dir) = (Model::tiny(2), tempfile::tempdir().unwrap());
         let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
-        let reference = Reference::open(&model, 4096, 0.02).unwrap();
-        let (costs, prompt) = (reference.costs, shared.model.embed(&[5; 200]));
+        let (reference, _) = open(4096, 0.02);
+        let (costs, prompt) = (reference.costs().unwrap(), shared.model.embed(&[5; 200]));
         let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
         let mut both = Vec::new();
         for is_canary in [false, true] {
             let settings = Settings { max_tokens: 30, ignore_eos: true, ..Settings::default() };
             let (mut answer, _reader) = Completion::new(shared.clone(), settings);
-            let (began, place) = (Instant::now(), reference.pace.enter(1));
+            let (began, place) = (Instant::now(), reference.enter(1));
             let (floor, refusal) = (Floor::new(place.clone(), costs, 0..200), SetOnce::new());
             let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
-                let seat = is_canary.then(|| reference.seat(place, 230))?;
+                let seat = is_canary.then(|| Seat::new(&reference, place, 230, None))?;
                 let made_up = shared.make_up((None, 200), Vec::new(), short.clone()).await;
-                Some(Displaced { prompt: prompt.clone(), made_up, seat, earlier: None })
+                Some(Displaced { prompt: vec![5; 200], made_up, seat })
             };
             let opening = async {
                 floor.wait_for_prompt().await;
@@ -441,29 +459,32 @@ mod tests {
     async fn stretch_of_the_oldest(later: bool, hung_up: bool) -> f64 {
         let (model, dir) = (Model::tiny(2), tempfile::tempdir().unwrap());
         let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
-        let reference = Reference::open(&model, 4096, 0.02).unwrap();
+        let (reference, _) = open(4096, 0.02);
         let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
         let mut places = Vec::new();
         for user in 0..39 {
             let (mut answer, reader) = Completion::new(shared.clone(), Settings::default());
-            let place = reference.pace.enter(user);
-            places.push(reference.pace.enter(user));
+            let place = reference.enter(user);
+            places.push(reference.enter(user));
             let (floor, refusal) =
-                (Floor::new(place.clone(), reference.costs, 0..9), SetOnce::new());
+                (Floor::new(place.clone(), reference.costs().unwrap(), 0..9), SetOnce::new());
             let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let kept = later.then(|| (vec![5], shared.model.embed(&[5])));
                 let made_up = shared.make_up((kept, 9), Vec::new(), short.clone()).await;
-                let (prompt, seat) = (shared.model.embed(&[5; 9]), reference.seat(place, 30));
-                Some(Displaced { prompt, made_up, seat, earlier: None })
+                Some(Displaced {
+                    prompt: vec![5; 9],
+                    made_up,
+                    seat: Seat::new(&reference, place, 30, None),
+                })
             };
             let _reader = (!hung_up).then_some(reader);
             let ended = paced.wait_to_leave(displaced).await;
             assert_eq!(ended.is_err(), hung_up);
             paced.end(&ended).await;
         }
-        places.push(reference.pace.enter(39));
-        reference.pace.stretch(places.iter().map(|it| it.user), 39)
+        places.push(reference.enter(39));
+        reference.tokens.stretch(places.iter().map(|it| it.tokens.user), 39)
     }
 
     #[tokio::test(start_paused = true)]

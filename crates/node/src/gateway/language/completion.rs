@@ -49,6 +49,13 @@ pub struct Settings {
     pub allowed: Allowed,
 }
 
+impl Settings {
+    /// Those that the token at `place` may complete.
+    fn stops_at(&self, place: usize) -> &[String] {
+        if place >= self.min_tokens { &self.stops } else { &[] }
+    }
+}
+
 /// Why an answer ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finish {
@@ -221,10 +228,10 @@ impl Completion {
 
     /// Makes `pick` its next token.
     pub(super) async fn take(&mut self, pick: Pick) -> Piece {
-        let Settings { max_tokens, min_tokens, ignore_eos, ref stops, .. } = *self.settings;
+        let Settings { max_tokens, ignore_eos, .. } = *self.settings;
         let (place, text) = (self.picked(), &self.shared.model.text);
         let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
-        let stops = if place >= min_tokens { &stops[..] } else { &[] };
+        let stops = self.settings.stops_at(place);
         let (mut shown, stopped) = decoder.push(text.shown(pick.token), stops);
         let mut finish = if stopped || (!ignore_eos && text.ends().contains(&pick.token)) {
             Some(Finish::Stop)
@@ -254,6 +261,14 @@ impl Completion {
     /// The same for a token that its [twin](Self::twin) took.
     pub(super) fn adopt(&mut self, piece: Piece) {
         self.push(piece, self.decoder.clone());
+    }
+
+    /// Goes on by itself after the tokens that were released, which its own decoder has yet to see.
+    pub(super) fn leave_twin(&mut self) {
+        self.rewind(self.released);
+        for (place, token) in self.tokens.iter().enumerate() {
+            self.decoder.push(self.shared.model.text.shown(*token), self.settings.stops_at(place));
+        }
     }
 
     fn push(&mut self, piece: Piece, decoder: Decoder) {

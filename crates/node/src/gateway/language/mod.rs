@@ -12,6 +12,7 @@ mod look_up;
 mod loosening;
 mod openings;
 mod patterns;
+mod resumed;
 mod scores;
 mod short_prompts;
 mod template;
@@ -35,6 +36,7 @@ pub use self::{
     completion::{Completion, Finish, Piece, Reader, Settings},
     grammar::{Grammar, serve_grammars},
     openings::{common_start, openings},
+    resumed::Resumed,
     short_prompts::ShortPrompts,
     template::{run_template, serve_templates},
 };

@@ -9,26 +9,26 @@
 //! - Each time is counted from the session's start, and not from a step's return. So volunteers cannot
 //!   move the floor, however early or late they answer.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use tokio::sync::SetOnce;
 
-use super::Place;
+use super::Places;
 use crate::gateway::reference::Costs;
 
 /// One session's.
 pub(in crate::gateway) struct Floor {
-    pub place: Arc<Place>,
+    pub places: Places,
     costs: Costs,
     /// Those of its prompt that the reference would have to compute. On a later turn, the new ones.
     rows: Range<usize>,
-    /// When its first token was allowed, on its user's clock.
+    /// When its first token was allowed, on its user's clock for tokens.
     first: SetOnce<f64>,
 }
 
 impl Floor {
-    pub fn new(place: Arc<Place>, costs: Costs, rows: Range<usize>) -> Self {
-        Self { place, costs, rows, first: SetOnce::new() }
+    pub fn new(places: Places, costs: Costs, rows: Range<usize>) -> Self {
+        Self { places, costs, rows, first: SetOnce::new() }
     }
 
     /// The rows of its whole prompt.
@@ -48,23 +48,27 @@ impl Floor {
 
     /// Waits until its prompt may go to the volunteers.
     pub async fn wait_to_leave(&self) {
-        self.place.wait_to_leave(self.work(), self.rows()).await;
+        self.places.prompt.wait_to_leave(self.work(), self.rows()).await;
     }
 
     /// Waits until the reference would have its first token. The caller then [opens](Self::open) it,
     /// unless the request has been refused.
     pub async fn wait_for_prompt(&self) {
-        self.place.wait_for_prompt(self.work(), self.costs.probe, self.costs.chunk()).await;
+        self.places
+            .prompt
+            .wait_for_prompt(self.work(), self.costs.hold_up, self.costs.chunk())
+            .await;
     }
 
     /// Allows the first token now, and the others at the reference's speed from now on.
     pub fn open(&self) {
-        _ = self.first.set(self.place.now());
+        self.places.prompt.leave();
+        _ = self.first.set(self.places.tokens.now());
     }
 
     /// Waits until a token may be picked, after so many `earlier` ones.
     pub async fn wait_for_token(&self, earlier: usize) {
         let first = *self.first.wait().await;
-        self.place.wait_until(first + self.costs.tokens(self.rows(), earlier)).await;
+        self.places.tokens.wait_until(first + self.costs.tokens(self.rows(), earlier)).await;
     }
 }

@@ -1,4 +1,4 @@
-//! The pace of every language session in a pool that has canaries: one that the gateway's reference
+//! The pace of every language session in a pool that has canaries: one that the reference
 //! can keep whichever way the coins fall. Without it, a canary would be the session that waits for its
 //! displaced answer.
 //!
@@ -8,7 +8,7 @@
 //!
 //! Invariants:
 //! - Only sessions and probes change a clock's speed. No coin does, and no displaced answer.
-//! - The displaced answers never ask for more than the reference's threads can do, but for a chance of
+//! - The displaced answers never ask for more than the reference can do, but for a chance of
 //!   [`RISK`] at any moment. Those beyond that are [stretched](Pace::stretch), and are late.
 //! - No one user makes the others' clocks more than half as slow again.
 //! - Only a crowd is an [overload](Pace::is_overloaded). A busy machine and long prompts cost time alone.
@@ -72,9 +72,6 @@ const NOTHING: f64 = 1e-6;
 /// One gateway's. Work is counted in the seconds that it takes the reference on an idle core.
 pub(super) struct Pace {
     share: f64,
-    threads: f64,
-    /// What one user's displaced answers may ask for.
-    own_threads: f64,
     clock: Mutex<Clock>,
 }
 
@@ -82,7 +79,9 @@ pub(super) struct Pace {
 struct Clock {
     /// What it read at that instant.
     read: (f64, Instant),
-    /// The answers that each thread is taken to be shared by, at least 1.
+    /// How many answers the reference works on at the speed of one.
+    at_once: usize,
+    /// The answers that each of those places is taken to be shared by, at least 1.
     crowd: f64,
     /// When it was last overloaded, or would have been with a session that asked for room.
     overloaded: Option<Instant>,
@@ -100,7 +99,7 @@ struct OwnClock {
     /// What it read at that reading of the common one.
     read: (f64, f64),
     sessions: f64,
-    /// Places that have [given way](Place::gives_way), and are not yet dropped.
+    /// Places that have [given way](Place::gives_way) or been [left](Place::leave), and are not yet dropped.
     uncounted: usize,
     /// How many times slower it is. Each of its sessions weighs as many times less.
     crowd: f64,
@@ -114,7 +113,22 @@ pub(super) struct Place {
     pub(super) user: u64,
     /// Its clock's reading when it was taken.
     pub(super) began: f64,
-    has_given_way: AtomicBool,
+    is_uncounted: AtomicBool,
+}
+
+/// One session's, on the pace of prompts and on that of tokens.
+#[derive(Clone)]
+pub(super) struct Places {
+    pub(super) prompt: Arc<Place>,
+    pub(super) tokens: Arc<Place>,
+}
+
+impl Places {
+    /// See [`Place::note_choosing`].
+    pub(super) fn note_choosing(&self) {
+        self.prompt.note_choosing();
+        self.tokens.note_choosing();
+    }
 }
 
 /// How long after its request a session's first token may be due in an overload, if its prompt is so much `work`.
@@ -123,29 +137,59 @@ pub(super) fn wait_max(work: f64) -> Duration {
 }
 
 impl Pace {
-    /// For a reference with so many `threads`, and a coin that picks this `share`.
-    pub(super) fn new(share: f64, threads: usize) -> Arc<Self> {
+    /// For a reference that works on so many answers `at_once`, and a coin that picks this `share`.
+    pub(super) fn new(share: f64, at_once: usize) -> Arc<Self> {
         let (read, (overloaded, users, choosers)) = ((0.0, Instant::now()), Default::default());
         let (slack, peak_slack, [crowd, probed, usual]) = (SLACK, SLACK, [1.0; 3]);
-        let clock =
-            Clock { read, crowd, overloaded, slack, peak_slack, probed, usual, users, choosers }
-                .into();
-        Arc::new(Self { share, threads: threads as f64, own_threads: (threads / 2) as f64, clock })
+        let clock = Clock {
+            read,
+            at_once,
+            crowd,
+            overloaded,
+            slack,
+            peak_slack,
+            probed,
+            usual,
+            users,
+            choosers,
+        }
+        .into();
+        Arc::new(Self { share, clock })
+    }
+
+    /// Takes effect when a session next begins or ends.
+    pub(super) fn set_at_once(&self, at_once: usize) {
+        self.clock.lock().at_once = at_once;
+    }
+
+    /// Whether no session has a place.
+    pub(super) fn is_idle(&self) -> bool {
+        self.clock.lock().users.is_empty()
+    }
+
+    /// How many times slower the sessions would make the clock of `user`, with one more of its own.
+    pub(super) fn crowding(&self, user: u64) -> f64 {
+        self.crowding_on(&mut self.clock.lock(), user)
+    }
+
+    fn crowding_on(&self, clock: &mut Clock, user: u64) -> f64 {
+        self.count(clock, user, 1.0);
+        let crowding = clock.crowd * clock.users[&user].crowd;
+        self.count(clock, user, -1.0);
+        crowding
     }
 
     /// Call it before the coin is tossed.
     pub(super) fn enter(self: &Arc<Self>, user: u64) -> Arc<Place> {
         let began = self.count(&mut self.clock.lock(), user, 1.0);
-        Arc::new(Place { pace: self.clone(), user, began, has_given_way: false.into() })
+        Arc::new(Place { pace: self.clone(), user, began, is_uncounted: false.into() })
     }
 
     /// Whether a new session of `user`, whose prompt is so much `work`, may begin. In an overload, its first token
     /// has to be likely to be due `within` that time.
     pub(super) fn has_room(&self, user: u64, work: f64, within: Duration) -> bool {
         let clock = &mut *self.clock.lock();
-        self.count(clock, user, 1.0);
-        let crowding = clock.crowd * clock.users[&user].crowd;
-        self.count(clock, user, -1.0);
+        let crowding = self.crowding_on(clock, user);
         let share = WAIT_SHARES[usize::from(crowding > CROWDED)];
         !clock.is_overloaded(user) || work * clock.slack * crowding <= share * within.as_secs_f64()
     }
@@ -180,9 +224,9 @@ impl Pace {
         }));
         answers.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         let (allowed, mut taken, mut excess, mut is_excess) =
-            (clock.crowd * self.threads, 0.0, 0.0, false);
+            (clock.crowd * clock.at_once as f64, 0.0, 0.0, false);
         for (own, _, weight, place) in answers {
-            if own + weight < self.own_threads + NOTHING && taken + weight < allowed + NOTHING {
+            if own + weight < clock.own_at_once() + NOTHING && taken + weight < allowed + NOTHING {
                 taken += weight;
             } else {
                 (excess, is_excess) = (excess + weight, is_excess || place == at);
@@ -193,7 +237,7 @@ impl Pace {
 
     /// Counts so many `more` sessions of `user`, and gives the reading of its clock.
     fn count(&self, clock: &mut Clock, user: u64, more: f64) -> f64 {
-        let (now, instant) = (clock.advance(), clock.read.1);
+        let (now, instant, own_at_once) = (clock.advance(), clock.read.1, clock.own_at_once());
         let is_choosing = clock.choosers.get(&user).is_some_and(|it| it.elapsed() < CHOOSER_KEPT);
         let new = OwnClock {
             read: (now, now),
@@ -205,7 +249,7 @@ impl Pace {
         };
         let own = clock.users.entry(user).or_insert(new);
         let (reading, sessions) = (own.at(now), own.sessions + more);
-        let crowd = (self.most_displaced(sessions) / self.own_threads).max(1.0);
+        let crowd = (self.most_displaced(sessions) / own_at_once).max(1.0);
         let overloaded = (crowd > OVERLOADED).then_some(instant).or(own.overloaded);
         let is_choosing = is_choosing || own.is_choosing;
         *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, is_choosing, ..*own };
@@ -221,9 +265,9 @@ impl Pace {
                 break;
             }
             most = most.min(heaviest + self.most_displaced(rest));
-            (heaviest, rest) = (heaviest + weight.min(self.own_threads), rest - weight);
+            (heaviest, rest) = (heaviest + weight.min(own_at_once), rest - weight);
         }
-        clock.crowd = (most.min(heaviest) / self.threads).max(1.0);
+        clock.crowd = (most.min(heaviest) / clock.at_once as f64).max(1.0);
         clock.overloaded = (clock.crowd > OVERLOADED).then_some(instant).or(clock.overloaded);
         reading
     }
@@ -249,6 +293,11 @@ impl Clock {
         let now = Instant::now();
         self.read = (self.read.0 + (now - self.read.1).as_secs_f64() / self.slowness(), now);
         self.read.0
+    }
+
+    /// What one user's displaced answers may ask for.
+    fn own_at_once(&self) -> f64 {
+        (self.at_once / 2) as f64
     }
 
     fn slowness(&self) -> f64 {
@@ -283,9 +332,27 @@ impl Place {
         clock.users[&self.user].at(now)
     }
 
-    /// That `reading` of its clock, as one that can be compared with other users'.
-    pub(super) fn common(&self, reading: f64) -> f64 {
-        self.pace.clock.lock().users[&self.user].common(reading)
+    pub(super) fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    /// Until that `reading` of its clock, at its present speed.
+    pub(super) fn time_until(&self, reading: f64) -> Duration {
+        let clock = &mut *self.pace.clock.lock();
+        let left = clock.users[&self.user].common(reading) - clock.advance();
+        Duration::from_secs_f64((left * clock.slowness()).max(0.0))
+    }
+
+    /// Its session slows the clocks no longer.
+    fn leave(&self) {
+        self.uncount(&mut self.pace.clock.lock());
+    }
+
+    fn uncount(&self, clock: &mut Clock) {
+        if !self.is_uncounted.swap(true, Relaxed) {
+            clock.users.entry(self.user).and_modify(|own| own.uncounted += 1);
+            self.pace.count(clock, self.user, -1.0);
+        }
     }
 
     /// Its user has hung up, or gone on with a displaced conversation, and so may be choosing to keep
@@ -303,14 +370,13 @@ impl Place {
     pub(super) fn gives_way(&self, work: f64, (left, within): (Duration, Duration)) -> bool {
         let clock = &mut *self.pace.clock.lock();
         let (now, slack, crowd) = (clock.advance(), clock.slack, clock.crowd);
-        let own = clock.users.get_mut(&self.user).expect("it is kept as long as its places");
+        let own = &clock.users[&self.user];
         let crowding = crowd * own.crowd;
         let needed_s = (self.began + work - own.at(now)) * slack * crowding.min(CROWDED);
         let spare = within.mul_f64(if crowding > CROWDED { 1.0 - WAIT_SHARES[0] } else { 0.0 });
         let gives_way = crowding > 1.0 && needed_s > left.saturating_sub(spare).as_secs_f64();
-        if gives_way && !self.has_given_way.swap(true, Relaxed) {
-            own.uncounted += 1;
-            self.pace.count(clock, self.user, -1.0);
+        if gives_way {
+            self.uncount(clock);
         }
         gives_way
     }
@@ -322,10 +388,7 @@ impl Place {
 
     /// Waits until it is so many seconds from that `reading`, at its present speed.
     async fn wait_until_before(&self, reading: f64, lead_s: f64) {
-        let left_s = |it: &mut Clock| {
-            (it.users[&self.user].common(reading) - it.advance()) * it.slowness() - lead_s
-        };
-        while let left_s = { left_s(&mut self.pace.clock.lock()) }
+        while let left_s = self.time_until(reading).as_secs_f64() - lead_s
             && left_s > 0.0
         {
             sleep(Duration::from_secs_f64(left_s.max(1e-6)).min(LOOK_EVERY)).await;
@@ -360,9 +423,9 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let (clock, has_given_way) = (&mut *self.pace.clock.lock(), *self.has_given_way.get_mut());
-        clock.users.entry(self.user).and_modify(|it| it.uncounted -= usize::from(has_given_way));
-        self.pace.count(clock, self.user, if has_given_way { 0.0 } else { -1.0 });
+        let (clock, is_uncounted) = (&mut *self.pace.clock.lock(), *self.is_uncounted.get_mut());
+        clock.users.entry(self.user).and_modify(|it| it.uncounted -= usize::from(is_uncounted));
+        self.pace.count(clock, self.user, if is_uncounted { 0.0 } else { -1.0 });
     }
 }
 

@@ -1,0 +1,186 @@
+//! Computes the answers whose place a canary took, step by step as their gateways ask, and ahead of audits.
+//!
+//! Invariant: a step is computed on exactly the rows that its gateway sent before it, or else refused.
+
+mod shelf;
+mod timing;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use hearthmesh_model::{ExactSession, ExactStage, Model, Tensor};
+use hearthmesh_protocol::{
+    PublicKey,
+    displaced::{AnswerStep, Roll, RollCall, StepInput},
+};
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+
+use self::{shelf::Shelf, timing::Timing};
+
+/// A later deadline counts as this one.
+const DUE_MAX: Duration = Duration::from_secs(3600);
+/// Answers and their conversations may take one part in so many of the spare memory, or so many whole contexts.
+const MEMORY_PART: usize = 4;
+const CONTEXTS_MIN: usize = 8;
+
+pub(super) struct Displaced {
+    model: Model,
+    max_rows: usize,
+    shelf: Mutex<Shelf<Arc<Mutex<Answer>>>>,
+    pub(super) timing: Arc<Timing>,
+}
+
+#[derive(Default)]
+struct Answer {
+    /// One for each of its stages.
+    caches: Vec<ExactSession>,
+    first_stage: usize,
+    rows: usize,
+    sequence: u64,
+}
+
+impl Displaced {
+    /// Times the `held` stages of a language model. Blocks.
+    pub(super) fn new(
+        model: &Model,
+        held: &[ExactStage],
+        max_rows: usize,
+        spare_bytes: usize,
+    ) -> Option<Arc<Self>> {
+        model.language()?;
+        // In integers the engine has the keys and values, and a session only its input.
+        let row_bytes = held.iter().map(|stage| match (stage, stage.architecture()) {
+            (ExactStage::Integers(_), shape) => 2 * shape.width,
+            (_, it) => 2 * it.layers.len() * it.kv_heads * it.head_size * size_of::<f32>(),
+        });
+        let room = spare_bytes / MEMORY_PART / row_bytes.sum::<usize>().max(1);
+        Some(Arc::new(Self {
+            model: model.clone(),
+            max_rows,
+            shelf: Shelf::new(room.max(CONTEXTS_MIN * max_rows)).into(),
+            timing: Timing::measure(held.into(), model.width()).into(),
+        }))
+    }
+
+    /// Frees what `gateway` no longer needs.
+    pub(super) fn call_roll(&self, gateway: PublicKey, call: &RollCall) -> Roll {
+        let lost = self.shelf.lock().call_roll(gateway, call);
+        Roll { lost, speed: self.timing.speed(call.is_busy) }
+    }
+
+    /// The output of a `step`, whose stages are held here.
+    pub(super) async fn compute(
+        self: Arc<Self>,
+        gateway: PublicKey,
+        step: AnswerStep,
+    ) -> Option<Tensor> {
+        let deadline = Instant::now() + step.due_in.min(DUE_MAX);
+        let (this, _no_probe) = (self.clone(), self.timing.machine.read().await);
+        spawn_blocking(move || this.compute_now(gateway, step, deadline)).await.ok()?
+    }
+
+    fn compute_now(
+        &self,
+        gateway: PublicKey,
+        step: AnswerStep,
+        deadline: Instant,
+    ) -> Option<Tensor> {
+        let input = self.input(&step.input)?;
+        let rows = step.position.checked_add(input.rows()).filter(|it| *it <= self.max_rows)?;
+        let begun = match step.fork_of {
+            Some(source) => Some(self.fork(gateway, source, step.position)?),
+            None if step.position == 0 => Some(self.begin(&step)?),
+            None => None,
+        };
+        let answer = self.shelf.lock().grow((gateway, step.answer), step.user, rows)?;
+        let answer = &mut *answer.lock();
+        (answer.sequence < step.sequence).then_some(())?;
+        if let Some(begun) = begun {
+            *answer = begun;
+        }
+        let stages = answer.first_stage..answer.first_stage + answer.caches.len();
+        (step.position <= answer.rows && stages == step.stages).then_some(())?;
+        (answer.rows, answer.sequence) = (rows, step.sequence);
+        let output = answer.caches.iter_mut().fold(input, |x, cache| {
+            cache.truncate(step.position);
+            cache.set_deadline(Some(deadline));
+            cache.step(&x)
+        });
+        let count = output.rows();
+        if step.wants_all_rows { Some(output) } else { Tensor::join(&[output], count - 1..count) }
+    }
+
+    fn input(&self, input: &StepInput) -> Option<Tensor> {
+        let rows = match input {
+            StepInput::Tokens(tokens) => self.model.language()?.try_input(tokens)?,
+            StepInput::Rows(rows) => rows.clone(),
+        };
+        (rows.width() == self.model.width() && rows.rows() > 0).then_some(rows)
+    }
+
+    fn begin(&self, step: &AnswerStep) -> Option<Answer> {
+        let caches = step.stages.clone().map(|at| Some(self.model.exact(at).ok()?.begin()));
+        let (caches, first_stage) = (caches.collect::<Option<_>>()?, step.stages.start);
+        Some(Answer { caches, first_stage, ..Answer::default() })
+    }
+
+    fn fork(&self, gateway: PublicKey, source: u64, rows: usize) -> Option<Answer> {
+        let source = self.shelf.lock().touch((gateway, source))?;
+        let source = source.lock();
+        (rows <= source.rows).then(|| Answer {
+            caches: source.caches.iter().map(|cache| cache.fork(rows)).collect(),
+            first_stage: source.first_stage,
+            rows,
+            sequence: 0,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_audit::Form;
+    use hearthmesh_protocol::Identity;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn later_turns_and_forks_give_the_bits_of_a_whole_prompt_and_a_stale_step_is_refused() {
+        for form in [None, Some(Form::Original)] {
+            let model = Form::open(form, "tiny".as_ref(), 2).unwrap().0;
+            let held = [0, 1].map(|at| model.exact(at).unwrap());
+            let displaced = Displaced::new(&model, &held, 400, 0).unwrap();
+            let (gateway, tokens) = (Identity::generate().public_key(), Vec::from_iter(5..205));
+            let compute = |(answer, sequence), fork_of, position, tokens: &[u32]| {
+                let (input, due_in) = (StepInput::Tokens(tokens.into()), Duration::ZERO);
+                let (user, stages, wants_all_rows) = (1, 0..2, false);
+                let step = AnswerStep {
+                    answer,
+                    sequence,
+                    user,
+                    fork_of,
+                    position,
+                    stages,
+                    input,
+                    due_in,
+                    wants_all_rows,
+                };
+                displaced.clone().compute(gateway, step)
+            };
+            let whole = compute((1, 1), None, 0, &tokens).await;
+            assert!(whole.is_some());
+            // The earlier turn went on otherwise.
+            compute((2, 1), None, 0, &[&tokens[..150], &[7; 40]].concat()).await.unwrap();
+            assert_eq!(compute((3, 1), Some(2), 150, &tokens[150..]).await, whole);
+            compute((2, 3), None, 150, &tokens[150..199]).await.unwrap();
+            assert_eq!(compute((2, 2), None, 190, &[7]).await, None);
+            assert_eq!(compute((2, 4), None, 199, &tokens[199..]).await, whole);
+            for (answer, position, token) in [(9, 5, 7), (2, 201, 7), (2, 400, 7), (2, 0, u32::MAX)]
+            {
+                assert_eq!(compute((answer, 5), None, position, &[token]).await, None);
+            }
+        }
+    }
+}

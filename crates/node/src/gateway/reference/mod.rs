@@ -1,0 +1,267 @@
+//! The reference, for the answers whose place a canary took. Auditors run its stages, and the gateway its head.
+//!
+//! Invariants:
+//! - The paces hear of auditors' speed only from their probes, and of the trip to them only from roll calls. Both are
+//!   due at fixed times, whichever way the coins fall.
+//! - No one user books much over half of its room for KV caches, and one who has little never waits to book.
+//! - It takes any number of answers, so no coin is ever ignored.
+
+mod costs;
+mod kept;
+mod seat;
+#[cfg(test)]
+pub(super) mod tests;
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use futures::future::join_all;
+use hearthmesh_dispatch::SessionError;
+use hearthmesh_model::{Language, Matrix, Tensor};
+use hearthmesh_protocol::{
+    Stage, StageSet,
+    displaced::{AnswerStep, Roll, RollCall, Speed},
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until, timeout},
+};
+
+pub use self::kept::Kept;
+use self::kept::{Leg, Rows, Wanted};
+pub(super) use self::{
+    costs::Costs,
+    seat::{Earlier, Seat},
+};
+use super::pace::{Pace, Places};
+
+/// The room for KV caches is so many rows, or so many whole contexts if that is more.
+const ROOM_ROWS: usize = 1 << 18;
+const CONTEXTS_MIN: usize = 4;
+/// Each answer counts as at least one part in so many of the room.
+const ANSWERS_MAX: usize = 128;
+/// A user who has booked under one part in so many of the room is let in, whatever others have booked.
+const SURE_PART: usize = 8;
+/// A session that finds no room in this time is refused.
+const ROOM_WAIT: Duration = Duration::from_secs(20);
+/// One prompt fills an auditor's device. A second uses up the pace's slack.
+const PROMPTS_AT_ONCE: usize = 2;
+/// The most rows that one stage computes at once for an audit.
+const AUDIT_BATCH_ROWS: f64 = 256.0;
+const ROLL_EVERY: Duration = Duration::from_millis(250);
+const ROLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The trip is the shortest of late. It may grow so many times at each roll call.
+const TRIP_GROWTH: f64 = 1.1;
+const HEAD_TIMINGS: usize = 5;
+
+/// The pool's auditors, as the reference needs them.
+#[async_trait]
+pub(super) trait Stages: Send + Sync {
+    /// The stages that each is ready for.
+    fn held(&self) -> Vec<StageSet>;
+
+    /// None if the one at that `seat` fails, or takes over `limit`.
+    async fn step(&self, seat: usize, step: AnswerStep, limit: Duration) -> Option<Tensor>;
+
+    /// Likewise.
+    async fn call_roll(&self, seat: usize, call: RollCall, limit: Duration) -> Option<Roll>;
+}
+
+pub(super) struct Reference {
+    auditors: Arc<dyn Stages>,
+    stages: usize,
+    head_s: f64,
+    /// For each auditor.
+    known: Mutex<Vec<Known>>,
+    /// A prompt keeps a device busy by itself, while many answers' tokens share a batch. So each has its own pace.
+    pub(super) prompts: Arc<Pace>,
+    pub(super) tokens: Arc<Pace>,
+    /// In rows.
+    room: usize,
+    /// Oldest first.
+    seats: Mutex<BTreeMap<u64, Taken>>,
+    freed: Notify,
+    wanted: Mutex<Wanted>,
+}
+
+/// What roll calls have shown of an auditor.
+#[derive(Clone, Copy, Default)]
+struct Known {
+    /// With the seconds of a round trip.
+    speed: Option<(Speed, f64)>,
+    /// The calls that it has missed. It may have lost its caches at each.
+    absences: u64,
+}
+
+struct Taken {
+    user: u64,
+    /// The rows that it may come to have.
+    booked: usize,
+    has_prompt: bool,
+}
+
+impl Reference {
+    /// For this `share` of sessions of up to `context` rows. Times the head, and so blocks.
+    pub(super) fn new(
+        auditors: Arc<dyn Stages>,
+        language: &Language,
+        context: usize,
+        share: f64,
+    ) -> Arc<Self> {
+        let row = Matrix::zeros(1, language.manifest().width);
+        let time_head = |_| (std::time::Instant::now(), language.logits(&row)).0.elapsed();
+        Arc::new(Self {
+            stages: language.manifest().stages.len(),
+            head_s: (0..HEAD_TIMINGS).map(time_head).min().unwrap_or_default().as_secs_f64(),
+            known: vec![Known::default(); auditors.held().len()].into(),
+            auditors,
+            prompts: Pace::new(share, PROMPTS_AT_ONCE),
+            tokens: Pace::new(share, PROMPTS_AT_ONCE),
+            room: ROOM_ROWS.max(CONTEXTS_MIN * context),
+            seats: Mutex::default(),
+            freed: Notify::new(),
+            wanted: Wanted { numbers: HashSet::new(), next: rand::random::<u64>() / 2 }.into(),
+        })
+    }
+
+    /// By the slowest auditor of each stage. None while some stage has none.
+    pub(super) fn costs(&self) -> Option<Costs> {
+        let (ready, mut costs) = (self.ready(), Costs { head: self.head_s, ..Costs::default() });
+        for stage in Stage::all(self.stages) {
+            let holders = || ready.iter().filter(|it| it.0.contains(stage));
+            let most = |of: fn(&Speed) -> f64| holders().map(|it| of(&it.1)).reduce(f64::max);
+            costs.row += most(|it| it.row)?;
+            costs.lone_row += most(|it| it.lone_row)?;
+            costs.attention += most(|it| it.attention)?;
+            costs.hold_up += most(|it| it.probe)?;
+            // One trip serves for all of an auditor's stages.
+            costs.trips +=
+                holders().map(|it| it.2 / it.0.iter().count() as f64).reduce(f64::max)?;
+        }
+        costs.hold_up += costs.row * AUDIT_BATCH_ROWS / self.stages as f64;
+        Some(costs)
+    }
+
+    /// The places of a new session. Take them before its coin is tossed.
+    pub(super) fn enter(&self, user: u64) -> Places {
+        Places { prompt: self.prompts.enter(user), tokens: self.tokens.enter(user) }
+    }
+
+    /// Waits until `user` has booked little, or less than is free. Every session does so before its coin
+    /// is tossed: a canary that was skipped or refused afterwards would give the others away.
+    pub(super) async fn admit(&self, user: u64, waited: Duration) -> Result<(), SessionError> {
+        let has_room = || {
+            let seats = self.seats.lock();
+            let own: usize = seats.values().filter(|it| it.user == user).map(|it| it.booked).sum();
+            own < self.room / SURE_PART
+                || own + seats.values().map(|it| it.booked).sum::<usize>() < self.room
+        };
+        let admitted = async {
+            while let freed = self.freed.notified()
+                && !has_room()
+            {
+                freed.await;
+            }
+        };
+        timeout(ROOM_WAIT.saturating_sub(waited), admitted)
+            .await
+            .map_err(|_| SessionError::Overloaded)
+    }
+
+    /// Has auditors compute a prefix that `user` declared, behind all answers that somebody waits for.
+    pub(super) async fn compute(self: &Arc<Self>, user: u64, prefix: &[u32]) -> Option<Kept> {
+        let (kept, costs) = (Kept::new(self, user, None), self.costs()?);
+        for chunk in costs.chunks(0..prefix.len()) {
+            let (position, tokens) = (chunk.start, &prefix[chunk]);
+            kept.step(Rows {
+                tokens,
+                position,
+                fork_of: None,
+                due_in: ROOM_WAIT,
+                wants_all: false,
+            })
+            .await?;
+        }
+        Some(kept)
+    }
+
+    /// For ever, tells each auditor which caches to keep, and learns how fast it is.
+    pub(super) async fn keep_calling_rolls(&self) {
+        let keep_calling = async |seat| {
+            loop {
+                let began = Instant::now();
+                self.call_roll(seat).await;
+                sleep_until(began + ROLL_EVERY).await;
+            }
+        };
+        join_all((0..self.auditors.held().len()).map(keep_calling)).await;
+    }
+
+    async fn call_roll(&self, seat: usize) {
+        let call = {
+            let Wanted { numbers, next } = &*self.wanted.lock();
+            RollCall {
+                wanted: numbers.iter().copied().collect(),
+                next: *next,
+                is_busy: !self.tokens.is_idle(),
+            }
+        };
+        let sent = Instant::now();
+        let Some(Roll { lost, speed }) = self.auditors.call_roll(seat, call, ROLL_TIMEOUT).await
+        else {
+            self.known.lock()[seat].absences += 1;
+            return;
+        };
+        lost.iter().for_each(|number| _ = self.wanted.lock().numbers.remove(number));
+        let before = self.known.lock()[seat].speed;
+        let trip_s =
+            before.map_or(f64::MAX, |it| TRIP_GROWTH * it.1).min(sent.elapsed().as_secs_f64());
+        self.known.lock()[seat].speed = Some((speed, trip_s));
+
+        let ready = self.ready();
+        let is_slowest = ready.iter().all(|it| it.1.slowness <= speed.slowness);
+        if is_slowest && before.is_none_or(|it| it.0 != speed) {
+            self.prompts.note_probe(speed.slowness);
+            self.tokens.note_probe(speed.slowness);
+        }
+        let at_once = ready.iter().map(|it| it.1.tokens_at_once).min();
+        self.tokens.set_at_once(at_once.unwrap_or(0).max(PROMPTS_AT_ONCE));
+    }
+
+    /// The stages, speed and round trip of each auditor that is ready.
+    fn ready(&self) -> Vec<(StageSet, Speed, f64)> {
+        let all = self.auditors.held().into_iter().zip(self.known.lock().clone());
+        let ready = all.filter(|(held, _)| !held.is_empty());
+        ready.filter_map(|(held, known)| known.speed.map(|it| (held, it.0, it.1))).collect()
+    }
+
+    /// Auditors for all stages. Each `turn` begins its search at another.
+    fn legs(&self, turn: usize) -> Option<Vec<Leg>> {
+        let (held, mut legs, mut start) = (self.auditors.held(), Vec::new(), 0);
+        while start < self.stages {
+            let round = (0..held.len()).map(|step| (turn % held.len() + step) % held.len());
+            let leg =
+                round.map(|seat| (seat, held[seat].run_from(start))).find(|it| !it.1.is_empty())?;
+            start = leg.1.end;
+            legs.push(leg);
+        }
+        Some(legs)
+    }
+
+    fn absences(&self, legs: &[Leg]) -> Vec<u64> {
+        let known = self.known.lock();
+        legs.iter().map(|(seat, _)| known[*seat].absences).collect()
+    }
+
+    fn take_seat(&self, taken: Taken) -> u64 {
+        let mut seats = self.seats.lock();
+        let number = seats.last_key_value().map_or(0, |(last, _)| last + 1);
+        seats.insert(number, Taken { booked: taken.booked.max(self.room / ANSWERS_MAX), ..taken });
+        number
+    }
+}

@@ -1,0 +1,152 @@
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::FutureExt;
+use hearthmesh_audit::Calibrated;
+use hearthmesh_model::Model;
+use hearthmesh_protocol::displaced::StepInput;
+
+use super::*;
+
+/// An auditor whose stages change nothing.
+pub struct Echo {
+    model: Model,
+    pub is_dead: AtomicBool,
+    pub step_time: Mutex<Duration>,
+    steps: Mutex<Vec<AnswerStep>>,
+}
+
+#[async_trait]
+impl Stages for Echo {
+    fn held(&self) -> Vec<StageSet> {
+        vec![if self.is_dead.load(Relaxed) { StageSet::NONE } else { StageSet::first(2) }]
+    }
+
+    async fn step(&self, _: usize, step: AnswerStep, _: Duration) -> Option<Tensor> {
+        self.steps.lock().push(step.clone());
+        let time = *self.step_time.lock();
+        if !time.is_zero() {
+            tokio::time::sleep(time).await;
+        }
+        let StepInput::Tokens(tokens) = step.input else { return None };
+        self.model.language().filter(|_| !self.is_dead.load(Relaxed)).map(|it| it.input(&tokens))
+    }
+
+    async fn call_roll(&self, _: usize, _: RollCall, _: Duration) -> Option<Roll> {
+        let speed = Speed { row: 1e-4, lone_row: 1e-3, slowness: 1.0, ..Speed::default() };
+        (!self.is_dead.load(Relaxed)).then(|| Roll { lost: Vec::new(), speed })
+    }
+}
+
+/// A reference of the tiny model, on an [`Echo`].
+pub fn open(context: usize, share: f64) -> (Arc<Reference>, Arc<Echo>) {
+    let (is_dead, step_time, steps) = Default::default();
+    let echo = Arc::new(Echo { model: Model::tiny(2), is_dead, step_time, steps });
+    let reference = Reference::new(echo.clone(), echo.model.language().unwrap(), context, share);
+    reference.call_roll(0).now_or_never().unwrap();
+    (reference, echo)
+}
+
+pub fn seat(reference: &Arc<Reference>, user: u64, rows: usize) -> Seat {
+    Seat::new(reference, reference.enter(user), rows, None)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_whose_every_answer_is_displaced_is_refused_while_others_are_let_in() {
+    for rows in [1, 1 << 30] {
+        let ((reference, _), mut seats) = (open(rows, 1.0), vec![]);
+        while reference.admit(1, Duration::ZERO).await.is_ok() {
+            seats.push(seat(&reference, 1, rows));
+        }
+        assert!((2..=ANSWERS_MAX / 2 + 1).contains(&seats.len()), "{}", seats.len());
+        assert_eq!(reference.admit(2, Duration::ZERO).now_or_never(), Some(Ok(())));
+        let (admitted, ()) =
+            tokio::join!(reference.admit(1, Duration::ZERO), async { seats.clear() });
+        assert_eq!(admitted, Ok(()));
+        assert!(reference.seats.lock().is_empty() && reference.wanted.lock().numbers.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn users_who_fill_the_room_together_shut_nobody_else_out() {
+    let (context, mut seats) = (1 << 30, vec![]);
+    let (reference, _) = open(context, 1.0);
+    for user in 1..100 {
+        for rows in [context / 100, context - 1].into_iter().cycle() {
+            if reference.admit(user, Duration::ZERO).await.is_err() {
+                break;
+            }
+            seats.push(seat(&reference, user, rows));
+        }
+        let admitted = || reference.admit(0, Duration::ZERO).now_or_never();
+        assert_eq!(admitted(), Some(Ok(())), "after {user} users");
+        let mut own = seat(&reference, 0, context / 4);
+        assert_eq!(admitted(), Some(Ok(())), "after {user} users");
+        assert_eq!(own.begin(&[5], 0, false).await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_turn_sends_only_the_rows_that_its_auditor_is_not_known_to_have() {
+    let (reference, echo) = open(400, 1.0);
+    for (computed, wanted) in [(150, 150), (190, 150), (149, 149)] {
+        let mut earlier = seat(&reference, 1, 400);
+        earlier.begin(&vec![5; computed], 0, false).await.unwrap();
+        *echo.step_time.lock() = Duration::from_secs(1);
+        assert!(earlier.go_on(7).now_or_never().is_none());
+        let mut later =
+            Seat::new(&reference, reference.enter(1), 400, Some(Earlier::Turn(earlier.keep())));
+        let last = echo.steps.lock().drain(..).next_back().unwrap();
+        later.begin(&[5; 200], 150, false).await.unwrap();
+        let first = echo.steps.lock().remove(0);
+        assert_eq!((first.answer, first.position), (last.answer, wanted));
+        assert!(first.sequence > last.sequence);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn caches_at_an_auditor_that_has_been_away_are_lost_and_without_one_there_are_no_costs() {
+    let (reference, echo) = open(400, 1.0);
+    let prefix = reference.compute(1, &[5; 128]).await.unwrap();
+    assert!(!prefix.is_lost() && reference.costs().is_some());
+    echo.is_dead.store(true, Relaxed);
+    reference.call_roll(0).await;
+    assert!(reference.costs().is_none());
+    echo.is_dead.store(false, Relaxed);
+    assert!(prefix.is_lost() && reference.costs().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_the_number_of_displaced_answers_nor_their_time_moves_a_pace_even_for_a_moment() {
+    let mut runs = Vec::new();
+    for displaced in [0, 1, 40] {
+        let (reference, echo) = open(4096, 0.02);
+        *echo.step_time.lock() = Duration::from_millis(300);
+        let places = Vec::from_iter((0..40).map(|user| reference.enter(user)));
+        let answer = async |places: &Places| {
+            let mut seat = Seat::new(&reference, places.clone(), 310, None);
+            seat.begin(&[5; 100], 0, false).await.and(seat.go_on(5).await).unwrap();
+        };
+        let read = async {
+            let mut readings = Vec::new();
+            for _ in 0..30 {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                reference.call_roll(0).await;
+                let clocks = [&places[0].prompt, &places[0].tokens];
+                readings.extend(clocks.map(|it| (1e6 * (it.now() - it.began)).round()));
+            }
+            readings
+        };
+        runs.push(tokio::join!(join_all(places[..displaced].iter().map(answer)), read).1);
+    }
+    assert!(runs.iter().all(|it| *it == runs[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_users_many_answers_are_due_after_anothers_one() {
+    let (reference, echo) = open(4096, 1.0);
+    let mut seats =
+        Vec::from_iter([1; 16].into_iter().chain([2]).map(|user| seat(&reference, user, 48)));
+    join_all(seats.iter_mut().map(|seat| seat.begin(&[5; 48], 0, false))).await;
+    let steps = echo.steps.lock();
+    assert!(steps.len() == 17 && steps[..16].iter().all(|it| it.due_in > 4 * steps[16].due_in));
+}

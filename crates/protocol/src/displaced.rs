@@ -1,0 +1,77 @@
+//! What a gateway asks of an auditor for the answers whose place a canary took.
+//!
+//! A gateway numbers its answers upwards from a random start, and a later turn keeps its conversation's number.
+
+use std::{ops::Range, time::Duration};
+
+use hearthmesh_model::Tensor;
+use serde::{Deserialize, Serialize};
+
+/// Some rows of one answer, for some adjacent stages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnswerStep {
+    /// Whose rows they are.
+    pub answer: u64,
+    /// Grows with each of its steps, so that one which was given up cannot follow a later one.
+    pub sequence: u64,
+    /// Stands for its user.
+    pub user: u64,
+    /// The answer whose first `position` rows it begins with, if this is its first step.
+    pub fork_of: Option<u64>,
+    /// That of the first row. Any later ones are forgotten.
+    pub position: usize,
+    /// Counted from 0.
+    pub stages: Range<usize>,
+    /// What the first of those takes.
+    pub input: StepInput,
+    /// When the output is needed. That only sets the order.
+    pub due_in: Duration,
+    /// Otherwise only the last row of the output is sent.
+    pub wants_all_rows: bool,
+}
+
+/// The rows of an [`AnswerStep`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StepInput {
+    /// For the first stage.
+    Tokens(Vec<u32>),
+    /// For any other.
+    Rows(Tensor),
+}
+
+/// The answers whose caches a gateway still needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RollCall {
+    /// Their numbers.
+    pub wanted: Vec<u64>,
+    /// The number of its next answer, whose first step may overtake this.
+    pub next: u64,
+    /// Whether it has sessions, displaced or not. An auditor that no gateway needs does not time itself.
+    pub is_busy: bool,
+}
+
+/// The reply to a [`RollCall`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Roll {
+    /// Those of the wanted answers whose caches had to give way.
+    pub lost: Vec<u64>,
+    /// How fast this auditor is.
+    pub speed: Speed,
+}
+
+/// The seconds that one stage takes an auditor at best, on average.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Speed {
+    /// For each row of many.
+    pub row: f64,
+    /// For one row alone.
+    pub lone_row: f64,
+    /// For a row's attention to each earlier one, at the speed of products with weights.
+    pub attention: f64,
+    /// For a probe.
+    pub probe: f64,
+    /// How many times its best the last probe took.
+    pub slowness: f64,
+    /// How many answers it can give a token in the time that one alone takes.
+    pub tokens_at_once: usize,
+}
