@@ -54,6 +54,7 @@ def test_an_answer_is_the_same_if_its_auditor_fails_in_the_middle(pool: Pool, ho
 
     eventually(lambda: not is_up(pool.gateways[0], "auditing"), "the loss is noticed")
     assert "served_by" not in complete(pool.gateways[0], prompt=tokens(9))["hearthmesh"]
+    pool.kill("auditor:0")
     pool.restart("auditor:0")
     await_canaries(pool)
     assert pool.ledger() == []

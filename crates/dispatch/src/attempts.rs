@@ -12,6 +12,8 @@ pub struct Payload {
     pub rows: u32,
     /// A canary has taken the place of its user's input.
     pub canary: bool,
+    /// The coin picked it in a burst, when no canary could take its place.
+    pub is_drawn: bool,
     /// Every hop is to be in `exact`.
     pub exact: bool,
     /// Its user reads the tokens as they come.

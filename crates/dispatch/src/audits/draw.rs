@@ -54,7 +54,7 @@ impl Draw {
         let undrawn = if attempt.is_whole() { Cause::Quarantine } else { Cause::Unfinished };
         let (cause, hops) = match attempt.departure.payload.canary {
             true => (Cause::Injected, ran),
-            _ if is_drawn => (Cause::Drawn, ran),
+            _ if is_drawn || attempt.departure.payload.is_drawn => (Cause::Drawn, ran),
             _ if !is_finite || attempt.departure.is_early && attempt.audited => (undrawn, ran),
             _ if !quarantined.is_empty() => (undrawn, alone),
             _ if !alone.is_empty() => (Cause::Drawn, alone),

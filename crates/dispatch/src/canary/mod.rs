@@ -1,7 +1,7 @@
 //! Canaries: which sessions they take the place of, and what is in them. See `docs/canaries.md`.
 //!
 //! A secret [`Coin`] picks a user's session, and a made-up prompt of the same length is sent in its
-//! place: words from [`Prompts`], or [`rows`] on the stand-in. The gateway computes the user's answer.
+//! place: words from [`Prompts`], or [`rows`] on the stand-in. Trusted nodes compute the user's answer.
 //!
 //! Invariant: the coin sees nothing of a session, so volunteers see the real traffic's sizes and times.
 
@@ -15,6 +15,15 @@ pub const SHARE: f64 = 0.02;
 /// A conversation begins anew after so many turns on one cache. A user can see which of its answers
 /// were displaced, and could otherwise have the gateway compute all that it asks.
 pub const TURNS_MAX: u32 = 16;
+
+/// What becomes of a prompt that comes with more others than auditors could displace at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bursts {
+    /// Its first token waits as long as a displaced one's would.
+    Wait,
+    /// It keeps no floor. If the coin picks it, it goes as itself and is certain to be drawn.
+    Draw,
+}
 
 /// One gateway's. It holds a secret, and so is not `Debug`.
 pub struct Coin {

@@ -13,6 +13,7 @@ use hearthmesh_protocol::{
 pub const REAL: Payload = Payload {
     rows: 1,
     canary: false,
+    is_drawn: false,
     exact: false,
     streams: false,
     user: None,

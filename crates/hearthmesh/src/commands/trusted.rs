@@ -22,6 +22,12 @@ pub struct GatewayArgs {
     /// The share of requests whose place a canary takes. With 0, sessions keep no pace
     #[arg(long, env = "HEARTHMESH_CANARY_SHARE", default_value_t = gateway::CANARY_SHARE)]
     canary_share: f64,
+    /// In a burst of prompts send no canary, and audit the request that it would have displaced
+    // First tokens then wait for no floor in a burst. Off, since volunteers can tell that a burst has no
+    // canaries, which breaks promise 5. Which requests are checked stays as secret, so turn it on if only that
+    // matters to you. See journal/auditors-compute-displaced-answers.md.
+    #[arg(long, env = "HEARTHMESH_DRAW_IN_BURSTS", value_parser = clap::builder::BoolishValueParser::new())]
+    draw_in_bursts: bool,
     /// Sentences for a language model's canaries, as docs/canaries.md describes [default: built in]
     // Keeps the first stage from knowing canaries by the built-in words, which are public; the gain
     // was not measured. Off, since the operator has to write it. Give one if the first stage may
@@ -52,7 +58,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     // A user who comes while the weights are being read, from a disk that may hang, waits for that.
     let (node, port) = args.node.load_after(Role::Gateway, http::reserve)?;
     args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
-    // Without canaries it keeps none of them until it has a hit to confirm, and stops if it then cannot read that one.
+    // It keeps none of them until it has a hit to confirm, and stops if it then cannot read that one.
     if let Some(language) = node.model.language() {
         let each = language.manifest().stages.iter().try_for_each(|it| language.file(it).map(drop));
         each.context("a gateway needs the file of each stage; copy the pool's again")?;
@@ -62,6 +68,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
     };
     Template::run_all_with(gateway::language::run_template);
+    let bursts = if args.draw_in_bursts { gateway::Bursts::Draw } else { gateway::Bursts::Wait };
     let corpus = args.canary_corpus.as_ref().map(read).transpose()?;
     let shared_prefixes: Vec<_> = args.shared_prefix.iter().map(read).collect::<Result<_>>()?;
     let can_share = node.model.is_converted() && node.pool.verification;
@@ -75,7 +82,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         gateway::run(
             (node, port),
             Duration::from_secs(args.retention_s),
-            (args.canary_share, corpus),
+            (args.canary_share, bursts, corpus),
             args.guess_above_ms.map(Duration::from_millis),
             shared_prefixes,
         ),

@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use hearthmesh_dispatch::canary::BUILT_IN_CORPUS;
-pub use hearthmesh_dispatch::canary::SHARE as CANARY_SHARE;
+pub use hearthmesh_dispatch::canary::{Bursts, SHARE as CANARY_SHARE};
 use hearthmesh_protocol::Peer;
 use hearthmesh_transport::{Config, Endpoint};
 
@@ -32,7 +32,7 @@ use crate::{Trusted, date_ms, http};
 pub async fn run(
     (node, port): (Trusted, std::net::TcpListener),
     retention: Duration,
-    (canary_share, corpus): (f64, Option<String>),
+    (canary_share, bursts, corpus): (f64, Bursts, Option<String>),
     guess_above: Option<Duration>,
     shared_prefixes: Vec<String>,
 ) -> Result<()> {
@@ -64,7 +64,7 @@ pub async fn run(
         (index, incarnation),
         endpoint,
         book.clone(),
-        (canary_share, completions.clone()),
+        (canary_share, bursts, completions.clone()),
     )?;
     let api = api::Api::new(&node, gateway.clone(), book.clone());
     let peers = api.peers.clone();

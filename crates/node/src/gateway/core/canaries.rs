@@ -20,7 +20,7 @@ use anyhow::{Context, Result};
 use async_trait::async_trait;
 use hearthmesh_dispatch::{
     Payload, SessionError,
-    canary::{self, Coin},
+    canary::{self, Bursts, Coin},
 };
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -50,6 +50,7 @@ use crate::gateway::{
 pub(super) struct Canaries {
     core: Arc<Core>,
     coin: Mutex<Coin>,
+    bursts: Bursts,
     /// A pool with canaries has one of these two.
     reference: Option<Arc<Reference>>,
     stand_in: Option<StandIn>,
@@ -77,7 +78,7 @@ impl Canaries {
     /// They take the place of this `share` of sessions. Blocks.
     pub(super) fn new(
         core: Arc<Core>,
-        share: f64,
+        (share, bursts): (f64, Bursts),
         language: Option<Arc<Completions>>,
     ) -> Result<Self> {
         let (model, pool) = (&core.node.model, &core.node.pool);
@@ -95,7 +96,7 @@ impl Canaries {
             ShortPrompts::open(&core.node.data_dir, core.index, pool.gateways.len())?;
         let (coin, short_prompts) =
             (Coin::new(rand::random(), share).into(), Arc::new(short_prompts.into()));
-        Ok(Self { core, coin, reference, stand_in, language, short_prompts })
+        Ok(Self { core, coin, bursts, reference, stand_in, language, short_prompts })
     }
 
     /// Never returns, in a pool that has a pace.
@@ -139,6 +140,13 @@ impl Canaries {
             request.earlier = earlier.filter(|(it, _)| it.made_up.is_none());
             return carry(&self.core, request, answer).await;
         };
+        if self.bursts == Bursts::Draw
+            && reference.prompts.crowding(user) > 1.0
+            && self.core.turns.lock().find(owner, tokens).is_none()
+        {
+            request.payload.is_drawn = self.coin.lock().toss(None);
+            return carry(&self.core, request, answer).await;
+        }
         let (draft, payload, scores_prompt) =
             (request.draft, request.payload, answer.scores_prompt());
         let new_rows = |reused: usize| if scores_prompt { 0 } else { reused }..tokens.len();

@@ -37,7 +37,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError};
+use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError, canary::Bursts};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Digest, Member, PublicKey, Roster, RosterUpdate, Standing, decode, encode,
@@ -95,7 +95,7 @@ impl Gateway {
         (index, incarnation): (u16, u64),
         endpoint: Endpoint,
         book: Arc<AnswerBook>,
-        (canary_share, completions): (f64, Option<Arc<Completions>>),
+        (canary_share, bursts, completions): (f64, Bursts, Option<Arc<Completions>>),
     ) -> Result<Arc<Self>> {
         // A pin of format 1 may hold some that are nowhere else.
         node.keyring.revocations.extend(&book.pin.at_start.revocations);
@@ -104,7 +104,7 @@ impl Gateway {
         let gateway = Arc::new(Self {
             ledger: Ledger::new(core.clone(), &endpoint),
             prefixes: Prefixes::new(core.clone(), completions.clone()),
-            canaries: Canaries::new(core.clone(), canary_share, completions)?,
+            canaries: Canaries::new(core.clone(), (canary_share, bursts), completions)?,
             moves: Moves::new(core.clone(), &endpoint, canary_share),
             recent: Mutex::default(),
             gateways: Client::all(&endpoint, &core.node, Role::Gateway),
