@@ -18,6 +18,7 @@
 //!   serve, or who has to serve in `exact`, it is closed at once.
 //! - No route holds a session for long at a small part of the pool's pace, even if no one step is late.
 //!   One with a leaver does, for as long as no other has room.
+//! - No hedge takes the place of the attempt that has most of a prompt back.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
@@ -32,7 +33,7 @@ use crate::{
     uplink::RouteUplinks,
 };
 
-/// Attempts in a row that may fail to get a token to the user.
+/// Attempts in a row that may fail to get a token to the user, or more of a prompt back than any before.
 const ATTEMPTS_MAX: usize = 12;
 /// Attempts in all, and one more for every so many tokens. Each is a hop begun, so a volunteer that
 /// could fail any number would hide its hits among them.
@@ -131,7 +132,9 @@ pub struct Session {
     released: u32,
     /// Those that are not over.
     attempts: Vec<Attempt>,
-    /// Attempts begun since a token was last released.
+    /// The most rows that any attempt has had back.
+    furthest_rows: u32,
+    /// Attempts begun since a token was last released, or the prompt last got further.
     tries: usize,
     tries_in_all: u32,
     /// Attempts found late since a token was last picked.
@@ -187,6 +190,12 @@ struct Attempt {
 }
 
 impl Attempt {
+    /// How far it is into its prompt, if some of that has come back and the rest still may.
+    fn progress(&self) -> Option<u32> {
+        let is_under_way = !self.has_given && self.phase != Phase::Stranded;
+        (is_under_way && self.back_rows > self.departure.reused).then_some(self.back_rows)
+    }
+
     fn is_exact(&self) -> bool {
         self.departure.exact == StageSet::first(self.departure.route.len())
     }
@@ -229,6 +238,7 @@ impl Session {
             picked: 0,
             released: 0,
             attempts: Vec::new(),
+            furthest_rows: 0,
             tries: 0,
             tries_in_all: 0,
             hedges: 0,
@@ -592,6 +602,10 @@ impl Session {
         }
         (attempt.back_rows, attempt.since_ms, self.moved_ms) =
             (back_rows, self.now_ms, self.now_ms);
+        if (self.furthest_rows + 1..self.payload.rows).contains(&back_rows) {
+            self.tries = self.tries.min(1);
+        }
+        self.furthest_rows = self.furthest_rows.max(back_rows);
         attempt.is_spared = false;
         if attempt.phase != Phase::Stranded {
             attempt.phase = Phase::Out;
@@ -669,10 +683,14 @@ impl Session {
         self.close(dispatcher, at, ending);
     }
 
-    fn close_all_but(&mut self, dispatcher: &mut Dispatcher, newest: usize) {
+    /// Of the open attempts, so many are `kept`: the one that is furthest into the prompt, and the newest.
+    fn close_all_but(&mut self, dispatcher: &mut Dispatcher, kept: usize) {
         let attempts = &self.attempts;
         let open = (0..attempts.len()).rev().filter(|at| attempts[*at].phase.is_open());
-        for at in open.skip(newest).collect::<Vec<_>>() {
+        let mut open = Vec::from_iter(open);
+        let furthest = open.iter().copied().max_by_key(|at| (attempts[*at].progress(), *at));
+        open.sort_by_key(|at| Some(*at) != furthest);
+        for at in open.into_iter().skip(kept) {
             self.close(dispatcher, at, Ending::BrokenOff);
         }
     }

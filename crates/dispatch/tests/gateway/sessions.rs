@@ -1,5 +1,6 @@
 //! Sessions of many steps, through routes that fail, stall and fall under suspicion.
 
+mod long_prompts;
 mod uplinks;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -1,0 +1,44 @@
+//! A prompt of many chunks has as many chances to be late, and must not fail for that.
+
+use super::*;
+
+/// Lets time pass until so many `more` attempts have begun, or for 20 s.
+fn wait_for_hedges(pool: &mut Pool, user: &mut User, more: usize) {
+    let (wanted, until_ms) = (user.attempts.len() + more, pool.now_ms + 20_000);
+    while user.attempts.len() < wanted && pool.now_ms < until_ms {
+        pool.now_ms = user.session.next_alarm_ms().unwrap().min(until_ms);
+        pool.sync_all();
+        user.tell(pool, Event::Tick);
+    }
+}
+
+#[test]
+fn hedges_never_push_out_the_attempt_that_has_most_of_a_prompt_back() {
+    let mut pool = quick_pool(4);
+    let mut user = User::new(&mut pool, 1_000, 2);
+    let first = user.current();
+    user.steps(&mut pool, 7);
+    wait_for_hedges(&mut pool, &mut user, 3);
+    assert_eq!((user.attempts.len(), user.open().count()), (4, 3));
+    assert!(!user.attempts[&first].is_closed);
+    (0..2).for_each(|_| user.bring_back(&mut pool, first));
+    assert_eq!(user.result, Some(Ok(())));
+}
+
+#[test]
+fn a_prompt_is_tried_again_for_as_long_as_each_attempt_gets_further() {
+    for gets_further in [true, false] {
+        let mut pool = quick_pool(4);
+        let mut user = User::new(&mut pool, 4_000, 2);
+        for attempt in 1..=20 {
+            if user.result.is_none() {
+                user.steps(&mut pool, if gets_further { attempt } else { 1 });
+                user.tell(&mut pool, Event::Failed(user.current(), None));
+            }
+        }
+        while user.result.is_none() {
+            user.steps(&mut pool, 1);
+        }
+        assert_eq!(user.result, Some(gets_further.then_some(()).ok_or(SessionError::Failed)));
+    }
+}
