@@ -1,4 +1,4 @@
-// One volunteer: its standing and uptime for anyone, and its work and drift for an operator.
+// One volunteer: its standing, uptime and what it has given for anyone, and its work and drift for an operator.
 import { banner, card, h, note, number, p, tile, trouble, update } from "./dom.js";
 import { call, pool, repeat, stageOf, stateOf, tokenOf, verdictOn, watch } from "./gateway.js";
 import { plot } from "./plot.js";
@@ -30,6 +30,9 @@ function tiles(known, state, work) {
   return [
     tile(`Stage ${stageOf(known.name)}`, `its kind of rounding is ${known.class}`),
     state !== "unknown" && (known.online ? tile(duration(known.uptime_s), "uptime") : tile("–", "not connected")),
+    known.tokens !== undefined && tile(number(known.requests), "requests over its life, by its own count"),
+    known.tokens !== undefined && tile(number(known.tokens), "tokens over its life"),
+    known.tokens !== undefined && tile(duration(known.hours * 3600), "given over its life"),
     work && tile(number(work.hops), "requests worked on"),
     work && tile(number(work.clean_hops), "recomputed, and passed"),
     work && tile(number(work.hits), "recomputed, and failed", work.hits ? "bad" : ""),

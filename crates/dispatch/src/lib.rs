@@ -11,6 +11,7 @@ mod holdings;
 mod log;
 mod outbox;
 mod pace;
+pub mod placement;
 mod probes;
 mod recent;
 mod routing;

@@ -11,8 +11,8 @@
 
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Attachment, Audit, Batch, BatchId, Cause, Finding, Hops, Identity, Name, Outcome, PublicKey,
-    Reading, Report, Roster, RosterUpdate, Stage, VolunteerId,
+    Attachment, Audit, Batch, BatchId, Cause, Finding, Hops, Identity, Name, Orders, Outcome,
+    PublicKey, Reading, Report, Roster, RosterUpdate, Stage, VolunteerId, placed::PROBATION_HOPS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -160,7 +160,12 @@ impl Judge {
         self.act_on_signs();
         self.give_places();
         self.publish_stops(&mut verdicts);
-        self.records.close(|id, orders| self.membership.set_orders(id, orders));
+        self.records.close(|id, orders, clean_hops| {
+            let is_on_probation = clean_hops < PROBATION_HOPS
+                && self.membership.terms(id).is_some_and(|it| it.is_shared());
+            let drawn = orders.drawn || is_on_probation;
+            self.membership.set_orders(id, Orders { drawn, ..orders });
+        });
         verdicts
     }
 

@@ -93,11 +93,11 @@ impl Records {
         self.open.iter().filter_map(|id| Some((*id, self.get(*id)?)))
     }
 
-    /// Ends a batch, with the orders of everyone whose orders it may have changed.
-    pub fn close(&mut self, mut give_orders: impl FnMut(VolunteerId, Orders)) {
+    /// Ends a batch, with the orders of everyone whose orders it may have changed, and their clean hops.
+    pub fn close(&mut self, mut give_orders: impl FnMut(VolunteerId, Orders, u64)) {
         self.open.retain(|id| {
             self.by_id[id.0 as usize].as_ref().is_some_and(|record| {
-                give_orders(*id, record.orders());
+                give_orders(*id, record.orders(), record.clean_hops);
                 record.quarantine.has_term() || record.signs.notable().next().is_some()
             })
         });

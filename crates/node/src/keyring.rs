@@ -234,12 +234,13 @@ impl Keyring {
     /// Whether the holder of `key` may use `invitation`.
     pub fn admit(&self, invitation: &Invitation, key: Option<PublicKey>) -> Result<Terms, Refusal> {
         let (pool, register) = (self.pool(), self.register());
+        // A withdrawn link is closed to newcomers, though the ledger has yet to hear of that.
+        let unused = invitation.terms.link_use().filter(|it| register.admit_use(*it) == Ok(false));
+        let link = unused.map(|it| Serial::Invitation(it.link.terms().serial));
+        let is_revoked =
+            invitation.terms.serials().chain(link).any(|it| self.revocations.contains(it));
         match register.admit(&pool, (invitation, key), self.date_ms()) {
-            Ok(_) | Err(Refusal::Expired)
-                if self.revocations.contains(Serial::Invitation(invitation.terms.serial)) =>
-            {
-                Err(Refusal::Revoked)
-            }
+            Ok(_) | Err(Refusal::Expired) if is_revoked => Err(Refusal::Revoked),
             // Until it has heard from the ledger, it cannot tell a member's old invitation from a bad one.
             Err(Refusal::Expired) if register.version == 0 => Ok(invitation.terms),
             Err(_) if register.version == 0 && pool.edition > 1 => Err(Refusal::NotYet),

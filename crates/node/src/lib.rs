@@ -6,6 +6,7 @@ mod date;
 pub mod disk;
 pub mod gateway;
 pub mod http;
+pub mod joining;
 mod keeper;
 mod keyring;
 pub mod operator;

@@ -19,10 +19,12 @@ impl Register {
             Err(Refusal::ForeignInvitation)
         } else if self.revoked.contains_key(&Serial::Invitation(terms.serial)) {
             Err(Refusal::Revoked)
-        } else if binding.is_some() {
-            is_own.then_some(terms).ok_or(Refusal::SpentInvitation)
+        } else if binding.is_some() && !is_own {
+            Err(Refusal::SpentInvitation)
         } else {
-            (date_ms / 1000 < invitation.expires_s).then_some(terms).ok_or(Refusal::Expired)
+            let is_use_bound = terms.link_use().map_or(Ok(false), |it| self.admit_use(it))?;
+            let is_in_time = is_own || is_use_bound || date_ms / 1000 < invitation.expires_s;
+            is_in_time.then_some(terms).ok_or(Refusal::Expired)
         }
     }
 }

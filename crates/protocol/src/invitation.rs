@@ -59,13 +59,18 @@ impl Invitation {
         Self { signature: issuer.sign(&blank.digest()), ..blank }
     }
 
+    /// A link's invitation, filled in with the `terms` of one of its uses.
+    pub fn with_terms(self, terms: Terms) -> Self {
+        Self { terms, ..self }
+    }
+
     /// Whether the present issuer of `pool` signed it.
     pub fn is_from(&self, pool: &Pool) -> bool {
         self.root == pool.root && pool.issuer.verify(&self.digest(), &self.signature).is_ok()
     }
 
     fn digest(&self) -> [u8; 32] {
-        digest_of("hearthmesh invitation", &(self.root, self.terms, self.expires_s))
+        digest_of("hearthmesh invitation", &(self.root, self.terms.as_signed(), self.expires_s))
     }
 }
 
@@ -95,7 +100,8 @@ impl FromStr for Invitation {
     type Err = Garbled;
 
     fn from_str(text: &str) -> Result<Self, Garbled> {
-        read_word(text)
+        // A whole link will do too.
+        read_word(text.rsplit_once('#').map_or(text, |(_, word)| word))
     }
 }
 

@@ -15,6 +15,7 @@ mod invitation;
 mod legend;
 pub mod message;
 mod names;
+pub mod placed;
 mod pool;
 mod prefix;
 mod register;

@@ -204,6 +204,9 @@ pub enum Refusal {
         "the invitation was used with two keys, so it is good for neither, which is no blame; ask the operator for a new one"
     )]
     Contested,
+    /// Its uses are taken, or too many of its machines were flagged.
+    #[error("this link is used up or closed; ask the operator for a new one")]
+    LinkClosed,
 }
 
 /// A step that has come back.

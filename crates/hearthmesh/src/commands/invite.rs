@@ -1,15 +1,25 @@
-//! `hearthmesh invite`: leave for one volunteer to join.
+//! `hearthmesh invite`: leave for one volunteer to join, or for several by one link.
 
-use anyhow::{Context, Result, ensure};
-use hearthmesh_protocol::{Invitation, Name, Serial, Stage};
+use anyhow::{Result, ensure};
+use hearthmesh_node::operator::Issuer;
+use hearthmesh_protocol::{
+    Invitation, Name, Serial, Stage, Terms,
+    placed::{FLAGS_TO_CLOSE, JoinLink, LinkTerms, PROBATION_HOPS, USES_MAX},
+};
 
 use super::{Outcome, token::expiry_s};
 use crate::settings::OperatorArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The stage to serve, counted from 1; the dashboard shows which are short
-    #[arg(long, required_unless_present = "back", conflicts_with = "back")]
+    /// Make one link that so many machines can use. It cannot tell people apart, so a cheater can come back by it
+    // Spares the operator a private message for each volunteer. Off, since a flagged cheater can take another of
+    // its uses. Turn it on to recruit strangers. See journal/one-link.md.
+    #[arg(long, default_value_t = 1, value_name = "N", conflicts_with_all = ["stage", "back"])]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(USES_MAX)))]
+    uses: u16,
+    /// The stage to serve, counted from 1 [default: wherever the pool needs the machine]
+    #[arg(long, conflicts_with = "back")]
     stage: Option<Stage>,
     /// Invites back, in `exact` only, a volunteer that was flagged on drift alone, such as s3-0. It needs a new
     /// key and gets a new name, and the ledger links the two
@@ -27,20 +37,50 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let (pool, issuer) = args.operator.load()?;
-    let stage = args.stage.or(args.back.map(|name| name.stage)).context("name a stage")?;
-    ensure!(stage.position() < pool.stages, "this pool has {} stages", pool.stages);
+    let stage = args.stage.or(args.back.map(|name| name.stage));
     let expires_s = expiry_s(args.days)?;
-    let terms = issuer.next_terms(stage, args.back.map(|name| name.index))?;
+    let (terms, words) = match (stage, args.uses) {
+        (Some(stage), _) => {
+            ensure!(stage.position() < pool.stages, "this pool has {} stages", pool.stages);
+            (issuer.next_terms(stage, args.back.map(|name| name.index))?, format!("stage {stage}"))
+        }
+        (None, 1) => (new_link(&issuer, 1)?, "any stage".into()),
+        (None, uses) => (new_link(&issuer, uses)?, format!("{uses} uses")),
+    };
     let serial = terms.serial;
-    issuer.note(
-        Serial::Invitation(serial),
-        &args.name,
-        format!("stage {stage}"),
-        Some(expires_s),
-    )?;
-    println!("{}", Invitation::issue(&issuer.key, pool.root, terms, expires_s));
-    let url = &pool.gateways[0].url;
-    eprintln!("To use it: hearthmesh volunteer --join {url} --invitation WORD");
-    eprintln!("Good for one machine. To withdraw it: hearthmesh revoke invitation {serial}");
+    issuer.note(Serial::Invitation(serial), &args.name, words, Some(expires_s))?;
+    let invitation = Invitation::issue(&issuer.key, pool.root, terms, expires_s);
+    let url = pool.gateways[0].url.clone();
+    if stage.is_some() {
+        println!("{invitation}");
+        eprintln!("To use it: hearthmesh volunteer --join {url} --invitation WORD");
+    } else {
+        println!("{}", JoinLink { url, invitation });
+        eprintln!("To use it: hearthmesh volunteer --join LINK");
+    }
+    if terms.is_shared() {
+        eprintln!(
+            "Good for {} machines. They serve only in exact, and the first {PROBATION_HOPS} hops of each are all audited.\n\
+             A link cannot tell people apart. It does not stop a flagged cheater from coming back with a new key, \
+             nor one person from taking every use, and so perhaps a whole stage or route, or from reading what \
+             passes through those machines.\n\
+             It takes no more newcomers once {FLAGS_TO_CLOSE} of its machines are flagged. \
+             To close it sooner: hearthmesh revoke invitation {serial}. Either way, those who have joined stay.",
+            args.uses
+        );
+    } else {
+        eprintln!("Good for one machine. To withdraw it: hearthmesh revoke invitation {serial}");
+    }
     Ok(Outcome::Fine)
+}
+
+/// A link's id is short, so it is drawn until no earlier one has it.
+fn new_link(issuer: &Issuer, uses: u16) -> Result<Terms> {
+    let issued = issuer.issued()?;
+    loop {
+        let terms = LinkTerms::new(rand::random(), uses).terms();
+        if issued.iter().all(|it| it.serial != Serial::Invitation(terms.serial)) {
+            return Ok(terms);
+        }
+    }
 }

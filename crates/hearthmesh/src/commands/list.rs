@@ -17,12 +17,18 @@ pub fn run(args: OperatorArgs) -> Result<Outcome> {
                 ("invitation", number, register.as_ref().and_then(|it| it.bound.get(&number)))
             }
         };
+        let uses = register
+            .iter()
+            .filter(|_| kind == "invitation")
+            .flat_map(|it| it.uses_by_serial(number));
+        let names = Vec::from_iter(uses.map(|(_, it)| it.name.to_string()));
         let state = match (&register, binding, expires_s.map(|it| it.checked_sub(date_ms() / 1000)))
         {
             (None, ..) => "unknown".into(),
             (Some(register), ..) if register.revoked.contains_key(&serial) => "revoked".into(),
             (_, Some(binding), _) if binding.is_contested() => "used by two keys".into(),
             (_, Some(binding), _) => format!("used by {}", binding.name),
+            _ if !names.is_empty() => format!("used by {}", names.join(", ")),
             _ if !pool.issuer.to_string().starts_with(&issuer) => "of an old issuer".into(),
             (.., None) => "good".into(),
             (.., Some(None | Some(0))) => "expired".into(),

@@ -10,6 +10,7 @@ mod init;
 mod invite;
 mod keys;
 mod list;
+mod pause;
 mod receipt;
 mod register;
 mod relay;
@@ -33,7 +34,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-use crate::settings::{OperatorArgs, TrustedArgs};
+use crate::settings::{HomeArgs, OperatorArgs, TrustedArgs};
 
 /// What the program is asked to do.
 #[derive(clap::Subcommand)]
@@ -55,6 +56,10 @@ pub enum Command {
     Export(export::Args),
     /// Show the public standing of the volunteer on this machine
     Standing(standing::Args),
+    /// Have the volunteer on this machine leave the pool and free its memory and GPU, until `resume`
+    Pause(HomeArgs),
+    /// Have a paused volunteer serve again
+    Resume(HomeArgs),
 
     // For operators.
     /// Make a new pool's keys, model file and pool file
@@ -133,6 +138,8 @@ impl Command {
             Self::SelfTest(args) => self_test::run(args),
             Self::Export(args) => export::run(args),
             Self::Standing(args) => standing::run(args),
+            Self::Pause(args) => pause::pause(args),
+            Self::Resume(args) => pause::resume(args),
             Self::Init(args) => init::run(args),
             Self::Run(args) => run::run(args),
             Self::Gateway(args) => trusted::gateway(args),

@@ -1,7 +1,8 @@
-//! `hearthmesh standing`: what the pool says in public of the volunteer on this machine.
+//! `hearthmesh standing`: what the pool says in public of the volunteer on this machine, and what it has given.
 
 use anyhow::Result;
 use hearthmesh_protocol::Standing;
+use serde_json::json;
 
 use super::Outcome;
 use crate::settings::HomeArgs;
@@ -10,12 +11,19 @@ use crate::settings::HomeArgs;
 pub struct Args {
     #[command(flatten)]
     home: HomeArgs,
+    /// Print one JSON object, for programs
+    #[arg(long)]
+    json: bool,
 }
 
 pub fn run(args: Args) -> Result<Outcome> {
-    let (name, standing) = args.home.home().standing()?;
+    let home = args.home.home();
+    let ((name, standing), given) = (home.standing()?, home.given());
     let (words, outcome) = match standing {
         Standing::Serving => ("serving", Outcome::Fine),
+        Standing::Away if home.is_paused() => {
+            ("paused; `hearthmesh resume` ends that", Outcome::Fine)
+        }
         Standing::Away => ("away; start it again and it gets work again", Outcome::Fine),
         Standing::Revoked => (
             "revoked by the operator, or for an invitation with two keys, which is no blame",
@@ -23,6 +31,20 @@ pub fn run(args: Args) -> Result<Outcome> {
         ),
         Standing::Flagged => ("flagged; the dashboard shows the evidence", Outcome::Failed),
     };
-    println!("{name} is {words}");
+    let mut all = given.to_json();
+    if args.json {
+        all["name"] = json!(name);
+        all["standing"] = json!(standing);
+        all["paused"] = json!(home.is_paused());
+        println!("{all}");
+    } else {
+        let hours = all["hours"].as_f64().unwrap_or_default();
+        println!("{name} is {words}");
+        // Scripts read the line above as all of its output.
+        eprintln!(
+            "This machine has given {} requests, {} tokens and {hours:.1} hours.",
+            given.requests, given.tokens
+        );
+    }
     Ok(outcome)
 }

@@ -1,12 +1,10 @@
 //! `hearthmesh volunteer`: tests this machine, joins a pool, and serves until it is stopped.
 
 use std::{
-    env, fs,
+    fs,
     net::SocketAddr,
     num::NonZero,
-    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::Command,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -17,10 +15,14 @@ use hearthmesh_engine::{Backend, Checked, References, default_class, open_exact}
 use hearthmesh_model::{Class, Model, Tensor, language::Compute};
 use hearthmesh_node::{
     disk,
+    joining::{Offer, Unplaced, fixed_bytes},
     operator::{read_secret, write_secret},
-    volunteer::{Config, RamFolder, Volunteer, identity},
+    volunteer::{Config, Giving, Placing, RamFolder, Volunteer, identity},
 };
-use hearthmesh_protocol::{Address, Identity, Invitation, Pass, Pool, Stage, message::Refusal};
+use hearthmesh_protocol::{
+    Address, Identity, Invitation, Pass, Pool, Stage, message::Refusal, placed::JoinLink,
+};
+use hearthmesh_system::{spare_memory_bytes, start_afresh};
 use hearthmesh_transport::{Listen, Scope, local_ip_towards};
 use tokio::runtime::Builder;
 
@@ -35,17 +37,20 @@ use crate::{
     settings::{HomeArgs, PoolArgs},
 };
 
-/// What the program takes beside weights, caches and tensors on their way.
-const BASE_BYTES: usize = 64 << 20;
+/// How soon it notices `pause` and `resume`.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Before it tries again after a refusal, in case the gateway that it fetches from has yet to change too.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 const DISK_WAIT_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The word that the operator sent
+    /// The word that the operator sent, unless that was a link
     #[arg(long, env = "HEARTHMESH_INVITATION", hide_env_values = true, value_name = "WORD")]
-    invitation: Invitation,
-    /// Fetch the pool file and the model from this gateway, instead of reading them from disk
-    #[arg(long, env = "HEARTHMESH_JOIN", value_name = "URL")]
+    #[arg(required_unless_present = "join")]
+    invitation: Option<Invitation>,
+    /// The link that the operator sent; or a gateway's URL, to fetch the pool file and the model from
+    #[arg(long, env = "HEARTHMESH_JOIN", hide_env_values = true, value_name = "LINK")]
     join: Option<String>,
     #[command(flatten)]
     pool: PoolArgs,
@@ -99,14 +104,30 @@ pub struct Args {
     compute: ComputeArgs,
 }
 
+/// Why it stops serving.
+enum Ending {
+    /// For good.
+    Exit(Outcome),
+    /// To rest, or to serve another stage or model. Starting afresh gives back all memory, a GPU's too.
+    StartAfresh,
+}
+
 pub fn run(mut args: Args) -> Result<Outcome> {
-    let (home, invitation) = (args.home.home(), args.invitation);
+    let (home, mut invitation) = (args.home.home(), take_invitation(&mut args)?);
     disk::claim(&home.0)?;
-    if !args.hours.are_on() {
-        say!("Resting until its hours begin.");
-        Builder::new_current_thread().enable_time().build()?.block_on(args.hours.until(true));
+    rest(&args);
+    let seed = load_seed(&args.key)?;
+    let mut placing = placing(&args, seed, invitation)?;
+    match placing.as_mut().map(Placing::settle).transpose()? {
+        None => {}
+        Some(Ok(placed)) => {
+            say!("The pool needs this machine in stage {}.", placed.terms.stage);
+            invitation = placed;
+        }
+        Some(Err(Unplaced::Refused(refusal))) => return Ok(turned_away(refusal)),
+        Some(Err(too_small)) => return Err(too_small.into()),
     }
-    let identity = identity(load_seed(&args.key)?, invitation.terms.serial);
+    let identity = identity(seed, invitation.terms.serial);
     if let Some(url) = &args.join {
         args.pool.pool = home.fetch(url, &Pass::new(invitation, &identity))?;
     }
@@ -115,7 +136,18 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     let stage = invitation.terms.stage;
     let model = args.pool.model(&pool, args.model.as_ref())?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
-    if pool.exact {
+    let placing = placing.map(|it| it.with_gateways_of(&pool));
+    if let Some(language) = model.language().filter(|_| placing.is_some()) {
+        home.keep_only(&language.manifest().stages[stage.position()]);
+    }
+    if let Err(error) = home.begin_work() {
+        tracing::warn!("`hearthmesh pause` will not wait for this volunteer: {error}");
+    }
+    if home.is_paused() {
+        return Err(start_afresh().into());
+    }
+    let giving = Giving::open(&home);
+    if invitation.terms.is_shared() || pool.exact {
         args.compute.class.get_or_insert(Class::Exact);
     }
     let device = args.compute.open_device(&model)?;
@@ -150,18 +182,70 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         // Whoever caps its memory has the hops on disk, and so has a machine with no shared memory.
         ram = args.memory_mib.is_none().then(|| RamFolder::open(&home.hops_dir()));
         let volunteer = Volunteer::start(config).await.context("cannot listen")?;
-        let outcome = serve(&volunteer, &args, &pool).await;
+        let outcome = serve(&volunteer, &args, &pool, placing.as_ref(), &giving).await;
+        drop(giving.save(&volunteer));
         volunteer.close().await;
         outcome
     });
     // The hops in memory move to a disk that may hang. If it does, they stay where a crash leaves them.
     runtime.spawn_blocking(move || drop(ram));
     runtime.shutdown_timeout(DISK_WAIT_MAX);
-    outcome?.ok_or_else(|| {
-        // Starting afresh gives all memory back, and fetches what changes in the pool meanwhile.
-        let mut words = env::args_os();
-        Command::new(words.next().unwrap_or_default()).args(words).exec().into()
-    })
+    match outcome? {
+        Ending::Exit(outcome) => Ok(outcome),
+        Ending::StartAfresh => Err(start_afresh().into()),
+    }
+}
+
+/// From `--invitation`, or from the link, of which only the URL is left in `--join`.
+fn take_invitation(args: &mut Args) -> Result<Invitation> {
+    let Some(join) = args.join.as_mut().filter(|it| it.contains('#')) else {
+        let advice = "give --join the whole link, with what follows its #, or add --invitation";
+        return args.invitation.context(advice);
+    };
+    let link = join.parse().ok().context("this link is cut short or damaged; paste all of it")?;
+    let JoinLink { url, invitation } = link;
+    *join = url;
+    Ok(invitation)
+}
+
+/// Waits until its hours are on and it is not paused.
+fn rest(args: &Args) {
+    let (home, mut said) = (args.home.home(), "");
+    loop {
+        let why = match (home.is_paused(), args.hours.are_on()) {
+            (true, _) => "Paused. `hearthmesh resume` has it serve again.",
+            (false, false) => "Resting until its hours begin.",
+            (false, true) => return,
+        };
+        if std::mem::replace(&mut said, why) != why {
+            say!("{why}");
+        }
+        std::thread::sleep(LOOK_EVERY);
+    }
+}
+
+/// None if the `invitation` names a stage.
+fn placing(args: &Args, seed: [u8; 32], invitation: Invitation) -> Result<Option<Placing>> {
+    let Some(url) = &args.join else {
+        let advice = "this invitation leaves the stage to the pool, so give its link to --join";
+        ensure!(invitation.terms.link_use().is_none(), advice);
+        return Ok(None);
+    };
+    let bytes = |mib: usize| (mib as u64).saturating_mul(1 << 20);
+    let (memory_bytes, cache_bytes) = match args.memory_mib {
+        Some(mib) => (bytes(mib), u64::MAX),
+        None => (
+            spare_memory_bytes().map_or(u64::MAX, |it| it as u64),
+            args.compute.engine.cache_mib.map_or(Compute::CACHE_BYTES as u64, bytes),
+        ),
+    };
+    let offer = Offer { invitation, memory_bytes, cache_bytes };
+    Ok(Placing::new(&args.home.home(), url.trim_end_matches('/'), seed, offer))
+}
+
+fn turned_away(refusal: Refusal) -> Outcome {
+    Output::Error.print(format!("The pool turned this volunteer away: {refusal}\n").as_bytes());
+    Outcome::Failed
 }
 
 /// For all KV caches: what `--memory-mib` leaves, if that is given.
@@ -177,15 +261,8 @@ fn cache_mib(args: &Args, pool: &Pool, model: &Model, stage: Stage) -> Result<Op
         Class::Q8 => file + weights()? / 2,
         class => weights()? * class.element().size(),
     };
-    // While it loads, the device's copy is beside the weights that were read. A coarse class has one more.
-    let copies =
-        if model.is_converted() { 2 + usize::from(args.compute.asks_for_coarse()) } else { 1 };
-    // A first stage reads the embedding out of the ends' file.
-    let embeds = stage == Stage::FIRST && model.is_converted();
-    let ends = if embeds { 3 * language.manifest().ends.bytes as usize / 2 } else { 0 };
-    // An opening of the longest hop is read, joined and encoded.
-    let fixed_mib =
-        (BASE_BYTES + copies * file + ends + unpacked + 3 * pool.max_message_bytes(2)) >> 20;
+    let coarse_copy = if model.is_converted() && args.compute.asks_for_coarse() { file } else { 0 };
+    let fixed_mib = (fixed_bytes(pool, model, stage) + coarse_copy + unpacked) >> 20;
     ensure!(memory_mib > fixed_mib, "without caches it takes {fixed_mib} MiB; raise --memory-mib");
     Ok(Some(memory_mib - fixed_mib))
 }
@@ -254,8 +331,14 @@ async fn network(args: &Args, pool: &Pool) -> Result<(Listen, Scope)> {
     Ok((Listen::Tcp(own), scope))
 }
 
-/// Serves, and then leaves. None if that is only because its hours are over.
-async fn serve(volunteer: &Volunteer, args: &Args, pool: &Arc<Pool>) -> Result<Option<Outcome>> {
+/// Serves, and then leaves.
+async fn serve(
+    volunteer: &Volunteer,
+    args: &Args,
+    pool: &Arc<Pool>,
+    placing: Option<&Placing>,
+    giving: &Giving,
+) -> Result<Ending> {
     let until_refused = async {
         if let Ok(welcome) = volunteer.joined().await {
             say!("Joined as {}. Ctrl-C leaves the pool.", welcome.name);
@@ -265,26 +348,65 @@ async fn serve(volunteer: &Volunteer, args: &Args, pool: &Arc<Pool>) -> Result<O
                     tracing::warn!("cannot note this volunteer's name: {error}");
                 }
             });
+            tokio::select! {
+                refusal = volunteer.refused() => return refusal,
+                () = giving.keep(volunteer) => {}
+            }
         }
         volunteer.refused().await
     };
     let outcome = tokio::select! {
-        stopped = stop_signal() => stopped.map(|()| Some(Outcome::Fine))?,
-        () = args.hours.until(false) => None,
+        stopped = stop_signal() => stopped.map(|()| Ending::Exit(Outcome::Fine))?,
+        () = args.hours.until(false) => Ending::StartAfresh,
+        () = until_paused(&args.home) => Ending::StartAfresh,
+        Some(next) = async { Some(placing?.moved().await) } => {
+            say!("The pool now needs this machine more in stage {}.", next.terms.stage);
+            Ending::StartAfresh
+        }
         never = show_status(volunteer) => never,
         refusal = until_refused => {
-            Output::Error.print(format!("The pool turned this volunteer away: {refusal}\n").as_bytes());
-            Some(Outcome::Failed)
+            let cure = match refusal {
+                Refusal::OtherModel if args.join.is_some() && args.model.is_none() => {
+                    Some("The pool has changed its model, so this volunteer fetches the new one.")
+                }
+                Refusal::SpentInvitation if placing.is_some() => {
+                    Some("Another machine was quicker to this use of the link; asking for another.")
+                }
+                _ => None,
+            };
+            if let Some(cure) = cure {
+                say!("{cure}");
+                tokio::select! {
+                    () = tokio::time::sleep(PAUSE_AFTER_REFUSAL) => Ending::StartAfresh,
+                    _ = stop_signal() => Ending::Exit(Outcome::Fine),
+                }
+            } else {
+                Ending::Exit(turned_away(refusal))
+            }
         }
     };
     say!("Leaving, once the work in hand is done and audited. Ctrl-C again stops at once.");
     let (drained, outcome) = tokio::select! {
         drained = volunteer.leave() => (drained, outcome),
-        _ = stop_signal() => (false, outcome.or(Some(Outcome::Fine))),
+        _ = stop_signal() => match outcome {
+            Ending::StartAfresh => (false, Ending::Exit(Outcome::Fine)),
+            exit => (false, exit),
+        },
     };
     let how = if drained { "Left" } else { "Stopped with work unfinished, which is no blame," };
     say!("{how} after {} hops.", volunteer.hops_served());
     Ok(outcome)
+}
+
+/// Looks on another thread, since a disk may hang.
+async fn until_paused(args: &HomeArgs) {
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let home = args.home();
+        if tokio::task::spawn_blocking(move || home.is_paused()).await.is_ok_and(|it| it) {
+            return;
+        }
+    }
 }
 
 /// Never ends. An idle volunteer says so once.

@@ -139,6 +139,9 @@ impl Membership {
         if bound_elsewhere || register.revoked.contains_key(&Serial::Invitation(terms.serial)) {
             return Enrolled::Refused;
         }
+        if self.roster.admit_use(terms).is_err() || terms.is_shared() && *class != Class::Exact {
+            return Enrolled::Refused;
+        }
         if let Some(index) = terms.formerly {
             let former = Name { stage: terms.stage, index };
             match (class, binding) {
@@ -198,10 +201,13 @@ impl Membership {
             return;
         }
         self.change(Change::Revoke(serial, signature));
-        if let Serial::Invitation(serial) = serial
-            && let Some(&Binding { member, .. }) = self.roster.register.bound.get(&serial)
-        {
+        let Serial::Invitation(serial) = serial else { return };
+        let register = &self.roster.register;
+        let placed = register.uses_by_serial(serial).filter(|(it, _)| !it.link.is_shared());
+        let bindings = register.bound.get(&serial).into_iter().chain(placed.map(|(_, it)| it));
+        for member in Vec::from_iter(bindings.map(|it| it.member)) {
             self.expel(member, Standing::Revoked);
+            self.stand_down_other_names(member);
         }
     }
 
@@ -210,6 +216,7 @@ impl Membership {
         let name = self.member(volunteer).map(|member| member.name);
         self.may_return.extend(name.filter(|_| grounds == Grounds::Drift));
         self.expel(volunteer, Standing::Flagged);
+        self.stand_down_other_names(volunteer);
     }
 
     /// Signs that with the pool's `evidence` key.
@@ -233,6 +240,25 @@ impl Membership {
     pub fn set_orders(&mut self, volunteer: VolunteerId, orders: Orders) {
         if self.member(volunteer).is_some_and(|member| member.orders != orders) {
             self.amend(volunteer, |member| member.orders = orders);
+            // An audit can end after its machine has moved. The machine then has to come back.
+            if orders.is_marked() {
+                self.stand_down_other_names(volunteer);
+            }
+        }
+    }
+
+    /// What a member joined on.
+    pub(crate) fn terms(&self, volunteer: VolunteerId) -> Option<Terms> {
+        Some(self.roster.register.bound.get(&self.member(volunteer)?.invitation)?.terms)
+    }
+
+    /// Takes the work from the same machine's names in other stages, if they may serve no longer.
+    fn stand_down_other_names(&mut self, volunteer: VolunteerId) {
+        let Some(terms) = self.terms(volunteer) else { return };
+        for id in Vec::from_iter(self.roster.other_names(terms).map(|(id, _)| id)) {
+            if self.terms(id).is_some_and(|it| self.roster.admit_use(it).is_err()) {
+                self.leave(id);
+            }
         }
     }
 
@@ -300,6 +326,13 @@ impl Membership {
     }
 
     fn forget_one(&mut self) -> Option<VolunteerId> {
+        // A machine that could move keeps a marked name on the roster, or waiting would free it.
+        while let Some(&(_, id)) = self.gone.front()
+            && self.terms(id).is_some_and(|it| it.link_use().is_some())
+            && self.member(id).is_some_and(|it| it.orders.is_marked())
+        {
+            self.gone.pop_front();
+        }
         let &(at_ms, id) = self.gone.front()?;
         let crowded = self.gone.len() > GONE_KEPT.max(self.seated());
         if !crowded && self.now_ms - at_ms < FORGET_AFTER_MS {

@@ -21,7 +21,11 @@ impl Indices {
     pub(super) fn take(&mut self, terms: &Terms) -> u32 {
         let is_free = |index: &u32| *index >= self.lowest_free && !self.above.contains(index);
         let spare = SPARE + (terms.serial % u64::from(SPARE)) as u32..u32::MAX;
-        let wanted = terms.index.unwrap_or(self.lowest_free);
+        let wanted = match terms.link_use() {
+            // The same in every stage that the machine serves.
+            Some(_) => spare.start,
+            None => terms.index.unwrap_or(self.lowest_free),
+        };
         let index = [wanted].into_iter().chain(spare).find(is_free).expect("billions are free");
         self.above.insert(index);
         while self.above.remove(&self.lowest_free) {

@@ -12,6 +12,7 @@ mod bench;
 mod direction;
 mod evidence;
 mod hits;
+mod links;
 mod quarantine;
 mod readmission;
 mod replicas;

@@ -7,7 +7,10 @@
 use std::{fs, io, path::PathBuf, sync::Once, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use hearthmesh_model::{STAGES_MAX, language::Manifest};
+use hearthmesh_model::{
+    STAGES_MAX,
+    language::{Manifest, Part},
+};
 use hearthmesh_protocol::{
     Name, Pass, Pool, PublicKey, SignedPool, Stage, Standing, VERSION, decode, message::Refusal,
 };
@@ -24,6 +27,8 @@ use crate::{
 /// A stand-in stage has three matrices, each of the width by twice that.
 const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = (STAGES_MAX * 3 * 2 * size_of::<f32>()) as u64;
 const MODEL_HEADER_BYTES_MAX: u64 = 1 << 20;
+const PAUSED_FILE: &str = "paused";
+const AT_WORK_FILE: &str = "at-work";
 
 /// The folder. All of it may be lost; the key lives elsewhere.
 pub struct Home(pub PathBuf);
@@ -67,6 +72,17 @@ impl Home {
         Ok(dir.pool_file())
     }
 
+    /// Deletes the weights of every stage but this one, so that moves do not fill the disk.
+    pub fn keep_only(&self, part: &Part) {
+        let files = fs::read_dir(PoolDir(self.0.clone()).model_folder()).into_iter().flatten();
+        for file in files.flatten() {
+            let name = file.file_name();
+            if name.to_string_lossy().starts_with("stage-") && name != *part.file {
+                _ = fs::remove_file(file.path());
+            }
+        }
+    }
+
     /// Notes what [`Self::standing`] needs.
     pub fn note_joined(&self, name: Name, pool: &Pool) -> io::Result<()> {
         let gateways = pool.gateways.iter().map(|gateway| gateway.url.clone()).collect();
@@ -95,6 +111,38 @@ impl Home {
             }
         }
         Err(failure)
+    }
+
+    /// Whether its owner has paused it.
+    pub fn is_paused(&self) -> bool {
+        self.0.join(PAUSED_FILE).exists()
+    }
+
+    /// Asks the volunteer of this folder to rest, or to serve again.
+    pub fn set_paused(&self, is_paused: bool) -> Result<()> {
+        let (file, shown) = (self.0.join(PAUSED_FILE), self.0.display());
+        ensure!(self.0.is_dir(), "no volunteer has run in {shown}; give --data-dir its folder");
+        let done = match (is_paused, self.is_paused()) {
+            (true, false) => fs::write(file, ""),
+            (false, true) => fs::remove_file(file),
+            _ => Ok(()),
+        };
+        done.with_context(|| format!("cannot write to {shown}"))
+    }
+
+    /// Makes [`Self::is_at_work`] true until this program ends or starts afresh, which frees all that it holds.
+    pub fn begin_work(&self) -> io::Result<()> {
+        let file = fs::File::create(self.0.join(AT_WORK_FILE))?;
+        // Some file systems have no locks.
+        _ = file.lock();
+        std::mem::forget(file);
+        Ok(())
+    }
+
+    /// Whether a volunteer of this folder may hold a stage in memory.
+    pub fn is_at_work(&self) -> bool {
+        let file = fs::File::open(self.0.join(AT_WORK_FILE));
+        file.is_ok_and(|it| matches!(it.try_lock_shared(), Err(fs::TryLockError::WouldBlock)))
     }
 
     fn joined_file(&self) -> PathBuf {

@@ -5,9 +5,11 @@
 
 mod conduct;
 mod download;
+mod giving;
 mod handler;
 mod home;
 mod membership;
+mod placing;
 mod prefixes;
 mod ram_folder;
 mod segments;
@@ -29,6 +31,7 @@ use std::{
 };
 
 pub use conduct::{Arrival, Conduct, Honest};
+pub use giving::Giving;
 use hearthmesh_engine::{Backend, Booking};
 use hearthmesh_model::{Class, Element, Embedding, Model, Tensor};
 use hearthmesh_protocol::{
@@ -39,6 +42,7 @@ use hearthmesh_protocol::{
 use hearthmesh_transport::{Endpoint, Listen, RelayPass, Scope, Wire};
 pub use home::{Home, fetch_stage};
 use parking_lot::Mutex;
+pub use placing::Placing;
 pub use ram_folder::RamFolder;
 use tokio::task::JoinSet;
 pub use worker::NICENESS;

@@ -222,7 +222,7 @@ impl Members {
     fn enter(&self, invitation: Option<Invitation>, key: PublicKey) -> Result<Arc<Member>, String> {
         let invitation = invitation.ok_or("this relay is for one pool's volunteers")?;
         (self.door)(&invitation, key).map_err(|refusal| refusal.to_string())?;
-        let (mut present, serial) = (self.present.write(), invitation.terms.serial);
+        let (mut present, serial) = (self.present.write(), invitation.terms.ration());
         match present.by_serial.get(&serial).copied() {
             Some((latest, ..)) if latest == key => {}
             Some((other, since, earlier))
@@ -339,7 +339,7 @@ async fn pay_for(packets: usize, paid_until: &mut Instant) {
 
 impl Member {
     fn serial(&self) -> u64 {
-        self.invitation.terms.serial
+        self.invitation.terms.ration()
     }
 }
 

@@ -11,10 +11,12 @@ mod dashboard;
 mod feed;
 mod files;
 mod inference;
+mod joining;
 mod kept_responses;
 mod language;
 mod limits;
 mod metrics;
+mod offers;
 mod operators;
 mod peers;
 mod places;
@@ -72,6 +74,7 @@ pub(super) fn router(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Ro
         .method_not_allowed_fallback(no_such_method)
         .layer(cors.expose_headers(exposed).max_age(PREFLIGHT_LASTS))
         .merge(dashboard::routes())
+        .merge(joining::routes().with_state(api.clone()).route_layer(hold_back.clone()))
         .merge(files.for_joiners().route_layer(hold_back.clone()))
         .merge(monitoring(&api.node.keyring, api.clone()).route_layer(hold_back))
 }

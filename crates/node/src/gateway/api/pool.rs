@@ -99,6 +99,9 @@ async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, P
     let mut standing = public(member, api.core.online([*id]).contains(id));
     standing["key"] = json!(member.key);
     standing["uptime_s"] = json!(api.core.uptime(&member.key).map(|it| it.as_secs()));
+    if let Some(Value::Object(given)) = api.offers.given(&member.key).map(|it| it.to_json()) {
+        given.into_iter().for_each(|(name, count)| standing[name] = count);
+    }
     Ok(Json(standing))
 }
 

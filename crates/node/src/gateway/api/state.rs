@@ -18,6 +18,7 @@ use super::{
     body,
     feed::Feed,
     metrics::{self, Tally},
+    offers::Offers,
     peers::{BEHIND, Peers},
     places::Places,
     witness::Witness,
@@ -55,6 +56,7 @@ pub struct Api {
     pub peers: Arc<Peers>,
     pub taint_streams: Places,
     pub tally: Tally,
+    pub offers: Offers,
 }
 
 pub type Shared = State<Arc<Api>>;
@@ -101,6 +103,7 @@ impl Api {
             peers,
             taint_streams: Places::default(),
             tally: Tally::new(),
+            offers: Offers::new(node),
         })
     }
 

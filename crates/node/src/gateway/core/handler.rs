@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Enrolment, PublicKey, Report, Serial, decode, encode,
+    Enrolment, PublicKey, Report, decode, encode,
     message::{Hello, Refusal, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -164,9 +164,10 @@ impl GatewayHandler {
             let state = &mut *core.lock();
             let State { dispatcher, presences, .. } = state;
             // Under the lock, so a revocation is either seen here or finds it present.
-            let serial = Serial::Invitation(enrolment.invitation.terms.serial);
+            let mut serials = enrolment.invitation.terms.serials();
+            let is_revoked = serials.any(|it| core.node.keyring.revocations.contains(it));
             let answer = match presences.answer(dispatcher.roster(), &enrolment) {
-                Ok(_) if core.node.keyring.revocations.contains(serial) => Err(Refusal::Revoked),
+                Ok(_) if is_revoked => Err(Refusal::Revoked),
                 Err(Refusal::NotYet) if is_turned_down => {
                     let why = core.node.keyring.admit(&enrolment.invitation, Some(enrolment.key));
                     why.and(Err(Refusal::SpentInvitation))
@@ -210,7 +211,7 @@ impl GatewayHandler {
         if hello.model != pool.model || terms.stage.position() >= pool.stages {
             return Err(Refusal::OtherModel);
         }
-        let is_allowed = !(pool.exact || terms.formerly.is_some()) || class == Class::Exact;
+        let is_allowed = !(pool.exact || terms.is_exact_only()) || class == Class::Exact;
         if !(is_allowed && self.core.node.model.admits(terms.stage.position(), class)) {
             return Err(Refusal::OtherClass);
         }
@@ -223,7 +224,7 @@ impl GatewayHandler {
         }
         if is_new {
             let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
-            let next = next_enrolment.entry(terms.serial).or_insert(now);
+            let next = next_enrolment.entry(terms.ration()).or_insert(now);
             *next = (*next <= now).then_some(now + ENROL_EVERY).ok_or(Refusal::NotYet)?;
         }
         Ok((enrolment, is_new))

@@ -138,7 +138,7 @@ impl Presences {
                 let binding = roster.register.bound.get(&terms.serial).copied();
                 Ok(Welcome { name: it.name, standing: it.standing, binding })
             }
-            _ => Err(Refusal::NotYet),
+            _ => roster.admit_use(terms).and(Err(Refusal::NotYet)),
         }
     }
 
@@ -252,8 +252,7 @@ impl Presences {
     ) {
         let mut dismissed = Vec::new();
         for (key, presence) in self.present.iter_mut().filter(|(_, it)| !it.is_revoked) {
-            if revocations.contains(Serial::Invitation(presence.enrolment.invitation.terms.serial))
-            {
+            if presence.enrolment.invitation.terms.serials().any(|it| revocations.contains(it)) {
                 presence.is_revoked = true;
                 presence.dismiss();
                 dismissed.push(*key);

@@ -1,0 +1,229 @@
+//! Keeps track of the machines that ask a gateway where to serve, and decides when one is to move.
+//!
+//! Nothing here is saved: machines ask every few seconds, so a gateway that starts soon knows them all again.
+//! The ledger has the last word on each enrolment; see [`Roster::admit_use`].
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use hearthmesh_protocol::{
+    Roster, Stage, Standing, VolunteerId, message::Refusal, placed::LinkUse,
+};
+
+use super::{Demand, Layout, Machine, Move, Size};
+
+const PLAN_EVERY_MS: u64 = 1_000;
+/// A stage with nobody online gets help after this long, which lets a volunteer restart. If that help does not
+/// arrive, more is sent at doubling intervals.
+const RESCUE_AFTER_MS: u64 = 10_000;
+const RESCUE_WAIT_MS_MAX: u64 = 600_000;
+/// Moves that only even things out come no faster, nor sooner after a newcomer.
+const IMPROVE_EVERY_MS: u64 = 5_000;
+/// A machine that has not asked for so long cannot be told to move. If it is offline too, it is gone.
+const SILENCE_MS: u64 = 15_000;
+/// So long a machine that is on its way to a stage counts for it. It does not ask while it downloads.
+const ARRIVAL_MS: u64 = 600_000;
+const MACHINES_MAX: usize = 1 << 15;
+
+/// One for each gateway.
+pub struct Placer {
+    demands: Vec<Demand>,
+    /// By their uses, without the numbers.
+    machines: BTreeMap<LinkUse, Known>,
+    /// For each stage that has nobody online.
+    rescues: Vec<Option<Rescue>>,
+    plan_at_ms: u64,
+    improve_at_ms: u64,
+}
+
+struct Known {
+    number: u16,
+    stage: Stage,
+    size: Size,
+    asked_ms: u64,
+    /// Until when it counts for its stage without being online there.
+    counts_until_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Rescue {
+    due_ms: u64,
+    wait_ms: u64,
+}
+
+/// The pool as the gateway sees it now.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    /// The ledger's.
+    pub roster: &'a Roster,
+    /// Gives those that have a live link to this gateway. That takes a while, and is seldom needed.
+    pub online: &'a dyn Fn() -> HashSet<VolunteerId>,
+    /// By a clock that never goes back.
+    pub now_ms: u64,
+}
+
+impl Placer {
+    /// For a pool whose stages have these `demands`.
+    pub fn new(demands: Vec<Demand>) -> Self {
+        let rescues = vec![None; demands.len()];
+        Self { demands, machines: BTreeMap::new(), rescues, plan_at_ms: 0, improve_at_ms: 0 }
+    }
+
+    /// The use and the stage for a machine that makes this `claim` on a link. None if it fits no stage.
+    /// `admit` says whether the link lets it in; nothing is kept of one that it does not.
+    pub fn handle_offer(
+        &mut self,
+        view: View,
+        (claim, size): (LinkUse, Size),
+        admit: impl Fn(LinkUse, Stage) -> Result<(), Refusal>,
+    ) -> Result<Option<(LinkUse, Stage)>, Refusal> {
+        let (machine, own) = (claim.numbered(0), self.number(view.roster, claim)?);
+        let Some(stage) = self.stage_for(view, own, size) else { return Ok(None) };
+        admit(own, stage)?;
+        match view.roster.admit_use(own.terms(stage)) {
+            // It has yet to leave the stage that it moves from.
+            Ok(()) | Err(Refusal::NotYet) => {}
+            Err(refusal) => return Err(refusal),
+        }
+        let before = self.machines.get(&machine);
+        if before.is_none() && self.machines.len() >= MACHINES_MAX {
+            self.plan(view);
+            return Err(Refusal::NotYet);
+        }
+        let counts_until_ms = match before.filter(|it| it.stage == stage) {
+            Some(before) => before.counts_until_ms,
+            None => {
+                self.improve_at_ms = view.now_ms + IMPROVE_EVERY_MS;
+                view.now_ms + ARRIVAL_MS
+            }
+        };
+        let (number, asked_ms) = (own.number, view.now_ms);
+        if before.is_none() {
+            // So one link takes no more room here than it has uses.
+            self.machines.retain(|other, it| (other.link, it.number) != (own.link, number));
+        }
+        let known = Known { number, stage, size, asked_ms, counts_until_ms };
+        self.machines.insert(machine, known);
+        self.plan(view);
+        Ok(Some((own, self.machines[&machine].stage)))
+    }
+
+    /// The use that is bound to this machine, or else a free one: for choice, one that no other has been promised.
+    fn number(&self, roster: &Roster, claim: LinkUse) -> Result<LinkUse, Refusal> {
+        let machine = claim.numbered(0);
+        let mut taken = BTreeSet::new();
+        for (bound, _) in roster.register.uses_of(claim.link) {
+            if bound.numbered(0) == machine {
+                return Ok(bound);
+            }
+            taken.insert(bound.number);
+        }
+        let others =
+            self.machines.iter().filter(|(it, _)| it.link == claim.link && **it != machine);
+        let promised_ms = BTreeMap::from_iter(others.map(|(_, it)| (it.number, it.asked_ms)));
+        let wanted = self.machines.get(&machine).map_or(claim.number, |it| it.number);
+        let free = (1..=claim.link.uses).filter(|number| !taken.contains(number));
+        let best = free.min_by_key(|number| (promised_ms.get(number), *number != wanted));
+        best.map(|number| claim.numbered(number)).ok_or(Refusal::LinkClosed)
+    }
+
+    /// Where it has something on its record; else where it was sent; else where it serves; else where it is needed.
+    fn stage_for(&self, view: View, own: LinkUse, size: Size) -> Option<Stage> {
+        let stages = Stage::all(self.demands.len());
+        let names = stages.filter_map(|it| view.roster.members.get(&member_id(view, own, it)?));
+        let marked = names.clone().filter(|it| it.orders.is_marked());
+        let marked = marked.max_by_key(|it| it.standing == Standing::Serving);
+        let serving = names.clone().find(|it| it.standing == Standing::Serving);
+        let sent = self.machines.get(&own.numbered(0)).map(|it| it.stage);
+        let fits = |stage: &Stage| self.demands[stage.position()].capacity(size).is_some();
+        (marked.map(|it| it.name.stage))
+            .or(sent.or(serving.map(|it| it.name.stage)).filter(fits))
+            .or_else(|| Stage::at(self.layout(view, &(view.online)()).0.place(size)?))
+    }
+
+    fn plan(&mut self, view: View) {
+        let now_ms = view.now_ms;
+        if now_ms < self.plan_at_ms {
+            return;
+        }
+        self.plan_at_ms = now_ms + PLAN_EVERY_MS;
+        let online = (view.online)();
+        self.machines.retain(|machine, it| {
+            let id = member_id(view, machine.numbered(it.number), it.stage);
+            if id.is_some_and(|id| online.contains(&id)) {
+                it.counts_until_ms = now_ms + SILENCE_MS;
+            }
+            now_ms < it.counts_until_ms.max(it.asked_ms + SILENCE_MS)
+        });
+        for stage in 0..self.demands.len() {
+            self.rescue(view, &online, stage);
+        }
+        if now_ms >= self.improve_at_ms {
+            self.improve_at_ms = now_ms + IMPROVE_EVERY_MS;
+            let (layout, listed) = self.layout(view, &online);
+            self.send(layout.improve(), &listed, now_ms);
+        }
+    }
+
+    /// Those on their way do not count here, since asking for a place costs a liar nothing.
+    fn rescue(&mut self, view: View, online: &HashSet<VolunteerId>, stage: usize) {
+        let ((layout, listed), now_ms) = (self.layout(view, online), view.now_ms);
+        if layout.machines.iter().any(|it| it.stage == stage && it.is_online) {
+            self.rescues[stage] = None;
+            return;
+        }
+        let help = layout.rescue(stage);
+        let first = Rescue { due_ms: now_ms + RESCUE_AFTER_MS, wait_ms: RESCUE_AFTER_MS };
+        let rescue = self.rescues[stage].get_or_insert(first);
+        if help.is_some() && now_ms >= rescue.due_ms {
+            rescue.wait_ms = RESCUE_WAIT_MS_MAX.min(2 * rescue.wait_ms);
+            rescue.due_ms = now_ms + rescue.wait_ms;
+            self.send(help, &listed, now_ms);
+        }
+    }
+
+    fn send(&mut self, moves: impl IntoIterator<Item = Move>, listed: &[LinkUse], now_ms: u64) {
+        for Move { machine, to } in moves {
+            let known = self.machines.get_mut(&listed[machine]).expect("only the known can move");
+            known.stage = Stage::at(to).expect("each demand is a stage's");
+            known.counts_until_ms = now_ms + ARRIVAL_MS;
+        }
+    }
+
+    /// Also gives whom its first machines stand for. The others have said nothing of their size, and are taken
+    /// to be of the median.
+    fn layout(&self, view: View, online: &HashSet<VolunteerId>) -> (Layout<'_>, Vec<LinkUse>) {
+        let members = online.iter().filter_map(|id| Some((*id, view.roster.members.get(id)?)));
+        let mut serving = BTreeMap::from_iter(members.filter(|(_, it)| {
+            it.standing == Standing::Serving && it.name.stage.position() < self.demands.len()
+        }));
+        let (mut machines, mut listed) = (Vec::new(), Vec::new());
+        for (machine, known) in &self.machines {
+            let id = member_id(view, machine.numbered(known.number), known.stage);
+            let member = id.and_then(|id| serving.remove(&id));
+            if member.is_some() || view.now_ms < known.counts_until_ms {
+                let listens = view.now_ms < known.asked_ms + SILENCE_MS;
+                listed.push(*machine);
+                machines.push(Machine {
+                    stage: known.stage.position(),
+                    size: known.size,
+                    is_online: member.is_some(),
+                    is_movable: listens && member.is_some_and(|it| !it.orders.is_marked()),
+                });
+            }
+        }
+        let mut sizes = Vec::from_iter(machines.iter().map(|it| it.size));
+        sizes.sort_unstable();
+        let size = sizes.get(sizes.len() / 2).copied().unwrap_or(Size::of(u64::MAX));
+        machines.extend(serving.values().map(|it| Machine {
+            stage: it.name.stage.position(),
+            size,
+            is_online: true,
+            is_movable: false,
+        }));
+        (Layout { demands: &self.demands, machines }, listed)
+    }
+}
+
+fn member_id(view: View, own: LinkUse, stage: Stage) -> Option<VolunteerId> {
+    view.roster.register.bound.get(&own.terms(stage).serial).map(|it| it.member)
+}

@@ -1,0 +1,222 @@
+//! Invitations that leave the stage to the pool, and that several machines may share.
+//!
+//! The issuer signs a *link*, which allows so many *uses*. A machine fills in a use's number, a secret of its
+//! own and a stage, and so has an invitation like any other, with its own serial, key and name. A machine that
+//! moves has one name in each stage that it has served.
+//!
+//! Invariants:
+//! - A use belongs to the first secret that it is bound with. Only trusted nodes see that secret.
+//! - A use serves under one name at a time. A name with anything on its record keeps the use at that stage.
+//! - A flag or a revocation of one name ends the whole use.
+//! - A machine chooses none of the bits by which receipts and flags know it, but for the use's number.
+
+use std::str::FromStr;
+
+use crate::{
+    Binding, Garbled, Invitation, Member, Orders, Register, Roster, Serial, Stage, Standing, Terms,
+    VolunteerId, digest_of, message::Refusal,
+};
+
+/// A shared link takes no more newcomers once so many of its machines are flagged.
+pub const FLAGS_TO_CLOSE: usize = 3;
+/// So many of the first hops of each name from a shared link are all audited.
+pub const PROBATION_HOPS: u64 = 200;
+/// The most uses of one link.
+pub const USES_MAX: u16 = (1 << USE_BITS) - 1;
+
+// Stored and signed `Terms` keep their shape, so all this is packed into two of their fields, from the top bit down:
+// `index` is a mark (1), the secret's upper part (19) and the uses (12);
+// `serial` is the secret's lower part (28), the stage (4), the link's id (20) and the use's number (12).
+const MARK: u32 = 1 << 31;
+const USE_BITS: u32 = 12;
+const ID_BITS: u32 = 20;
+const SECRET_BITS: u32 = 47;
+const SECRET_BITS_IN_SERIAL: u32 = 28;
+
+/// What the issuer signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkTerms {
+    id: u32,
+    /// How many machines may join.
+    pub uses: u16,
+}
+
+/// One machine's share of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkUse {
+    /// Of which link.
+    pub link: LinkTerms,
+    /// From 1. It is 0 until the pool has given one out.
+    pub number: u16,
+    secret: u64,
+}
+
+impl LinkTerms {
+    /// A new link. Its id has the top bit set, which keeps it clear of names that were counted out.
+    pub fn new(random: u32, uses: u16) -> Self {
+        Self { id: (random | MARK) >> (u32::BITS - ID_BITS), uses: uses.min(USES_MAX) }
+    }
+
+    /// Whether it is for several people, whom the pool cannot tell apart.
+    pub fn is_shared(self) -> bool {
+        self.uses > 1
+    }
+
+    /// As they are signed, listed and revoked. Nobody can join on these.
+    pub fn terms(self) -> Terms {
+        LinkUse { link: self, number: 0, secret: 0 }.terms(Stage::FIRST)
+    }
+
+    /// The use, as yet with no number, of the machine whose key file holds `seed`.
+    pub fn claim(self, seed: [u8; 32]) -> LinkUse {
+        let digest = digest_of("hearthmesh use of a link", &(seed, self.id));
+        let bits = u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
+        LinkUse { link: self, number: 0, secret: bits >> (u64::BITS - SECRET_BITS) }
+    }
+}
+
+impl LinkUse {
+    /// Those of its invitation to `stage`.
+    pub fn terms(self, stage: Stage) -> Terms {
+        let upper_secret = (self.secret >> SECRET_BITS_IN_SERIAL) as u32;
+        let index = MARK | upper_secret << USE_BITS | u32::from(self.link.uses);
+        let serial = self.secret << (u64::BITS - SECRET_BITS_IN_SERIAL)
+            | (stage.position() as u64) << u32::BITS
+            | u64::from(self.link.id << USE_BITS | u32::from(self.number));
+        Terms { serial, stage, index: Some(index), formerly: None }
+    }
+
+    /// The same machine's use, under that `number`.
+    pub fn numbered(self, number: u16) -> Self {
+        Self { number, ..self }
+    }
+}
+
+impl Terms {
+    /// None if the operator chose the stage.
+    pub fn link_use(&self) -> Option<LinkUse> {
+        let index = self.index.filter(|index| index & MARK != 0)? & !MARK;
+        let link = LinkTerms { id: self.serial as u32 >> USE_BITS, uses: index as u16 & USES_MAX };
+        let secret = u64::from(index >> USE_BITS) << SECRET_BITS_IN_SERIAL
+            | self.serial >> (u64::BITS - SECRET_BITS_IN_SERIAL);
+        Some(LinkUse { link, number: self.serial as u16 & USES_MAX, secret })
+    }
+
+    /// Whether they come from a link for several people.
+    pub fn is_shared(&self) -> bool {
+        self.link_use().is_some_and(|it| it.link.is_shared())
+    }
+
+    /// Whether they allow no class but `exact`.
+    pub fn is_exact_only(&self) -> bool {
+        self.formerly.is_some() || self.is_shared()
+    }
+
+    /// What nodes ration connections by: the serial, less a use's secret, of which anybody can make up any number.
+    pub fn ration(&self) -> u64 {
+        let plain = |own| LinkUse { secret: 0, ..own }.terms(self.stage).serial;
+        self.link_use().map_or(self.serial, plain)
+    }
+
+    /// Those whose revocation puts its holder out: its own, and that of a link for one machine.
+    pub fn serials(&self) -> impl Iterator<Item = Serial> + use<> {
+        let link = self.link_use().map(|it| it.link).filter(|it| !it.is_shared());
+        [self.serial].into_iter().chain(link.map(|it| it.terms().serial)).map(Serial::Invitation)
+    }
+
+    /// What the issuer must have signed: for a use that is rightly filled in, its link.
+    pub(crate) fn as_signed(&self) -> Self {
+        let is_right = |it: &LinkUse| it.number <= it.link.uses && it.terms(self.stage) == *self;
+        self.link_use().filter(is_right).map_or(*self, |it| it.link.terms())
+    }
+}
+
+impl Register {
+    /// All that came of `link`.
+    pub fn uses_of(&self, link: LinkTerms) -> impl Iterator<Item = (LinkUse, &Binding)> {
+        self.uses_by_serial(link.terms().serial).filter(move |(it, _)| it.link == link)
+    }
+
+    /// All that came of the link with this `serial`.
+    pub fn uses_by_serial(&self, serial: u64) -> impl Iterator<Item = (LinkUse, &Binding)> {
+        let uses = self.bound.values().filter_map(|it| Some((it.terms.link_use()?, it)));
+        uses.filter(move |(it, _)| it.link.terms().serial == serial)
+    }
+
+    /// Whether `own` is bound already, in any stage. Fails if it is another machine's, or withdrawn.
+    /// Withdrawing a shared link stops only its newcomers.
+    pub fn admit_use(&self, own: LinkUse) -> Result<bool, Refusal> {
+        let is_revoked = |it: Terms| self.revoked.contains_key(&Serial::Invitation(it.serial));
+        let mut is_bound = false;
+        for (other, binding) in self.uses_of(own.link).filter(|(it, _)| it.number == own.number) {
+            if other != own {
+                return Err(Refusal::SpentInvitation);
+            }
+            if is_revoked(binding.terms) {
+                return Err(Refusal::Revoked);
+            }
+            is_bound = true;
+        }
+        match is_bound {
+            true if own.link.is_shared() => Ok(true),
+            _ if is_revoked(own.link.terms()) => Err(Refusal::Revoked),
+            false if own.number == 0 => Err(Refusal::LinkClosed),
+            _ => Ok(is_bound),
+        }
+    }
+}
+
+impl Orders {
+    /// Whether another name would be a way out of something.
+    pub fn is_marked(&self) -> bool {
+        self.quarantined || self.is_held_in_exact() || self.hits > 0
+    }
+}
+
+impl Roster {
+    /// The members that the machine with these `terms` has been in other stages.
+    pub fn other_names(&self, terms: Terms) -> impl Iterator<Item = (VolunteerId, &Member)> {
+        let own = terms.link_use();
+        let uses = own.into_iter().flat_map(|own| self.register.uses_of(own.link));
+        uses.filter(move |(it, binding)| Some(*it) == own && binding.terms != terms)
+            .filter_map(|(_, it)| Some((it.member, self.members.get(&it.member)?)))
+    }
+
+    /// Whether a machine may serve on these `terms` now, given its other names and its link's flags.
+    pub fn admit_use(&self, terms: Terms) -> Result<(), Refusal> {
+        let Some(own) = terms.link_use() else { return Ok(()) };
+        let others = || self.other_names(terms).map(|(_, member)| member);
+        if let Some(flagged) = others().find(|it| it.standing == Standing::Flagged) {
+            return Err(Refusal::Flagged(flagged.name));
+        }
+        let flags = self.register.uses_of(own.link).filter(|(_, it)| self.is_flagged(it.member));
+        if !self.register.admit_use(own)? && flags.count() >= FLAGS_TO_CLOSE {
+            return Err(Refusal::LinkClosed);
+        }
+        let binding = self.register.bound.get(&terms.serial);
+        let member = binding.and_then(|it| self.members.get(&it.member));
+        let is_marked = member.is_some_and(|it| it.orders.is_marked());
+        let holds_it =
+            |it: &Member| it.standing == Standing::Serving || it.orders.is_marked() && !is_marked;
+        if others().any(holds_it) { Err(Refusal::NotYet) } else { Ok(()) }
+    }
+}
+
+/// All that a volunteer needs to join. The invitation is the URL's fragment, which no browser sends.
+#[derive(Clone, Debug, derive_more::Display)]
+#[display("{}/#{invitation}", url.trim_end_matches('/'))]
+pub struct JoinLink {
+    /// A gateway's.
+    pub url: String,
+    /// To a stage, or to wherever the pool needs the machine.
+    pub invitation: Invitation,
+}
+
+impl FromStr for JoinLink {
+    type Err = Garbled;
+
+    fn from_str(text: &str) -> Result<Self, Garbled> {
+        let (url, word) = text.trim().split_once('#').ok_or(Garbled)?;
+        Ok(Self { url: url.trim_end_matches('/').into(), invitation: word.parse()? })
+    }
+}

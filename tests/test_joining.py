@@ -1,0 +1,126 @@
+"""Volunteers join by one link, and the pool places and moves them. Owners pause them, and see what they gave."""
+
+import json
+import re
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from common import BINARY, Process, eventually, hearthmesh
+from pool import Pool
+from test_exact import checked_answer
+
+STAGES = 4
+# A gateway plans every 5 s, and a machine asks every 4 s.
+MOVES_WITHIN_S = 13
+MEMORIES_MIB = [400, 2400, 600, 400, 800, 1600, 400, 1200, 600, 800, 2400, 400] * 2
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    with Pool.by_hand(tmp_path_factory.mktemp("joining"), options=["--model", "tiny", "--stages", STAGES]) as pool:
+        yield pool
+
+
+@pytest.fixture(scope="module")
+def link(pool: Pool) -> str:
+    return pool.command("invite", "--uses", len(MEMORIES_MIB))
+
+
+@pytest.fixture(scope="module")
+def machines(pool: Pool, link: str) -> list[Process]:
+    machines = [join(pool, f"machine-{number}", link, mib) for number, mib in enumerate(MEMORIES_MIB)]
+    for machine in machines:
+        machine.says("Joined as")
+    # A move that is still under way could fill a stage that a test empties.
+    seen: dict[frozenset[str], float] = {}
+
+    def is_at_rest() -> bool:
+        serving, now = frozenset(online(pool)), time.monotonic()
+        return len(serving) == len(machines) and now - seen.setdefault(serving, now) > MOVES_WITHIN_S
+
+    eventually(is_at_rest, "nobody moves any more", 120)
+    return machines
+
+
+def join(pool: Pool, folder: str, link: str, mib: int) -> Process:
+    return pool.run(folder, BINARY, "volunteer", "--join", link, "--memory-mib", mib, "--threads", 1, "--device", "cpu")
+
+
+def name_of(machine: Process) -> str:
+    return re.findall(r"Joined as (s\d+-\d+)", machine.log.read_text())[-1]
+
+
+def online(pool: Pool) -> set[str]:
+    listed = pool.get("/v1/volunteers")["volunteers"]
+    return {it["name"] for it in listed if it["online"] and it["standing"] == "serving"}
+
+
+def standing(machine: Process) -> dict[str, Any]:
+    return json.loads(hearthmesh("standing", "--json", cwd=machine.folder).stdout)
+
+
+def test_unequal_machines_fill_the_stages_evenly(pool: Pool, machines: list[Process]) -> None:
+    too_small = join(pool, "too-small", pool.command("invite"), 1)
+    fixed_mib = int(too_small.says(r"smallest stage needs over (\d+) MiB"))
+    assert not (too_small.folder / "volunteer-data" / "model").exists()
+
+    def evenness() -> float:
+        """The smallest stage over the mean, which no placement can beat."""
+        spare, serving = [0] * STAGES, online(pool)
+        for name, mib in zip(map(name_of, machines), MEMORIES_MIB, strict=True):
+            spare[int(name[1]) - 1] += (mib - fixed_mib) * (name in serving)
+        return min(spare) * STAGES / (sum(MEMORIES_MIB) - fixed_mib * len(machines))
+
+    eventually(lambda: evenness() >= 0.8, "the stages are even", 60)
+    print(f"the smallest stage has {evenness():.2f} of the mean")
+    checked_answer(pool)
+
+
+def test_a_link_takes_no_more_than_its_uses(pool: Pool, link: str, machines: list[Process]) -> None:
+    late = join(pool, "late", link, 800)
+    late.says("this link is used up or closed")
+    assert late.child.wait(30) == 1
+    join(pool, "cut", link[:-5], 800).says("cut short")
+
+
+def test_a_stage_that_loses_everybody_is_filled_again(pool: Pool, machines: list[Process]) -> None:
+    before = checked_answer(pool)
+    lost = {name_of(it): it for it in machines if name_of(it).startswith("s2-")}
+    for machine in lost.values():
+        machine.stop()
+    lost_at = time.monotonic()
+    eventually(lambda: any(it.startswith("s2-") for it in online(pool) - set(lost)), "somebody has moved", 60)
+    assert checked_answer(pool)["choices"] == before["choices"]
+    print(f"it served again after {time.monotonic() - lost_at:.1f} s")
+    assert pool.blamed() == set()
+
+
+def test_an_owner_pauses_a_machine_and_sees_what_it_gave_over_its_life(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, relay=True, options=["--model", "tiny", "--stages", 2]) as pool:
+        links = [pool.command("invite", "--name", owner) for owner in ("lin", "max")]
+        machine, _ = (pool.run(f"home-{at}", BINARY, "volunteer", "--join", link) for at, link in enumerate(links))
+        tokens = checked_answer(pool)["usage"]["prompt_tokens"]
+        name = machine.says(r"Joined as (s\d+-\d+)")
+        eventually(lambda: pool.get(f"/v1/volunteers/{name}").get("tokens", 0) >= tokens, "its page shows its work")
+
+        hearthmesh("pause", cwd=machine.folder)
+        machine.says("Paused")
+        eventually(lambda: name not in online(pool), "it has left")
+        first = standing(machine)
+        assert first["paused"] and first["requests"] >= 1 and first["tokens"] >= tokens and first["hours"] > 0
+
+        machine.stop()
+        machine.start()
+        machine.says("Paused")
+        hearthmesh("resume", cwd=machine.folder)
+        assert machine.says(r"Joined as (s\d+-\d+)") == name
+        checked_answer(pool)
+        counts = ("requests", "tokens", "hours")
+        eventually(lambda: all(standing(machine)[it] > first[it] for it in counts), "it counts on")
+
+        assert f"used by {name}" in pool.command("list")
+        pool.command("revoke", "invitation", "lin")
+        machine.says("the operator withdrew the invitation")
