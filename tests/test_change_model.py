@@ -20,7 +20,7 @@ def test_a_running_pool_takes_a_new_model_and_volunteers_fetch_it(tmp_path: Path
         eventually(lambda: (get(pool.url + "/v1/status") or {}).get("max_rows") == 1000, "the gateway follows", 60)
         checked_answer(pool)
         assert all(standing == "serving" for standing in standings(pool))
-        assert pool.get(f"/v1/receipts/{before['id']}")["status"] == "checked"
+        assert pool.gateways[0].get(f"/v1/receipts/{before['id']}")["status"] == "checked"
         assert pool.ledger() == []
         assert "already" in pool.command("change-model", "tiny", "--max-rows", 1000)
 
