@@ -29,6 +29,8 @@ pub struct Engine {
 
 struct State {
     scheduler: Scheduler,
+    /// The steps of [`Engine::advance`] that have not ended, with their sessions.
+    advancing: Vec<(u64, StepId)>,
     /// None while a batch is under way.
     kernel: Option<Box<dyn StageKernel>>,
 }
@@ -38,7 +40,11 @@ impl Engine {
     pub fn new(device: &dyn Device, stage: &Stage, pages: usize) -> Result<Self, DeviceError> {
         let (width, kernel) = (stage.shape.width, Some(device.load_stage(stage, pages)?));
         Ok(Self {
-            state: Mutex::new(State { scheduler: Scheduler::new(width, pages), kernel }),
+            state: Mutex::new(State {
+                scheduler: Scheduler::new(width, pages),
+                advancing: Vec::new(),
+                kernel,
+            }),
             batch_ended: Condvar::new(),
             next_session: FIRST_OWN_SESSION.into(),
             width,
@@ -74,6 +80,22 @@ impl Engine {
         ids.into_iter().map(|id| self.finish(&mut state, id)).collect()
     }
 
+    /// Takes on `new` steps, and sees one batch through. Gives those of its steps, new or earlier, that have
+    /// ended, by their sessions. Blocks.
+    pub fn advance(&self, new: Vec<Step>) -> Vec<(u64, Result<Rows, StepError>)> {
+        let mut state = self.state.lock();
+        for step in new {
+            let begun = (step.session, state.scheduler.handle_step(step));
+            state.advancing.push(begun);
+        }
+        self.run_or_await_batch(&mut state);
+        let (State { scheduler, advancing, .. }, mut ended) = (&mut *state, Vec::new());
+        advancing.retain(|(session, id)| {
+            scheduler.poll_result(*id).map(|output| ended.push((*session, output))).is_none()
+        });
+        ended
+    }
+
     /// As [`Scheduler::handle_fork`]. Nothing is copied, and the device checks the pages at each use as ever.
     pub fn fork(&self, source: u64, new: u64, rows: usize, keeping: Keeping) -> usize {
         self.state.lock().scheduler.handle_fork(source, new, rows, keeping)
@@ -105,36 +127,40 @@ impl Engine {
             if let Some(result) = state.scheduler.poll_result(step) {
                 return result;
             }
-            let Some(mut kernel) = state.kernel.take() else {
-                self.batch_ended.wait(state);
-                continue;
-            };
-            let (began, has_deadline) = (Instant::now(), state.scheduler.has_deadline());
-            let may_begin = if has_deadline {
-                RIGHT_OF_WAY.lock().claim(began, Duration::ZERO);
-                Ok(())
-            } else {
-                RIGHT_OF_WAY.lock().begin_other(began)
-            };
-            if let Err(later) = may_begin {
-                state.kernel = Some(kernel);
-                self.batch_ended.wait_until(state, later);
-                continue;
-            }
-            if let Some(batch) = state.scheduler.poll_batch() {
-                let run = || kernel.run(&batch.chunks(), &batch.input);
-                let output = MutexGuard::unlocked(state, run);
-                if let Err(damage @ DeviceError::Damaged(_)) = &output {
-                    panic!("{damage}");
-                }
-                state.scheduler.handle_output(batch, output);
-            }
-            match has_deadline {
-                true => _ = RIGHT_OF_WAY.lock().claim(Instant::now(), began.elapsed()),
-                false => RIGHT_OF_WAY.lock().end_other(Instant::now(), began.elapsed()),
-            }
-            state.kernel = Some(kernel);
-            self.batch_ended.notify_all();
+            self.run_or_await_batch(state);
         }
+    }
+
+    fn run_or_await_batch(&self, state: &mut MutexGuard<State>) {
+        let Some(mut kernel) = state.kernel.take() else {
+            self.batch_ended.wait(state);
+            return;
+        };
+        let (began, has_deadline) = (Instant::now(), state.scheduler.has_deadline());
+        let may_begin = if has_deadline {
+            RIGHT_OF_WAY.lock().claim(began, Duration::ZERO);
+            Ok(())
+        } else {
+            RIGHT_OF_WAY.lock().begin_other(began)
+        };
+        if let Err(later) = may_begin {
+            state.kernel = Some(kernel);
+            self.batch_ended.wait_until(state, later);
+            return;
+        }
+        if let Some(batch) = state.scheduler.poll_batch() {
+            let run = || kernel.run(&batch.chunks(), &batch.input);
+            let output = MutexGuard::unlocked(state, run);
+            if let Err(damage @ DeviceError::Damaged(_)) = &output {
+                panic!("{damage}");
+            }
+            state.scheduler.handle_output(batch, output);
+        }
+        match has_deadline {
+            true => _ = RIGHT_OF_WAY.lock().claim(Instant::now(), began.elapsed()),
+            false => RIGHT_OF_WAY.lock().end_other(Instant::now(), began.elapsed()),
+        }
+        state.kernel = Some(kernel);
+        self.batch_ended.notify_all();
     }
 }

@@ -210,9 +210,13 @@ impl Scheduler {
         id
     }
 
-    /// Frees a session's pages, and fails its step if one is running.
+    /// Frees a session's pages, and fails its step if it has one.
     pub fn handle_close(&mut self, session: u64) {
         self.end(session, StepError::MissingRows);
+        if let Some(at) = self.waiting.iter().position(|(_, step)| step.session == session) {
+            self.results
+                .extend(self.waiting.remove(at).map(|(id, _)| (id, Err(StepError::MissingRows))));
+        }
     }
 
     /// What to compute next. If there is nothing, every step has its result.
@@ -355,7 +359,7 @@ impl Scheduler {
                 free += usize::from(*releases == self.pages.holders(*page));
             }
             if free >= pages {
-                losers.into_iter().for_each(|session| self.handle_close(session));
+                losers.into_iter().for_each(|session| self.end(session, StepError::MissingRows));
                 return true;
             }
         }

@@ -23,6 +23,10 @@ impl Device for Twice {
         format!("{}, guarded", self.0.name())
     }
 
+    fn has_lazy_caches(&self) -> bool {
+        self.0.has_lazy_caches()
+    }
+
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
         Ok(Box::new(Pair([self.0.load_stage(stage, pages)?, self.0.load_stage(stage, pages)?])))
     }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, hash_map::Entry},
+    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc,
@@ -249,6 +250,25 @@ fn two_caches_agree_only_if_the_same_rows_went_into_them() {
         engine.run(vec![Step { input, ..firm(session, 0, 1) }]).remove(0).unwrap();
     }
     assert_eq!([1, 2, 3].map(|session| engine.caches_agree(0, session)), [true, false, false]);
+}
+
+#[test]
+fn tokens_that_come_during_a_chunk_end_before_it_and_a_closed_session_keeps_no_page() {
+    let mut samples = Samples::new(6);
+    let stage = small_stage(&mut samples);
+    let (engine, rows) =
+        (Engine::new(&cpu(), &stage, 8).unwrap(), samples.plain_rows(stage.shape.width, 150));
+    let step = |session, own: Range<usize>| Step {
+        input: rows.slice(own.clone()),
+        ..firm(session, own.start, 1)
+    };
+    let expected = definition::run_stage(&stage, &rows);
+    let ended = |session, own| (session, Ok(expected.slice(own)));
+    assert_eq!(engine.advance(vec![step(1, 0..150), step(2, 0..1)]), [ended(2, 0..1)]);
+    assert_eq!(engine.advance(vec![step(2, 1..2), step(3, 0..150)]), [ended(2, 1..2)]);
+    engine.close(3);
+    assert_eq!(engine.advance(Vec::new()), [ended(1, 0..150), (3, Err(StepError::MissingRows))]);
+    assert_eq!(engine.resumes_at(3, 150), 0);
 }
 
 #[test]

@@ -13,6 +13,11 @@ pub trait Device: Send + Sync {
     /// For people, such as `cpu (AVX2)`.
     fn name(&self) -> String;
 
+    /// Whether a KV cache takes memory only for the pages that have been used. A GPU's takes all at once.
+    fn has_lazy_caches(&self) -> bool {
+        false
+    }
+
     /// Takes its own copy of a [checked](Stage::check) stage, with a KV cache of so many `pages`.
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError>;
 

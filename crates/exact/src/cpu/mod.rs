@@ -93,6 +93,10 @@ impl Device for Cpu {
         self.0.name()
     }
 
+    fn has_lazy_caches(&self) -> bool {
+        true
+    }
+
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
         self.0.load_stage(stage, pages)
     }

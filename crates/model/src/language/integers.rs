@@ -90,7 +90,7 @@ impl IntegerEnds {
     pub fn logits(&self, y: &Matrix) -> Matrix {
         assert_eq!(y.width(), self.width, "the output must be as wide as the model");
         let rows = to_rows(y.width(), y.values());
-        let logits = self.head.lock().logits(&rows).expect("the device computes the head");
+        let logits = self.head.lock().logits(&rows).unwrap_or_else(|error| panic!("{error}"));
         Matrix::new(logits.len() / y.rows(), logits).expect("whole rows")
     }
 }

@@ -115,9 +115,12 @@ fn pick_all(model: &TextModel, batch: Vec<Waiting>) {
         rows.row_mut(row).copy_from_slice(order.output.unpack().row(order.output.rows() - 1));
     }
     let mut logits = model.language().logits(&rows);
-    for (row, (order, reply)) in batch.into_iter().enumerate() {
+    let pick = |(row, (order, _)): (usize, &Waiting)| {
         let pick = order.sampling.pick(logits.row_mut(row), &order.steering);
         let next = model.embed(&[pick.token]);
-        _ = reply.send((pick, next));
-    }
+        (pick, next)
+    };
+    // All are picked before any is told, so that they reach the first stage as one batch.
+    let picked = Vec::from_iter(batch.iter().enumerate().map(pick));
+    batch.into_iter().zip(picked).for_each(|((_, reply), picked)| _ = reply.send(picked));
 }
