@@ -10,6 +10,8 @@ use hearthmesh_model::{Model, language::Compute};
 const DEFAULT_THREADS_MAX: usize = 16;
 /// A trusted node's caches hold so many of the longest sessions, whatever memory that takes.
 const LONGEST_SESSIONS: usize = 8;
+/// The same on a device that takes all of that memory at once: an audit, and a displaced answer.
+const LONGEST_SESSIONS_RESERVED: usize = 2;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "For a converted model")]
@@ -52,10 +54,13 @@ impl DeviceArgs {
     /// Has a gateway or an auditor compute `model` there, for sessions of up to `max_rows`.
     pub fn set_up_trusted(&self, model: &Model, max_rows: usize, usual: Guard) -> Result<()> {
         if self.apply_to(model)? {
+            let device = self.open(None, usual)?;
+            let sessions =
+                if device.has_lazy_caches() { LONGEST_SESSIONS } else { LONGEST_SESSIONS_RESERVED };
             model.compute_on(Compute {
-                device: self.open(None, usual)?,
+                device,
                 cache_bytes: Compute::CACHE_BYTES / model.stages(),
-                cache_rows_min: LONGEST_SESSIONS * max_rows,
+                cache_rows_min: sessions * max_rows,
             });
         }
         Ok(())
