@@ -49,6 +49,17 @@ pub trait Backend: Send + Sync + 'static {
     /// the backend lacks any earlier row of its session, or has no room for it.
     fn run_steps(&self, steps: &[Step]) -> Vec<Computed>;
 
+    /// Takes on `new` steps, computes one batch, and gives the steps that have ended, by their sessions. A
+    /// session has one step here at a time, and none is [alone](Step::ALONE). Only one thread may call it.
+    fn advance(&self, new: &[Step]) -> Vec<(u64, Computed)> {
+        new.iter().map(|step| step.session).zip(self.run_steps(new)).collect()
+    }
+
+    /// Whether that computes a long step a slice at a time, so that it does not hold up short ones.
+    fn slices_steps(&self) -> bool {
+        false
+    }
+
     /// The output of a whole session.
     fn run(&self, input: &Tensor) -> Computed {
         let (input, dither) = (input.clone(), rand::random());

@@ -8,6 +8,8 @@ use hearthmesh_model::{Tensor, language::IntegerStage};
 
 use crate::{Backend, BackendError, Booking, Computed, OpenError, PLANNED_ROWS, Step};
 
+const MISFIT: BackendError = BackendError::Declined("it does not fit the model");
+
 pub(crate) struct Integers(Arc<IntegerStage>);
 
 impl Integers {
@@ -36,20 +38,32 @@ impl Backend for Integers {
                 session = engine.new_session();
                 lone_sessions.push(session);
             }
-            let input = step.input.to_rows();
-            let (position, keeping) = (step.position, Keeping::Firm);
-            hearthmesh_batching::Step { session, position, input, keeping, deadline: None }
+            in_integers(session, step)
         });
         let mut outputs = engine.run(fitting.collect()).into_iter();
         lone_sessions.into_iter().for_each(|session| engine.close(session));
         let computed = steps.iter().map(|step| {
             if !self.fits(step) {
-                return Err(BackendError::Declined("it does not fit the model"));
+                return Err(MISFIT);
             }
             let rows = outputs.next().expect("one for each step")?;
             Ok(Tensor::of_rows(rows))
         });
         computed.collect()
+    }
+
+    fn advance(&self, new: &[Step]) -> Vec<(u64, Computed)> {
+        let (fitting, misfits): (Vec<_>, Vec<_>) = new.iter().partition(|step| self.fits(step));
+        let ended =
+            self.0.engine.advance(fitting.iter().map(|it| in_integers(it.session, it)).collect());
+        let ended = ended.into_iter().map(|(session, output)| {
+            (session, output.map(Tensor::of_rows).map_err(BackendError::from))
+        });
+        ended.chain(misfits.iter().map(|step| (step.session, Err(MISFIT)))).collect()
+    }
+
+    fn slices_steps(&self) -> bool {
+        true
     }
 
     fn close(&self, session: u64) {
@@ -67,6 +81,11 @@ impl Backend for Integers {
     fn sessions_max(&self) -> u32 {
         (self.0.engine.cache_rows() / Booking::Paged.planned_rows()).max(1) as u32
     }
+}
+
+fn in_integers(session: u64, step: &Step) -> hearthmesh_batching::Step {
+    let (position, input) = (step.position, step.input.to_rows());
+    hearthmesh_batching::Step { session, position, input, keeping: Keeping::Firm, deadline: None }
 }
 
 impl From<StepError> for BackendError {

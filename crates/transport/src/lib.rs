@@ -32,7 +32,7 @@ pub use config::{Admission, Config, Handler, Listen};
 pub use endpoint::Endpoint;
 pub use error::{Closed, DialError, LinkError, PeerMisbehaved};
 pub use lane::{Lane, Party};
-pub use link::{Link, Reply, Traffic};
+pub use link::{Cork, Link, Reply, Traffic};
 pub use pacer::Pacer;
 pub use queue::{Seat, admit, party_at};
 pub use quic::local_ip_towards;

@@ -70,13 +70,26 @@ struct Outbox {
     replies: usize,
     confined_to_bytes: Option<usize>,
     task_is_writing: bool,
-    expects_several: bool,
+    corks: usize,
 }
 
 impl Outbox {
     fn note_taken(&mut self, frame: &Frame) {
         self.bytes -= frame.size_bytes() + QUEUE_ENTRY_BYTES;
         self.replies -= usize::from(frame.kind.answers());
+    }
+}
+
+/// Holds back what is sent on a [`Link`], until it is dropped.
+pub struct Cork(Link);
+
+impl Drop for Cork {
+    fn drop(&mut self) {
+        let mut outbox = self.0.0.outbox.lock();
+        outbox.corks -= 1;
+        if !outbox.frames.is_empty() {
+            self.0.start_writing(&mut outbox);
+        }
     }
 }
 
@@ -107,9 +120,17 @@ impl Link {
         self.post(Frame { kind: Kind::Message, call: 0, body })
     }
 
-    /// Leaves what is sent next to the link's task, which writes it together and so wakes the peer once.
-    pub fn expect_several(&self) {
-        self.0.outbox.lock().expects_several = true;
+    /// All that is sent while the result lives is written together, and so wakes the peer once.
+    pub fn cork(self) -> Cork {
+        self.0.outbox.lock().corks += 1;
+        Cork(self)
+    }
+
+    /// As [`Self::send`], but it is written together with what other tasks send that are ready to run now.
+    pub fn send_in_company(&self, body: Bytes) -> Result<(), LinkError> {
+        let (cork, sent) = (self.clone().cork(), self.send(body));
+        tokio::spawn(async move { drop(cork) });
+        sent
     }
 
     /// Sends a message and waits for its reply. The call goes out when the future is first polled.
@@ -190,9 +211,9 @@ impl Link {
         traffic.sent_bytes += frame.size_bytes() as u64;
         traffic.unpaced_bytes += paced_bytes.map_or(line_bytes as u64, |_| 0);
         drop(traffic);
-        let is_alone = !std::mem::take(&mut outbox.expects_several);
+        let is_corked = outbox.corks > 0;
         match &outbox.shortcut {
-            Some(write_now) if may_leave_now && is_alone && !outbox.task_is_writing => {
+            Some(write_now) if may_leave_now && !is_corked && !outbox.task_is_writing => {
                 if write_now(&frame) {
                     return Ok(());
                 }
@@ -203,10 +224,16 @@ impl Link {
                 outbox.frames.push_back((frame, hold));
             }
         }
-        if !std::mem::replace(&mut outbox.task_is_writing, true) {
-            shared.outbox_filled.notify_one();
+        if !is_corked {
+            self.start_writing(&mut outbox);
         }
         Ok(())
+    }
+
+    fn start_writing(&self, outbox: &mut Outbox) {
+        if !std::mem::replace(&mut outbox.task_is_writing, true) {
+            self.0.outbox_filled.notify_one();
+        }
     }
 }
 

@@ -63,6 +63,18 @@ impl Backend for Quirky {
         })
     }
 
+    /// A backend that slices steps is in integers, where the order of sums changes nothing.
+    fn advance(&self, new: &[Step]) -> Vec<(u64, Result<Tensor, BackendError>)> {
+        match self.slices_steps() {
+            true => self.at_its_pace(|| self.usual.advance(new)),
+            false => new.iter().map(|step| step.session).zip(self.run_steps(new)).collect(),
+        }
+    }
+
+    fn slices_steps(&self) -> bool {
+        self.usual.slices_steps()
+    }
+
     fn close(&self, session: u64) {
         let noisy = self.noisy_sessions.lock().remove(&session);
         if noisy { &self.noisiest } else { &self.usual }.close(session);

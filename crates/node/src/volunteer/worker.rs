@@ -8,28 +8,34 @@
 //!   pile up outputs either.
 
 mod only_steps;
+mod waiting;
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::HashMap,
     io,
     sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed, mpsc},
     time::{Duration, Instant},
 };
 
 use hearthmesh_audit::Dither;
-use hearthmesh_engine::{BackendError, Step};
+use hearthmesh_engine::{Backend, BackendError, Computed, Step};
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     GUESSES_MAX, MacTicket, Pool, SignedHop, Ticket, encode,
     message::{Failure, Job, ToVolunteer},
 };
 use hearthmesh_transport::Link;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 
-use self::only_steps::OnlySteps;
+use self::{
+    only_steps::OnlySteps,
+    waiting::{Kind, Waiting},
+};
 use super::{
     Arrival, Node,
     segments::{KeptStep, Tensors, Times},
@@ -47,7 +53,7 @@ const BACKLOG_INPUTS: usize = 64;
 /// the same machine, which would otherwise lose its lease just when the pool is busiest.
 pub const NICENESS: i32 = 5;
 /// A batch always has room for so many tokens. Fewer cost nearly as much, since the weights are read once.
-const BATCH_TOKENS_MIN: usize = 4;
+const BATCH_TOKENS_MIN: usize = 12;
 /// Seconds of work for the busiest volunteer, so more than pass before a step is late.
 const TRACEABLE_STEPS: usize = 16_384;
 /// The shares of the time between a session's tokens for which one waits for company: at the first
@@ -62,7 +68,10 @@ pub fn backlog_bytes(pool: &Pool) -> usize {
 
 /// The way to the compute thread, which ends when this is dropped.
 pub struct Queue {
-    work: mpsc::Sender<Work>,
+    work: mpsc::Sender<Vec<Work>>,
+    /// What the compute thread has not been told of yet.
+    gathered: Arc<Mutex<Vec<Work>>>,
+    runtime: Handle,
     backlog: Arc<Semaphore>,
 }
 
@@ -79,6 +88,12 @@ struct Task {
     backlog: OwnedSemaphorePermit,
 }
 
+/// The steps that backends are computing, by their sessions' numbers.
+type Begun = HashMap<u64, Task>;
+
+/// A step, and what the backend made of it unless its input was not finite.
+type Ended = (Task, Option<Computed>);
+
 impl Task {
     fn ticket(&self) -> &Ticket {
         &self.arrival.job.ticket.ticket
@@ -88,10 +103,23 @@ impl Task {
     fn is_token(&self) -> bool {
         self.ticket().position > 0 && self.arrival.job.input.rows() <= 1 + GUESSES_MAX
     }
+
+    fn is_finite(&self) -> bool {
+        self.arrival.job.input.is_finite()
+    }
+
+    fn step(&self) -> Step {
+        Step {
+            dither: Dither::seed_after(self.session.dither, self.ticket().rewinds.0.len()),
+            session: if self.ticket().is_only_step { Step::ALONE } else { self.session.number },
+            position: self.ticket().rewinds.position(self.ticket().position as usize),
+            input: self.arrival.job.input.clone(),
+        }
+    }
 }
 
 /// The other end of a [`Queue`].
-pub struct Inbox(mpsc::Receiver<Work>);
+pub struct Inbox(mpsc::Receiver<Vec<Work>>);
 
 impl Inbox {
     /// Starts the compute thread.
@@ -99,27 +127,33 @@ impl Inbox {
         let runtime = Handle::current();
         let serve = move || {
             hearthmesh_system::give_way(NICENESS);
-            let mut tasks = Tasks::default();
+            let (mut waiting, mut begun) = (Waiting::default(), Begun::new());
             let mut only_steps = OnlySteps::default();
             loop {
-                let is_idle = tasks.waiting.is_empty() && only_steps.oldest().is_none();
-                let first = if is_idle { self.0.recv().ok() } else { None };
+                let is_idle =
+                    waiting.is_empty() && begun.is_empty() && only_steps.oldest().is_none();
+                let first = if is_idle { self.0.recv().unwrap_or_default() } else { Vec::new() };
                 let Some(node) = node.upgrade() else { return };
                 let worker = Worker { node, runtime: &runtime };
-                if matches!(&first, Some(Work::Step(task)) if task.is_token()) {
+                if matches!(first.first(), Some(Work::Step(task)) if task.is_token()) {
                     worker.linger();
                 }
-                for work in first.into_iter().chain(self.0.try_iter()) {
+                for work in first.into_iter().chain(self.0.try_iter().flatten()) {
                     match work {
                         Work::Step(task) if task.ticket().is_only_step => {
                             only_steps.push(task.arrival.at, task);
                         }
-                        Work::Step(task) => tasks.waiting.push_back(task),
+                        Work::Step(task) => {
+                            waiting.push(task.session.number, worker.kind(&task), task)
+                        }
                         Work::Free(session) => worker.free(&session),
                     }
                 }
                 worker.serve_one_of(&mut only_steps);
-                worker.serve_timed(tasks.next_batch(worker.share_of_sessions()), None);
+                waiting.retain(|task| !task.session.is_closed());
+                let new =
+                    waiting.pop_next(worker.share_of_sessions(), begun.keys().copied().collect());
+                worker.serve_sessions(new, &mut begun);
             }
         };
         std::thread::Builder::new().name("compute".into()).spawn(serve).map(drop)
@@ -130,7 +164,7 @@ impl Queue {
     pub fn new(pool: &Pool) -> (Self, Inbox) {
         let backlog = Arc::new(Semaphore::new(backlog_bytes(pool) / UNIT_BYTES));
         let (work, inbox) = mpsc::channel();
-        (Self { work, backlog }, Inbox(inbox))
+        (Self { work, gathered: Arc::default(), runtime: Handle::current(), backlog }, Inbox(inbox))
     }
 
     /// False if the backlog is full. Otherwise the caller must set `vouched` without delay.
@@ -142,51 +176,26 @@ impl Queue {
     ) -> bool {
         let units = TICKET_AND_HOPS_UNITS + arrival.job.input.bytes().len() / UNIT_BYTES;
         self.backlog.clone().try_acquire_many_owned(units as u32).is_ok_and(|backlog| {
-            self.work.send(Work::Step(Task { arrival, session, vouched, backlog })).is_ok()
+            self.send(Work::Step(Task { arrival, session, vouched, backlog }));
+            true
         })
     }
 
     /// Frees the KV caches of sessions that were closed.
     pub fn free(&self, closed: impl IntoIterator<Item = Arc<Session>>) {
-        closed.into_iter().for_each(|session| _ = self.work.send(Work::Free(session)));
+        closed.into_iter().for_each(|session| self.send(Work::Free(session)));
     }
-}
 
-/// Sessions' steps that wait for the backend.
-#[derive(Default)]
-struct Tasks {
-    waiting: VecDeque<Task>,
-    served_tokens_last: bool,
-}
-
-impl Tasks {
-    /// The `most` tokens' rows together, and then one chunk of a prompt, in turn. So a stream waits for one
-    /// chunk at most, and no number of streams keeps a prompt waiting.
-    fn next_batch(&mut self, most: usize) -> Vec<Task> {
-        self.waiting.retain(|task| !task.session.is_closed());
-        let has_chunk = self.waiting.iter().any(|task| !task.is_token());
-        if !(has_chunk && std::mem::take(&mut self.served_tokens_last)) {
-            // A prompt's last row may look like a token's, and must not overtake its chunks.
-            let mut seen = HashSet::new();
-            let mut places = 0..most;
-            let is_ready = |task: &Task| {
-                seen.insert(task.session.number) && task.is_token() && places.next().is_some()
-            };
-            let (tokens, rest): (Vec<_>, Vec<_>) = self.waiting.drain(..).partition(is_ready);
-            (self.waiting, self.served_tokens_last) = (rest.into(), !tokens.is_empty());
-            if self.served_tokens_last {
-                return tokens;
-            }
+    /// The compute thread is woken once the links have delivered all that has come. Else it would start on
+    /// the first step of a batch alone, and read the weights a second time for the rest.
+    fn send(&self, work: Work) {
+        let mut gathered = self.gathered.lock();
+        if gathered.is_empty() {
+            let (gathered, inbox) = (self.gathered.clone(), self.work.clone());
+            self.runtime
+                .spawn(async move { _ = inbox.send(std::mem::take(&mut *gathered.lock())) });
         }
-        // Nor may a chunk overtake a row, whose cache it could rewind.
-        let mut seen = HashSet::new();
-        let is_ready = |task: &Task| seen.insert(task.session.number) && !task.is_token();
-        let first = self.waiting.iter().position(is_ready);
-        let Some(chunk) = first.and_then(|at| self.waiting.remove(at)) else { return Vec::new() };
-        // Prompts take turns too, or a short one would wait for every chunk of a long one.
-        let is_own = |task: &Task| task.session.number == chunk.session.number;
-        self.waiting.make_contiguous().sort_by_key(is_own);
-        vec![chunk]
+        gathered.push(work);
     }
 }
 
@@ -216,31 +225,50 @@ impl Worker<'_> {
             self.node.membership.report(expired.ticket(), Failure::Unable);
         }
         if let Some(task) = only_steps.pop_next(now) {
-            self.serve_timed(vec![task], only_steps.oldest());
+            let came = only_steps.oldest().map_or(task.arrival.at, |it| it.min(task.arrival.at));
+            self.timed(came, || {
+                let run = || self.backend(task.session.class).run_steps(&[task.step()]).remove(0);
+                let computed = task.is_finite().then(run);
+                vec![(task, computed)]
+            });
         }
     }
 
-    /// It is as far behind as the oldest step of the `batch`, or one that was `passed_over` for it.
-    fn serve_timed(&self, batch: Vec<Task>, passed_over: Option<Instant>) {
-        let arrivals = batch.iter().map(|task| task.arrival.at);
-        let Some(came) = arrivals.chain(passed_over).min() else { return };
-        let is_first = |task: &Task| task.ticket().position == task.session.reused;
-        let (began, has_first) = (Instant::now(), batch.iter().any(is_first));
+    /// Adds `new` steps to those that have `begun`, and has each backend that has any compute one batch.
+    fn serve_sessions(&self, mut new: Vec<Task>, begun: &mut Begun) {
+        let tasks = new.iter().chain(begun.values());
+        let Some(came) = tasks.clone().map(|task| task.arrival.at).min() else { return };
+        for class in tasks.map(|task| task.session.class).unique().collect_vec() {
+            self.timed(came, || {
+                let own = new.extract_if(.., |task| task.session.class == class);
+                let (finite, broken): (Vec<_>, Vec<_>) = own.partition(Task::is_finite);
+                let steps = finite.iter().map(Task::step).collect_vec();
+                begun.extend(finite.into_iter().map(|task| (task.session.number, task)));
+                let mut ended = broken.into_iter().map(|task| (task, None)).collect_vec();
+                if begun.values().any(|task| task.session.class == class) {
+                    for (session, computed) in self.backend(class).advance(&steps) {
+                        let task = begun.remove(&session).filter(|it| !it.session.is_closed());
+                        ended.extend(task.map(|task| (task, Some(computed))));
+                    }
+                }
+                ended
+            });
+        }
+    }
+
+    /// Finishes the steps that `compute` ends. The volunteer is as far behind as a step that `came` then.
+    fn timed(&self, came: Instant, compute: impl FnOnce() -> Vec<Ended>) {
+        let began = Instant::now();
         self.node.backlog.lock().handle_start(began - self.node.started, came - self.node.started);
-        self.serve(batch);
+        let ended = compute();
+        let has_first = ended.iter().any(|(task, _)| task.ticket().position == task.session.reused);
+        self.finish(ended);
         self.node.backlog.lock().handle_end(began.elapsed(), has_first);
     }
 
-    fn serve(&self, batch: Vec<Task>) {
-        let class = batch[0].session.class;
-        let (batch, others): (Vec<_>, Vec<_>) =
-            batch.into_iter().partition(|task| task.session.class == class);
-        let (finite, broken): (Vec<_>, Vec<_>) =
-            batch.into_iter().partition(|task| task.arrival.job.input.is_finite());
-        let computed = self.compute(class, &finite).into_iter().map(Some);
-        let nothing = broken.into_iter().map(|task| (task, None));
+    fn finish(&self, ended: Vec<Ended>) {
         let mut signed = Vec::new();
-        for (task, computed) in finite.into_iter().zip(computed).chain(nothing) {
+        for (task, computed) in ended {
             let (session, is_only_step) = (task.session.clone(), task.ticket().is_only_step);
             match self.conclude(&task, computed) {
                 Some((signed_hops, output)) => signed.push((task, signed_hops, output)),
@@ -254,38 +282,45 @@ impl Worker<'_> {
                 self.node.config.conduct.closed(session.request);
             }
         }
-        let are_several = signed.len() > 1;
+        // What was computed together arrives together, and so is one batch at the next stage too.
+        let links = signed.iter().filter(|_| signed.len() > 1).flat_map(|it| self.next_link(&it.0));
+        let _corks = links.map(Link::cork).collect_vec();
         for (task, signed_hops, output) in signed {
             let Ticket { request, rows, position, .. } = *task.ticket();
             let is_first = position == task.session.reused;
-            self.pass_on(task, signed_hops, output, are_several);
+            self.pass_on(task, signed_hops, output);
             let mut passed_on = self.node.passed_on.lock();
             passed_on.truncate(TRACEABLE_STEPS - 1);
             passed_on.push_front((request, rows));
             self.node.hops_served.fetch_add(u64::from(is_first), Relaxed);
         }
-        if !others.is_empty() {
-            self.serve(others);
+    }
+
+    /// The link on which `task` is passed on, if that is up.
+    fn next_link(&self, task: &Task) -> Option<Link> {
+        match task.ticket().route.get(self.node.config.stage().position() + 1) {
+            Some(next) => self.node.endpoint.connected(&next.key),
+            None => self.node.membership.link(task.ticket()),
         }
     }
 
-    fn compute(&self, class: Class, batch: &[Task]) -> Vec<Result<Tensor, BackendError>> {
-        let step = |task: &Task| Step {
-            dither: Dither::seed_after(task.session.dither, task.ticket().rewinds.0.len()),
-            session: if task.ticket().is_only_step { Step::ALONE } else { task.session.number },
-            position: task.ticket().rewinds.position(task.ticket().position as usize),
-            input: task.arrival.job.input.clone(),
-        };
-        let backend = self.node.config.backend(class).expect("other classes are not queued");
-        let steps: Vec<_> = batch.iter().map(step).collect();
-        if steps.is_empty() { Vec::new() } else { backend.run_steps(&steps) }
+    fn backend(&self, class: Class) -> &dyn Backend {
+        self.node.config.backend(class).expect("other classes are not queued")
+    }
+
+    fn kind(&self, task: &Task) -> Kind {
+        match (task.is_token(), self.backend(task.session.class).slices_steps()) {
+            (true, _) => Kind::Token,
+            (false, true) => Kind::SlicedChunk,
+            (false, false) => Kind::WholeChunk,
+        }
     }
 
     /// Signs for what was `computed`, or says why not. None if the session cannot go on.
     fn conclude(
         &self,
         task: &Task,
-        computed: Option<Result<Tensor, BackendError>>,
+        computed: Option<Computed>,
     ) -> Option<(Vec<SignedHop>, Tensor)> {
         let Node { config, membership, .. } = &*self.node;
         let (job, ticket) = (&task.arrival.job, task.ticket());
@@ -376,7 +411,7 @@ impl Worker<'_> {
         }
     }
 
-    fn pass_on(&self, task: Task, signed_hops: Vec<SignedHop>, output: Tensor, has_company: bool) {
+    fn pass_on(&self, task: Task, signed_hops: Vec<SignedHop>, output: Tensor) {
         let Some(next) = task.ticket().route.get(self.node.config.stage().position() + 1).cloned()
         else {
             return self.node.give_back(task.ticket(), signed_hops, output);
@@ -392,7 +427,6 @@ impl Worker<'_> {
         let mut dialling = session.dialling.lock();
         let earlier = dialling.take().filter(|earlier| !earlier.is_finished());
         let link = node.endpoint.connected(&next.key).filter(|_| earlier.is_none());
-        link.iter().filter(|_| has_company).for_each(Link::expect_several);
         if link.is_some_and(|link| {
             node.upload.pacer.send(&link, message.clone(), flow, priority).is_ok()
         }) {

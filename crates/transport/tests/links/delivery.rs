@@ -15,9 +15,7 @@ async fn delivers_both_ways(config: fn() -> Config) {
     let link = a.dial(&b).await;
     // More than the socket takes at once, so direct and queued writes are mixed.
     for number in 0..100 {
-        if number % 7 == 0 {
-            link.expect_several();
-        }
+        let _cork = (number % 7 == 0).then(|| link.clone().cork());
         link.send(numbered(number)).unwrap();
     }
     for number in 0..100 {

@@ -260,7 +260,7 @@ impl Exchange {
             Some(tokens) => ToVolunteer::Tokens((ticket, tokens).into()),
             None => ToVolunteer::Job(Job { ticket, signed_hops: Vec::new(), input }.into()),
         };
-        first.link.send(encode(&message)).is_ok()
+        first.link.send_in_company(encode(&message)).is_ok()
     }
 
     /// Checks what came back `from` a stage. None if nothing is awaited.

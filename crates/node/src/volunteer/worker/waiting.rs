@@ -93,7 +93,10 @@ mod tests {
     /// Steps are named by their places in `steps`.
     fn waiting(steps: &[(u64, Kind)]) -> Waiting<usize> {
         let mut waiting = Waiting::default();
-        steps.iter().enumerate().for_each(|(at, (session, kind))| waiting.push(*session, *kind, at));
+        steps
+            .iter()
+            .enumerate()
+            .for_each(|(at, (session, kind))| waiting.push(*session, *kind, at));
         waiting
     }
 
