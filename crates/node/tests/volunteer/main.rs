@@ -46,7 +46,9 @@ impl Handler for Ear {
     }
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
-        let _ = self.0.send((link.clone(), body, reply));
+        if !matches!(decode(&body), Ok(ToGateway::Line(_))) {
+            let _ = self.0.send((link.clone(), body, reply));
+        }
     }
 }
 
