@@ -72,6 +72,8 @@ requests were answered, none wrongly, the cheaters were flagged after 12 and 24 
 
 ## Left, to make it the default
 
+This is the list as it stood then. [integers-by-default.md](integers-by-default.md) has items 3 and 11, and the million hops.
+
 1. **Run what has not run on a converted pool:** the fault tests under load, the independent check of the promises, the canary classifier, and a million hops at a `flip_rate` of 1e-3. The
    pace's costs are now timed by the wall clock, on a device that the head shares, and that has not been tested for secrecy.
 2. **A pool on a real GPU.** Auditors and gateways ask for eight of the longest sessions in each stage, and a GPU takes that memory at once.
