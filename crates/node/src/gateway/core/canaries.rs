@@ -52,7 +52,7 @@ pub(super) struct Canaries {
     coin: Mutex<Coin>,
     bursts: Bursts,
     /// A pool with canaries has one of these two.
-    reference: Option<Arc<Reference>>,
+    pub(super) reference: Option<Arc<Reference>>,
     stand_in: Option<StandIn>,
     language: Option<Arc<Completions>>,
     short_prompts: Arc<Mutex<ShortPrompts>>,
@@ -176,7 +176,9 @@ impl Canaries {
             draft.is_refused.store(true, Relaxed);
         };
         let has_room = async {
-            let work = costs.prompt(new_rows(self.core.turns.lock().reusable_rows(owner, tokens)));
+            let shared = request.prefixes.kept().map_or(0, |(_, rows)| rows);
+            let reusable = self.core.turns.lock().reusable_rows(owner, tokens).max(shared);
+            let work = costs.prompt(new_rows(reusable));
             admit(reference, (user, waited.unwrap_or_default()), &draft.is_admitted).await?;
             while let left = deadline - Instant::now()
                 && !left.is_zero()
@@ -198,6 +200,12 @@ impl Canaries {
         let caches = request.earlier.as_mut().and_then(|(it, _)| it.kept.take());
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
         let (places, entered) = (reference.enter(user), Instant::now());
+        // A canary's conversation begins with no prefix that was declared after it.
+        earlier.into_iter().for_each(|(it, _)| request.prefixes.limit(it.prefix_rows));
+        let (caches, reused) = match request.prefixes.kept() {
+            Some((prefix, rows)) if rows > reused => (Some(Earlier::Prefix(prefix)), rows),
+            _ => (caches.map(Earlier::Turn), reused),
+        };
         let floor = Floor::new(places.clone(), costs, new_rows(reused));
         let refusal = SetOnce::new();
         let mut paced = Paced::new(answer, &floor, &refusal);
@@ -206,8 +214,7 @@ impl Canaries {
             let (tokens, first) = it.made_up.as_ref()?;
             Some((tokens.get(..*rows as usize)?.into(), first.clone()))
         });
-        let chosen = is_chosen
-            .then(|| (kept, Seat::new(reference, places, most, caches.map(Earlier::Turn))));
+        let chosen = is_chosen.then(|| (kept, Seat::new(reference, places, most, caches)));
         // Opens the floor, and returns only if the session is to be refused.
         let opening = async {
             tokio::select! {

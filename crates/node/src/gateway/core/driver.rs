@@ -71,14 +71,12 @@ pub(super) async fn carry(
     request: Request<'_>,
     generator: &mut dyn Generator,
 ) -> Result<(), SessionError> {
-    let Request { payload, prompt, mut earlier, mut prefixes, draft, is_hurried, .. } = request;
+    let Request { payload, prompt, mut earlier, prefixes, draft, is_hurried, .. } = request;
     let (user, tokens) = request.turn;
     let (listener, mut news) = mpsc::unbounded_channel();
     let steps = if core.node.model.language().is_some() { Steps::Many } else { Steps::One };
     let follows = earlier.as_ref().and_then(|(it, rows)| Some((it.exchange.serial?, *rows)));
     let turns = earlier.as_ref().map_or(0, |(it, _)| it.turns + 1);
-    // A canary's conversation begins with no prefix that was declared after it.
-    earlier.iter().for_each(|(it, _)| prefixes.limit(it.prefix_rows));
     let prefix = prefixes.ready();
     let payload = Payload {
         rows: prompt.rows() as u32,

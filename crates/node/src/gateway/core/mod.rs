@@ -101,10 +101,11 @@ impl Gateway {
         node.keyring.revocations.extend(&book.pin.at_start.revocations);
         book.add_flags(&Vec::from_iter(book.pin.at_start.flags.iter().copied()));
         let core = Core::new(node, (index, incarnation), Roster::default(), &endpoint, book);
+        let canaries = Canaries::new(core.clone(), (canary_share, bursts), completions.clone())?;
         let gateway = Arc::new(Self {
             ledger: Ledger::new(core.clone(), &endpoint),
-            prefixes: Prefixes::new(core.clone(), completions.clone()),
-            canaries: Canaries::new(core.clone(), (canary_share, bursts), completions)?,
+            prefixes: Prefixes::new(core.clone(), completions, canaries.reference.clone()),
+            canaries,
             moves: Moves::new(core.clone(), &endpoint, canary_share),
             recent: Mutex::default(),
             gateways: Client::all(&endpoint, &core.node, Role::Gateway),

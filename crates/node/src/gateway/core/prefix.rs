@@ -29,7 +29,10 @@ use super::{
     state::{Core, State},
     turns::{Fingerprint, Owner},
 };
-use crate::gateway::language::Completions;
+use crate::gateway::{
+    language::Completions,
+    reference::{Kept, Reference},
+};
 
 /// A shorter one takes less time to compute than to ask for.
 pub(super) const ROWS_MIN: usize = 2 * PAGE_ROWS;
@@ -53,8 +56,14 @@ pub(super) struct Prefix {
     pub(super) declared: usize,
     /// Stands for the user who declared it, and is another for each prefix. None for the operator's.
     owner: Option<Fingerprint>,
+    /// In whose share of the auditors it is computed, so that it holds up no audit. The operator's have 0.
+    user: u64,
     core: Arc<Core>,
     computed: OnceLock<Computed>,
+    /// None in a pool without canaries.
+    reference: Option<Arc<Reference>>,
+    /// Its caches there. This is locked while they are computed.
+    kept: Arc<tokio::sync::RwLock<Option<Arc<Kept>>>>,
     uses: Mutex<Uses>,
 }
 
@@ -78,15 +87,23 @@ struct Uses {
 
 impl Prefix {
     /// None if `tokens` are too few.
-    pub(super) fn new(core: &Arc<Core>, tokens: &[u32], owner: Option<Owner>) -> Option<Arc<Self>> {
+    pub(super) fn new(
+        core: &Arc<Core>,
+        reference: Option<Arc<Reference>>,
+        tokens: &[u32],
+        owner: Option<Owner>,
+    ) -> Option<Arc<Self>> {
         let rows = tokens.len() / PAGE_ROWS * PAGE_ROWS;
         (rows >= ROWS_MIN).then_some(())?;
         Some(Arc::new(Self {
             tokens: tokens[..rows].into(),
             declared: tokens.len(),
             owner: owner.and_then(|it| core.turns.lock().fingerprints(it, &tokens[..rows]).pop()),
+            user: owner.map_or(0, |(user, _)| user),
             core: core.clone(),
             computed: OnceLock::new(),
+            reference,
+            kept: Arc::default(),
             uses: Mutex::default(),
         }))
     }
@@ -159,6 +176,7 @@ impl Prefix {
         while is_declared() && self.compute(&language).await.is_none() {
             sleep(REVIEW_EVERY).await;
         }
+        self.teach_reference();
         let teach = |route| self.clone().teach_route(route);
         if let Some(owner) = self.owner {
             // Every gateway begins with the same pipeline.
@@ -183,9 +201,13 @@ impl Prefix {
         let mut tensors = vec![language.aside(move |model| model.embed(&tokens)).await];
         for position in 0..self.core.node.pool.stages {
             let (stages, input) = (position..position + 1, &tensors[position]);
-            // All prefixes wait in one user's share of the auditor, so they hold up no audit.
             let call = |_| {
-                ToAuditor::Reference(stages.clone(), input.clone(), Default::default(), Some(0))
+                ToAuditor::Reference(
+                    stages.clone(),
+                    input.clone(),
+                    Default::default(),
+                    Some(self.user),
+                )
             };
             let everybody = (rand::random::<u16>().into(), &[][..]);
             let (output, ..) = auditors.ask::<Tensor>(everybody, position, call).await?;
@@ -194,6 +216,29 @@ impl Prefix {
         }
         let hash = |_: &_| Computed { digests: tensors.iter().map(Digest::of).collect(), tensors };
         self.computed.set(language.aside(hash).await).ok()
+    }
+
+    /// The caches with which a displaced answer can begin, so that a floor need not count their rows. If
+    /// auditors have lost them, they are computed again for later sessions.
+    pub(super) fn kept(&self) -> Option<Arc<Kept>> {
+        let kept = self.kept.try_read().ok()?.clone().filter(|kept| !kept.is_lost());
+        if kept.is_none() {
+            self.teach_reference();
+        }
+        kept
+    }
+
+    fn teach_reference(&self) -> Option<()> {
+        let (reference, mut kept) =
+            (self.reference.clone()?, self.kept.clone().try_write_owned().ok()?);
+        let (user, tokens) = (self.user, self.tokens.clone());
+        tokio::spawn(async move {
+            *kept = reference.compute(user, &tokens).await.map(Arc::from);
+            if kept.is_none() {
+                sleep(REVIEW_EVERY).await;
+            }
+        });
+        Some(())
     }
 
     /// Those of each pipeline's volunteers that serve in `exact`.

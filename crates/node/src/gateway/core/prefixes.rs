@@ -16,6 +16,7 @@ use super::{
 };
 use crate::gateway::{
     language::{Completions, openings},
+    reference::{Kept, Reference},
     served::Declared,
 };
 
@@ -36,6 +37,8 @@ pub(super) struct Prefixes {
     core: Arc<Core>,
     /// None unless the pool computes in integers, and has auditors.
     language: Option<Arc<Completions>>,
+    /// None in a pool without canaries.
+    reference: Option<Arc<Reference>>,
     operators: Mutex<Vec<Arc<Prefix>>>,
     /// Each user's, with the key of its caches.
     users: Mutex<HashMap<u64, Vec<Own>>>,
@@ -78,6 +81,12 @@ impl Found {
         self.ready.last().cloned()
     }
 
+    /// The auditors' caches of that one, for a displaced answer, and their rows.
+    pub(super) fn kept(&self) -> Option<(Arc<Kept>, usize)> {
+        let prefix = self.ready.last()?;
+        Some((prefix.kept()?, prefix.tokens.len()))
+    }
+
     /// Keeps those of at most so many `rows`.
     pub(super) fn limit(&mut self, rows: usize) {
         self.known.retain(|prefix| prefix.tokens.len() <= rows);
@@ -86,12 +95,17 @@ impl Found {
 }
 
 impl Prefixes {
-    pub(super) fn new(core: Arc<Core>, language: Option<Arc<Completions>>) -> Arc<Self> {
+    pub(super) fn new(
+        core: Arc<Core>,
+        language: Option<Arc<Completions>>,
+        reference: Option<Arc<Reference>>,
+    ) -> Arc<Self> {
         let can_share = core.node.model.is_converted() && core.node.pool.verification;
         let spare_bytes = hearthmesh_system::spare_memory_bytes();
         Arc::new(Self {
             core,
             language: language.filter(|_| can_share),
+            reference,
             operators: Mutex::default(),
             users: Mutex::default(),
             bytes_max: spare_bytes.map_or(BYTES_MAX_DEFAULT, |spare| spare / MEMORY_PART),
@@ -117,8 +131,12 @@ impl Prefixes {
         let wanted = known.iter().filter(|it| it.is_operators() || is_first_turn());
         wanted.for_each(|prefix| prefix.want(language));
         if let Some(Declared { tokens, is_urgent }) = declared
-            && let Some(new) =
-                Prefix::new(&self.core, &prompt[..tokens.min(prompt.len() - 1)], Some(owner))
+            && let Some(new) = Prefix::new(
+                &self.core,
+                self.reference.clone(),
+                &prompt[..tokens.min(prompt.len() - 1)],
+                Some(owner),
+            )
             && known.last().is_none_or(|longest| new.tokens.len() > longest.tokens.len())
             && self.admit(owner, &new)
         {
@@ -157,7 +175,7 @@ impl Prefixes {
         let before = self.operators.lock().clone();
         for (place, tokens) in forms.into_iter().flat_map(|it| it.into_iter().enumerate()) {
             let tokens = &tokens[..tokens.len().min(language.context - 1)];
-            let Some(new) = Prefix::new(&self.core, tokens, None) else {
+            let Some(new) = Prefix::new(&self.core, self.reference.clone(), tokens, None) else {
                 tracing::warn!("a shared prefix needs {ROWS_MIN} tokens; one has {}", tokens.len());
                 continue;
             };

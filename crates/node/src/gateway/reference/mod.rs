@@ -174,7 +174,6 @@ impl Reference {
     }
 
     /// Has auditors compute a prefix that `user` declared, behind all answers that somebody waits for.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub(super) async fn compute(self: &Arc<Self>, user: u64, prefix: &[u32]) -> Option<Kept> {
         let (kept, costs) = (Kept::new(self, user, None), self.costs()?);
         for chunk in costs.chunks(0..prefix.len()) {

@@ -12,7 +12,6 @@ pub(in crate::gateway) enum Earlier {
     /// The turn before it, whose caches it takes over.
     Turn(Arc<Kept>),
     /// A declared prefix, whose caches it shares.
-    #[expect(dead_code)]
     Prefix(Arc<Kept>),
 }
 
