@@ -41,7 +41,7 @@ The first key hashed the file that was named, which is wrong for a GGUF in sever
 
 - A gateway with no canaries read the integer head at its first request, and stopped if it was out of open files just then. It now reads it at its start.
 - A comparison held a coarse answer against the integer run. It now uses both runs, if every stage has a coarse member.
-- Nine test files had a backend beside a neighbour in `exact`, and would have passed it by. Their neighbours are now coarse.
+- Eight test files had a backend beside a neighbour in `exact`, and would have passed it by. Their neighbours are now coarse.
 - An `fp32` route no longer gives the tokens of an `exact` or a displaced answer. Tests that counted on that now serve in `exact`.
 
 ## Figures
@@ -56,6 +56,7 @@ One run each, on four cores of a busy machine, with other runs beside them. So n
 | `language/flips.toml` | 1,035,024 hops, no honest one in quarantine, and nobody honest flagged. The cheater was flagged after 135 requests. |
 | `language/mixed-classes.toml` | 1,795 of 1,795 answered, none wrongly. The coarse cheaters were flagged after 47 and 13 requests. |
 | `language/turns.toml` | 7,462 of 7,462, none wrongly. The cheaters were flagged after 24 and 69. |
+| `language/attacks.toml` | 4,434 of 4,434, none wrongly. All 15 that alter rows were flagged, and nobody honest. |
 | `language/kills.toml` with `weights = "w8"`, and so in `exact` | 215 of 215, none wrongly. |
 
 ## Left
