@@ -84,25 +84,33 @@ impl Timing {
     pub(in crate::auditor) async fn keep_probing(self: Arc<Self>) {
         let (began, probe_s) = (Instant::now(), self.speed.lock().probe * self.stages.len() as f64);
         let every_s = PROBE_EVERY_S.max(PROBE_EVERY_TIMES * probe_s);
+        let mut probes = 0;
         loop {
-            let mut took_s = None;
+            let mut found = None;
             if self.is_wanted.swap(false, Relaxed) {
                 let (this, _alone) = (self.clone(), self.machine.write().await);
-                let probe = move || (0..this.probe_steps).map(|_| this.time(1)).sum();
-                took_s = spawn_blocking(probe).await.ok();
+                probes += 1;
+                found = spawn_blocking(move || this.probe(probes)).await.ok();
             }
             let next = (began.elapsed().as_secs_f64() / every_s).floor() + 1.0;
             sleep_until((began + Duration::from_secs_f64(next * every_s)).into()).await;
-            took_s.inspect(|took_s| self.note_probe(*took_s));
+            found.inspect(|speed| *self.speed.lock() = *speed);
         }
     }
 
-    fn note_probe(&self, took_s: f64) {
-        let speed = &mut *self.speed.lock();
+    /// Its speed, after the probe with this `number`. Blocks.
+    fn probe(&self, number: usize) -> Speed {
+        let mut speed = *self.speed.lock();
+        let took_s: f64 = (0..self.probe_steps).map(|_| self.time(1)).sum();
         // The machine may have been busier at the start than it is now.
-        let gain = (took_s / speed.probe).min(1.0);
-        (speed.lone_row, speed.probe) = (gain * speed.lone_row, gain * speed.probe);
-        speed.slowness = took_s / speed.probe;
+        speed.probe = speed.probe.min(took_s);
+        (speed.lone_row, speed.slowness) =
+            (speed.probe / self.probe_steps as f64, took_s / speed.probe);
+        if number.is_power_of_two() && number > 4 {
+            let gain = (self.time(MANY_ROWS) / MANY_ROWS as f64 / speed.row).min(1.0);
+            (speed.row, speed.attention) = (gain * speed.row, gain * speed.attention);
+        }
+        speed
     }
 
     /// The seconds that a stage takes for so many `rows`, after no others. Blocks.

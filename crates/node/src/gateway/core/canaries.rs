@@ -211,10 +211,13 @@ impl Canaries {
         let mut paced = Paced::new(answer, &floor, &refusal);
         let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
         let kept = earlier.and_then(|(it, rows)| {
-            let (tokens, first) = it.made_up.as_ref()?;
-            Some((tokens.get(..*rows as usize)?.into(), first.clone()))
+            let own =
+                || Some((&it.tokens, Tensor::join(std::slice::from_ref(&request.prompt), 0..1)?));
+            let made_up = it.made_up.as_ref().map(|(tokens, first)| (tokens, first.clone()));
+            let (tokens, first) = made_up.or_else(own)?;
+            Some((tokens.get(..*rows as usize)?.into(), first))
         });
-        let chosen = is_chosen.then(|| (kept, Seat::new(reference, places, most, caches)));
+        let seat = is_chosen.then(|| Seat::new(reference, places, most, caches));
         // Opens the floor, and returns only if the session is to be refused.
         let opening = async {
             tokio::select! {
@@ -242,11 +245,12 @@ impl Canaries {
         };
         let session = async {
             let displaced = async {
-                let (kept, seat) = chosen?;
-                let short_prompts = self.short_prompts.clone();
+                // Every session has a prompt made up, so that a canary leaves no later.
+                let short_prompts = is_chosen.then(|| self.short_prompts.clone());
                 let made_up = language
                     .make_up((kept, tokens.len()), request.prefixes.tokens().into(), short_prompts)
                     .await;
+                let seat = seat?;
                 self.displace(&mut request, made_up.rows.clone());
                 Some(Displaced { prompt: tokens.into(), made_up, seat })
             };

@@ -11,7 +11,6 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::{FutureExt, future::FusedFuture};
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_model::{
     Tensor,
@@ -92,19 +91,21 @@ struct Canary {
 impl Completions {
     /// A new prompt of so many `tokens`, which begins with those `kept` from an earlier turn, and with
     /// that one's first row. If none of that length is left, its first row is no token's, and so is new.
-    /// A first turn begins with its user's declared `prefix`.
+    /// A first turn begins with its user's declared `prefix`. One that will not be sent needs no list of `short` ones.
     pub async fn make_up(
         &self,
         (kept, tokens): (Option<(Vec<u32>, Tensor)>, usize),
         prefix: Vec<u32>,
-        short: Arc<Mutex<ShortPrompts>>,
+        short: Option<Arc<Mutex<ShortPrompts>>>,
     ) -> MadeUp {
         let (model, prompts) = (self.model.clone(), self.prompts.clone());
         let made = spawn_blocking(move || {
             let ((kept, first), rng) = (kept.unzip(), &mut rand::rng());
             let (is_later_turn, kept) = (kept.is_some(), kept.unwrap_or(prefix));
-            let claim =
-                |it: &[u32]| !kept.is_empty() || it.len() == tokens && short.lock().claim(it);
+            let claim = |it: &[u32]| {
+                !kept.is_empty()
+                    || it.len() == tokens && short.as_ref().is_none_or(|list| list.lock().claim(it))
+            };
             let added = prompts.compose(&model.text, tokens - kept.len(), claim, rng);
             let added = added.unwrap_or_default();
             let is_new = added.len() == tokens || !kept.is_empty();
@@ -158,13 +159,10 @@ impl<'a> Paced<'a> {
         &mut self,
         displaced: impl Future<Output = Option<Displaced>>,
     ) -> Result<(), SessionError> {
-        let (mut due, mut displaced) = (pin!(self.floor.wait_to_leave().fuse()), pin!(displaced));
-        let displaced = tokio::select! {
-            biased;
-            () = &mut due => displaced.await,
-            displaced = &mut displaced => displaced,
-        };
-        let is_late = due.is_terminated();
+        let listing = self.floor.places.prompt.listing_time(self.floor.rows());
+        let listed = listing.map(|it| Instant::now() + it);
+        let displaced = displaced.await;
+        let is_late = listed.is_some_and(|it| it < Instant::now());
         self.canary = displaced.map(|Displaced { prompt, made_up, seat }| {
             if made_up.is_later_turn {
                 self.floor.places.note_choosing();
@@ -188,8 +186,11 @@ impl<'a> Paced<'a> {
             }
         });
         let ready = async {
-            // Every other session leaves at a tick.
-            if is_late { sleep(TICK).await } else { due.await }
+            if let Some(listed) = listed {
+                // Every other such session leaves at a tick.
+                if is_late { sleep(TICK).await } else { sleep_until(listed).await }
+            }
+            self.floor.wait_to_leave().await;
         };
         tokio::select! {
             biased;
@@ -427,7 +428,7 @@ mod tests {
             let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let seat = is_canary.then(|| Seat::new(&reference, place, 230, None))?;
-                let made_up = shared.make_up((None, 200), Vec::new(), short.clone()).await;
+                let made_up = shared.make_up((None, 200), Vec::new(), Some(short.clone())).await;
                 Some(Displaced { prompt: vec![5; 200], made_up, seat })
             };
             let opening = async {
@@ -471,7 +472,7 @@ mod tests {
             let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let kept = later.then(|| (vec![5], shared.model.embed(&[5])));
-                let made_up = shared.make_up((kept, 9), Vec::new(), short.clone()).await;
+                let made_up = shared.make_up((kept, 9), Vec::new(), Some(short.clone())).await;
                 Some(Displaced {
                     prompt: vec![5; 9],
                     made_up,
@@ -506,10 +507,10 @@ mod tests {
         let mut sent = std::collections::HashSet::new();
         for _ in 0..2 * shared.model.text.vocabulary() {
             let MadeUp { rows, tokens, .. } =
-                shared.make_up((None, 1), Vec::new(), short.clone()).await;
+                shared.make_up((None, 1), Vec::new(), Some(short.clone())).await;
             assert!(rows.rows() == 1 && sent.insert(rows.bytes().to_vec()));
             let later = shared
-                .make_up((Some((tokens, rows.clone())), 9), Vec::new(), short.clone())
+                .make_up((Some((tokens, rows.clone())), 9), Vec::new(), Some(short.clone()))
                 .await
                 .rows;
             assert!(later.rows() == 9 && later.bytes().starts_with(rows.bytes()));

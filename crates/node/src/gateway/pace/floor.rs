@@ -48,7 +48,7 @@ impl Floor {
 
     /// Waits until its prompt may go to the volunteers.
     pub async fn wait_to_leave(&self) {
-        self.places.prompt.wait_to_leave(self.work(), self.rows()).await;
+        self.places.prompt.wait_to_leave(self.work()).await;
     }
 
     /// Waits until the reference would have its first token. The caller then [opens](Self::open) it,
@@ -62,7 +62,6 @@ impl Floor {
 
     /// Allows the first token now, and the others at the reference's speed from now on.
     pub fn open(&self) {
-        self.places.prompt.leave();
         _ = self.first.set(self.places.tokens.now());
     }
 

@@ -38,11 +38,12 @@ const SLACK_MAX: f64 = 16.0;
 const USUAL_PROBES: f64 = 32.0;
 /// For threads to wake, and for a made-up prompt to be written first. It grows with the highest allowance,
 /// of which so much is kept at each probe. The clock does not, or it would let fewer sessions through.
-const MARGIN_S: f64 = 0.02;
+const MARGIN_S: f64 = 0.005;
 const PEAK_KEPT: f64 = 0.995;
-/// For that prompt alone, and for each of its rows. Every session leaves so late, or a canary would leave later.
-const WRITING_S: f64 = 0.01;
-const WRITING_ROW_S: f64 = 1e-5;
+/// A made-up prompt of at most so many rows may have to be listed on disk, which is allowed this long. Every
+/// session of that size leaves so late, or a canary would leave later.
+const LISTED_ROWS_MAX: usize = 16;
+const LISTING_S: f64 = 0.01;
 /// A prompt leaves at most so long before its first token is due, since volunteers drop a session that
 /// idles for twice as long.
 const LEAD_MAX_S: f64 = 30.0;
@@ -99,7 +100,7 @@ struct OwnClock {
     /// What it read at that reading of the common one.
     read: (f64, f64),
     sessions: f64,
-    /// Places that have [given way](Place::gives_way) or been [left](Place::leave), and are not yet dropped.
+    /// Places that have [given way](Place::gives_way) or whose prompts are due, and are not yet dropped.
     uncounted: usize,
     /// How many times slower it is. Each of its sessions weighs as many times less.
     crowd: f64,
@@ -343,11 +344,6 @@ impl Place {
         Duration::from_secs_f64((left * clock.slowness()).max(0.0))
     }
 
-    /// Its session slows the clocks no longer.
-    fn leave(&self) {
-        self.uncount(&mut self.pace.clock.lock());
-    }
-
     fn uncount(&self, clock: &mut Clock) {
         if !self.is_uncounted.swap(true, Relaxed) {
             clock.users.entry(self.user).and_modify(|own| own.uncounted += 1);
@@ -395,20 +391,25 @@ impl Place {
         }
     }
 
-    /// Waits as long as a prompt of so many `rows` may take to make up, and until its first `work` is
-    /// due soon enough for volunteers to wait for it.
-    pub(super) async fn wait_to_leave(&self, work: f64, rows: usize) {
+    /// What a prompt of so many `rows` may take to be listed on disk, if it is made up.
+    pub(super) fn listing_time(&self, rows: usize) -> Option<Duration> {
         let slack = self.pace.clock.lock().peak_slack;
-        sleep(Duration::from_secs_f64(slack * (WRITING_S + WRITING_ROW_S * rows as f64))).await;
+        (rows <= LISTED_ROWS_MAX).then(|| Duration::from_secs_f64(slack * LISTING_S))
+    }
+
+    /// Waits until its first `work` is due soon enough for volunteers to wait for it.
+    pub(super) async fn wait_to_leave(&self, work: f64) {
         self.wait_until_before(self.began + work, LEAD_MAX_S).await;
     }
 
     /// Waits until its first `work` is due, and for a margin. That work may have had to wait for a `probe`,
-    /// and for the `step` of any other session.
+    /// and for the `step` of any other session. Once it is due, this session slows the clocks no longer.
     pub(super) async fn wait_for_prompt(&self, work: f64, probe: f64, step: f64) {
         self.wait_until(self.began + work).await;
+        self.uncount(&mut self.pace.clock.lock());
         let margin_s = |it: &Clock| {
-            let is_alone = it.users.len() == 1 && it.users[&self.user].sessions == 1.0;
+            let own = &it.users[&self.user];
+            let is_alone = it.users.len() == 1 && own.sessions == 0.0 && own.uncounted == 1;
             it.peak_slack * MARGIN_S + it.slack * (probe + if is_alone { 0.0 } else { step })
         };
         let mut waited_s = 0.0;
