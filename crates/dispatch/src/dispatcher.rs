@@ -311,8 +311,9 @@ impl Dispatcher {
                 && (history.is_retry() || !it.uplink.is_full())
                 && !(is_audit_too_many && it.is_quarantined(self.outbox.acted_on()))
         };
-        let wish =
-            Wish { now_ms, rows: payload.rows, failed, earlier, is_urgent, is_paced, has_room };
+        let reused = payload.follows.map_or(0, |(_, rows)| rows);
+        let rows = reused..payload.rows;
+        let wish = Wish { now_ms, rows, failed, earlier, is_urgent, is_paced, has_room };
         self.router.choose(&mut self.volunteers, &wish, &mut self.rng)
     }
 

@@ -485,12 +485,13 @@ impl Session {
         (self.tries, self.unrouted) = (self.tries + 1, None);
         self.tries_in_all += 1;
         self.actions.push_back(Action::Open(departure));
-        self.attempts.push(Attempt {
+        let new_rows = self.rows() - departure.reused;
+        let attempt = self.attempts.push_mut(Attempt {
             departure,
             phase: Phase::Out,
             sent_rows: departure.reused,
             back_rows: departure.reused,
-            uplinks: dispatcher.volunteers().uplinks(&departure.route),
+            uplinks: RouteUplinks::default(),
             booked_rows: 0,
             since_ms: self.now_ms,
             out: VecDeque::new(),
@@ -499,6 +500,9 @@ impl Session {
             last_chance: None,
             is_spared: false,
         });
+        let trip = dispatcher.timeouts[usize::from(attempt.is_exact())].usual(1);
+        attempt.uplinks =
+            dispatcher.volunteers().uplinks(&departure.route).for_prompt(new_rows, trip);
     }
 
     /// Sends what an attempt lacks of the input, up to a chunk for each stage, so that all work at once.

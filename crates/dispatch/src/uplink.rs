@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Rows stay booked until they are back. So what other gateways send, and a speed that is overstated, both
 //!   show as rows that stay for longer.
-//! - A volunteer's word on its speed takes no turn from another that is idle. If it claims to be slow, it gets
+//! - A volunteer's word on its speed takes no turn from another that could serve it at once. If it claims to be slow, it gets
 //!   fewer attempts, and holds each for at most [`ALLOWANCE_MAX`] longer than it could anyway.
 
 use std::time::Duration;
@@ -11,16 +11,24 @@ use std::time::Duration;
 use hearthmesh_protocol::STEP_ROWS_MAX;
 
 /// The fewest rows in a chunk of a prompt. Each step has signatures to make, send and check.
-pub const CHUNK_ROWS_MIN: u32 = 16;
+pub const CHUNK_ROWS_MIN: u32 = 8;
 /// A stage sends a chunk on only when it has all of it. So the time that one chunk takes on all uplinks is
-/// added to the first token's. It is kept below this.
-const CHUNK_PASSAGE: Duration = Duration::from_millis(150);
+/// added to the first token's. It is kept below this part of that, and below this time.
+const CHUNK_PASSAGE: (u32, Duration) = (10, Duration::from_millis(400));
 /// With more than this booked, an uplink's turns go to whoever would be done soonest.
 const BUSY: Duration = Duration::from_millis(100);
+/// So does its turn for a prompt that would take it longer than this.
+const PROMPT_TIME_MAX: Duration = Duration::from_millis(1_500);
 /// With more than this booked by all gateways, new requests wait at the gateway, where any volunteer can take them.
 const FULL: Duration = Duration::from_secs(8);
 /// The most that uplinks add to the time for which a step is waited.
 const ALLOWANCE_MAX: Duration = Duration::from_secs(5);
+
+/// The rows of a chunk that starts at `position`, where uplinks set no limit. A row attends to all before it, and
+/// other users' tokens wait for a chunk's arithmetic at every stage. So chunks far into a prompt are shorter.
+pub fn usual_chunk_rows(position: u32) -> u32 {
+    (STEP_ROWS_MAX / (1 + position / 1_024)).max(16)
+}
 
 /// One volunteer's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,8 +55,9 @@ impl Uplink {
         self.row_time * (self.booked_rows + rows)
     }
 
-    pub(crate) fn is_busy(&self) -> bool {
-        self.time_with(0) > BUSY
+    /// Whether a prompt of so many `rows` had better go to whoever would be done with it soonest.
+    pub(crate) fn gives_way(&self, rows: u32) -> bool {
+        self.time_with(0) > BUSY || self.time_with(rows) > PROMPT_TIME_MAX
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -69,6 +78,8 @@ pub(crate) struct RouteUplinks {
     slowest: Duration,
     /// The longest that earlier attempts may keep one busy.
     queue: Duration,
+    /// How often the longest chunk is halved for their sake.
+    halvings: u32,
 }
 
 impl RouteUplinks {
@@ -77,17 +88,24 @@ impl RouteUplinks {
             passage: route.passage + it.row_time,
             slowest: route.slowest.max(it.row_time),
             queue: route.queue.max(it.queue()),
+            ..route
         })
     }
 
-    /// The rows of a prompt's chunk that starts at `position`. A row attends to all before it, and other
-    /// users' tokens wait for a chunk's arithmetic at every stage. So chunks far into a prompt are shorter too.
+    /// With the chunks that suit a prompt of so many new `rows`, if a token's round `trip` takes so long.
+    pub(crate) fn for_prompt(self, rows: u32, trip: Duration) -> Self {
+        let added_max = (trip + self.slowest * rows) / CHUNK_PASSAGE.0;
+        let is_too_long = |halvings: &u32| {
+            let rows = STEP_ROWS_MAX >> halvings;
+            let added = (self.passage - self.slowest) * rows;
+            rows > CHUNK_ROWS_MIN && (added > added_max || self.passage * rows > CHUNK_PASSAGE.1)
+        };
+        Self { halvings: (0..).take_while(is_too_long).count() as u32, ..self }
+    }
+
+    /// The rows of a prompt's chunk that starts at `position`.
     pub(crate) fn chunk_rows(&self, position: u32) -> u32 {
-        let mut rows = STEP_ROWS_MAX;
-        while rows > CHUNK_ROWS_MIN && self.passage * rows > CHUNK_PASSAGE {
-            rows /= 2;
-        }
-        (STEP_ROWS_MAX / (1 + position / 1_024)).clamp(CHUNK_ROWS_MIN, rows)
+        usual_chunk_rows(position).min(STEP_ROWS_MAX >> self.halvings)
     }
 
     /// How many rows may be out beyond `position`: a chunk for each of the `stages`, and what keeps the slowest

@@ -16,8 +16,10 @@ pub const HEAD_BYTES: usize = 9;
 /// The most memory that a peer can reserve by announcing a length alone.
 const RESERVED_BYTES: usize = 64 << 10;
 
-/// With its head, such a piece fills eleven packets.
-pub const PIECE_BYTES_MAX: usize = 11 * PACKET_BYTES.1 - RECORD_BYTES.0 - HEAD_BYTES;
+/// Each piece has a head and a TLS record of its own.
+pub(crate) const PIECE_OVERHEAD_BYTES: usize = HEAD_BYTES + RECORD_BYTES.0;
+/// A piece takes at most so many seconds, if that is a packet or more, since a token may have to wait for it.
+const PIECE_S: f64 = 0.002;
 /// TLS 1.3 adds so many bytes to each record of up to so many, and TCP over IPv4 to each packet.
 const RECORD_BYTES: (usize, usize) = (22, 16_384);
 const PACKET_BYTES: (usize, usize) = (52, 1_448);
@@ -26,6 +28,12 @@ const PACKET_BYTES: (usize, usize) = (52, 1_448);
 pub fn with_headers(frame_bytes: usize) -> usize {
     let wrap = |bytes: usize, (header, most): (usize, usize)| bytes + header * bytes.div_ceil(most);
     wrap(wrap(frame_bytes, RECORD_BYTES), PACKET_BYTES)
+}
+
+/// The body of one piece of a long message, on a line of this speed. With its head it fills whole packets.
+pub(crate) fn piece_bytes(bytes_per_s: f64) -> usize {
+    let bytes = ((bytes_per_s * PIECE_S) as usize).clamp(PACKET_BYTES.1, RECORD_BYTES.1);
+    bytes - bytes % PACKET_BYTES.1 - PIECE_OVERHEAD_BYTES
 }
 
 /// What a frame is for.

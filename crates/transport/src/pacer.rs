@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{
     Link, LinkError,
-    frame::{Frame, Kind},
+    frame::{Frame, Kind, PIECE_OVERHEAD_BYTES, piece_bytes},
     schedule::{Flow, Next, Priority, Schedule},
 };
 
@@ -68,8 +68,13 @@ impl Pacer {
         }
         let before = std::mem::replace(unpaced_bytes, link.traffic().unpaced_bytes);
         schedule.handle_unpaced(self.started.elapsed(), (*unpaced_bytes - before) as usize);
-        let line_bytes =
+        let mut line_bytes =
             link.path().weigh(&Frame { kind: Kind::Message, call: 0, body: body.clone() });
+        if priority == Priority::Bulk {
+            let added_bytes = line_bytes / piece_bytes(schedule.bytes_per_s) * PIECE_OVERHEAD_BYTES;
+            link.path().wire.iter().for_each(|wire| wire.note_pieces(added_bytes));
+            line_bytes += added_bytes;
+        }
         schedule.push(Message { link: link.clone(), body, line_bytes }, line_bytes, flow, priority);
         self.filled.notify_one();
         Ok(())

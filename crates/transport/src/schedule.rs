@@ -7,22 +7,24 @@
 //! - Work is never further ahead of the line's speed than [`URGENT_AHEAD`] and one message.
 //! - The messages of one flow leave in order, and only one message is in pieces at a time.
 //! - If the line is too slow for both, urgent messages and the others get half of it each.
+//! - Among the others, a flow that has sent little has a larger share than one that has sent much. So a short
+//!   prompt hardly waits for a long one, and a long one never stops.
 //! - What was sent past the schedule is paid back by the work after it, which slows but never stops.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use crate::frame::{HEAD_BYTES, PIECE_BYTES_MAX, with_headers};
+use crate::frame::{HEAD_BYTES, piece_bytes, with_headers};
 
-/// On a slow line a piece takes about this long, since a token may have to wait for it.
-const PIECE_TIME: Duration = Duration::from_millis(10);
-/// One packet.
-const PIECE_BYTES_MIN: usize = 1_400;
 /// So that an urgent message waits for no piece's time to run out, nor for the others of its batch.
 const URGENT_AHEAD: Duration = Duration::from_millis(50);
-/// Timers fire late. So much of that is made up for. Time spent idle earns no more.
+/// Timers fire late. So much of that is made up for. Time spent idle earns nothing.
 const CATCH_UP: Duration = Duration::from_millis(5);
 /// While there is a debt, work pays back up to so many times its own cost.
 const REPAYMENT: u32 = 3;
+/// A flow's share is divided by one more for each such time that it has had the line, up to so many.
+const AGEING: (Duration, u32) = (Duration::from_millis(150), 8);
+/// The flows whose past is remembered.
+const FLOWS_MAX: usize = 64;
 
 /// Names messages that must stay in order.
 pub type Flow = [u8; 16];
@@ -50,6 +52,16 @@ struct Waiting<M> {
     message: M,
     flow: Flow,
     unsent: Range<usize>,
+    /// Bulk messages leave in the order of these, as in weighted fair queueing.
+    turn: Duration,
+}
+
+/// What one flow has queued in bulk so far.
+#[derive(Default)]
+struct History {
+    flow: Flow,
+    line_time: Duration,
+    latest_turn: Duration,
 }
 
 /// Times are on any clock that does not jump.
@@ -58,6 +70,10 @@ pub(crate) struct Schedule<M> {
     pub bytes_per_s: f64,
     urgent: VecDeque<Waiting<M>>,
     bulk: VecDeque<Waiting<M>>,
+    /// The latest last.
+    histories: VecDeque<History>,
+    /// That of the bulk message that began last.
+    turn: Duration,
     /// When the line will have carried all the work that was let out.
     paid_at: Duration,
     debt: Duration,
@@ -67,8 +83,17 @@ pub(crate) struct Schedule<M> {
 
 impl<M: Clone> Schedule<M> {
     pub fn new() -> Self {
-        let (urgent, bulk, paid_at, debt, urgent_lead) = Default::default();
-        Self { bytes_per_s: f64::INFINITY, urgent, bulk, paid_at, debt, urgent_lead }
+        let (urgent, bulk, histories, turn, paid_at, debt, urgent_lead) = Default::default();
+        Self {
+            bytes_per_s: f64::INFINITY,
+            urgent,
+            bulk,
+            histories,
+            turn,
+            paid_at,
+            debt,
+            urgent_lead,
+        }
     }
 
     /// What has yet to leave.
@@ -81,8 +106,27 @@ impl<M: Clone> Schedule<M> {
         let has_flow = |queue: &VecDeque<Waiting<M>>| queue.iter().any(|it| it.flow == flow);
         let is_urgent =
             has_flow(&self.urgent) || priority == Priority::Urgent && !has_flow(&self.bulk);
-        let queue = if is_urgent { &mut self.urgent } else { &mut self.bulk };
-        queue.push_back(Waiting { message, flow, unsent: 0..bytes });
+        let waiting = Waiting { message, flow, unsent: 0..bytes, turn: Duration::ZERO };
+        if is_urgent {
+            return self.urgent.push_back(waiting);
+        }
+        let turn = self.next_turn(flow, self.time_for(bytes));
+        let place = self.bulk.partition_point(|it| it.turn <= turn);
+        self.bulk.insert(place, Waiting { turn, ..waiting });
+    }
+
+    /// For a message of `flow` that takes so long. It is before neither that flow's last, nor one that has begun.
+    fn next_turn(&mut self, flow: Flow, cost: Duration) -> Duration {
+        let known = self.histories.iter().position(|it| it.flow == flow);
+        let History { line_time, latest_turn, .. } =
+            known.and_then(|at| self.histories.remove(at)).unwrap_or_default();
+        let age = 1 + line_time.div_duration_f32(AGEING.0).min((AGEING.1 - 1) as f32) as u32;
+        let latest_turn = latest_turn.max(self.turn) + age * cost;
+        while self.histories.len() >= FLOWS_MAX && self.histories[0].latest_turn <= self.turn {
+            self.histories.pop_front();
+        }
+        self.histories.push_back(History { flow, line_time: line_time + cost, latest_turn });
+        latest_turn
     }
 
     /// Drops the messages of `flow` that have not begun to leave.
@@ -94,7 +138,9 @@ impl<M: Clone> Schedule<M> {
 
     /// So many `bytes` were sent past the schedule. The time for which no work has used the line pays first.
     pub fn handle_unpaced(&mut self, now: Duration, bytes: usize) {
-        let unused = now.saturating_sub(self.paid_at + CATCH_UP);
+        let is_idle = self.urgent.is_empty() && self.bulk.is_empty();
+        let unused =
+            now.saturating_sub(if is_idle { self.paid_at } else { self.paid_at + CATCH_UP });
         self.debt = (self.debt + self.time_for(bytes)).saturating_sub(unused);
         self.paid_at += unused;
     }
@@ -105,8 +151,7 @@ impl<M: Clone> Schedule<M> {
             self.urgent_lead = Duration::ZERO;
         }
         let is_urgent = !self.urgent.is_empty() && self.urgent_lead < URGENT_AHEAD;
-        let piece_bytes = (self.bytes_per_s * PIECE_TIME.as_secs_f64()) as usize;
-        let piece_bytes = piece_bytes.clamp(PIECE_BYTES_MIN, PIECE_BYTES_MAX);
+        let piece_bytes = piece_bytes(self.bytes_per_s);
         let (queue, due, bytes_max) = match is_urgent {
             true => (&mut self.urgent, self.paid_at.saturating_sub(URGENT_AHEAD), usize::MAX),
             false => (&mut self.bulk, self.paid_at, with_headers(HEAD_BYTES + piece_bytes)),
@@ -153,6 +198,7 @@ mod tests {
         }
 
         fn push(&mut self, flow: u8, bytes: usize, priority: Priority) {
+            self.0.handle_unpaced(self.1, 0);
             self.0.push(flow, bytes, [flow; _], priority);
         }
     }
@@ -178,7 +224,7 @@ mod tests {
             line.1 = 60_000 * MS;
             (0..100).for_each(|flow| line.push(flow, 20_000, priority));
             assert_eq!(line.by_ref().map(|(_, part)| part.len()).sum::<usize>(), 2_000_000);
-            assert!((61_900 * MS..62_000 * MS).contains(&line.1), "{:?}", line.1);
+            assert!((61_900 * MS..62_010 * MS).contains(&line.1), "{:?}", line.1);
         }
     }
 
@@ -204,6 +250,22 @@ mod tests {
     }
 
     #[test]
+    fn a_short_prompt_passes_most_of_a_long_one_and_neither_is_cut_into_the_other() {
+        let mut line = Line::new();
+        (0..100).for_each(|_| line.push(1, 20_000, Bulk));
+        line.by_ref().filter(|(_, part)| part.start == 0).nth(60);
+        let then = line.1;
+        (0..10).for_each(|_| line.push(2, 20_000, Bulk));
+        let (mut begun, mut ended) = (Some(1), 0);
+        while ended < 10 {
+            let (flow, part) = line.next().unwrap();
+            assert_eq!(*begun.get_or_insert(flow), flow);
+            ended += u32::from(begun.take_if(|_| part.end == 20_000) == Some(2));
+        }
+        assert!((220 * MS..260 * MS).contains(&(line.1 - then)), "{:?}", line.1 - then);
+    }
+
+    #[test]
     fn what_went_past_it_is_paid_back_without_a_standstill() {
         let mut line = Line::new();
         line.0.handle_unpaced(line.1, 2_000_000);
@@ -212,7 +274,7 @@ mod tests {
         while line.next().is_some() {
             assert!(line.1 - std::mem::replace(&mut before, line.1) < 50 * MS);
         }
-        assert!((2_950 * MS..3_000 * MS).contains(&line.1), "{:?}", line.1);
+        assert!((2_950 * MS..3_010 * MS).contains(&line.1), "{:?}", line.1);
     }
 
     #[test]

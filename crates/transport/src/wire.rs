@@ -39,6 +39,9 @@ pub trait Wire: Send + Sync + 'static {
         frame.size_bytes()
     }
 
+    /// A message that was weighed leaves in pieces, which adds so many bytes.
+    fn note_pieces(&self, _added_bytes: usize) {}
+
     /// What all the node's links share, if its upload is limited.
     fn uplink(&self) -> Option<&Uplink> {
         None

@@ -15,6 +15,8 @@
 //! - A conversation keeps its route, but only while that has no penalty and is not much busier than a
 //!   pipeline drawn at random. So no user can bring its load to bear on a volunteer of its choice.
 
+use std::{ops::Range, time::Duration};
+
 use hearthmesh_protocol::{Route, Stage, VolunteerId};
 use rand::Rng;
 
@@ -35,6 +37,8 @@ const STARVED_MS: u64 = 1_000;
 
 /// A conversation leaves a volunteer that has twice the attempts of another in flight, and so many more.
 const BUSIER_BY: u32 = 6;
+/// It also leaves uplinks that would take twice as long over its new rows as others over all, and this much more.
+const SLOWER_BY: Duration = Duration::from_secs(1);
 
 // What a route costs, from the least to the most. Between equals, whoever has waited longest goes.
 /// A volunteer from another pipeline.
@@ -66,8 +70,8 @@ pub enum NoRoute {
 /// What a route is wanted for.
 pub(crate) struct Wish<'a> {
     pub(crate) now_ms: u64,
-    /// Those of the prompt.
-    pub(crate) rows: u32,
+    /// Those of the prompt that the `earlier` route lacks. Any other lacks all.
+    pub(crate) rows: Range<u32>,
     /// The routes that have failed this request, end to end.
     pub(crate) failed: &'a [VolunteerId],
     /// The route of its conversation's earlier turn.
@@ -138,7 +142,8 @@ impl Router {
             Stage::all(volunteers.stages).filter_map(|stage| volunteers.holder(stage, pipeline));
         let due: Route = holders
             .filter(|id| {
-                self.is_free(wish, *id, &volunteers[*id]) && !volunteers[*id].uplink.is_busy()
+                self.is_free(wish, *id, &volunteers[*id])
+                    && !volunteers[*id].uplink.gives_way(wish.rows.end)
             })
             .collect();
         let is_owed_most = due.iter().any(|id| volunteers[*id].owed + 1 >= OWED_MAX);
@@ -167,11 +172,17 @@ impl Router {
 
     /// Whether a conversation may stay on `route`, where any other would be dealt `pipeline`.
     fn can_stay(&self, all: &Volunteers, wish: &Wish<'_>, route: &Route, pipeline: usize) -> bool {
+        let soonest = |stage| {
+            let nearby = all.workers_near(stage, pipeline).take(NEARBY);
+            nearby.map(|id| all[id].uplink.time_with(wish.rows.end)).min()
+        };
+        let elsewhere = Stage::all(route.len()).filter_map(soonest).max().unwrap_or_default();
         Stage::all(route.len()).zip(route).all(|(stage, &id)| {
             let before = stage.previous().map(|it| route[it.position()]);
             let other = all.holder(stage, pipeline).unwrap_or(id);
             all.can_work(id)
                 && self.is_free(wish, id, &all[id])
+                && all[id].uplink.time_with(wish.rows.len() as u32) <= 2 * elsewhere + SLOWER_BY
                 && all[id].in_flight <= 2 * all[other].in_flight + BUSIER_BY
                 && before.is_none_or(|it| self.penalty(all, wish, stage, (it, id)) == Some(0))
         })
@@ -223,7 +234,7 @@ impl Router {
                 path.cost += doubt + i64::from(rank >= NEARBY) * 2 * TURN;
                 path.cost +=
                     own_cost(&volunteers[id], holder == Some(id), volunteers.attempts, wish.now_ms);
-                path.cost += uplink_cost(&volunteers[id], holder == Some(id), wish.rows);
+                path.cost += uplink_cost(&volunteers[id], holder == Some(id), wish.rows.end);
                 longer.push(path);
             }
             if longer.is_empty() {
@@ -287,9 +298,9 @@ fn cheapest(paths: &[Path], penalty: impl Fn(VolunteerId) -> Option<i64>) -> Opt
     best
 }
 
-/// What its uplink adds, for a prompt of so many `rows`. However slow that is, it keeps its own turn while idle.
+/// What its uplink adds, for a prompt of so many `rows`.
 fn uplink_cost(volunteer: &Volunteer, is_holder: bool, rows: u32) -> i64 {
-    if is_holder && !volunteer.uplink.is_busy() {
+    if is_holder && !volunteer.uplink.gives_way(rows) {
         return 0;
     }
     UPLINK_MS.0 * volunteer.uplink.time_with(rows).as_millis().min(UPLINK_MS.1) as i64

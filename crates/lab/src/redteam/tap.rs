@@ -14,10 +14,11 @@ use std::{
     time::Duration,
 };
 
+use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_node::volunteer::Arrival;
 use hearthmesh_protocol::{
-    Digest, Name, PerStage, RequestId, encode,
+    Digest, Name, PerStage, RequestId, STEP_ROWS_MAX, encode,
     message::{Job, Resume},
 };
 use parking_lot::Mutex;
@@ -94,6 +95,11 @@ impl Follows {
 }
 
 impl TappedHop {
+    /// Whether all its steps so far may have been chunks of a first turn's prompt.
+    fn is_in_short_chunks(&self) -> bool {
+        self.follows.is_none() && self.tokens == 0 && self.rows.is_multiple_of(CHUNK_ROWS_MIN)
+    }
+
     pub(super) fn volunteer(&self) -> u32 {
         self.route[usize::from(self.position)]
     }
@@ -107,6 +113,9 @@ enum Record {
     LaterTurn(Resume, Box<TappedHop>, Option<u64>),
     /// A later one, or with no rows the attempt's end.
     Step { request: u64, rows: u32, at_us: u64 },
+    /// An attempt's input so far, while its prompt is no longer than one whole chunk. A short first chunk
+    /// would give many prompts one name.
+    Input { request: u64, input: u64 },
 }
 
 /// One volunteer's tap. One that cannot be written, as on a full disk, loses records in silence.
@@ -142,6 +151,13 @@ impl Tap {
         let at_us = signed_us - at.elapsed().as_micros() as u64;
         let resume = self.resumed.lock().remove(&ticket.request);
         if ticket.position > 0 && resume.is_none() {
+            let is_early_chunk = job.input.rows().is_multiple_of(CHUNK_ROWS_MIN as usize)
+                && ticket.rows.is_power_of_two()
+                && ticket.rows <= STEP_ROWS_MAX;
+            if let Some(digest) = ticket.input.filter(|_| is_early_chunk) {
+                let (request, input) = (fingerprint(&ticket.request.0), fingerprint(&digest.hash));
+                _ = self.records.send(Box::new(move || Some(Record::Input { request, input })));
+            }
             return self.record_later(ticket.request, job.input.rows() as u32, at_us);
         }
         let (job, computed) = (job.clone(), computed.clone());
@@ -218,6 +234,10 @@ fn read_one(mut bytes: &[u8]) -> impl Iterator<Item = TappedHop> + use<> {
                 let Some(earlier) = hops.get(&fingerprint(&earlier.0)) else { continue };
                 let follows = Some(Follows { added, ..Follows::new(earlier, rows, hop.at_us) });
                 hops.insert(hop.request, TappedHop { input: earlier.input, follows, ..*hop });
+            }
+            Record::Input { request, input } => {
+                let hop = hops.get_mut(&request).filter(|it| it.is_in_short_chunks());
+                hop.into_iter().for_each(|hop| hop.input = input);
             }
             // One that was parked ends again when its cache is freed.
             Record::Step { request, rows: 0, .. } if !ended.insert(request) => {}

@@ -12,7 +12,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{
     Direction, Uplink, Wire,
-    frame::{Frame, HEAD_BYTES, Kind, PIECE_BYTES_MAX},
+    frame::{Frame, Kind},
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -124,11 +124,14 @@ impl Wire for Line {
     fn weigh(&self, peer: &PublicKey, frame: &Frame) -> usize {
         let Some(home) = &self.home else { return frame.size_bytes() };
         let padded_bytes = if self.padded_by > 0.0 { home.tensor_bytes(peer, frame) } else { 0 };
-        let whole_bytes = frame.size_bytes() + (padded_bytes as f64 * self.padded_by) as usize;
-        // A long message leaves in pieces, each with a head of its own.
-        let bytes = with_headers(whole_bytes + whole_bytes / PIECE_BYTES_MAX * HEAD_BYTES);
+        let bytes =
+            with_headers(frame.size_bytes() + (padded_bytes as f64 * self.padded_by) as usize);
         home.sent.add_bytes(bytes);
         bytes
+    }
+
+    fn note_pieces(&self, added_bytes: usize) {
+        self.home.iter().for_each(|home| home.sent.add_bytes(added_bytes));
     }
 
     fn uplink(&self) -> Option<&Uplink> {

@@ -3,9 +3,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    GUESSES_MAX, encode,
+    encode,
     message::{Line, ToGateway},
 };
 use hearthmesh_transport::{Link, Pacer, Priority, Scope, frame::with_headers};
@@ -36,8 +37,8 @@ pub struct Upload {
     pub pacer: Arc<Pacer>,
     /// In bytes a second. Infinite if there is no limit.
     speed: watch::Sender<f64>,
-    /// Held for as long as one gateway's link is the one that measures.
-    measuring: Mutex<()>,
+    /// Held for as long as one gateway's link is the one that measures. It has the latest result.
+    measuring: Mutex<Option<f64>>,
 }
 
 impl Upload {
@@ -57,9 +58,9 @@ impl Upload {
     }
 }
 
-/// That of a step with this `output`.
+/// That of a step with this `output`. One with so many guesses that it is as long as a chunk waits like one.
 pub fn priority(output: &Tensor) -> Priority {
-    if output.rows() <= 1 + GUESSES_MAX { Priority::Urgent } else { Priority::Bulk }
+    if output.rows() < CHUNK_ROWS_MIN as usize { Priority::Urgent } else { Priority::Bulk }
 }
 
 /// Keeps the gateway at the other end of `link` told of this volunteer's line. Never ends.
@@ -83,18 +84,21 @@ async fn keep_measuring(Node { config, upload, sessions, .. }: &Node, link: &Lin
     if config.scope == Scope::Machine && !has_test_line {
         return;
     }
-    let _only_this_link = upload.measuring.lock().await;
-    let (mut pause, mut before) = (AGAIN_AFTER[0], 0.0);
+    let (mut latest, mut pause) = (upload.measuring.lock().await, AGAIN_AFTER[0]);
     loop {
-        while sessions.count() > 0 {
-            sleep(IDLE_POLL).await;
+        if latest.is_some() {
+            sleep(pause).await;
+            pause = AGAIN_AFTER[1].min(2 * pause);
+            while sessions.count() > 0 {
+                sleep(IDLE_POLL).await;
+            }
         }
-        if let Some(measured) = measure(config, link).await {
-            tracing::debug!("this line sends {:.1} Mbit/s", measured / 125e3);
-            upload.set_speed(config, measured.max(std::mem::replace(&mut before, measured)));
-        }
-        sleep(pause).await;
-        pause = AGAIN_AFTER[1].min(2 * pause);
+        let Some(measured) = measure(config, link).await else {
+            sleep(AGAIN_AFTER[0]).await;
+            continue;
+        };
+        tracing::debug!("this line sends {:.1} Mbit/s", measured / 125e3);
+        upload.set_speed(config, measured.max(latest.replace(measured).unwrap_or(0.0)));
     }
 }
 

@@ -29,12 +29,22 @@ fn a_slow_uplink_keeps_its_turns_while_idle_and_has_its_share_by_speed_when_busy
 }
 
 #[test]
+fn a_prompt_that_would_take_a_slow_uplink_seconds_goes_to_a_quick_one() {
+    let mut pool = pool_with([4, 1]);
+    for _ in 0..20 {
+        let mut user = User::new(&mut pool, 1_000, 1);
+        assert_eq!(user.third(), seat(3, 1));
+        user.tell(&mut pool, Event::Cancelled);
+    }
+}
+
+#[test]
 fn a_request_waits_while_all_uplinks_are_full_and_leaves_when_rows_are_back() {
     let mut pool = pool_with([10, 10]);
     let [mut first, _second, mut third] = [(); 3].map(|()| User::new(&mut pool, 1_000, 2));
     assert_eq!(third.open().count(), 0);
-    assert_eq!(first.attempts[&first.current()].out[0], 16, "its chunks are short");
-    first.steps(&mut pool, 1_000usize.div_ceil(16));
+    assert_eq!(first.attempts[&first.current()].out[0], 32, "its chunks are short");
+    first.steps(&mut pool, 1_000usize.div_ceil(32));
     third.tell(&mut pool, Event::Tick);
     assert_eq!(third.third(), first.third());
 }
