@@ -32,5 +32,5 @@ pub use routing::NoRoute;
 pub use session::{Action, Event, Session, SessionError};
 pub use settlement::{Asked, LEASE_MS, QUICKEST_PACE_MS};
 pub use timeouts::Steps;
-pub use uplink::CHUNK_ROWS_MIN;
+pub use uplink::{CHUNK_ROWS_MIN, usual_chunk_rows};
 pub use volunteers::{Keep, Volunteers};

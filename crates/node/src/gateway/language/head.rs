@@ -6,7 +6,13 @@
 //!
 //! Invariant: a session has at most one row here, so the queue is no longer than there are sessions.
 
-use std::{collections::VecDeque, io, sync::Arc, thread, time::Instant};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use hearthmesh_model::{
     Matrix, Tensor,
@@ -21,6 +27,8 @@ use super::TextModel;
 const BATCH_MAX: usize = 32;
 /// More rows than this hardly make each cheaper, so these wait for nothing.
 const BATCH_ENOUGH: usize = 16;
+/// Company saves one pass over the weights at most. So a row waits no longer than so many take.
+const WAITED_PASSES: u32 = 8;
 
 /// One token to pick.
 pub(super) struct Order {
@@ -46,6 +54,7 @@ pub(super) struct Head {
 struct Queue {
     waiting: VecDeque<Waiting>,
     threads_at_work: usize,
+    quickest_pass: Option<Duration>,
 }
 
 impl Queue {
@@ -72,12 +81,14 @@ impl Head {
     }
 
     /// The token, and its row for the first stage.
-    pub(super) async fn pick(&self, order: Order) -> (Pick, Tensor) {
+    pub(super) async fn pick(&self, mut order: Order) -> (Pick, Tensor) {
         let (reply, picked) = oneshot::channel();
         {
             let mut queue = self.queue.lock();
             let (sessions, now) = (Arc::strong_count(&self.sessions) - 1, Instant::now());
             let before = queue.due(sessions, now);
+            order.due =
+                order.due.min(now + WAITED_PASSES * queue.quickest_pass.unwrap_or_default());
             queue.waiting.push_back((order, reply));
             // Else a thread already sleeps until it is due, or is at work and will see it.
             if queue.due(sessions, now) != before || queue.waiting.len() >= BATCH_ENOUGH {
@@ -103,6 +114,8 @@ impl Head {
                     }
                     MutexGuard::unlocked(&mut queue, || pick_all(model, batch));
                     queue.threads_at_work -= 1;
+                    queue.quickest_pass =
+                        Some(now.elapsed().min(queue.quickest_pass.unwrap_or(Duration::MAX)));
                 }
             }
         }
