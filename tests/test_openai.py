@@ -262,6 +262,8 @@ def test_the_openapi_document_and_the_guide_are_true(pool):
             gateway.call("POST", path, token, json={"messages": HELLO, "max_tokens": 3})
         gateway.call("POST", "/v1/comparisons", token, json={"prompt": "Hi", "seed": 1, "answer": {"token_ids": [5]}})
         gateway.call("POST", "/v1/chat/comparisons", token, json={"messages": HELLO, "seed": 1, "answer": {"token_ids": [5]}})
+    ends = gateway.call("GET", "/v1/join/embedding", pool.command("invite", "--stage", 1))
+    assert ends.content.startswith(b"GGUF")
     assert gateway.called >= {(method, path) for path, calls in SPEC["paths"].items() for method in calls if "tags" in calls[method]}
     [code] = re.findall(r"```python\n(import os\nfrom openai.*?)```", (ROOT / "docs" / "using.md").read_text(), re.S)
     given = {"GATEWAY": gateway.url, "TOKEN": gateway.token, "no_proxy": "*"}
