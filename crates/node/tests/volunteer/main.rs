@@ -38,7 +38,27 @@ struct FakePeer {
     costs_us: Vec<u32>,
 }
 
-struct Ear(mpsc::UnboundedSender<Heard>);
+struct Ear {
+    heard: mpsc::UnboundedSender<Heard>,
+    latest_tickets: parking_lot::Mutex<HashMap<RequestId, Ticket>>,
+}
+
+impl Ear {
+    fn new(heard: mpsc::UnboundedSender<Heard>) -> Self {
+        Self { heard, latest_tickets: Default::default() }
+    }
+
+    /// If `body` is a job, its ticket is made whole, as the next stage would.
+    fn restored(&self, body: Bytes) -> Bytes {
+        let Ok(ToVolunteer::Job(mut job)) = decode(&body) else { return body };
+        let (mut tickets, request) = (self.latest_tickets.lock(), job.ticket.ticket.request);
+        if job.ticket.is_abridged() {
+            job.ticket.restore(&tickets[&request]);
+        }
+        tickets.insert(request, job.ticket.ticket.clone());
+        encode(&ToVolunteer::Job(job))
+    }
+}
 
 impl Handler for Ear {
     fn admit(&self, _: &PublicKey) -> Admission {
@@ -47,7 +67,7 @@ impl Handler for Ear {
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
         if !matches!(decode(&body), Ok(ToGateway::Line(_))) {
-            let _ = self.0.send((link.clone(), body, reply));
+            let _ = self.heard.send((link.clone(), self.restored(body), reply));
         }
     }
 }
@@ -62,7 +82,7 @@ impl FakePeer {
         let config = hearthmesh_transport::Config::new(identity.clone(), listen);
         let endpoint = Endpoint::bind(config).await.unwrap();
         let (ear, heard) = mpsc::unbounded_channel();
-        endpoint.serve(Arc::new(Ear(ear)));
+        endpoint.serve(Arc::new(Ear::new(ear)));
         Self { identity, endpoint, heard, costs_us: Vec::new() }
     }
 

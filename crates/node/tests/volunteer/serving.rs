@@ -145,7 +145,7 @@ async fn one_stolen_key_cannot_send_it_away() {
         let config = hearthmesh_transport::Config { versions: 100..=100, ..config };
         let (endpoint, (ear, heard)) =
             (Endpoint::bind(config).await.unwrap(), mpsc::unbounded_channel());
-        endpoint.serve(Arc::new(Ear(ear)));
+        endpoint.serve(Arc::new(Ear::new(ear)));
         FakePeer { identity, endpoint, heard, costs_us: Vec::new() }
     };
     let (gateway, auditor) = (later().await, later().await);
