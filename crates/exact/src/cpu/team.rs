@@ -153,7 +153,7 @@ impl Team {
         self.wake(threads);
         job.work(0);
         self.board.jobs.write().retain(|other| !Arc::ptr_eq(other, &job));
-        wait_until(|| job.undone.load(SeqCst) == 0, || true);
+        wait_until(|| job.undone.load(SeqCst) == 0, || true, std::hint::spin_loop);
         assert!(!job.has_panicked.load(SeqCst), "a task panicked");
     }
 
@@ -184,7 +184,8 @@ impl Board {
             let open = self.jobs.read().iter().find(|job| job.is_open()).cloned();
             match open {
                 Some(job) if is_needed() => job.work(rank),
-                _ => wait_until(|| self.news.load(SeqCst) != seen, is_needed),
+                // Another node of this machine may have work for this core.
+                _ => wait_until(|| self.news.load(SeqCst) != seen, is_needed, thread::yield_now),
             }
         }
     }
@@ -217,12 +218,12 @@ impl Job {
     }
 }
 
-/// Spins for a moment if `may_spin`, and then sleeps. Whoever makes `is_over` true has to unpark this thread.
-fn wait_until(is_over: impl Fn() -> bool, may_spin: impl Fn() -> bool) {
+/// Repeats `pause` for a moment if `may_spin`, and then sleeps. Whoever makes `is_over` true has to unpark this thread.
+fn wait_until(is_over: impl Fn() -> bool, may_spin: impl Fn() -> bool, pause: fn()) {
     let start = Instant::now();
     while !is_over() {
         if may_spin() && start.elapsed() < SPIN {
-            std::hint::spin_loop();
+            pause();
         } else {
             thread::park();
         }
