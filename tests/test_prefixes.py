@@ -95,6 +95,12 @@ def test_what_a_token_declares_serves_its_own_conversations_and_nobody_elses(poo
     assert cached(chat(pool, system, prompt_cache_key="another")) == 0
 
 
+def test_a_prefix_may_be_far_larger_than_any_message_to_a_volunteer(pool: Pool) -> None:
+    system = nonsense(3_000)
+    whole_pages = range(2_048, 3_072, 64)
+    eventually(lambda: cached(chat(pool, system, prompt_cache_key="long")) in whole_pages, "conversations share it")
+
+
 def test_a_volunteer_that_restarts_costs_replays_until_it_has_learnt_the_prefix_again(pool: Pool) -> None:
     right = chat(pool, operators(pool), question="How?")["choices"]
     pool.kill("s2-1")

@@ -22,8 +22,9 @@ pub struct PrefixHop {
 pub enum PrefixCall {
     /// Asks only that.
     Holds(PrefixHop),
-    /// Gives the prefix's input, from which the volunteer computes the rest.
-    Learn(PrefixHop, Tensor),
+    /// Gives the prefix's input from this row on, in order and no more at a time than a step has. After the last
+    /// rows the volunteer computes the prefix. Until then, the reply says whether to go on.
+    Learn(PrefixHop, u32, Tensor),
     /// Opens an attempt with the prefix's rows, ahead of its first step. Its digests run over those too.
     Begin {
         /// The prefix.

@@ -8,6 +8,7 @@ mod download;
 mod giving;
 mod handler;
 mod home;
+mod lessons;
 mod membership;
 mod placing;
 mod prefixes;
@@ -202,8 +203,7 @@ struct Node {
     membership: Membership,
     store: Store,
     sessions: Sessions,
-    /// Held while it computes a declared prefix.
-    learning: tokio::sync::Mutex<()>,
+    lessons: lessons::Lessons,
     queue: Queue,
     hops_served: AtomicU64,
     rows_served: AtomicU64,
@@ -280,7 +280,7 @@ impl Volunteer {
                 config.pool.gateways.len(),
             )?,
             sessions: Sessions::new(config.booking),
-            learning: Default::default(),
+            lessons: Default::default(),
             queue,
             hops_served: AtomicU64::new(0),
             rows_served: AtomicU64::new(0),

@@ -31,7 +31,13 @@ impl Node {
         let Some((_, mac_key)) = self.gateway(gateway) else { return };
         match call {
             PrefixCall::Holds(hop) => reply.send(encode(&self.sessions.prefix(&hop).is_some())),
-            PrefixCall::Learn(hop, input) => {
+            PrefixCall::Learn(hop, position, rows) => {
+                let lessons = &self.lessons;
+                let is_taken = (hop.rows as usize) < self.config.pool.max_rows
+                    && lessons.add((gateway, hop), position, rows);
+                let Some(input) = lessons.take_whole((gateway, hop)) else {
+                    return reply.send(encode(&is_taken));
+                };
                 tokio::spawn(async move {
                     reply.send(encode(&self.learn(hop, input, mac_key).await.is_some()));
                 });
@@ -48,12 +54,11 @@ impl Node {
 
     /// One at a time, so that a prefix which several gateways give is computed for the first alone.
     async fn learn(self: Arc<Self>, hop: PrefixHop, input: Tensor, mac_key: MacKey) -> Option<()> {
-        let _turn = self.learning.lock().await;
+        let _turn = self.lessons.turn.lock().await;
         if self.sessions.prefix(&hop).is_some() {
             return Some(());
         }
         let (rows, sessions_max) = (hop.rows, self.config.backend.sessions_max());
-        (input.rows() == rows as usize && input.rows() < self.config.pool.max_rows).then_some(())?;
         let runs = self.sessions.open_twins(rows, sessions_max, mac_key)?;
         self.queue.free(self.sessions.make_room(sessions_max));
         let ((done, outcome), node) = (oneshot::channel(), self.clone());

@@ -16,7 +16,7 @@ use futures::{StreamExt, future::join_all, stream};
 use hearthmesh_engine::PAGE_ROWS;
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    Digest, PrefixCall, PrefixHop, Route, Stage, VolunteerId, decode, encode,
+    Digest, PrefixCall, PrefixHop, Route, STEP_ROWS_MAX, Stage, VolunteerId, decode, encode,
     message::{ToAuditor, ToVolunteer},
 };
 use hearthmesh_transport::Link;
@@ -279,10 +279,17 @@ impl Prefix {
             }
             taught.insert((id, link), Instant::now());
         }
-        let input = self.computed.get()?.tensors[stage.position()].clone();
-        let has_it = holds(&contact.link, PrefixCall::Holds(hop), RESUME_TIMEOUT).await
-            || holds(&contact.link, PrefixCall::Learn(hop, input), LEARN_TIMEOUT).await;
-        has_it.then(|| _ = self.uses.lock().holders.insert(id, link))
+        if !holds(&contact.link, PrefixCall::Holds(hop), RESUME_TIMEOUT).await {
+            let input = std::slice::from_ref(&self.computed.get()?.tensors[stage.position()]);
+            for position in (0..hop.rows).step_by(STEP_ROWS_MAX as usize) {
+                let end = hop.rows.min(position + STEP_ROWS_MAX);
+                let rows = Tensor::join(input, position as usize..end as usize)?;
+                let call = PrefixCall::Learn(hop, position, rows);
+                holds(&contact.link, call, LEARN_TIMEOUT).await.then_some(())?;
+            }
+        }
+        self.uses.lock().holders.insert(id, link);
+        Some(())
     }
 }
 
