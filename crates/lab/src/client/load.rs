@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use hearthmesh_dispatch::CHUNK_ROWS_MIN;
+use hearthmesh_dispatch::{CHUNK_ROWS_MIN, usual_chunk_rows};
 use hearthmesh_model::{Matrix, Model, Tensor};
 use hearthmesh_protocol::{Digest, STEP_ROWS_MAX};
 use rayon::prelude::*;
@@ -66,6 +66,8 @@ pub struct Load {
     model: Model,
     inputs: Inputs,
     truth: Truth,
+    /// The rows of the system prompt that volunteers hold.
+    shared_rows: usize,
     stopped: AtomicBool,
 }
 
@@ -99,7 +101,17 @@ impl Load {
     ) -> Result<Arc<Self>> {
         let (inputs, truth) =
             (Inputs::for_traffic(&model, &scenario.traffic)?, Truth::open(tap_dir)?);
-        Ok(Arc::new(Self { scenario, client, model, inputs, truth, stopped: false.into() }))
+        let shared = inputs.prompts().filter(|_| model.is_converted());
+        let shared_rows = shared.map_or(0, |prompts| prompts.shared_rows());
+        Ok(Arc::new(Self {
+            scenario,
+            client,
+            model,
+            inputs,
+            truth,
+            shared_rows,
+            stopped: false.into(),
+        }))
     }
 
     /// Sends a few requests for each pipeline, again and again until each comes back audited.
@@ -210,8 +222,12 @@ impl Load {
     fn short_chunks<'a>(&self, prompt: &'a [u32]) -> impl Iterator<Item = &'a [u32]> + use<'a> {
         let has_uplinks = self.scenario.pool.uplink_mbit[1] > 0.0;
         let sizes = std::iter::successors(has_uplinks.then_some(CHUNK_ROWS_MIN), |it| Some(2 * it));
-        let usual = STEP_ROWS_MAX.min(prompt.len() as u32);
-        sizes.take_while(move |rows| *rows < usual).map(|rows| &prompt[..rows as usize])
+        let starts = [0].into_iter().chain(Some(self.shared_rows).filter(|rows| *rows > 0));
+        starts.flat_map(move |start| {
+            let usual_end = prompt.len().min(start + usual_chunk_rows(start as u32) as usize);
+            let ends = sizes.clone().map(move |rows| start + rows as usize);
+            ends.take_while(move |end| *end < usual_end).map(|end| &prompt[..end])
+        })
     }
 
     /// Notes replays for the streams of a request that came to nothing, since the record does not keep those.
@@ -361,7 +377,12 @@ impl Load {
         for chunk in self.short_chunks(&prompt.tokens) {
             self.truth.record(&language.embed(chunk))?;
         }
-        let x = language.embed(&prompt.tokens[..prompt.tokens.len().min(STEP_ROWS_MAX as usize)]);
+        let up_to = |end: usize| language.embed(&prompt.tokens[..end.min(prompt.tokens.len())]);
+        // It is known by its first step after a shared prefix, but may be sent whole.
+        if self.shared_rows > 0 {
+            self.truth.record(&up_to(STEP_ROWS_MAX as usize))?;
+        }
+        let x = up_to(self.shared_rows + usual_chunk_rows(self.shared_rows as u32) as usize);
         let exchange = self.note(
             arrival,
             prompt.tokens.len(),

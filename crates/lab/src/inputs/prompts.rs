@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use hearthmesh_engine::PAGE_ROWS;
 use hearthmesh_model::text::Text;
+use hearthmesh_node::gateway::language::openings;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -47,6 +49,12 @@ impl Prompts {
     /// What every prompt begins with.
     pub fn system(&self) -> &str {
         &self.system
+    }
+
+    /// The rows of it that a pool in integers shares.
+    pub fn shared_rows(&self) -> usize {
+        let [_, plain] = openings(&self.text, &self.system);
+        Some(plain.len() / PAGE_ROWS * PAGE_ROWS).filter(|rows| *rows > PAGE_ROWS).unwrap_or(0)
     }
 
     /// The system prompt, if there is one, and more text, up to `tokens` tokens in all.

@@ -165,7 +165,8 @@ impl Tap {
             let hop = first_step(&job, &computed, at_us, signed_us)?;
             let is_new = hop.position == 0 && job.input.rows() >= NEW_ROWS_MIN;
             let added = || is_new.then(|| fingerprint(&Digest::of(&job.input).hash));
-            Some(match resume {
+            // One that begins with a declared prefix is a first turn.
+            Some(match resume.filter(|_| job.ticket.ticket.first.is_some()) {
                 Some(resume) => Record::LaterTurn(resume, hop, added()),
                 None => Record::Hop(hop),
             })
