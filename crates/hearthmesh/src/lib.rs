@@ -15,6 +15,7 @@ mod hours;
 mod hub;
 mod logs;
 mod model_watch;
+mod network_watch;
 mod output;
 mod settings;
 

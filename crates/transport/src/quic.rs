@@ -41,7 +41,8 @@ use crate::{
 
 /// QUIC has no reset from a dead process's kernel, so only silence tells that a peer is gone.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
-const SILENCE_MS: u32 = 10_000;
+/// A relayed link falls silent for up to 15 s while either end finds its way back to the relay.
+const SILENCE_MS: u32 = 20_000;
 /// From one party. For each new key that it is told of, iroh holds some 16 KB for a minute.
 const HANDSHAKES_PER_S: usize = 32;
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
@@ -33,6 +33,7 @@ use super::{
 };
 use crate::{
     hours::Hours,
+    network_watch,
     output::Output,
     settings::{HomeArgs, PoolArgs},
 };
@@ -168,6 +169,8 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     let (runtime, mut ram) = (Builder::new_current_thread().enable_all().build()?, None);
     let outcome = runtime.block_on(async {
         let (listen, scope) = network(&args, &pool).await?;
+        let (Listen::Tcp(own) | Listen::Quic(own)) = listen else { unreachable!("it listens") };
+        let bound = args.listen.is_none().then_some(own.ip());
         let config = Config {
             listen,
             scope,
@@ -182,7 +185,7 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         // Whoever caps its memory has the hops on disk, and so has a machine with no shared memory.
         ram = args.memory_mib.is_none().then(|| RamFolder::open(&home.hops_dir()));
         let volunteer = Volunteer::start(config).await.context("cannot listen")?;
-        let outcome = serve(&volunteer, &args, &pool, placing.as_ref(), &giving).await;
+        let outcome = serve((&volunteer, bound), &args, &pool, placing.as_ref(), &giving).await;
         drop(giving.save(&volunteer));
         volunteer.close().await;
         outcome
@@ -317,7 +320,7 @@ fn load_seed(path: &Path) -> Result<[u8; 32]> {
 /// Where to listen: by default, only on the interface through which the pool is reached. And where
 /// neighbours may be: nowhere more private than the pool is.
 async fn network(args: &Args, pool: &Pool) -> Result<(Listen, Scope)> {
-    let towards = pool.relay.as_ref().map_or(&pool.gateways[0].address, |relay| &relay.address);
+    let towards = network_watch::way_to(pool);
     let scope = Scope::of_host(towards).await.with_context(|| format!("cannot find {towards}"))?;
     let scope = if args.private_network { scope.min(Scope::Private) } else { scope };
     let local = local_ip_towards(towards).await.context("there is no route to the pool")?;
@@ -333,7 +336,7 @@ async fn network(args: &Args, pool: &Pool) -> Result<(Listen, Scope)> {
 
 /// Serves, and then leaves.
 async fn serve(
-    volunteer: &Volunteer,
+    (volunteer, bound): (&Volunteer, Option<IpAddr>),
     args: &Args,
     pool: &Arc<Pool>,
     placing: Option<&Placing>,
@@ -361,6 +364,10 @@ async fn serve(
         () = until_paused(&args.home) => Ending::StartAfresh,
         Some(next) = async { Some(placing?.moved().await) } => {
             say!("The pool now needs this machine more in stage {}.", next.terms.stage);
+            Ending::StartAfresh
+        }
+        change = network_watch::until_changed(pool, bound) => {
+            say!("{change}, so this volunteer joins anew.");
             Ending::StartAfresh
         }
         never = show_status(volunteer) => never,
