@@ -18,7 +18,9 @@ import os
 import random
 import subprocess
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -29,7 +31,9 @@ from pool import Pool, lay_out, own_loopback_address
 
 STAGES = 8
 LONG_S = 1800
+RAMP_S = 30
 ROLES = ("gateway", "auditor", "verifier")
+CORES = [f"s{1 + core // 3}" for core in range(3 * STAGES)] + ["auditor"] * 5 + ["gateway"] * 2 + ["verifier"]
 TRACE = Path(__file__).parents[2] / "data" / "azure-conv.csv"
 ROWS_MAX = 4096
 PAGE_ROWS = 64
@@ -101,7 +105,7 @@ def serve_in_pool(pool: Pool, pids: dict[str, list[int]], talks: list[Conversati
         for user, turns in zip(users, talks, strict=True):
             running.append(threads.submit(converse, pool, user, turns))
             # Users do not all come in the same second.
-            time.sleep(2 * (len(running) < streams))
+            time.sleep(RAMP_S / streams * (len(running) < streams))
         answers = [answer for conversation in running for answer in conversation.result()]
     eventually(lambda: metric(pool, "gateway:0", "audits_pending") == 0, "the audits end", LONG_S)
     labels = [it["hearthmesh"]["integrity"] for it in answers]
@@ -119,13 +123,30 @@ def serve_in_pool(pool: Pool, pids: dict[str, list[int]], talks: list[Conversati
     }
 
 
+@contextmanager
+def on_cores(node: str) -> Iterator[None]:
+    """What starts meanwhile has the cores of that `node` to itself, as on a machine of its own, if there are enough."""
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) >= len(CORES):
+        os.sched_setaffinity(0, [core for core, owner in zip(cores, CORES, strict=False) if owner == node])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
 def measure_pool(args: argparse.Namespace, talks: list[Conversation]) -> dict[str, Any]:
     host = own_loopback_address()
     lay_out(args.folder, {"verifier": [host] * 3, "auditor": [host], "gateway": [host]}, ["--model", args.model])
     with Pool(args.folder) as pool:
-        pids = {role: [pool.start(name).child.pid for name in pool.named(role)] for role in ROLES}
+        pids, volunteers = {}, []
+        for role in ROLES:
+            with on_cores(role):
+                pids[role] = [pool.start(name).child.pid for name in pool.named(role)]
         command = [BINARY, "volunteer", "--pool", pool.cluster["pool"], *args.volunteer_options.split(), "--invitation"]
-        volunteers = [pool.run(f"s{stage}", *command, pool.invite(stage)) for stage in range(1, STAGES + 1)]
+        for stage in range(1, STAGES + 1):
+            with on_cores(f"s{stage}"):
+                volunteers.append(pool.run(f"s{stage}", *command, pool.invite(stage)))
         for volunteer in volunteers:
             volunteer.says("Joined as", LONG_S)
         eventually(lambda: pool.get("/v1/status").get("auditing"), "the pool audits", LONG_S)
@@ -133,7 +154,8 @@ def measure_pool(args: argparse.Namespace, talks: list[Conversation]) -> dict[st
 
 
 def measure_alone(args: argparse.Namespace, talks: list[Conversation]) -> dict[str, float]:
-    threads = len(os.sched_getaffinity(0))
+    """With as many threads as the auditor had."""
+    threads = min(len(os.sched_getaffinity(0)), CORES.count("auditor"))
     command = [BINARY.parent / "examples" / "serve_alone", args.model, str(threads), str(args.batch)]
     printed = subprocess.run(command, input=json.dumps(talks), stdout=subprocess.PIPE, text=True, check=True).stdout
     return {part: round(seconds, 1) for part, seconds in json.loads(printed).items()}
