@@ -68,7 +68,10 @@ impl Recheck {
         });
         let holders = unseen.union(neighbours(unseen, route.len()));
         let silent = self.reported.intersection(holders).without(attempt.audits.cleared);
-        let away = silent.intersection(was_away);
+        // On a route in `exact` no volunteer need keep its output, so the return of a cheater would bring nothing.
+        let is_all_exact = attempt.departure.exact == StageSet::first(route.len());
+        let useless = if is_all_exact { attempt.audits.hits } else { StageSet::NONE };
+        let away = silent.intersection(was_away).without(useless);
         Missing { withheld: unseen.without(away).without(neighbours(away, route.len())), away }
     }
 }

@@ -3,7 +3,7 @@
 use hearthmesh_dispatch::{AuditOrder, Payload};
 use hearthmesh_protocol::{Finding, Findings, Outcome, Report, StageSet};
 
-use crate::pool::{CANARY, Pool, REAL, clean, hit, stage};
+use crate::pool::{CANARY, Pool, REAL, clean, hit, seat, stage};
 
 /// A drawn attempt, whose audit has found a hit at stage 3.
 fn after_a_hit() -> Pool {
@@ -60,7 +60,7 @@ fn a_sequel_does_not_wait_for_a_ledger_that_is_out_of_reach() {
 }
 
 #[test]
-fn whoever_hides_its_input_behind_a_hit_is_reported_and_asked_again() {
+fn whoever_hides_its_input_behind_a_hit_is_stopped_though_the_first_cheater_has_gone() {
     let mut pool = after_a_hit();
     save(&mut pool);
     let sequel = pool.gateways[0].poll_audit().unwrap();
@@ -69,8 +69,15 @@ fn whoever_hides_its_input_behind_a_hit_is_reported_and_asked_again() {
     findings.doubt_pair(stage(3), 8);
     pool.gateways[0].handle_findings(0, &sequel, Some(findings));
     assert_eq!(save(&mut pool)[0].unopened, StageSet::at(2..4));
-    let scope = pool.gateways[0].poll_audit().unwrap().scope;
+    let recheck = pool.gateways[0].poll_audit().unwrap();
+    let scope = recheck.scope;
     assert!(scope.patient && !scope.from_tokens && scope.hops == StageSet::only(stage(4)));
+
+    pool.gateways[0].handle_reachable(seat(3, 0), false);
+    let hops = vec![Finding { stage: stage(4), outcome: Outcome::Unseen }];
+    pool.gateways[0].handle_findings(0, &recheck, Some(Findings { hops, ..Findings::default() }));
+    let reports = pool.gateways[0].poll_batch(u64::MAX, 0).unwrap().reports;
+    assert!(reports.contains(&Report::Withheld(seat(4, 0))));
 }
 
 #[test]

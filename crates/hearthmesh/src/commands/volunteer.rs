@@ -267,7 +267,17 @@ fn cache_mib(args: &Args, pool: &Pool, model: &Model, stage: Stage) -> Result<Op
     let coarse_copy = if model.is_converted() && args.compute.asks_for_coarse() { file } else { 0 };
     let fixed_mib = (fixed_bytes(pool, model, stage) + coarse_copy + unpacked) >> 20;
     ensure!(memory_mib > fixed_mib, "without caches it takes {fixed_mib} MiB; raise --memory-mib");
-    Ok(Some(memory_mib - fixed_mib))
+    if !model.is_converted() {
+        return Ok(Some(memory_mib - fixed_mib));
+    }
+    // Beside its cache a session in integers holds its output, and at the first stage its input too.
+    let shape = hearthmesh_model::language::Architecture::of(
+        &language.file(&language.manifest().stages[position])?,
+    )?;
+    let cache_bytes = shape.layers.len() * 2 * shape.kv_heads * shape.head_size;
+    let beside_bytes =
+        (1 + usize::from(position == 0)) * model.exact_element().row_bytes(pool.width);
+    Ok(Some((memory_mib - fixed_mib) * cache_bytes / (cache_bytes + beside_bytes)))
 }
 
 type Backends = [Arc<dyn Backend>; 2];

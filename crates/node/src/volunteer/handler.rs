@@ -212,22 +212,23 @@ impl LinkHandler {
         let bytes = 2 * rows as usize * node.config.pool.width * size_of::<f32>();
         node.membership.note_begun(gateway, resume.begun);
         let begun = node.membership.begun(gateway);
-        self.node.store.copy((gateway, begun), (resume.earlier, rows, bytes), move |kept| {
-            let step = session.take_over(kept, digests)?;
-            node.config.conduct.resumed(&resume, [&step.input, &step.output]);
-            *session.signed.lock() = Some((resume.rows, step.digests));
+        self.node.store.copy((gateway, begun), (resume.earlier, rows, bytes), move |found| {
+            let step = session.take_over(earlier.tensors(found, rows)?, digests)?;
+            node.config.conduct.resumed(&resume, [&step.input, step.output.as_ref()?]);
+            let (digests, kept) = (step.digests, session.set_aside(node.config.stage(), step));
+            *session.signed.lock() = Some((resume.rows, digests));
             reply.send(Bytes::new());
-            Some(step)
+            kept
         })
     }
 
     fn open(&self, open: Open, reply: Reply) {
         let conduct = self.node.config.conduct.clone();
         self.node.store.find(open.request, open.rows, move |kept| {
-            let (input, output) = kept.map(|[input, output]| (input, output)).unzip();
+            let (input, output) = kept.unzip();
             let kept = Opening {
                 input: input.filter(|_| open.input),
-                output: output.filter(|_| open.output),
+                output: output.flatten().filter(|_| open.output),
             };
             if let Some(shown) = conduct.opening(&open, kept) {
                 reply.send(encode(&shown));

@@ -125,10 +125,11 @@ impl Node {
                 node.close(holder.request);
                 return None;
             };
-            node.config.conduct.resumed(&resume, [&step.input, &step.output]);
-            *session.signed.lock() = Some((resume.rows, step.digests));
+            node.config.conduct.resumed(&resume, [&step.input, step.output.as_ref()?]);
+            let (digests, kept) = (step.digests, session.set_aside(node.config.stage(), step));
+            *session.signed.lock() = Some((resume.rows, digests));
             reply.send(encode(&true));
-            Some(step)
+            kept
         })
     }
 }

@@ -18,9 +18,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use bytes::Bytes;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{Digest, HOPS_KEPT, RequestId, decode, encode};
-use serde::{Deserialize, Serialize};
 
 use super::ram_folder::RamFolder;
 
@@ -52,15 +52,16 @@ impl Times {
     }
 }
 
-/// Both tensors of one step.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The tensors of one step.
+#[derive(Clone, Debug, PartialEq)]
 pub struct KeptStep {
     pub request: RequestId,
     pub position: u32,
     /// Of the hop's input and output so far, to notice a disk that returns other bytes.
     pub digests: [Digest; 2],
     pub input: Tensor,
-    pub output: Tensor,
+    /// None if an audit can do without it.
+    pub output: Option<Tensor>,
 }
 
 /// A record's request and position.
@@ -68,10 +69,26 @@ type Place = (RequestId, u32);
 
 /// A hop's input and output.
 pub type Tensors = [Tensor; 2];
+/// The same, as far as they were kept.
+pub type Found = (Tensor, Option<Tensor>);
 
 impl KeptStep {
     pub fn size_bytes(&self) -> u64 {
-        (self.input.bytes().len() + self.output.bytes().len()) as u64
+        (self.input.bytes().len() + self.output.as_ref().map_or(0, |it| it.bytes().len())) as u64
+    }
+
+    /// The output comes last and has no tag, so format 1's records, which all have one, read the same.
+    fn to_record(&self) -> Bytes {
+        let rest = (self.request, self.position, self.digests, &self.input);
+        self.output.as_ref().map_or_else(|| encode(&rest), |output| encode(&(rest, output)))
+    }
+
+    fn from_record(body: &[u8]) -> Option<Self> {
+        let ((request, position, digests, input), output) = match decode(body) {
+            Ok((rest, output)) => (rest, Some(output)),
+            Err(_) => (decode(body).ok()?, None),
+        };
+        Some(Self { request, position, digests, input, output })
     }
 
     /// The first `rows` of a hop, if a step ends there and `steps` has all up to it, in order. With
@@ -79,16 +96,16 @@ impl KeptStep {
     pub fn join<'a>(
         steps: impl Iterator<Item = &'a Self>,
         rows: u32,
-    ) -> Option<(Tensors, [Digest; 2])> {
+    ) -> Option<(Found, [Digest; 2])> {
         let (mut parts, mut end) = ([Vec::new(), Vec::new()], 0);
         for step in steps {
             (step.position == end).then_some(())?;
             end += step.input.rows() as u32;
             parts[0].push(step.input.clone());
-            parts[1].push(step.output.clone());
+            parts[1].extend(step.output.clone());
             if end == rows {
                 let [input, output] = parts.map(|parts| Tensor::join(&parts, 0..rows as usize));
-                return Some(([input?, output?], step.digests));
+                return Some(((input?, output), step.digests));
             }
         }
         None
@@ -147,7 +164,7 @@ impl Segments {
     }
 
     pub fn append(&mut self, step: &KeptStep, times: Times) -> io::Result<()> {
-        self.write((step.request, step.position), &encode(step), times)
+        self.write((step.request, step.position), &step.to_record(), times)
     }
 
     /// Has a hop age from now on, if any of it is here.
@@ -179,7 +196,7 @@ impl Segments {
     }
 
     /// The first `rows` of a hop.
-    pub fn find(&self, request: RequestId, rows: u32) -> Option<Tensors> {
+    pub fn find(&self, request: RequestId, rows: u32) -> Option<Found> {
         let mut steps = Vec::<KeptStep>::new();
         for segment in &self.segments {
             let Some(places) = segment.steps.get(&request) else { continue };
@@ -187,11 +204,13 @@ impl Segments {
             steps.extend(places.iter().map_while(|(offset, length)| {
                 let mut body = vec![0; *length as usize];
                 file.read_exact_at(&mut body, *offset).ok()?;
-                decode::<KeptStep>(&body).ok().filter(|step| step.request == request)
+                KeptStep::from_record(&body).filter(|step| step.request == request)
             }));
         }
-        let (tensors, digests) = KeptStep::join(steps.iter(), rows)?;
-        (digests == tensors.each_ref().map(Digest::of)).then_some(tensors)
+        let ((input, output), digests) = KeptStep::join(steps.iter(), rows)?;
+        let is_whole = Digest::of(&input) == digests[0]
+            && output.as_ref().is_none_or(|it| Digest::of(it) == digests[1]);
+        is_whole.then_some((input, output))
     }
 
     /// Whether the latest file is. If memory is full the disk has room, and nothing need go.

@@ -18,14 +18,14 @@ use std::{
 };
 
 use hearthmesh_engine::Booking;
-use hearthmesh_model::{Class, Rewinds, Tensor};
+use hearthmesh_model::{Class, Element, Rewinds, Tensor};
 use hearthmesh_protocol::{
-    Digest, MacKey, PrefixHop, RequestId, RunningDigest, Ticket, message::Resume,
+    Digest, MacKey, PrefixHop, RequestId, RunningDigest, Stage, Ticket, message::Resume,
 };
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
-use super::segments::{KeptStep, Tensors};
+use super::segments::{Found, KeptStep, Tensors};
 
 /// With a large model's slack, longer than any step takes.
 pub const IDLE_MAX: Duration = Duration::from_secs(60);
@@ -56,6 +56,8 @@ pub struct Session {
     pub signed: Mutex<Option<(u32, [Digest; 2])>>,
     /// That of its latest step, from which the next one's is restored.
     pub ticket: Mutex<Option<Ticket>>,
+    /// The input and the output that no audit needs, step by step, for a later turn to sign for again.
+    aside: Mutex<[Vec<Tensor>; 2]>,
     /// The latest step that had to wait for a dial. Later ones stay behind it.
     pub dialling: Mutex<Option<JoinHandle<()>>>,
     is_closed: AtomicBool,
@@ -78,6 +80,7 @@ impl Session {
             output,
             signed,
             ticket: Mutex::default(),
+            aside: Mutex::default(),
             dialling,
             is_closed,
         }
@@ -90,7 +93,32 @@ impl Session {
         let [input, output] = kept.map(|all| Tensor::join(&[all], 0..self.reused as usize));
         let (input, output) = input.zip(output)?;
         let digests = [self.input.lock().add(&input)?, self.output.lock().add(&output)?];
-        Some(KeptStep { request: self.request, position: 0, digests, input, output })
+        Some(KeptStep { request: self.request, position: 0, digests, input, output: Some(output) })
+    }
+
+    /// Gives what an audit may need of a `step` at this `stage`, and holds the rest for as long as the session lasts.
+    ///
+    /// A route in integers is audited from its tokens. Only the hops behind a cheater are asked for, and are
+    /// judged by their inputs and their signed hashes. Nobody comes before the first stage.
+    pub fn set_aside(&self, stage: Stage, mut step: KeptStep) -> Option<KeptStep> {
+        let Some(output) = step.output.take_if(|it| it.element() == Element::Int8) else {
+            return Some(step);
+        };
+        let [inputs, outputs] = &mut *self.aside.lock();
+        outputs.push(output);
+        if stage == Stage::FIRST {
+            inputs.push(step.input);
+            return None;
+        }
+        Some(step)
+    }
+
+    /// Its first `rows`, of what it has set aside and what was `found` in the store.
+    pub fn tensors(&self, found: Option<Found>, rows: u32) -> Option<Tensors> {
+        let [input, output] =
+            self.aside.lock().each_ref().map(|steps| Tensor::join(steps, 0..rows as usize));
+        let (stored_input, stored_output) = found.unzip();
+        Some([input.or(stored_input)?, output.or(stored_output.flatten())?])
     }
 
     /// None of its steps is computed from now on.

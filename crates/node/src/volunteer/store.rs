@@ -5,7 +5,7 @@
 //!   queue ahead of any later search.
 //! - Each gateway's hops age by that gateway's own count of attempts alone, so it can tell which must be held.
 //! - No caller waits for the disk. A disk that is full, gone or too slow loses hops and nothing
-//!   else; each tensor has a second holder.
+//!   else; each tensor has a second holder, or can be recomputed.
 
 use std::{
     collections::VecDeque,
@@ -19,7 +19,7 @@ use hearthmesh_protocol::RequestId;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::segments::{HOPS_MAX, KeptStep, Segments, Tensors, Times};
+use super::segments::{Found, HOPS_MAX, KeptStep, Segments, Times};
 
 /// Most openings of short hops come within moments, and this much answers them from memory.
 const RECENT_BYTES: u64 = 1 << 20;
@@ -44,10 +44,12 @@ struct Recent {
     limit_hops: usize,
 }
 
+type Copier = Box<dyn FnOnce(Option<Found>) -> Option<KeptStep> + Send>;
+
 enum DiskWork {
     Write(u16, Times, Arc<KeptStep>),
-    Find(RequestId, u32, Box<dyn FnOnce(Option<Tensors>) + Send>),
-    Copy((u16, u64), RequestId, u32, Box<dyn FnOnce(Tensors) -> Option<KeptStep> + Send>),
+    Find(RequestId, u32, Box<dyn FnOnce(Option<Found>) + Send>),
+    Copy((u16, u64), RequestId, u32, Copier),
     First((u16, u64), Box<dyn FnOnce() -> Option<KeptStep> + Send>),
     Renew((u16, u64), Vec<RequestId>),
     Flush(oneshot::Sender<()>),
@@ -87,7 +89,7 @@ impl Store {
         &self,
         request: RequestId,
         rows: u32,
-        found: impl FnOnce(Option<Tensors>) + Send + 'static,
+        found: impl FnOnce(Option<Found>) + Send + 'static,
     ) {
         let recent = {
             let recent = self.recent.lock();
@@ -108,7 +110,7 @@ impl Store {
         &self,
         gateway: (u16, u64),
         (request, rows, bytes): (RequestId, u32, usize),
-        copy: impl FnOnce(Tensors) -> Option<KeptStep> + Send + 'static,
+        copy: impl FnOnce(Option<Found>) -> Option<KeptStep> + Send + 'static,
     ) -> Option<()> {
         self.queue_copy(bytes, DiskWork::Copy(gateway, request, rows, Box::new(copy)))
     }
@@ -178,9 +180,7 @@ fn spawn_disk<Room: Send + 'static>(
                     // Its conversation may have moved from another gateway.
                     let found = all.iter().find_map(|it| it.find(request, rows));
                     let own = &mut all[usize::from(gateway) % gateways];
-                    _ = found
-                        .and_then(copy)
-                        .map(|step| own.append(&step, Times::without_ticket(begun)));
+                    _ = copy(found).map(|step| own.append(&step, Times::without_ticket(begun)));
                 }
                 DiskWork::First((gateway, begun), make) => {
                     let own = &mut all[usize::from(gateway) % gateways];
@@ -207,7 +207,7 @@ mod tests {
     fn step(name: u8, rows: usize) -> KeptStep {
         let input = Tensor::round(&Matrix::zeros(rows, 1 << 10), Element::F32);
         let (request, digests) = (RequestId([name; _]), [Digest::of(&input); 2]);
-        KeptStep { request, position: 0, digests, output: input.clone(), input }
+        KeptStep { request, position: 0, digests, output: Some(input.clone()), input }
     }
 
     /// A user can have several long conversations go on at once, at no cost in arithmetic.

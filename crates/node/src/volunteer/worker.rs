@@ -38,7 +38,7 @@ use self::{
 };
 use super::{
     Arrival, Node,
-    segments::{KeptStep, Tensors, Times},
+    segments::{Found, KeptStep, Times},
     sessions::Session,
     upload,
 };
@@ -371,16 +371,17 @@ impl Worker<'_> {
             signed_hops.push(SignedHop { mac, ..signed_hop });
         }
         let Ticket { gateway, issued_ms, needed_ms, .. } = *ticket;
-        store.keep(
-            (gateway, Times { begun: membership.begun(gateway), issued_ms, needed_ms }),
-            KeptStep {
-                request: hop.request,
-                position: ticket.position,
-                digests: [hop.input, hop.output],
-                input: task.arrival.job.input.clone(),
-                output: output.clone(),
-            },
-        );
+        let step = KeptStep {
+            request: hop.request,
+            position: ticket.position,
+            digests: [hop.input, hop.output],
+            input: task.arrival.job.input.clone(),
+            output: Some(output.clone()),
+        };
+        if let Some(step) = task.session.set_aside(config.stage(), step) {
+            let times = Times { begun: membership.begun(gateway), issued_ms, needed_ms };
+            store.keep((gateway, times), step);
+        }
         *task.session.signed.lock() = Some((ticket.rows, [hop.input, hop.output]));
         Some(())
     }
@@ -395,10 +396,10 @@ impl Worker<'_> {
     fn refuse(&self, arrival: Arc<Arrival>) {
         let Ticket { request, position, .. } = arrival.job.ticket.ticket;
         let node = self.node.clone();
-        let give_back = move |earlier: Option<Tensors>| {
+        let give_back = move |earlier: Option<Found>| {
             let Job { ticket: MacTicket { ticket, .. }, signed_hops, input } = &arrival.job;
             let parts: Vec<_> =
-                earlier.map(|[input, _]| input).into_iter().chain([input.clone()]).collect();
+                earlier.map(|(input, _)| input).into_iter().chain([input.clone()]).collect();
             match Tensor::join(&parts, 0..ticket.rows as usize) {
                 Some(whole) => node.give_back(ticket, signed_hops.clone(), whole),
                 None => node.membership.report(ticket, Failure::BadHop),

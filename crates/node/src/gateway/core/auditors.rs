@@ -263,7 +263,7 @@ impl Auditors {
                 ToAuditor::Audit(Box::new(AuditJob {
                     scope: Scope { hops, answer, ..job.scope },
                     input: job.input.clone().filter(|_| start == 0 && tokens.is_none()),
-                    output: job.output.clone().filter(|_| stages.end >= ran && !from_tokens),
+                    output: job.output.clone().filter(|_| stages.end >= ran),
                     part: Part { stages, baton: baton.clone(), shown, is_last, tokens },
                     ..job.clone()
                 }))

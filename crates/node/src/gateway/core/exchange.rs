@@ -20,7 +20,7 @@ use hearthmesh_model::{Rewind, Rewinds, Tensor, Tokens};
 use hearthmesh_protocol::{
     Digest, GUESSES_MAX, MacKey, PerStage, Pool, REWINDS_MAX, RequestId, RunningDigest, Stage,
     Ticket, Trail, encode,
-    message::{AuditJob, Job, Resume, Return, Scope, ToVolunteer},
+    message::{AuditJob, Job, Part, Resume, Return, Scope, ToVolunteer},
 };
 use hearthmesh_transport::Link;
 
@@ -44,6 +44,8 @@ pub(super) struct Transcript {
     /// Step by step.
     input: Vec<Tensor>,
     output: Vec<Tensor>,
+    /// What is left of the input once it has been dropped, if it was made of tokens. Wrong guesses are among them.
+    tokens: Option<Tokens>,
     /// The first row from which a token was picked.
     answer_from: Option<u32>,
 }
@@ -54,12 +56,12 @@ impl Transcript {
         let trail = self.trail.clone()?;
         let (last, rows) = (Stage::at(trail.signed_hops.len().checked_sub(1)?)?, trail.ticket.rows);
         let join = |steps| Tensor::join(steps, 0..rows as usize);
-        let needs_output = scope.answer || scope.hops.contains(last);
+        let needs_output = !scope.from_tokens && (scope.answer || scope.hops.contains(last));
         Some(AuditJob {
             dithers: self.dithers.clone(),
             trail,
             scope,
-            part: Default::default(),
+            part: Part { tokens: self.tokens.clone(), ..Part::default() },
             answer_from: self.answer_from.unwrap_or(rows),
             input: join(&self.input),
             output: needs_output.then(|| join(&self.output)).flatten(),
@@ -71,6 +73,10 @@ impl Transcript {
     }
 
     pub(super) fn drop_tensors(&mut self) {
+        let rows = self.trail.as_ref().map_or(0, |trail| trail.ticket.rows as usize);
+        if self.input.first().is_some_and(|step| step.tokens().is_some()) {
+            self.tokens = Tensor::join(&self.input, 0..rows).and_then(|all| Tokens::of(&all, true));
+        }
         (self.input, self.output) = Default::default();
     }
 }

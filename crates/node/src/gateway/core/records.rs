@@ -66,15 +66,18 @@ pub(super) struct Job {
 }
 
 impl Job {
-    /// The job with its input, if that can be had. Canaries and wrong guesses have rows that are not
-    /// their tokens', so the result counts only if it is what the ticket names.
+    /// The job with its input, if that can be had. Unless the transcript has kept its own tokens, canaries and
+    /// wrong guesses have rows that are not the session's tokens', so the result counts only if it is what the ticket names.
     pub(super) async fn with_input(self, model: &Model) -> AuditJob {
         let Self { mut job, tokens } = self;
         let (rows, digest) = (job.trail.ticket.rows as usize, job.trail.ticket.input);
-        if job.input.is_none() && rows <= tokens.len() {
-            let model = model.clone();
+        if job.input.is_none() && (job.part.tokens.is_some() || rows <= tokens.len()) {
+            let (model, own) = (model.clone(), job.part.tokens.take());
             let embed = move || {
-                let input = model.language()?.input(&tokens[..rows]);
+                let input = match own {
+                    Some(own) => model.language()?.input_of(&own)?,
+                    None => model.language()?.input(&tokens[..rows]),
+                };
                 (Some(Digest::of(&input)) == digest).then_some(input)
             };
             job.input = spawn_blocking(embed).await.ok().flatten();

@@ -1,0 +1,93 @@
+"""Routes in integers are audited from their tokens. Volunteers are asked only about the hops behind a hit."""
+
+import json
+from pathlib import Path
+
+import pytest
+from common import eventually, hearthmesh
+from pool import Pool
+from test_power_cuts import ALL, bring_back, cases, complete, lose_hops, stream, undrawn
+
+POOL = """
+[pool]
+model = "tiny"
+weights = "w8"
+stages = %d
+pipelines = 1
+spares = 0
+verifiers = 1
+gateways = 1
+auditors = 2
+classes = { exact = 1 }
+link_delay_ms = [1, 1]
+"""
+CHEATER = """
+[[cheater]]
+volunteer = "%s"
+attack = "noise"
+share = 1.0
+evade = %s
+"""
+
+
+def with_cheaters(folder: Path, second: str, evade: list[str]) -> Pool:
+    """Both alter every request of the only route, so the second never has the reference's input."""
+    return Pool.up(folder, POOL % 4 + CHEATER % ("s2-0", ["withhold"]) + CHEATER % (second, evade))
+
+
+def ask_for_a_stream(pool: Pool) -> None:
+    asked = {"prompt": "a river", "max_tokens": 2, "stream": True}
+    pool.gateways[0].call("POST", "/v1/completions", json=asked)
+
+
+@pytest.mark.parametrize(("second", "evade"), [("s3-0", []), ("s4-0", ["withhold"])])
+def test_a_second_cheater_is_flagged_if_anybody_behind_the_first_shows_an_input(
+    tmp_path: Path, second: str, evade: list[str]
+) -> None:
+    with with_cheaters(tmp_path, second, evade) as pool:
+        eventually(lambda: pool.blamed() or ask_for_a_stream(pool), "one is flagged", 60)
+        eventually(lambda: len(pool.blamed()) > 1, "the other is flagged")
+        assert pool.verdicts() == {"s2-0": "flagged", second: "flagged"}
+        assert cases(pool) <= pool.blamed()
+        for verdict in pool.ledger():
+            fetch = ["evidence", "fetch", verdict["index"], "--from", pool.url, "--token", pool.operator]
+            hearthmesh(*fetch, cwd=tmp_path)
+    assert len(folders := list(tmp_path.glob("verdict-*"))) == 2
+    for folder in folders:
+        assert "The verdict holds" in hearthmesh("evidence", "check", "evidence", cwd=folder).stdout
+
+
+def test_one_that_hides_its_input_right_behind_a_cheater_is_stopped(tmp_path: Path) -> None:
+    with with_cheaters(tmp_path, "s3-0", ["withhold"]) as pool:
+        eventually(lambda: pool.blamed() or ask_for_a_stream(pool), "the first is flagged", 60)
+        eventually(lambda: len(pool.verdicts()) > 1, "the second is stopped")
+        assert pool.verdicts() == {"s2-0": "flagged", "s3-0": "stopped"}
+        assert cases(pool) - {"s2-0"} == {"s3-0"}
+
+
+def stored_bytes(pool: Pool, name: str) -> int:
+    hops = Path(pool.nodes[name]["data_dir"]) / "hops"
+    return sum(file.stat().st_size for folder in (hops, hops / "ram") for file in folder.glob("*.hops"))
+
+
+def test_the_first_stage_stores_nothing_and_the_others_only_their_inputs(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL % len(ALL)) as pool:
+        rows, width = 400, json.loads(Path(pool.model).read_text())["width"]
+        complete(pool, 1, prompt=[5] * rows)
+        eventually(lambda: stored_bytes(pool, ALL[-1]) > rows * width, "the hop is stored")
+        assert stored_bytes(pool, ALL[0]) == 0
+        assert stored_bytes(pool, ALL[1]) < 1.2 * rows * width
+
+
+def test_a_power_cut_of_a_whole_route_taints_nothing_and_gives_nobody_a_term(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL % len(ALL)) as pool:
+        gateway, earlier = pool.gateways[0], undrawn(pool, 20)
+        with stream(pool) as broken_off:
+            pool.kill(*ALL)
+            lose_hops(pool, *ALL[1:])
+            bring_back(pool, *ALL)
+        eventually(lambda: complete(pool)["integrity"] == "audited", "it serves again")
+        assert undrawn(pool, 20)
+        assert gateway.status(broken_off) != "tainted"
+        assert set(map(gateway.status, earlier)) == {"audited"}
+        assert not cases(pool) and not pool.verdicts()
