@@ -73,10 +73,11 @@ def stored_bytes(pool: Pool, name: str) -> int:
 def test_the_first_stage_stores_nothing_and_the_others_only_their_inputs(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL % len(ALL)) as pool:
         rows, width = 400, json.loads(Path(pool.model).read_text())["width"]
+        before = [stored_bytes(pool, name) for name in ALL]
         complete(pool, 1, prompt=[5] * rows)
-        eventually(lambda: stored_bytes(pool, ALL[-1]) > rows * width, "the hop is stored")
+        eventually(lambda: stored_bytes(pool, ALL[1]) - before[1] > rows * width, "the hop is stored")
         assert stored_bytes(pool, ALL[0]) == 0
-        assert stored_bytes(pool, ALL[1]) < 1.2 * rows * width
+        assert stored_bytes(pool, ALL[1]) - before[1] < 1.2 * rows * width
 
 
 def test_a_power_cut_of_a_whole_route_taints_nothing_and_gives_nobody_a_term(tmp_path: Path) -> None:

@@ -17,6 +17,7 @@ import json
 import os
 import random
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -33,7 +34,7 @@ STAGES = 8
 LONG_S = 1800
 RAMP_S = 30
 ROLES = ("gateway", "auditor", "verifier")
-CORES = [f"s{1 + core // 3}" for core in range(3 * STAGES)] + ["auditor"] * 5 + ["gateway"] * 2 + ["verifier"]
+CORES = [f"s{1 + core // 3}" for core in range(3 * STAGES)] + ["auditor"] * 4 + ["gateway"] * 3 + ["verifier"]
 TRACE = Path(__file__).parents[2] / "data" / "azure-conv.csv"
 ROWS_MAX = 4096
 PAGE_ROWS = 64
@@ -41,22 +42,23 @@ PAGE_ROWS = 64
 AUDITED_SHARE = 0.208 + 0.792 * float(os.environ.get("HEARTHMESH_CANARY_SHARE", "0.02"))
 # Each turn's new prompt tokens, and the tokens of its answer.
 Conversation = list[tuple[int, int]]
+# What a pool has served, and its figures.
+Served = tuple[list[Conversation], dict[str, Any]]
 
 
-def draw_conversations(count: int, mean_turns: float, rng: random.Random) -> list[Conversation]:
-    """Enough for `count` requests. A turn adds a part of a prompt, so that whole prompts are about the trace's."""
+def draw_conversations(mean_turns: float, rng: random.Random) -> Iterator[Conversation]:
+    """A turn adds a part of a prompt, so that whole prompts are about the trace's."""
     with TRACE.open() as file:
         sizes = [(int(row["ContextTokens"]), int(row["GeneratedTokens"])) for row in csv.DictReader(file)]
-    conversations: list[Conversation] = []
-    while sum(map(len, conversations)) < count:
+    while True:
         turns: Conversation = []
         while not turns or rng.random() > 1 / mean_turns:
             prompt, answer = rng.choice(sizes)
             turns.append((max(1, round(prompt / mean_turns)), answer))
         while sum(map(sum, turns)) > ROWS_MAX:
             turns.pop()
-        conversations += [turns] if turns else []
-    return conversations
+        if turns:
+            yield turns
 
 
 def usually_audited_rows(turns: Conversation) -> float:
@@ -96,22 +98,25 @@ def metric(pool: Pool, node: str, name: str) -> float:
     return sum(float(line.split()[1]) for line in lines if line.startswith(f"hearthmesh_{name} "))
 
 
-def serve_in_pool(pool: Pool, pids: dict[str, list[int]], talks: list[Conversation], streams: int) -> dict[str, Any]:
-    users = [pool.new_token(f"user-{number}") for number in range(len(talks))]
+def serve_in_pool(pool: Pool, pids: dict[str, list[int]], args: argparse.Namespace) -> Served:
     before = {role: sum(map(processor_s, each)) for role, each in pids.items()}
-    began = time.monotonic()
-    with ThreadPoolExecutor(streams) as threads:
-        running = []
-        for user, turns in zip(users, talks, strict=True):
-            running.append(threads.submit(converse, pool, user, turns))
+    began, places = time.monotonic(), threading.Semaphore(args.streams)
+    drawn, talks, running = draw_conversations(args.turns, random.Random(args.seed)), [], []
+    with ThreadPoolExecutor(args.streams) as threads:
+        while places.acquire() and time.monotonic() < began + args.seconds:
+            talks.append(next(drawn))
+            running.append(threads.submit(converse, pool, pool.new_token(f"user-{len(talks)}"), talks[-1]))
+            running[-1].add_done_callback(lambda _: places.release())
             # Users do not all come in the same second.
-            time.sleep(RAMP_S / streams * (len(running) < streams))
+            time.sleep(RAMP_S / args.streams * (len(running) < args.streams))
         answers = [answer for conversation in running for answer in conversation.result()]
     eventually(lambda: metric(pool, "gateway:0", "audits_pending") == 0, "the audits end", LONG_S)
     labels = [it["hearthmesh"]["integrity"] for it in answers]
     assert "tainted" not in labels and not pool.verdicts()
-    return {
+    return talks, {
+        "conversations": len(talks),
         "requests": len(answers),
+        "reused_tokens": sum(it["usage"]["prompt_tokens_details"]["cached_tokens"] for it in answers),
         "unverified": labels.count("unverified"),
         "canaries": metric(pool, "gateway:0", "canaries_total"),
         "attempts": metric(pool, "gateway:0", "attempts_total"),
@@ -135,7 +140,7 @@ def on_cores(node: str) -> Iterator[None]:
         os.sched_setaffinity(0, cores)
 
 
-def measure_pool(args: argparse.Namespace, talks: list[Conversation]) -> dict[str, Any]:
+def measure_pool(args: argparse.Namespace) -> Served:
     host = own_loopback_address()
     lay_out(args.folder, {"verifier": [host] * 3, "auditor": [host], "gateway": [host]}, ["--model", args.model])
     with Pool(args.folder) as pool:
@@ -150,7 +155,7 @@ def measure_pool(args: argparse.Namespace, talks: list[Conversation]) -> dict[st
         for volunteer in volunteers:
             volunteer.says("Joined as", LONG_S)
         eventually(lambda: pool.get("/v1/status").get("auditing"), "the pool audits", LONG_S)
-        return serve_in_pool(pool, pids | {"volunteer": [it.child.pid for it in volunteers]}, talks, args.streams)
+        return serve_in_pool(pool, pids | {"volunteer": [it.child.pid for it in volunteers]}, args)
 
 
 def measure_alone(args: argparse.Namespace, talks: list[Conversation]) -> dict[str, float]:
@@ -165,7 +170,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model", type=Path, help="a pool's model folder, of eight stages in integers")
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--requests", type=int, default=200)
+    parser.add_argument("--seconds", type=int, default=300, help="for which conversations begin")
     parser.add_argument("--turns", type=float, default=1, help="of a conversation, on average")
     parser.add_argument("--streams", type=int, default=16, help="conversations at a time in the pool")
     parser.add_argument("--batch", type=int, default=64, help="conversations at a time when serving alone")
@@ -173,8 +178,8 @@ def main() -> None:
     parser.add_argument("--volunteer-options", default="", help="such as less memory for their caches")
     args = parser.parse_args()
     common.COMMAND_TIMEOUT_S = LONG_S
-    talks = draw_conversations(args.requests, args.turns, random.Random(args.seed))
-    result: dict[str, Any] = measure_pool(args, talks) | {"alone_s": measure_alone(args, talks)}
+    talks, result = measure_pool(args)
+    result["alone_s"] = measure_alone(args, talks)
 
     used, alone_s = result["processor_s"], sum(result["alone_s"].values())
     trusted_s, usual_rows = sum(used[role] for role in ROLES), sum(map(usually_audited_rows, talks))
