@@ -31,7 +31,7 @@ impl Volunteers {
         if let Some(old) = links.take(link.peer()).filter(|old| old != link) {
             old.close();
         }
-        let keys = links.keys_by_invitation.entry(invitation.terms.serial).or_default();
+        let keys = links.keys_by_invitation.entry(invitation.terms.ration()).or_default();
         if *keys == KEYS_PER_INVITATION {
             return link.close();
         }
@@ -83,7 +83,7 @@ impl Volunteers {
 impl Links {
     fn take(&mut self, key: PublicKey) -> Option<Link> {
         let (link, invitation) = self.by_key.remove(&key)?;
-        let serial = invitation.terms.serial;
+        let serial = invitation.terms.ration();
         let keys = self.keys_by_invitation.remove(&serial).unwrap_or_default();
         self.keys_by_invitation.extend((keys > 1).then(|| (serial, keys - 1)));
         Some(link)
