@@ -6,6 +6,7 @@
 
 Sizes are drawn from data/azure-conv.csv. The pool has eight stages, one gateway, one auditor and three verifiers, with
 default settings, which variables such as HEARTHMESH_CANARY_SHARE change. The rival is the example `serve_alone`.
+It is given just what the pool has served by the time at which all users hang up.
 
 It prints one line of JSON. `share` is as measured. In a short run the luck of the draw moves that by a fifth, so
 `share_at_usual_draw` scales the auditor's time to the rows that these conversations have audited on average.
@@ -17,10 +18,11 @@ import json
 import os
 import random
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -32,9 +34,9 @@ from pool import Pool, lay_out, own_loopback_address
 
 STAGES = 8
 LONG_S = 1800
-RAMP_S = 30
+RAMP_S = 50
 ROLES = ("gateway", "auditor", "verifier")
-CORES = [f"s{1 + core // 3}" for core in range(3 * STAGES)] + ["auditor"] * 4 + ["gateway"] * 3 + ["verifier"]
+CORES = [f"s{1 + core // 3}" for core in range(3 * STAGES)] + ["auditor"] * 5 + ["gateway"] * 2 + ["verifier"]
 TRACE = Path(__file__).parents[2] / "data" / "azure-conv.csv"
 ROWS_MAX = 4096
 PAGE_ROWS = 64
@@ -71,20 +73,36 @@ def usually_audited_rows(turns: Conversation) -> float:
     return audited
 
 
-def converse(pool: Pool, token: str, turns: Conversation) -> list[dict[str, Any]]:
+def answer(pool: Pool, token: str, prompt: list[int], length: int, until: float) -> list[int]:
+    """The tokens that come by then. A request that is refused has none."""
+    asked: dict[str, Any] = {"prompt": prompt, "max_tokens": length, "ignore_eos": True}
+    asked |= {"stream": True, "return_token_ids": True}
+    tokens: list[int] = []
+    url, bearer = pool.url + "/v1/completions", {"Authorization": f"Bearer {token}"}
+    with requests.post(url, json=asked, headers=bearer, stream=True, timeout=LONG_S) as response:
+        for line in response.iter_lines(1 << 16):
+            if line.startswith(b"data: {") and "error" not in (chunk := json.loads(line[6:])):
+                tokens += [it for choice in chunk["choices"] for it in choice.get("token_ids") or []]
+            if time.monotonic() > until:
+                break
+    return tokens
+
+
+def converse(pool: Pool, token: str, turns: Conversation, until: float) -> tuple[Conversation, bool]:
+    """What was served of these `turns` by then, and whether a request failed."""
     history: list[int] = []
-    answers = []
+    served: Conversation = []
     for prompt, length in turns:
         history += [random.randrange(100, 49_000) for _ in range(prompt)]
-        asked: dict[str, Any] = {"prompt": history, "max_tokens": length, "ignore_eos": True, "return_token_ids": True}
-        url, bearer = pool.url + "/v1/completions", {"Authorization": f"Bearer {token}"}
-        while (response := requests.post(url, json=asked, headers=bearer, timeout=LONG_S)).status_code in (429, 503):
-            time.sleep(1)
-        response.raise_for_status()
-        answers.append(response.json())
-        assert len(tokens := answers[-1]["choices"][0]["token_ids"]) == length
+        tokens = answer(pool, token, history, length, until)
         history += tokens
-    return answers
+        served += [(prompt, len(tokens))] if tokens else []
+        if time.monotonic() > until:
+            break
+        if len(tokens) < length:
+            time.sleep(2)
+            return served, True
+    return served, False
 
 
 def processor_s(pid: int) -> float:
@@ -101,23 +119,22 @@ def metric(pool: Pool, node: str, name: str) -> float:
 def serve_in_pool(pool: Pool, pids: dict[str, list[int]], args: argparse.Namespace) -> Served:
     before = {role: sum(map(processor_s, each)) for role, each in pids.items()}
     began, places = time.monotonic(), threading.Semaphore(args.streams)
-    drawn, talks, running = draw_conversations(args.turns, random.Random(args.seed)), [], []
+    drawn, until = draw_conversations(args.turns, random.Random(args.seed)), began + args.seconds
+    running: list[Future[tuple[Conversation, bool]]] = []
     with ThreadPoolExecutor(args.streams) as threads:
-        while places.acquire() and time.monotonic() < began + args.seconds:
-            talks.append(next(drawn))
-            running.append(threads.submit(converse, pool, pool.new_token(f"user-{len(talks)}"), talks[-1]))
+        while places.acquire() and time.monotonic() < until:
+            running.append(threads.submit(converse, pool, pool.new_token(f"user-{len(running)}"), next(drawn), until))
             running[-1].add_done_callback(lambda _: places.release())
             # Users do not all come in the same second.
             time.sleep(RAMP_S / args.streams * (len(running) < args.streams))
-        answers = [answer for conversation in running for answer in conversation.result()]
+    talks = [served for served, _ in map(Future.result, running) if served]
     eventually(lambda: metric(pool, "gateway:0", "audits_pending") == 0, "the audits end", LONG_S)
-    labels = [it["hearthmesh"]["integrity"] for it in answers]
-    assert "tainted" not in labels and not pool.verdicts()
+    assert not pool.verdicts() and not pool.gateways[0].get("/v1/cases", pool.operator)["cases"]
     return talks, {
         "conversations": len(talks),
-        "requests": len(answers),
-        "reused_tokens": sum(it["usage"]["prompt_tokens_details"]["cached_tokens"] for it in answers),
-        "unverified": labels.count("unverified"),
+        "requests": sum(map(len, talks)),
+        "failed": sum(it.result()[1] for it in running),
+        "unverified": metric(pool, "gateway:0", 'requests_total{outcome="unverified"}'),
         "canaries": metric(pool, "gateway:0", "canaries_total"),
         "attempts": metric(pool, "gateway:0", "attempts_total"),
         "audits": metric(pool, "gateway:0", "hops_recomputed_total") / STAGES,
@@ -170,7 +187,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model", type=Path, help="a pool's model folder, of eight stages in integers")
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--seconds", type=int, default=300, help="for which conversations begin")
+    parser.add_argument("--seconds", type=int, default=300, help="after which all users hang up")
     parser.add_argument("--turns", type=float, default=1, help="of a conversation, on average")
     parser.add_argument("--streams", type=int, default=16, help="conversations at a time in the pool")
     parser.add_argument("--batch", type=int, default=64, help="conversations at a time when serving alone")
@@ -179,6 +196,7 @@ def main() -> None:
     args = parser.parse_args()
     common.COMMAND_TIMEOUT_S = LONG_S
     talks, result = measure_pool(args)
+    print("The pool:", result, file=sys.stderr, flush=True)
     result["alone_s"] = measure_alone(args, talks)
 
     used, alone_s = result["processor_s"], sum(result["alone_s"].values())
