@@ -4,6 +4,7 @@ pub mod auditor;
 mod checksum;
 mod date;
 pub mod disk;
+pub mod draft_model;
 pub mod gateway;
 pub mod http;
 pub mod joining;

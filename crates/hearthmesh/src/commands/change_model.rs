@@ -14,6 +14,9 @@ pub struct Args {
     /// As for `init` [default: w8]
     #[arg(long, value_name = "w8|w4|original")]
     weights: Option<Form>,
+    /// As for `init`. That of the model before is left behind
+    #[arg(long, value_name = "FILE")]
+    draft_model: Option<PathBuf>,
     /// The most tokens in one request [default: the model's context length]
     #[arg(long)]
     max_rows: Option<usize>,
@@ -21,11 +24,14 @@ pub struct Args {
     signing: keys::Args,
 }
 
-pub fn run(Args { model: named, weights, max_rows, signing }: Args) -> Result<Outcome> {
+pub fn run(
+    Args { model: named, weights, draft_model, max_rows, signing }: Args,
+) -> Result<Outcome> {
     // Converting takes minutes, so what can be refused without it is refused first.
     let (pool, dir) = (signing.pool.load()?, signing.pool.dir());
     let root = signing.root(&pool)?;
     ensure!(!pool.manifest.is_empty(), "the stand-in is judged by other rules; make a new pool");
+    let draft = draft_model.as_deref().map(init::open_draft).transpose()?;
     let model = init::open(&crate::find_model(&named)?, pool.stages, weights, &dir)
         .with_context(|| format!("cannot use {}", named.display()))?;
     ensure!(model.stages() == pool.stages, "the pool's {} stages cannot change", pool.stages);
@@ -33,12 +39,15 @@ pub fn run(Args { model: named, weights, max_rows, signing }: Args) -> Result<Ou
 
     let _lock = signing.lock_folder();
     let pool = signing.pool.load()?;
+    // Before the pool file, on which gateways start afresh.
+    let manifest = model.language().context("it is no language model")?.manifest().hash();
+    let folder = dir.folder_of(&manifest).unwrap_or_else(|| dir.later_model_folder(&manifest));
+    init::keep_draft(draft, &model, &folder)?;
     if (pool.model, pool.max_rows) == (model.id(), max_rows) {
         println!("The pool file has that model already.");
         return signing.send(pool.text.try_into()?);
     }
     let next = dir.add_model(&pool, &model, max_rows)?.sign(&root)?;
-    let folder = dir.folder_of(&next.manifest).context("the model's folder has gone")?;
     println!("The model is in {}. Trusted nodes elsewhere need a copy.", folder.display());
     signing.check(&next)?;
     hearthmesh_node::disk::replace(&signing.pool.pool, &[next.text.as_bytes()])?;

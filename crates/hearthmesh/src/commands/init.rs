@@ -5,7 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::{Form, Formed};
 use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
-use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
+use hearthmesh_node::{
+    draft_model,
+    operator::{Addresses, Plan, PoolDir, Role},
+};
 
 use super::Outcome;
 
@@ -47,6 +50,11 @@ pub struct Args {
     // volunteers' backends must load the published file. See journal/integers-by-default.md.
     #[arg(long, value_name = "w8|w4|original", requires = "model")]
     weights: Option<Form>,
+    /// A far smaller model with the same tokenizer, named as for --model. Gateways draft with it over slow links
+    // A stream over home lines then goes over twice as fast. Off, since only the operator can pick one, and
+    // audits get more rows. Give one if volunteers are in their homes. See journal/drafts.md.
+    #[arg(long, value_name = "FILE", requires = "model")]
+    draft_model: Option<PathBuf>,
     /// Volunteers in a pipeline, from 2 to 16 [default: 8, or what a stand-in's file holds]
     #[arg(long)]
     stages: Option<usize>,
@@ -86,6 +94,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let gateways = place(&args.gateways, 7100, if args.https { "https" } else { "http" })?;
     let auditors = place(&args.auditors, 7200, "http")?;
     let verifiers = place(&args.verifiers, 7300, "http")?;
+    let draft = args.draft_model.as_deref().map(open_draft).transpose()?;
     let model = match &args.model {
         Some(path) => open(&crate::find_model(path)?, stages, args.weights, &dir)
             .with_context(|| format!("cannot use {}", path.display()))?,
@@ -94,6 +103,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let held = model.stages();
     ensure!(args.stages.is_none() || stages == held, "that model has {held} stages, not {stages}");
     let max_rows = rows_limit(args.max_rows, &model)?;
+    keep_draft(draft, &model, &dir.model_folder())?;
     let (pool, _) = dir.found(&Plan {
         model,
         max_rows,
@@ -139,6 +149,25 @@ pub(super) fn open(path: &Path, stages: usize, form: Option<Form>, dir: &PoolDir
         println!("{formed}");
     }
     Ok(model)
+}
+
+/// The draft model that is `named`, in integers. A gateway runs all of it, so it has the fewest stages.
+pub(super) fn open_draft(named: &Path) -> Result<Model> {
+    let opened = Form::open(None, &crate::find_model(named)?, STAGES_MIN);
+    Ok(opened.with_context(|| format!("cannot use {}", named.display()))?.0)
+}
+
+/// Saves `draft`, if there is one and it suits `model`, within that one's `folder`.
+pub(super) fn keep_draft(draft: Option<Model>, model: &Model, folder: &Path) -> Result<()> {
+    let Some(draft) = draft else { return Ok(()) };
+    draft_model::check(&draft, model)?;
+    let folder = draft_model::folder(folder);
+    draft.save(&folder)?;
+    println!(
+        "The draft model is in {}. A gateway that has it drafts from its next start.",
+        folder.display()
+    );
+    Ok(())
 }
 
 /// The most rows in one request: what was `asked` for, or else all that `model` takes.

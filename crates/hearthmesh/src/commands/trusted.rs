@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::Guard;
 use hearthmesh_model::text::Template;
-use hearthmesh_node::{Trusted, auditor, gateway, http, operator::Role, verifier};
+use hearthmesh_node::{Trusted, auditor, draft_model, gateway, http, operator::Role, verifier};
 use hearthmesh_protocol::{Stage, StageSet};
 
 use super::{Outcome, device::DeviceArgs, run_node};
@@ -39,13 +39,17 @@ pub struct GatewayArgs {
     // operator knows what its users have in common. See journal/declared-prefixes.md.
     #[arg(long, env = "HEARTHMESH_SHARED_PREFIX", value_name = "FILE")]
     shared_prefix: Vec<PathBuf>,
-    /// Send guesses of the next tokens along, where a round trip takes at least this [default: never]
-    // A round trip then brings 1.1 to 1.2 tokens of prose in place of one, and 1.6 to 2.9 of code
-    // that is being edited. Off, since audits get 14 to 22% more rows, and its effect on canaries'
-    // secrecy was not measured. Turn it on for slow links, if answers copy much of their prompts
-    // and auditors have room. See journal/guesses.md.
+    /// Send guesses of the next tokens along, where links take at least this of a round trip
+    /// [default: 50 with a draft model, or else never]
+    // Without a draft model they are looked up in the session's text. A round trip then brings 1.1 to
+    // 1.2 tokens of prose in place of one, and 1.6 to 2.9 of code that is being edited. That is off,
+    // since audits get 14 to 22% more rows. Turn it on for slow links, if answers copy much of their
+    // prompts and auditors have room. See journal/guesses.md.
     #[arg(long, env = "HEARTHMESH_GUESS_ABOVE_MS", value_name = "MS")]
     guess_above_ms: Option<u64>,
+    /// Leave the pool's draft model unused
+    #[arg(long, env = "HEARTHMESH_NO_DRAFTS", value_parser = clap::builder::BoolishValueParser::new())]
+    no_drafts: bool,
     /// Threads for requests; one costs the least for each
     #[arg(long, default_value_t = 1)]
     threads: usize,
@@ -63,6 +67,11 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         let each = language.manifest().stages.iter().try_for_each(|it| language.file(it).map(drop));
         each.context("a gateway needs the file of each stage; copy the pool's again")?;
         language.load_ends().context("a gateway needs the model's head; copy the pool's again")?;
+    }
+    let draft = if args.no_drafts { None } else { draft_model::find(&node.model)? };
+    if let Some(draft) = &draft {
+        // A flipped bit only makes a draft wrong.
+        args.device.set_up_trusted(draft, node.pool.max_rows, Guard::Never)?;
     }
     let read = |path: &PathBuf| {
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
@@ -83,7 +92,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
             (node, port),
             Duration::from_secs(args.retention_s),
             (args.canary_share, bursts, corpus),
-            args.guess_above_ms.map(Duration::from_millis),
+            (args.guess_above_ms.map(Duration::from_millis), draft),
             shared_prefixes,
         ),
     )

@@ -1,10 +1,11 @@
 //! What turns a session's outputs into an answer: a language model's sampler, or nothing at all.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use hearthmesh_model::Tensor;
 
+pub use super::trips::Trip;
 use super::{answers::Entry, reference::Kept};
 
 /// The user's side of a session. The gateway calls [`pick`](Self::pick) once for each token, and
@@ -39,9 +40,14 @@ pub trait Generator: Send + Sync {
     /// Hears all that the last stage has given so far, step by step, before each pick.
     fn hear_outputs(&mut self, _outputs: &[Tensor]) {}
 
-    /// Rows that are likely to follow the last one that it gave, if they are worth sending on a
-    /// `trip` that long. They have no bearing on what it picks.
-    fn guess(&self, _trip: Duration) -> Option<Tensor> {
+    /// Whether it ever [guesses](Self::guess).
+    fn may_guess(&self) -> bool {
+        false
+    }
+
+    /// Rows that are likely to follow the last one that it gave, if they are worth sending on
+    /// this `trip`. They have no bearing on what it picks.
+    async fn guess(&mut self, _trip: Trip) -> Option<Tensor> {
         None
     }
 

@@ -11,6 +11,7 @@ pub mod pin;
 mod reference;
 mod served;
 pub mod signed_receipt;
+mod trips;
 
 use std::time::Duration;
 
@@ -18,28 +19,38 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use hearthmesh_dispatch::canary::BUILT_IN_CORPUS;
 pub use hearthmesh_dispatch::canary::{Bursts, SHARE as CANARY_SHARE};
+use hearthmesh_model::Model;
 use hearthmesh_protocol::Peer;
 use hearthmesh_transport::{Config, Endpoint};
 
-use self::{answers::AnswerBook, core::Gateway, language::Completions, pin::Pin};
-use crate::{Trusted, date_ms, http};
+use self::{
+    answers::AnswerBook,
+    core::Gateway,
+    language::{Completions, Drafter, Guessing},
+    pin::Pin,
+};
+use crate::{Trusted, date_ms, draft_model, http};
 
 /// Runs a gateway, on the HTTP `port` that was reserved for it, until it cannot listen.
 /// Receipts can be looked up for `retention`. Canaries take the
 /// place of a `canary_share` of sessions, and a language model's take their words from `corpus`, or
-/// else from the built-in one. Its next tokens are guessed on routes whose round trip is at least `guess_above`.
-/// All users share the caches of the `shared_prefixes`.
+/// else from the built-in one. Its next tokens are guessed on routes whose links take at least `guess_above`,
+/// by the `draft` model if there is one. All users share the caches of the `shared_prefixes`.
 pub async fn run(
     (node, port): (Trusted, std::net::TcpListener),
     retention: Duration,
     (canary_share, bursts, corpus): (f64, Bursts, Option<String>),
-    guess_above: Option<Duration>,
+    (guess_above, draft): (Option<Duration>, Option<Model>),
     shared_prefixes: Vec<String>,
 ) -> Result<()> {
     let corpus = corpus.as_deref().unwrap_or(BUILT_IN_CORPUS);
     let completions = Completions::open(&node.model, node.pool.max_rows, corpus)?;
-    if let Some((completions, trip)) = completions.as_ref().zip(guess_above) {
-        completions.guess_above.get_or_init(|| trip);
+    if let Some(completions) = &completions {
+        let drafter = draft.map(|it| Drafter::load(it, completions.model.clone())).transpose();
+        let drafter = drafter.context(draft_model::UNUSABLE)?;
+        if let Some(guessing) = Guessing::new(guess_above, drafter) {
+            completions.guessing.get_or_init(|| guessing);
+        }
     }
     let index = Peer::index_in(&node.pool.gateways, node.identity.public_key());
     let index = index.context("the pool file lists no gateway with this key")? as u16;

@@ -25,10 +25,15 @@ use super::{
     state::{Core, State, start_now},
     turns::{Owner, Parked, rows_to_match},
 };
-use crate::gateway::{answers::Entry, generator::Generator};
+use crate::gateway::{
+    answers::Entry,
+    generator::{Generator, Trip},
+};
 
 /// A stream that loses a volunteer should pause for at most this, and then its replay.
 const LATE_REPLAY_MS: u64 = 2_000;
+/// Wrong guesses are audited too, so none is sent while audits are further behind than this.
+const GUESSING_AUDIT_LAG_MAX_MS: u64 = 15_000;
 
 /// What a session starts with.
 pub(super) struct Request<'a> {
@@ -99,6 +104,7 @@ pub(super) async fn carry(
         input: vec![prompt],
         listener,
         exchanges: Vec::new(),
+        guesses: None,
         released_ms: None,
         is_canary: payload.canary,
         draft,
@@ -129,9 +135,9 @@ pub(super) async fn carry(
                 Action::Pick(request) => {
                     let exchange = driver.exchange(request);
                     generator.hear_outputs(exchange.outputs());
-                    output = exchange.pick();
+                    output = exchange.pick().map(|it| (request, it));
                 }
-                Action::Send(request, rows) => driver.send(request, rows, generator),
+                Action::Send(request, rows) => driver.send(request, rows),
                 Action::Release(_, count) => {
                     let parts = draft.parts.lock();
                     let entry = parts.as_ref().map(|it| &it.served.entry);
@@ -174,15 +180,21 @@ pub(super) async fn carry(
                 action => driver.act(action),
             }
         }
+        driver.guesses = None;
         turn.take_if(|_| {
             !driver.exchanges.is_empty() || driver.session.is_over_share(&core.lock().dispatcher)
         });
-        if let Some(output) = output {
+        if let Some((request, output)) = output {
             if !generator.wait_to_pick().await {
                 (event, is_cancelled) = (Some(Event::Cancelled), true);
                 continue;
             }
             let row = generator.pick(output).await;
+            // Before the session hears of the pick, or drafting would count as the volunteers' time.
+            let guessable = row.as_ref().filter(|_| generator.may_guess());
+            if let Some(trip) = guessable.and_then(|row| driver.trip_for_guesses(request, row)) {
+                driver.guesses = generator.guess(trip).await.map(|rows| (request, rows));
+            }
             event = Some(Event::Picked { is_last: row.is_none() });
             driver.input.extend(row);
             continue;
@@ -211,6 +223,8 @@ struct Driver<'a> {
     listener: Listener,
     /// One for each attempt, until the session is done.
     exchanges: Vec<Exchange>,
+    /// Rows to go behind the latest token's, if that is sent at once and on this attempt.
+    guesses: Option<(RequestId, Tensor)>,
     /// When a token last went to the user.
     released_ms: Option<u64>,
     is_canary: bool,
@@ -296,13 +310,25 @@ impl Driver<'_> {
         }
     }
 
-    fn send(&mut self, request: RequestId, rows: Range<u32>, generator: &dyn Generator) {
+    /// The trip that the latest token's `row` is about to make, if guesses may go along.
+    fn trip_for_guesses(&mut self, request: RequestId, row: &Tensor) -> Option<Trip> {
+        let (core, ping_timeout) = (self.core, self.session.ping_timeout());
+        let exchange = self.exchange(request);
+        let audit_lag_ms = core.lock().dispatcher.audit_lag_ms(core.now_ms());
+        if exchange.has_guessed(row) || audit_lag_ms > GUESSING_AUDIT_LAG_MAX_MS {
+            return None;
+        }
+        let delays = liveness::delays(core, &exchange.departure.route, ping_timeout);
+        exchange.trip_for_guesses(&core.node.pool, delays)
+    }
+
+    fn send(&mut self, request: RequestId, rows: Range<u32>) {
         let input = Tensor::join(&self.input, rows.start as usize..rows.end as usize);
         let input = input.expect("a generator gives rows like those of the prompt");
         let (core, steps) = (self.core, self.steps);
         let (pool, issued) = (&core.node.pool, (core.index, core.started_ms, core.now_ms()));
+        let guesses = self.guesses.take_if(|it| it.0 == request).map(|(_, rows)| rows);
         let exchange = self.exchange(request);
-        let guesses = exchange.trip_for_guesses(pool).and_then(|trip| generator.guess(trip));
         // Nobody is at fault for a full transcript, and a replay leaves the wrong guesses out.
         let at_fault = (!exchange.is_full(pool)).then_some(Stage::FIRST);
         if at_fault.is_none() || !exchange.send(pool, issued, steps, (input, guesses)) {

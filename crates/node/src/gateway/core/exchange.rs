@@ -25,6 +25,7 @@ use hearthmesh_protocol::{
 use hearthmesh_transport::Link;
 
 use super::presence::Contact;
+use crate::gateway::trips::{Trip, Trips};
 
 /// Fewer rows take less time to compute than to ask for.
 pub(super) const REUSED_ROWS_MIN: usize = 32;
@@ -101,8 +102,7 @@ pub(super) struct Exchange {
     rewinds: Rewinds,
     /// How many of the last of those are guesses that the session has not asked for.
     guessed: usize,
-    /// Of any step's round trips.
-    quickest: Duration,
+    trips: Trips,
 }
 
 impl Exchange {
@@ -124,7 +124,7 @@ impl Exchange {
             rows: departure.reused,
             rewinds: Rewinds::default(),
             guessed: 0,
-            quickest: Duration::MAX,
+            trips: Trips::default(),
         }
     }
 
@@ -197,12 +197,20 @@ impl Exchange {
         if self.guessed == 0 { Some(step.clone()) } else { row_before(step, self.guessed) }
     }
 
-    /// Whether `input` is the next of the guesses that came back. If not, those are all forgotten.
-    pub(super) fn take_guess(&mut self, input: &Tensor) -> bool {
+    /// Whether `input` is the next of the guesses that came back.
+    pub(super) fn has_guessed(&self, input: &Tensor) -> bool {
         let Some(later) = self.guessed.checked_sub(1) else { return false };
         let guess = self.transcript.input.last().and_then(|step| row_before(step, later));
-        if guess.as_ref() == Some(input) {
-            self.guessed = later;
+        guess.as_ref() == Some(input)
+    }
+
+    /// The same, and that guess is used up. If it was wrong, they are all forgotten.
+    pub(super) fn take_guess(&mut self, input: &Tensor) -> bool {
+        if self.guessed == 0 {
+            return false;
+        }
+        if self.has_guessed(input) {
+            self.guessed -= 1;
             return true;
         }
         self.rewinds
@@ -211,12 +219,13 @@ impl Exchange {
         false
     }
 
-    /// How long a round trip takes, if its next step may carry guesses. Wrong ones stay in the
-    /// transcript, so the last quarter of its room is kept for real rows.
-    pub(super) fn trip_for_guesses(&self, pool: &Pool) -> Option<Duration> {
+    /// What its next step takes on links with these `delays`, if it may carry guesses. Wrong ones stay
+    /// in the transcript, so the last quarter of its room is kept for real rows.
+    pub(super) fn trip_for_guesses(&self, pool: &Pool, delays: Duration) -> Option<Trip> {
         let has_room = self.rewinds.0.len() < REWINDS_MAX
             && self.rows as usize + GUESSES_MAX < pool.max_rows * 3 / 4;
-        self.transcript.answer_from.filter(|_| has_room).map(|_| self.quickest)
+        let sending = self.contacts.iter().map(|it| it.line.row_time).sum();
+        self.trips.next(delays, sending).filter(|_| has_room)
     }
 
     /// Whether wrong guesses have left the transcript no room for another row.
@@ -284,7 +293,10 @@ impl Exchange {
         let overtaken = self.out.iter().position(|it| may_be_refusal && it.0.fits(&output));
         let overtaken: Vec<_> = self.out.drain(..overtaken.unwrap_or(0)).map(|it| it.1).collect();
         let ((ticket, input, sent), transcript) = (self.out.pop_front()?, &mut self.transcript);
-        self.quickest = self.quickest.min(sent.elapsed());
+        match transcript.answer_from {
+            Some(_) => self.trips.handle_step(self.guessed, sent.elapsed()),
+            None => self.trips.handle_chunk(sent.elapsed()),
+        }
         if !is_finite && !pool.verification {
             // No audit will find who made it.
             return failed(from.previous().unwrap_or(from));

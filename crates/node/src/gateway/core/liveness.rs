@@ -68,6 +68,23 @@ pub(super) fn ping(core: &Arc<Core>, route: &Route, limit: Duration) {
     }
 }
 
+/// What the lines of those on `route` add to a round trip, by their last pings. A step passes each line
+/// twice, as a ping does. Those that were never pinged are now, and count from then on.
+pub(super) fn delays(core: &Arc<Core>, route: &Route, limit: Duration) -> Duration {
+    let (mut total, mut unknown) = (Duration::ZERO, Route::default());
+    {
+        let State { dispatcher, presences, .. } = &mut *core.lock();
+        for id in route {
+            match presences.of(dispatcher.roster(), *id).map(|it| it.round_trip) {
+                Some(Duration::ZERO) => unknown.push(*id),
+                known => total += known.unwrap_or_default(),
+            }
+        }
+    }
+    ping(core, &unknown, limit);
+    total
+}
+
 async fn await_pong(core: Arc<Core>, link: Link, [slow_after, limit]: [Duration; 2]) {
     let asked = Instant::now();
     let grow_late = async {

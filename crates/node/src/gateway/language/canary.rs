@@ -30,7 +30,7 @@ use tokio::{
 use super::{Completion, Completions, Grammar, Piece, ShortPrompts};
 use crate::gateway::{
     answers::Entry,
-    generator::Generator,
+    generator::{Generator, Trip},
     pace::Floor,
     reference::{Kept, Seat},
 };
@@ -328,9 +328,13 @@ impl Generator for Paced<'_> {
         }
     }
 
-    fn guess(&self, trip: Duration) -> Option<Tensor> {
-        let Some(canary) = &self.canary else { return self.answer.guess(trip) };
-        let (first, guessed) = (self.answer.picked(), self.answer.guess_tokens(trip)?);
+    fn may_guess(&self) -> bool {
+        self.answer.may_guess()
+    }
+
+    async fn guess(&mut self, trip: Trip) -> Option<Tensor> {
+        let Some(canary) = &self.canary else { return self.answer.guess(trip).await };
+        let (first, guessed) = (self.answer.picked(), self.answer.guess_tokens(trip).await?);
         let own =
             (first..first + guessed.len()).map(|place| canary.guess(self.floor.rows(), place));
         *canary.guessed.lock() = (first, guessed);

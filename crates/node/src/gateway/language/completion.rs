@@ -17,8 +17,8 @@ use hearthmesh_model::{
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{Completions, Grammar, head::Order, look_up::LookUp};
-use crate::gateway::{answers::Entry, generator::Generator};
+use super::{Completions, Grammar, drafts::Outlook, guessing::Guesser, head::Order};
+use crate::gateway::{answers::Entry, generator::Generator, trips::Trip};
 
 /// A row waits for company at the head for at most this share of its time among the volunteers.
 const LINGER_SHARE: f32 = 0.25;
@@ -105,7 +105,7 @@ pub struct Completion {
     /// Every token picked, released or not.
     pub(super) tokens: Vec<u32>,
     /// If the gateway guesses.
-    look_up: Option<LookUp>,
+    guesser: Option<Guesser>,
     reader: UnboundedSender<Piece>,
     receipt: Arc<OnceLock<String>>,
     released: usize,
@@ -160,7 +160,7 @@ impl Completion {
             prompt_outputs: Vec::new(),
             grammar: None,
             tokens: Vec::new(),
-            look_up: None,
+            guesser: None,
             reader,
             receipt: Arc::default(),
             released: 0,
@@ -170,8 +170,8 @@ impl Completion {
         }
     }
 
-    /// What bears on the next pick. A grammar that has failed allows only an end.
-    pub(super) async fn steering(&mut self) -> Steering {
+    /// What bears on the next pick, but for its grammar.
+    fn free_steering(&self) -> Steering {
         let Settings { min_tokens, ignore_eos, ref biases, .. } = *self.settings;
         let (text, answer) = (&self.shared.model.text, self.tokens.clone());
         let prompt = self.settings.prompt.clone();
@@ -180,6 +180,12 @@ impl Completion {
         if self.tokens.len() < min_tokens && !ignore_eos {
             steering.biases.extend(text.ends().iter().map(|end| (*end, f32::NEG_INFINITY)));
         }
+        steering
+    }
+
+    /// What bears on the next pick. A grammar that has failed allows only an end.
+    pub(super) async fn steering(&mut self) -> Steering {
+        let (mut steering, text) = (self.free_steering(), &self.shared.model.text);
         if let Some(grammar) = &mut self.grammar {
             // After a rewind, the question under way is the wrong one.
             grammar.ask(&self.tokens).await;
@@ -273,16 +279,23 @@ impl Completion {
 
     fn push(&mut self, piece: Piece, decoder: Decoder) {
         self.tokens.push(piece.pick.token);
-        self.look_up.iter_mut().for_each(|look_up| look_up.push(piece.pick.token));
+        self.guesser.iter_mut().for_each(|it| it.push(piece.pick.token));
         self.unreleased.push_back((piece, decoder));
     }
 
     /// The tokens whose rows it [guesses](Generator::guess).
-    pub(super) fn guess_tokens(&self, trip: Duration) -> Option<Vec<u32>> {
-        let mut tokens =
-            self.look_up.as_ref().filter(|_| Some(&trip) >= self.shared.guess_above.get())?.guess();
+    pub(super) async fn guess_tokens(&mut self, trip: Trip) -> Option<Vec<u32>> {
         // The last token needs no row.
-        tokens.truncate(self.settings.max_tokens.saturating_sub(self.picked() + 1));
+        let rows_left = self.settings.max_tokens.saturating_sub(self.picked() + 1);
+        if rows_left == 0 || trip.on_links < self.shared.guessing.get()?.above {
+            return None;
+        }
+        let outlook =
+            Outlook { sampling: self.sampling(), steering: self.free_steering(), rows_left };
+        let tokens = match self.guesser.as_mut()? {
+            Guesser::Drafts(drafts) => drafts.guess(trip, outlook).await,
+            Guesser::LookUp(look_up) => look_up.guess().into_iter().take(rows_left).collect(),
+        };
         (!tokens.is_empty()).then_some(tokens)
     }
 }
@@ -308,7 +321,7 @@ impl Generator for Completion {
 
     fn rewind(&mut self, count: usize) {
         self.unreleased.truncate(count - self.released);
-        self.look_up.iter_mut().for_each(|look_up| look_up.forget(self.tokens.len() - count));
+        self.guesser.iter_mut().for_each(|it| it.forget(self.tokens.len() - count));
         self.tokens.truncate(count);
     }
 
@@ -324,7 +337,7 @@ impl Generator for Completion {
     }
 
     fn begin(&mut self, prompt: &[u32]) {
-        self.look_up = self.shared.guess_above.get().map(|_| LookUp::new(prompt));
+        self.guesser = self.shared.guessing.get().map(|it| it.begin(prompt));
     }
 
     fn hear_outputs(&mut self, outputs: &[Tensor]) {
@@ -333,8 +346,13 @@ impl Generator for Completion {
         }
     }
 
-    fn guess(&self, trip: Duration) -> Option<Tensor> {
-        Some(self.shared.model.embed(&self.guess_tokens(trip)?))
+    fn may_guess(&self) -> bool {
+        self.guesser.is_some()
+    }
+
+    async fn guess(&mut self, trip: Trip) -> Option<Tensor> {
+        let tokens = self.guess_tokens(trip).await?;
+        Some(self.shared.model.embed(&tokens))
     }
 
     fn tokens(&self) -> &[u32] {

@@ -6,7 +6,9 @@
 mod canary;
 mod comparison;
 mod completion;
+mod drafts;
 mod grammar;
+mod guessing;
 mod head;
 mod look_up;
 mod loosening;
@@ -21,7 +23,6 @@ mod validation;
 use std::{
     sync::{Arc, OnceLock},
     thread::available_parallelism,
-    time::Duration,
 };
 
 use anyhow::Result;
@@ -34,7 +35,9 @@ pub use self::{
     canary::Paced,
     comparison::Given,
     completion::{Completion, Finish, Piece, Reader, Settings},
+    drafts::Drafter,
     grammar::{Grammar, serve_grammars},
+    guessing::Guessing,
     openings::{common_start, openings},
     resumed::Resumed,
     short_prompts::ShortPrompts,
@@ -51,8 +54,8 @@ pub struct Completions {
     pub model: Arc<TextModel>,
     /// The most tokens in a prompt and its answer together.
     pub context: usize,
-    /// Rows are guessed on routes whose round trip takes at least this.
-    pub guess_above: OnceLock<Duration>,
+    /// Unless no rows are guessed.
+    pub guessing: OnceLock<Guessing>,
     head: Arc<Head>,
     grammars: Grammars,
     preparing: Arc<Semaphore>,
@@ -79,7 +82,7 @@ impl Completions {
         Ok(Some(Arc::new(Self {
             model,
             context,
-            guess_above: OnceLock::new(),
+            guessing: OnceLock::new(),
             head,
             grammars: Grammars::default(),
             preparing,
