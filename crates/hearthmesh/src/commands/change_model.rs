@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Form;
+use hearthmesh_node::draft_model;
 
 use super::{Outcome, init, keys};
 
@@ -39,10 +40,13 @@ pub fn run(
 
     let _lock = signing.lock_folder();
     let pool = signing.pool.load()?;
-    // Before the pool file, on which gateways start afresh.
     let manifest = model.language().context("it is no language model")?.manifest().hash();
     let folder = dir.folder_of(&manifest).unwrap_or_else(|| dir.later_model_folder(&manifest));
-    init::keep_draft(draft, &model, &folder)?;
+    if let Some(draft) = &draft {
+        draft_model::check(draft, &model)?;
+        // Before the pool file, on which gateways start afresh.
+        init::save_draft(draft, &folder)?;
+    }
     if (pool.model, pool.max_rows) == (model.id(), max_rows) {
         println!("The pool file has that model already.");
         return signing.send(pool.text.try_into()?);

@@ -103,7 +103,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let held = model.stages();
     ensure!(args.stages.is_none() || stages == held, "that model has {held} stages, not {stages}");
     let max_rows = rows_limit(args.max_rows, &model)?;
-    keep_draft(draft, &model, &dir.model_folder())?;
+    draft.as_ref().map(|it| draft_model::check(it, &model)).transpose()?;
     let (pool, _) = dir.found(&Plan {
         model,
         max_rows,
@@ -115,6 +115,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         auditors,
         verifiers,
     })?;
+    draft.iter().try_for_each(|it| save_draft(it, &dir.model_folder()))?;
 
     println!("Public:            {}, {}", dir.pool_file().display(), dir.model_file().display());
     println!("Keep offline:      {}", dir.root_file().display());
@@ -157,10 +158,8 @@ pub(super) fn open_draft(named: &Path) -> Result<Model> {
     Ok(opened.with_context(|| format!("cannot use {}", named.display()))?.0)
 }
 
-/// Saves `draft`, if there is one and it suits `model`, within that one's `folder`.
-pub(super) fn keep_draft(draft: Option<Model>, model: &Model, folder: &Path) -> Result<()> {
-    let Some(draft) = draft else { return Ok(()) };
-    draft_model::check(&draft, model)?;
+/// Saves `draft` within the `folder` of the model that it drafts for.
+pub(super) fn save_draft(draft: &Model, folder: &Path) -> Result<()> {
     let folder = draft_model::folder(folder);
     draft.save(&folder)?;
     println!(
