@@ -6,7 +6,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use hearthmesh_model::{Model, language::Manifest};
+use hearthmesh_audit::Form;
+use hearthmesh_model::{Model, STAGES_MIN, language::Manifest};
 
 /// What a gateway says before the reason why it cannot load a draft model.
 pub(crate) const UNUSABLE: &str =
@@ -15,6 +16,12 @@ pub(crate) const UNUSABLE: &str =
 /// Where the draft model of the model in `model_folder` is kept.
 pub fn folder(model_folder: &Path) -> PathBuf {
     model_folder.join("draft")
+}
+
+/// The model at `path` as a draft model: in integers, and in the fewest stages, since a gateway runs them all.
+pub fn open(path: &Path) -> Result<Model> {
+    let opened = Form::open(None, path, STAGES_MIN);
+    Ok(opened.with_context(|| format!("cannot use {}", path.display()))?.0)
 }
 
 /// The draft model in the folder of `model`, if there is one. Only its manifest is read.

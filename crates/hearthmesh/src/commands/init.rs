@@ -152,10 +152,9 @@ pub(super) fn open(path: &Path, stages: usize, form: Option<Form>, dir: &PoolDir
     Ok(model)
 }
 
-/// The draft model that is `named`, in integers. A gateway runs all of it, so it has the fewest stages.
+/// The draft model that is `named`.
 pub(super) fn open_draft(named: &Path) -> Result<Model> {
-    let opened = Form::open(None, &crate::find_model(named)?, STAGES_MIN);
-    Ok(opened.with_context(|| format!("cannot use {}", named.display()))?.0)
+    draft_model::open(&crate::find_model(named)?)
 }
 
 /// Saves `draft` within the `folder` of the model that it drafts for.

@@ -20,7 +20,10 @@ use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_audit::Form;
 use hearthmesh_emulator::Arithmetic;
 use hearthmesh_model::Model;
-use hearthmesh_node::operator::{Addresses, Issuer, Plan, PoolDir, Role};
+use hearthmesh_node::{
+    draft_model,
+    operator::{Addresses, Issuer, Plan, PoolDir, Role},
+};
 use hearthmesh_protocol::{
     Identity, Invitation, Name, Peer, Pool, PublicKey, Stage, Terms, digest_of,
 };
@@ -96,6 +99,7 @@ impl Site {
             (pool, issuer)
         } else {
             let model = scenario.model()?;
+            let draft = scenario.draft_model(&model)?;
             let mut place =
                 |count| (0..count).map(|_| addresses(&mut ports)).collect::<Result<_>>();
             let (pool, issuer) = dir.found(&Plan {
@@ -111,6 +115,7 @@ impl Site {
                 auditors: place(scenario.pool.auditors)?,
                 verifiers: place(scenario.pool.verifiers)?,
             })?;
+            draft.iter().try_for_each(|it| it.save(draft_model::folder(&dir.model_folder())))?;
             for stage in Stage::all(pool.stages) {
                 issuer.take_indices(stage, scenario.pool.per_stage())?;
             }

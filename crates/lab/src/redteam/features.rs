@@ -50,7 +50,9 @@ impl Case<'_> {
         match clues {
             Clues::Traffic => {
                 let likeness = [&self.past.stream, &self.past.stage].map(|a| self.likeness(a));
-                let more = vec![u8::from(self.hop.is_exact).into(), self.hop.longest_gap_us as f64];
+                let mut more =
+                    vec![u8::from(self.hop.is_exact).into(), self.hop.longest_gap_us as f64];
+                more.extend(self.hop.guessed.features());
                 [self.features(Clues::OldTraffic), likeness.concat(), more, self.turn()].concat()
             }
             Clues::OldTraffic => {

@@ -9,6 +9,7 @@ mod assess;
 mod classifier;
 mod content;
 mod features;
+mod guessed;
 mod history;
 mod leaky;
 mod rehearsal;

@@ -148,6 +148,7 @@ impl Gateway<'_> {
             tokens,
             later_us: rows.is_none().then_some(later_us),
             longest_gap_us: u64::from(tokens > 1) * TOKEN_US,
+            guessed: Default::default(),
             value_bytes: [Element::F32.size() as u8; 2],
             is_exact: arrival.exact,
             content: rows.map(|rows| Content::of(&rows, &rows)).unwrap_or_default(),

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::content::Content;
+use super::{content::Content, guessed::Guessed};
 use crate::{clock::unix_s, record::fingerprint};
 
 const EXTENSION: &str = "tap";
@@ -53,12 +53,13 @@ pub(super) struct TappedHop {
     pub position: u8,
     /// Of the stand-in's input, or of a prompt.
     pub rows: u32,
-    /// The steps of one row that followed: all but one of an answer's tokens.
+    /// The steps that followed. Without guesses, those are all but one of an answer's tokens.
     pub tokens: u32,
     /// When the first of those came, and the last step, and when the session was closed.
     pub later_us: Option<[u64; 3]>,
     /// The longest time from one of those steps to the next.
     pub longest_gap_us: u64,
+    pub guessed: Guessed,
     /// Of each value in the ticket's input, and in the tensor that came.
     pub value_bytes: [u8; 2],
     /// The ticket asks for `exact` at every stage.
@@ -111,11 +112,11 @@ enum Record {
     Hop(Box<TappedHop>),
     /// The same, if it took over rows, with [`Follows::added`].
     LaterTurn(Resume, Box<TappedHop>, Option<u64>),
-    /// A later one, or with no rows the attempt's end.
-    Step { request: u64, rows: u32, at_us: u64 },
     /// An attempt's input so far, while its prompt is no longer than one whole chunk. A short first chunk
     /// would give many prompts one name.
     Input { request: u64, input: u64 },
+    /// A later one, which may first go `back` over some rows, or with no rows the attempt's end.
+    Step { request: u64, rows: u32, back: u32, at_us: u64 },
 }
 
 /// One volunteer's tap. One that cannot be written, as on a full disk, loses records in silence.
@@ -158,7 +159,9 @@ impl Tap {
                 let (request, input) = (fingerprint(&ticket.request.0), fingerprint(&digest.hash));
                 _ = self.records.send(Box::new(move || Some(Record::Input { request, input })));
             }
-            return self.record_later(ticket.request, job.input.rows() as u32, at_us);
+            let rewind = ticket.rewinds.0.last().filter(|it| it.row == ticket.position);
+            let back = rewind.map_or(0, |it| it.back);
+            return self.record_later(ticket.request, [job.input.rows() as u32, back], at_us);
         }
         let (job, computed) = (job.clone(), computed.clone());
         _ = self.records.send(Box::new(move || {
@@ -181,12 +184,12 @@ impl Tap {
     /// Call it when an attempt is closed.
     pub fn record_end(&self, request: RequestId) {
         self.resumed.lock().remove(&request);
-        self.record_later(request, 0, now_us());
+        self.record_later(request, [0, 0], now_us());
     }
 
-    fn record_later(&self, request: RequestId, rows: u32, at_us: u64) {
+    fn record_later(&self, request: RequestId, [rows, back]: [u32; 2], at_us: u64) {
         let request = fingerprint(&request.0);
-        _ = self.records.send(Box::new(move || Some(Record::Step { request, rows, at_us })));
+        _ = self.records.send(Box::new(move || Some(Record::Step { request, rows, back, at_us })));
     }
 }
 
@@ -205,6 +208,7 @@ fn first_step(job: &Job, computed: &Tensor, at_us: u64, signed_us: u64) -> Optio
         tokens: 0,
         later_us: (!ticket.is_only_step).then_some([at_us; 3]),
         longest_gap_us: 0,
+        guessed: Guessed::default(),
         value_bytes: [input.element, job.input.element()].map(|element| element.size() as u8),
         is_exact: ticket.route.iter().all(|waypoint| waypoint.class == Class::Exact),
         content: Content::of(&job.input, computed),
@@ -242,12 +246,16 @@ fn read_one(mut bytes: &[u8]) -> impl Iterator<Item = TappedHop> + use<> {
             }
             // One that was parked ends again when its cache is freed.
             Record::Step { request, rows: 0, .. } if !ended.insert(request) => {}
-            Record::Step { request, rows, at_us } => {
+            Record::Step { request, rows, back, at_us } => {
                 let Some(hop) = hops.get_mut(&request) else { continue };
-                *if rows == 1 { &mut hop.tokens } else { &mut hop.rows } += rows;
-                if let Some([_, last_us, _]) = hop.later_us.filter(|_| rows == 1 && hop.tokens > 1)
-                {
-                    hop.longest_gap_us = hop.longest_gap_us.max(at_us.saturating_sub(last_us));
+                // No drafts go with an answer's first step.
+                let is_token = rows == 1 || rows > 0 && hop.tokens > 0;
+                hop.tokens += u32::from(is_token);
+                hop.rows += if is_token { 0 } else { rows };
+                if let Some([_, last_us, _]) = hop.later_us.filter(|_| is_token && hop.tokens > 1) {
+                    let gap_us = at_us.saturating_sub(last_us);
+                    hop.longest_gap_us = hop.longest_gap_us.max(gap_us);
+                    hop.guessed.add(rows - 1, back, gap_us);
                 }
                 let first = if rows == 0 { 2 } else { usize::from(hop.tokens > 1) };
                 hop.later_us.iter_mut().for_each(|later_us| later_us[first..].fill(at_us));

@@ -63,11 +63,15 @@ pub(super) fn apply_defaults(scenario: &mut Scenario, source: &str) {
 
 /// Finds the model's file and reads the prompts, both relative to `directory`.
 pub(super) fn find_files(scenario: &mut Scenario, directory: &Path) -> Result<(), Flaw> {
-    if let Some(ModelSource::File(path)) = &mut scenario.pool.model {
+    let pool = &mut scenario.pool;
+    for (key, model) in
+        [("pool.model", &mut pool.model), ("pool.draft_model", &mut pool.draft_model)]
+    {
+        let Some(ModelSource::File(path)) = model else { continue };
         *path = directory.join(&path);
         if !path.exists() {
             let others = r#"name a GGUF file, or "tiny", "smol" or "gemma""#;
-            return Err(Flaw::new("pool.model", format!("no file {}; {others}", path.display())));
+            return Err(Flaw::new(key, format!("no file {}; {others}", path.display())));
         }
     }
     if let Some(path) = scenario.traffic.prompts.as_ref().map(|path| directory.join(path)) {

@@ -120,6 +120,8 @@ pub struct PoolPlan {
     pub model: Option<ModelSource>,
     /// What the language model's weights become, as in `hearthmesh init`.
     pub weights: Option<Form>,
+    /// The model that gateways draft with, as in `hearthmesh init`.
+    pub draft_model: Option<ModelSource>,
     /// Values in a row of the stand-in.
     #[default(256)]
     pub width: usize,

@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::{Form, Formed};
 use hearthmesh_model::Model;
+use hearthmesh_node::draft_model;
 
 use super::{ModelSource, Scenario};
 
@@ -22,14 +23,10 @@ impl Scenario {
 
     /// The same, whatever its `weights` say.
     pub fn model_as(&self, form: Option<Form>) -> Result<Model> {
-        let path = match &self.pool.model {
-            None => {
-                return Ok(Model::generate_stages(self.seed, self.pool.width, self.pool.stages));
-            }
-            Some(ModelSource::Tiny) => "tiny".into(),
-            Some(ModelSource::Published(name)) => fetch(name)?,
-            Some(ModelSource::File(path)) => path.clone(),
+        let Some(source) = &self.pool.model else {
+            return Ok(Model::generate_stages(self.seed, self.pool.width, self.pool.stages));
         };
+        let path = source.path()?;
         let flaw = |why| self.flaw("pool.model", format!("cannot use {}: {why}", path.display()));
         let (model, formed) =
             Form::open(form, &path, self.pool.stages).map_err(|error| flaw(error.to_string()))?;
@@ -47,6 +44,24 @@ impl Scenario {
             self.flaw("traffic.system_prompt_tokens", reason)
         );
         Ok(model)
+    }
+
+    /// Converts its draft model, if it has one, and sees that it suits `model`.
+    pub fn draft_model(&self, model: &Model) -> Result<Option<Model>> {
+        let Some(source) = &self.pool.draft_model else { return Ok(None) };
+        let draft = draft_model::open(&source.path()?);
+        let draft = draft.and_then(|it| draft_model::check(&it, model).and(Ok(it)));
+        Ok(Some(draft.map_err(|why| self.flaw("pool.draft_model", format!("{why:#}")))?))
+    }
+}
+
+impl ModelSource {
+    fn path(&self) -> Result<PathBuf> {
+        match self {
+            Self::Tiny => Ok("tiny".into()),
+            Self::Published(name) => fetch(name),
+            Self::File(path) => Ok(path.clone()),
+        }
     }
 }
 

@@ -162,6 +162,11 @@ fn pool(pool: &PoolPlan) -> Checked {
     let rule = format!("must be from {WIDTH_MIN} to 16384");
     require((WIDTH_MIN..=16_384).contains(&pool.width), "pool.width", &rule)?;
     require(pool.weights.is_none() || pool.model.is_some(), "pool.weights", "needs a `model`")?;
+    require(
+        pool.draft_model.is_none() || pool.model.is_some(),
+        "pool.draft_model",
+        "needs a `model`",
+    )?;
     shares(&pool.classes, "pool.classes")?;
     pool.classes.keys().try_for_each(|it| class(pool, *it, "pool.classes"))?;
     let [least, most] = pool.link_delay_ms;

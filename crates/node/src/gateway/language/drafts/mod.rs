@@ -5,6 +5,8 @@
 //! - A draft has no bearing on what is picked.
 //! - A session waits for drafts only for a part of a round trip, and never for other sessions' turn.
 
+#[cfg(test)]
+mod tests;
 mod worth;
 
 use std::{
