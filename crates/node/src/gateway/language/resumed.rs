@@ -4,7 +4,10 @@ use async_trait::async_trait;
 use hearthmesh_model::Tensor;
 
 use super::Completion;
-use crate::gateway::{answers::Entry, generator::Generator};
+use crate::gateway::{
+    answers::Entry,
+    generator::{Generator, Trip},
+};
 
 /// The generator of a session whose prompt ends with the tokens that its user has had.
 pub struct Resumed<'a> {
@@ -47,6 +50,14 @@ impl Generator for Resumed<'_> {
 
     fn hear_outputs(&mut self, outputs: &[Tensor]) {
         self.answer.hear_outputs(outputs);
+    }
+
+    fn may_guess(&self) -> bool {
+        self.answer.may_guess()
+    }
+
+    async fn guess(&mut self, trip: Trip) -> Option<Tensor> {
+        self.answer.guess(trip).await
     }
 
     fn tokens(&self) -> &[u32] {
