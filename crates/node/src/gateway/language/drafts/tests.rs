@@ -1,4 +1,4 @@
-use hearthmesh_audit::Form;
+use hearthmesh_model::language::tiny;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
@@ -11,8 +11,14 @@ const SEEDS: u64 = 24;
 /// So long that drafts pay, and are waited for, on the slowest machine.
 const FAR: Duration = Duration::from_secs(3600);
 
-fn tiny_in(weights: &str) -> Model {
-    Form::open(weights.parse().ok(), "tiny".as_ref(), 2).unwrap().0
+/// The tiny model with one layer's output made by another's weights, so that it often picks otherwise.
+fn rough() -> Model {
+    let (mut file, folder) = (tiny(), tempfile::tempdir().unwrap());
+    let other = file.tensors["blk.0.ffn_down.weight"].clone();
+    file.tensors.insert("blk.8.ffn_down.weight".into(), other);
+    let path = folder.path().join("rough.gguf");
+    file.write(&mut std::fs::File::create(&path).unwrap()).unwrap();
+    draft_model::open(&path).unwrap()
 }
 
 fn gateway(model: &Model, draft: Option<&Model>) -> Arc<Completions> {
@@ -89,7 +95,7 @@ async fn answer(
 /// A model that drafts for itself is never wrong only if drafts have the answer's noise, penalties and biases.
 #[tokio::test]
 async fn no_bit_of_an_answer_depends_on_drafts_which_share_its_luck() {
-    let (model, rough) = (tiny_in("w8"), tiny_in("w4"));
+    let (model, rough) = (draft_model::open("tiny".as_ref()).unwrap(), rough());
     let [plain, by_itself, by_rough] =
         [None, Some(&model), Some(&rough)].map(|draft| gateway(&model, draft));
     let [mut none, mut own, mut others]: [Tally; 3] = Default::default();
