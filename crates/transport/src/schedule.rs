@@ -156,13 +156,15 @@ impl<M: Clone> Schedule<M> {
             true => (&mut self.urgent, self.paid_at.saturating_sub(URGENT_AHEAD), usize::MAX),
             false => (&mut self.bulk, self.paid_at, with_headers(HEAD_BYTES + piece_bytes)),
         };
-        let Some(Waiting { message, unsent, .. }) = queue.front_mut() else { return Next::Idle };
+        let Some(Waiting { message, unsent, turn, .. }) = queue.front_mut() else {
+            return Next::Idle;
+        };
         if due > now {
             return Next::WaitUntil(due);
         }
         let part = unsent.start..unsent.start + unsent.len().min(bytes_max);
         let message = message.clone();
-        unsent.start = part.end;
+        (unsent.start, self.turn) = (part.end, self.turn.max(*turn));
         queue.pop_front_if(|it| it.unsent.is_empty());
         self.pay(self.time_for(part.len()), is_urgent);
         Next::Send(message, part)
