@@ -313,7 +313,8 @@ impl Dispatcher {
         };
         let reused = payload.follows.map_or(0, |(_, rows)| rows);
         let rows = reused..payload.rows;
-        let wish = Wish { now_ms, rows, failed, earlier, is_urgent, is_paced, has_room };
+        let trip = self.timeouts.iter().map(|it| it.usual(1)).min().unwrap_or_default();
+        let wish = Wish { now_ms, rows, trip, failed, earlier, is_urgent, is_paced, has_room };
         self.router.choose(&mut self.volunteers, &wish, &mut self.rng)
     }
 

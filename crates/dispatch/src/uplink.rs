@@ -15,8 +15,9 @@ pub const CHUNK_ROWS_MIN: u32 = 8;
 /// A stage sends a chunk on only when it has all of it. So the time that one chunk takes on all uplinks is
 /// added to the first token's. It is kept below this part of that, and below this time.
 const CHUNK_PASSAGE: (u32, Duration) = (10, Duration::from_millis(400));
-/// With more than this booked, an uplink's turns go to whoever would be done soonest.
-const BUSY: Duration = Duration::from_millis(100);
+/// With more than this booked, an uplink's turns go to whoever would be done soonest. Each stream sends a row
+/// for each round trip, so the same holds beyond this part of one.
+const BUSY: (Duration, u32) = (Duration::from_millis(100), 4);
 /// So does its turn for a prompt that would take it longer than this.
 const PROMPT_TIME_MAX: Duration = Duration::from_millis(1_500);
 /// With more than this booked by all gateways, new requests wait at the gateway, where any volunteer can take them.
@@ -55,9 +56,10 @@ impl Uplink {
         self.row_time * (self.booked_rows + rows)
     }
 
-    /// Whether a prompt of so many `rows` had better go to whoever would be done with it soonest.
-    pub(crate) fn gives_way(&self, rows: u32) -> bool {
-        self.time_with(0) > BUSY || self.time_with(rows) > PROMPT_TIME_MAX
+    /// Whether a prompt of so many `rows` had better go to whoever would be done with it soonest, in a
+    /// pool where a token's round `trip` takes so long.
+    pub(crate) fn gives_way(&self, rows: u32, trip: Duration) -> bool {
+        self.time_with(0) > BUSY.0.min(trip / BUSY.1) || self.time_with(rows) > PROMPT_TIME_MAX
     }
 
     pub(crate) fn is_full(&self) -> bool {

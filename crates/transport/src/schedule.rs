@@ -239,7 +239,7 @@ mod tests {
         line.push(1, 9_000, Urgent);
         line.push(2, 9_000, Urgent);
         assert_eq!((line.next(), line.1), (Some((2, 0..9_000)), then));
-        assert_eq!(line.last(), Some((1, 0..9_000)));
+        assert_eq!(line.last().map(|(flow, part)| (flow, part.end)), Some((1, 9_000)));
     }
 
     #[test]

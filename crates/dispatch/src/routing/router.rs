@@ -72,6 +72,8 @@ pub(crate) struct Wish<'a> {
     pub(crate) now_ms: u64,
     /// Those of the prompt that the `earlier` route lacks. Any other lacks all.
     pub(crate) rows: Range<u32>,
+    /// What a token's step usually takes.
+    pub(crate) trip: Duration,
     /// The routes that have failed this request, end to end.
     pub(crate) failed: &'a [VolunteerId],
     /// The route of its conversation's earlier turn.
@@ -143,7 +145,7 @@ impl Router {
         let due: Route = holders
             .filter(|id| {
                 self.is_free(wish, *id, &volunteers[*id])
-                    && !volunteers[*id].uplink.gives_way(wish.rows.end)
+                    && !volunteers[*id].uplink.gives_way(wish.rows.end, wish.trip)
             })
             .collect();
         let is_owed_most = due.iter().any(|id| volunteers[*id].owed + 1 >= OWED_MAX);
@@ -234,7 +236,7 @@ impl Router {
                 path.cost += doubt + i64::from(rank >= NEARBY) * 2 * TURN;
                 path.cost +=
                     own_cost(&volunteers[id], holder == Some(id), volunteers.attempts, wish.now_ms);
-                path.cost += uplink_cost(&volunteers[id], holder == Some(id), wish.rows.end);
+                path.cost += uplink_cost(&volunteers[id], holder == Some(id), wish);
                 longer.push(path);
             }
             if longer.is_empty() {
@@ -298,9 +300,10 @@ fn cheapest(paths: &[Path], penalty: impl Fn(VolunteerId) -> Option<i64>) -> Opt
     best
 }
 
-/// What its uplink adds, for a prompt of so many `rows`.
-fn uplink_cost(volunteer: &Volunteer, is_holder: bool, rows: u32) -> i64 {
-    if is_holder && !volunteer.uplink.gives_way(rows) {
+/// What its uplink adds.
+fn uplink_cost(volunteer: &Volunteer, is_holder: bool, wish: &Wish<'_>) -> i64 {
+    let rows = wish.rows.end;
+    if is_holder && !volunteer.uplink.gives_way(rows, wish.trip) {
         return 0;
     }
     UPLINK_MS.0 * volunteer.uplink.time_with(rows).as_millis().min(UPLINK_MS.1) as i64

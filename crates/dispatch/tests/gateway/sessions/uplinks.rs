@@ -39,6 +39,15 @@ fn a_prompt_that_would_take_a_slow_uplink_seconds_goes_to_a_quick_one() {
 }
 
 #[test]
+fn one_stream_that_fills_a_cap_between_near_machines_sends_the_next_elsewhere() {
+    let mut pool = pool_with([4, 0]);
+    let mut streams = std::iter::repeat_with(|| User::new(&mut pool, 1, 100));
+    let mut capped = streams.find(|it| it.third() == seat(3, 0)).unwrap();
+    capped.steps(&mut pool, 10);
+    assert!((0..20).all(|_| User::new(&mut pool, 1, 100).third() == seat(3, 1)));
+}
+
+#[test]
 fn a_request_waits_while_all_uplinks_are_full_and_leaves_when_rows_are_back() {
     let mut pool = pool_with([10, 10]);
     let [mut first, _second, mut third] = [(); 3].map(|()| User::new(&mut pool, 1_000, 2));
