@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -124,3 +125,35 @@ def test_an_owner_pauses_a_machine_and_sees_what_it_gave_over_its_life(tmp_path:
         assert f"used by {name}" in pool.command("list")
         pool.command("revoke", "invitation", "lin")
         machine.says("the operator withdrew the invitation")
+
+
+def test_a_machine_moves_though_its_links_gateway_is_down(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, gateways=2, options=["--model", "tiny", "--stages", 2]) as pool:
+        link = pool.command("invite", "--uses", 4)
+        machines = [join(pool, f"machine-{number}", link, 800) for number in range(4)]
+        lost = [it for it in machines if it.says(r"Joined as (s\d)") == "s1"]
+        before = checked_answer(pool)
+        pool.kill("gateway:0")
+        for machine in lost:
+            machine.stop()
+        pool.gateways.pop(0)
+        pool.url, gone = pool.gateways[0].url, set(map(name_of, lost))
+        eventually(lambda: any(it.startswith("s1-") for it in online(pool) - gone), "somebody has moved", 60)
+        assert checked_answer(pool)["choices"] == before["choices"]
+
+
+def test_one_process_serves_several_adjacent_stages(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 3]) as pool:
+        link = pool.command("invite", "--uses", 3)
+        join(pool, "small", link, 400).says("Joined as s1-")
+        large = pool.run("large", BINARY, "volunteer", "--join", link, "--stages", 2)
+        large.says("Joined as s2-")
+        large.says("Joined as s3-")
+        tokens = checked_answer(pool)["usage"]["prompt_tokens"]
+        hearthmesh("pause", cwd=large.folder)
+        eventually(lambda: len(online(pool)) == 1, "both its names have left")
+        assert standing(large)["tokens"] >= 2 * tokens
+        hearthmesh("resume", cwd=large.folder)
+        checked_answer(pool)
+        assert large.stop(signal.SIGTERM) == 0 and pool.ledger() == []
+        pool.run("alone", BINARY, "volunteer", "--join", pool.command("invite"), "--stages", 2).says("--uses 2")

@@ -8,7 +8,7 @@ const STAGE: Demand = Demand { fixed_bytes: 3 * GIB, layers: 4 };
 
 fn join(layout: &mut Layout, memory_bytes: u64) {
     let size = Size::of(memory_bytes);
-    let stage = layout.place(size).unwrap();
+    let stage = layout.place(size, 1).unwrap();
     layout.machines.push(Machine { stage, size, is_online: true, is_movable: true });
 }
 
@@ -93,10 +93,17 @@ fn machines_that_ask_for_a_place_and_never_come_push_nobody_out() {
 }
 
 #[test]
+fn a_large_card_gets_the_run_with_the_weakest_stages() {
+    let mut layout = Layout { demands: &[STAGE; 5], machines: Vec::new() };
+    (0..2).for_each(|_| join(&mut layout, 8 * GIB));
+    assert_eq!([3, 5, 6].map(|it| layout.place(Size::of(8 * GIB), it)), [Some(2), Some(0), None]);
+}
+
+#[test]
 fn nobody_goes_where_it_does_not_fit_and_no_stage_is_emptied_to_fill_another() {
     let demands = [STAGE, Demand { fixed_bytes: 6 * GIB, ..STAGE }];
     let mut layout = Layout { demands: &demands, machines: Vec::new() };
-    assert_eq!(layout.place(Size::of(2 * GIB)), None);
+    assert_eq!(layout.place(Size::of(2 * GIB), 1), None);
     join(&mut layout, 8 * GIB);
     assert_eq!((layout.rescue(1), layout.improve()), (None, Vec::new()));
     join(&mut layout, 4 * GIB);

@@ -1,5 +1,7 @@
 //! What a volunteer and a gateway say to each other over HTTP: where it is to serve, and what it has given.
 
+use std::num::NonZero;
+
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{Invitation, Pass, Pool, Stage, message::Refusal};
 use serde::{Deserialize, Serialize};
@@ -13,7 +15,9 @@ const BASE_BYTES: usize = 64 << 20;
 pub struct Offer {
     /// The last that it was given, or else its link with its own secret filled in.
     pub invitation: Invitation,
-    /// The most that it may take in all.
+    /// How many adjacent stages it serves. It makes an offer for each.
+    pub stages: NonZero<u8>,
+    /// The most that it may take for this one.
     pub memory_bytes: u64,
     /// The most of that which may go to KV caches.
     pub cache_bytes: u64,
@@ -28,6 +32,9 @@ pub enum Unplaced {
     /// Its link does not let it in.
     #[error(transparent)]
     Refused(#[from] Refusal),
+    /// It wants more stages than there are.
+    #[error("the pool has only {0} stages; lower --stages")]
+    TooManyStages(usize),
     /// It fits no stage.
     #[error(
         "the pool's smallest stage needs over {mib} MiB; free some memory, or raise --memory-mib"

@@ -8,9 +8,12 @@
 //! - A use belongs to the first secret that it is bound with. Only trusted nodes see that secret.
 //! - A use serves under one name at a time. A name with anything on its record keeps the use at that stage.
 //! - A flag or a revocation of one name ends the whole use.
+//! - A machine that serves several stages takes a use for each. A flag on one of those ends them all.
 //! - A machine chooses none of the bits by which receipts and flags know it, but for the use's number.
 
 use std::str::FromStr;
+
+use hearthmesh_model::STAGES_MAX;
 
 use crate::{
     Binding, Garbled, Invitation, Member, Orders, Register, Roster, Serial, Stage, Standing, Terms,
@@ -32,6 +35,8 @@ const USE_BITS: u32 = 12;
 const ID_BITS: u32 = 20;
 const SECRET_BITS: u32 = 47;
 const SECRET_BITS_IN_SERIAL: u32 = 28;
+/// The secret's last bits tell one machine's uses apart.
+const OFFSET_MASK: u64 = STAGES_MAX as u64 - 1;
 
 /// What the issuer signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,7 +76,7 @@ impl LinkTerms {
     pub fn claim(self, seed: [u8; 32]) -> LinkUse {
         let digest = digest_of("hearthmesh use of a link", &(seed, self.id));
         let bits = u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
-        LinkUse { link: self, number: 0, secret: bits >> (u64::BITS - SECRET_BITS) }
+        LinkUse { link: self, number: 0, secret: bits >> (u64::BITS - SECRET_BITS) }.at_offset(0)
     }
 }
 
@@ -84,6 +89,16 @@ impl LinkUse {
             | (stage.position() as u64) << u32::BITS
             | u64::from(self.link.id << USE_BITS | u32::from(self.number));
         Terms { serial, stage, index: Some(index), formerly: None }
+    }
+
+    /// How many stages it lies after the first that its machine serves.
+    pub fn offset(self) -> usize {
+        (self.secret & OFFSET_MASK) as usize
+    }
+
+    /// The same machine's use at that `offset`, as yet with no number.
+    pub fn at_offset(self, offset: usize) -> Self {
+        Self { number: 0, secret: self.secret & !OFFSET_MASK | offset as u64 & OFFSET_MASK, ..self }
     }
 
     /// The same machine's use, under that `number`.
@@ -182,11 +197,19 @@ impl Roster {
             .filter_map(|(_, it)| Some((it.member, self.members.get(&it.member)?)))
     }
 
+    /// All members that the machine with these `terms` has been, by any of its uses.
+    pub fn names_of_machine(&self, terms: Terms) -> impl Iterator<Item = (VolunteerId, &Member)> {
+        let machine = terms.link_use().map(|it| it.at_offset(0));
+        let uses = machine.into_iter().flat_map(|it| self.register.uses_of(it.link));
+        uses.filter(move |(it, _)| Some(it.at_offset(0)) == machine)
+            .filter_map(|(_, it)| Some((it.member, self.members.get(&it.member)?)))
+    }
+
     /// Whether a machine may serve on these `terms` now, given its other names and its link's flags.
     pub fn admit_use(&self, terms: Terms) -> Result<(), Refusal> {
         let Some(own) = terms.link_use() else { return Ok(()) };
         let others = || self.other_names(terms).map(|(_, member)| member);
-        if let Some(flagged) = others().find(|it| it.standing == Standing::Flagged) {
+        if let Some((_, flagged)) = self.names_of_machine(terms).find(|it| self.is_flagged(it.0)) {
             return Err(Refusal::Flagged(flagged.name));
         }
         let flags = self.register.uses_of(own.link).filter(|(_, it)| self.is_flagged(it.member));

@@ -89,10 +89,15 @@ struct Strength {
 }
 
 impl Layout<'_> {
-    /// The weakest stage that a newcomer of this size fits.
-    pub fn place(&self, size: Size) -> Option<usize> {
-        let fits = |stage: &usize| self.demands[*stage].capacity(size).is_some();
-        self.weakest_first(&self.strengths()).into_iter().find(fits)
+    /// The first of so many adjacent `stages` that a newcomer fits, with this `size` for each. Of such runs it is
+    /// the one whose weakest stage is weakest, and then its second weakest, and so on.
+    pub fn place(&self, size: Size, stages: usize) -> Option<usize> {
+        let order = self.weakest_first(&self.strengths());
+        let runs = (0..=self.demands.len().checked_sub(stages)?).map(|first| first..first + stages);
+        let runs = runs
+            .filter(|run| self.demands[run.clone()].iter().all(|it| it.capacity(size).is_some()));
+        let best = runs.max_by_key(|run| Vec::from_iter(order.iter().map(|it| run.contains(it))));
+        best.map(|run| run.start)
     }
 
     /// Somebody for a stage that has nobody online: whoever leaves the strongest stage behind.

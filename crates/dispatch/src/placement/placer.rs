@@ -39,6 +39,8 @@ struct Known {
     number: u16,
     stage: Stage,
     size: Size,
+    /// How many its machine serves. A run of several is never broken up.
+    stages: usize,
     asked_ms: u64,
     /// Until when it counts for its stage without being online there.
     counts_until_ms: u64,
@@ -73,11 +75,12 @@ impl Placer {
     pub fn handle_offer(
         &mut self,
         view: View,
-        (claim, size): (LinkUse, Size),
+        claim: LinkUse,
+        (size, stages): (Size, usize),
         admit: impl Fn(LinkUse, Stage) -> Result<(), Refusal>,
     ) -> Result<Option<(LinkUse, Stage)>, Refusal> {
         let (machine, own) = (claim.numbered(0), self.number(view.roster, claim)?);
-        let Some(stage) = self.stage_for(view, own, size) else { return Ok(None) };
+        let Some(stage) = self.stage_for(view, own, size, stages) else { return Ok(None) };
         admit(own, stage)?;
         match view.roster.admit_use(own.terms(stage)) {
             // It has yet to leave the stage that it moves from.
@@ -101,7 +104,7 @@ impl Placer {
             // So one link takes no more room here than it has uses.
             self.machines.retain(|other, it| (other.link, it.number) != (own.link, number));
         }
-        let known = Known { number, stage, size, asked_ms, counts_until_ms };
+        let known = Known { number, stage, size, stages, asked_ms, counts_until_ms };
         self.machines.insert(machine, known);
         self.plan(view);
         Ok(Some((own, self.machines[&machine].stage)))
@@ -126,18 +129,22 @@ impl Placer {
         best.map(|number| claim.numbered(number)).ok_or(Refusal::LinkClosed)
     }
 
-    /// Where it has something on its record; else where it was sent; else where it serves; else where it is needed.
-    fn stage_for(&self, view: View, own: LinkUse, size: Size) -> Option<Stage> {
+    /// Where it has something on its record; else where it was sent; else where it serves; else beside its
+    /// machine's first stage; else where a run of so many stages is needed.
+    fn stage_for(&self, view: View, own: LinkUse, size: Size, run: usize) -> Option<Stage> {
         let stages = Stage::all(self.demands.len());
         let names = stages.filter_map(|it| view.roster.members.get(&member_id(view, own, it)?));
         let marked = names.clone().filter(|it| it.orders.is_marked());
         let marked = marked.max_by_key(|it| it.standing == Standing::Serving);
         let serving = names.clone().find(|it| it.standing == Standing::Serving);
         let sent = self.machines.get(&own.numbered(0)).map(|it| it.stage);
+        let first = self.machines.get(&own.at_offset(0));
+        let beside = first
+            .and_then(|it| Stage::all(self.demands.len()).nth(it.stage.position() + own.offset()));
         let fits = |stage: &Stage| self.demands[stage.position()].capacity(size).is_some();
         (marked.map(|it| it.name.stage))
-            .or(sent.or(serving.map(|it| it.name.stage)).filter(fits))
-            .or_else(|| Stage::at(self.layout(view, &(view.online)()).0.place(size)?))
+            .or(sent.or(serving.map(|it| it.name.stage)).or(beside).filter(fits))
+            .or_else(|| Stage::at(self.layout(view, &(view.online)()).0.place(size, run)?))
     }
 
     fn plan(&mut self, view: View) {
@@ -207,7 +214,9 @@ impl Placer {
                     stage: known.stage.position(),
                     size: known.size,
                     is_online: member.is_some(),
-                    is_movable: listens && member.is_some_and(|it| !it.orders.is_marked()),
+                    is_movable: listens
+                        && known.stages == 1
+                        && member.is_some_and(|it| !it.orders.is_marked()),
                 });
             }
         }

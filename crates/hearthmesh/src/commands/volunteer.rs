@@ -10,21 +10,22 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use hearthmesh_audit::Calibrated;
-use hearthmesh_engine::{Backend, Checked, References, default_class, open_exact};
+use hearthmesh_engine::{Backend, Checked, Device, References, default_class, open_exact};
 use hearthmesh_model::{Class, Model, Tensor, language::Compute};
 use hearthmesh_node::{
     disk,
     joining::{Offer, Unplaced, fixed_bytes},
     operator::{read_secret, write_secret},
-    volunteer::{Config, Giving, Placing, RamFolder, Volunteer, identity},
+    volunteer::{Config, Giving, Home, Placing, RamFolder, Volunteer, identity},
 };
 use hearthmesh_protocol::{
     Address, Identity, Invitation, Pass, Pool, Stage, message::Refusal, placed::JoinLink,
 };
 use hearthmesh_system::{spare_memory_bytes, start_afresh};
 use hearthmesh_transport::{Listen, Scope, local_ip_towards};
-use tokio::runtime::Builder;
+use tokio::{runtime::Builder, sync::watch};
 
 use super::{
     Outcome,
@@ -96,6 +97,12 @@ pub struct Args {
     // metered line. See journal/uplinks.md.
     #[arg(long, env = "HEARTHMESH_UPLOAD_KBIT", value_name = "KBIT")]
     upload_kbit: Option<NonZero<u32>>,
+    /// Serve so many adjacent stages. Each takes one use of the link, and an equal share of --memory-mib and --upload-kbit
+    // Fills a large card from one process; no gain in speed was measured. Off, since the pool cannot move such a
+    // machine. Turn it on if one stage leaves most of the card idle. See journal/one-link.md.
+    #[arg(long, env = "HEARTHMESH_ADJACENT_STAGES", default_value = "1", value_name = "N")]
+    #[arg(conflicts_with_all = ["listen", "backend"])]
+    stages: NonZero<u8>,
     /// Serve only between these times of each day, such as 22:00-07:30
     // Gives the machine back for the rest of the day; nothing was measured. Off, since the pool
     // loses it meanwhile. Turn it on if its owner needs it. See journal/a-volunteer-s-say.md.
@@ -105,32 +112,89 @@ pub struct Args {
     compute: ComputeArgs,
 }
 
-/// Why it stops serving.
+/// Why it stops serving. If its stages differ, the last of these holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Ending {
-    /// For good.
-    Exit(Outcome),
     /// To rest, or to serve another stage or model. Starting afresh gives back all memory, a GPU's too.
     StartAfresh,
+    /// Its owner stopped it.
+    Stopped,
+    /// The pool turned it away.
+    Refused,
+}
+
+/// A stage that the pool has given it.
+struct Place {
+    home: Home,
+    invitation: Invitation,
+    identity: Identity,
+    /// None if the invitation names the stage.
+    placing: Option<Placing>,
+}
+
+/// One that is loaded, and ready to serve.
+struct Loaded {
+    home: Home,
+    placing: Option<Placing>,
+    giving: Giving,
+    config: Config,
 }
 
 pub fn run(mut args: Args) -> Result<Outcome> {
-    let (home, mut invitation) = (args.home.home(), take_invitation(&mut args)?);
+    let (home, link) = (args.home.home(), take_invitation(&mut args)?);
+    let (stages, uses) = (args.stages.get(), link.terms.link_use().map_or(1, |it| it.link.uses));
+    ensure!(
+        u16::from(stages) <= uses,
+        "each stage takes one use of a link; ask the operator for `invite --uses {stages}`"
+    );
+    args.memory_mib = args.memory_mib.map(|mib| mib / usize::from(stages));
     disk::claim(&home.0)?;
     rest(&args);
-    let seed = load_seed(&args.key)?;
-    let mut placing = placing(&args, seed, invitation)?;
-    match placing.as_mut().map(Placing::settle).transpose()? {
-        None => {}
-        Some(Ok(placed)) => {
-            say!("The pool needs this machine in stage {}.", placed.terms.stage);
-            invitation = placed;
-        }
-        Some(Err(Unplaced::Refused(refusal))) => return Ok(turned_away(refusal)),
-        Some(Err(too_small)) => return Err(too_small.into()),
+    let (seed, mut places) = (load_seed(&args.key)?, Vec::new());
+    for offset in 0..usize::from(stages) {
+        let home = home.at_offset(offset);
+        fs::create_dir_all(&home.0)?;
+        let mut placing = placing(&args, (seed, offset), link)?;
+        let invitation = match placing.as_mut().map(Placing::settle).transpose()? {
+            None => link,
+            Some(Ok(placed)) => {
+                say!("The pool needs this machine in stage {}.", placed.terms.stage);
+                placed
+            }
+            Some(Err(Unplaced::Refused(refusal))) => return end(turned_away(refusal)),
+            Some(Err(misfit)) => return Err(misfit.into()),
+        };
+        let identity = identity(seed, invitation.terms.serial);
+        places.push(Place { home, invitation, identity, placing });
     }
-    let identity = identity(seed, invitation.terms.serial);
-    if let Some(url) = &args.join {
-        args.pool.pool = home.fetch(url, &Pass::new(invitation, &identity))?;
+    let (mut all, mut device) = (Vec::new(), None);
+    for place in places {
+        let Some(loaded) = load(&mut args, place, &mut device)? else { return Ok(Outcome::Failed) };
+        all.push(loaded);
+    }
+    end(serve_all(&args, &all)?)
+}
+
+fn end(ending: Ending) -> Result<Outcome> {
+    match ending {
+        Ending::StartAfresh => Err(start_afresh().into()),
+        Ending::Stopped => Ok(Outcome::Fine),
+        Ending::Refused => Ok(Outcome::Failed),
+    }
+}
+
+/// Fetches, loads and tests a stage. The first opens the `device` for all. None if the self-test finds no class.
+fn load(
+    args: &mut Args,
+    place: Place,
+    device: &mut Option<Arc<dyn Device>>,
+) -> Result<Option<Loaded>> {
+    let Place { home, invitation, identity, placing } = place;
+    let pass = Pass::new(invitation, &identity);
+    match (&placing, &args.join) {
+        (Some(placing), _) => args.pool.pool = placing.fetch(&home, &pass)?,
+        (None, Some(url)) => args.pool.pool = home.fetch(url, &pass)?,
+        (None, None) => {}
     }
     let pool = Arc::new(args.pool.load()?);
     ensure!(invitation.root == pool.root, Refusal::ForeignInvitation);
@@ -141,19 +205,21 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     if let Some(language) = model.language().filter(|_| placing.is_some()) {
         home.keep_only(&language.manifest().stages[stage.position()]);
     }
-    if let Err(error) = home.begin_work() {
+    if let Err(error) = args.home.home().begin_work() {
         tracing::warn!("`hearthmesh pause` will not wait for this volunteer: {error}");
     }
-    if home.is_paused() {
+    if args.home.home().is_paused() {
         return Err(start_afresh().into());
     }
     let giving = Giving::open(&home);
     if invitation.terms.is_shared() || pool.exact {
         args.compute.class.get_or_insert(Class::Exact);
     }
-    let device = args.compute.open_device(&model)?;
-    args.compute.engine.cache_mib = cache_mib(&args, &pool, &model, stage)?;
-    if let Some(device) = device {
+    if device.is_none() {
+        *device = args.compute.open_device(&model)?;
+    }
+    args.compute.engine.cache_mib = cache_mib(args, &pool, &model, stage)?;
+    if let Some(device) = device.clone() {
         let (cache_bytes, cache_rows_min) = match args.compute.integer_cache_mib() {
             Some(mib) => (mib.saturating_mul(1 << 20), model.known_input().rows()),
             None => (Compute::CACHE_BYTES, pool.max_rows),
@@ -161,42 +227,49 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         model.compute_on(Compute { device, cache_bytes, cache_rows_min });
     }
     pool.reference.check(&model, stage.position()).context("this machine cannot serve the pool")?;
-    let Some((class, backends)) = ready(&args, &model, stage)? else { return Ok(Outcome::Failed) };
+    let Some((class, backends)) = ready(args, &model, stage)? else { return Ok(None) };
     let is_timed = class != Class::Exact && !args.skip_self_test;
     let exact_speed = is_timed.then(|| exact_speed(&backends, &model)).flatten().unwrap_or(1.0);
 
-    let config = Config::new(identity, pool.clone(), invitation, class, backends).for_model(&model);
-    let (runtime, mut ram) = (Builder::new_current_thread().enable_all().build()?, None);
-    let outcome = runtime.block_on(async {
-        let (listen, scope) = network(&args, &pool).await?;
-        let (Listen::Tcp(own) | Listen::Quic(own)) = listen else { unreachable!("it listens") };
-        let bound = args.listen.is_none().then_some(own.ip());
-        let config = Config {
-            listen,
-            scope,
-            advertise: args.advertise.clone().map(Address::Tcp),
-            upload_bytes_per_s: args.upload_kbit.map(|kbit| f64::from(kbit.get()) * 125.0),
-            hops_dir: Some(home.hops_dir()),
-            binding_file: Some(home.binding_file()),
-            pool_file: Some(args.pool.pool.clone()),
-            exact_speed,
-            ..config
-        };
-        // Whoever caps its memory has the hops on disk, and so has a machine with no shared memory.
-        ram = args.memory_mib.is_none().then(|| RamFolder::open(&home.hops_dir()));
-        let volunteer = Volunteer::start(config).await.context("cannot listen")?;
-        let outcome = serve((&volunteer, bound), &args, &pool, placing.as_ref(), &giving).await;
-        drop(giving.save(&volunteer));
-        volunteer.close().await;
-        outcome
+    let bytes_per_kbit = 125.0 / f64::from(args.stages.get());
+    let config = Config {
+        advertise: args.advertise.clone().map(Address::Tcp),
+        upload_bytes_per_s: args.upload_kbit.map(|kbit| f64::from(kbit.get()) * bytes_per_kbit),
+        hops_dir: Some(home.hops_dir()),
+        binding_file: Some(home.binding_file()),
+        pool_file: Some(args.pool.pool.clone()),
+        exact_speed,
+        ..Config::new(identity, pool, invitation, class, backends).for_model(&model)
+    };
+    Ok(Some(Loaded { home, placing, giving, config }))
+}
+
+/// Serves each stage under a name of its own, until any of them ends.
+fn serve_all(args: &Args, all: &[Loaded]) -> Result<Ending> {
+    let (runtime, mut ram) = (Builder::new_current_thread().enable_all().build()?, Vec::new());
+    let ending = runtime.block_on(async {
+        let (mut serving, has_ended) = (Vec::new(), &watch::Sender::new(false));
+        for loaded in all {
+            let (listen, scope) = network(args, &loaded.config.pool).await?;
+            let (Listen::Tcp(own) | Listen::Quic(own)) = listen else { unreachable!("it listens") };
+            let bound = args.listen.is_none().then_some(own.ip());
+            // Whoever caps its memory has the hops on disk, and so has a machine with no shared memory.
+            ram.extend(args.memory_mib.is_none().then(|| RamFolder::open(&loaded.home.hops_dir())));
+            let config = Config { listen, scope, ..loaded.config.clone() };
+            let volunteer = Volunteer::start(config).await.context("cannot listen")?;
+            serving.push(async move {
+                let ending = serve((&volunteer, bound), args, loaded, has_ended).await;
+                drop(loaded.giving.save(&volunteer));
+                volunteer.close().await;
+                ending
+            });
+        }
+        Ok(try_join_all(serving).await?.into_iter().fold(Ending::StartAfresh, Ending::max))
     });
     // The hops in memory move to a disk that may hang. If it does, they stay where a crash leaves them.
     runtime.spawn_blocking(move || drop(ram));
     runtime.shutdown_timeout(DISK_WAIT_MAX);
-    match outcome? {
-        Ending::Exit(outcome) => Ok(outcome),
-        Ending::StartAfresh => Err(start_afresh().into()),
-    }
+    ending
 }
 
 /// From `--invitation`, or from the link, of which only the URL is left in `--join`.
@@ -228,7 +301,11 @@ fn rest(args: &Args) {
 }
 
 /// None if the `invitation` names a stage.
-fn placing(args: &Args, seed: [u8; 32], invitation: Invitation) -> Result<Option<Placing>> {
+fn placing(
+    args: &Args,
+    (seed, offset): ([u8; 32], usize),
+    invitation: Invitation,
+) -> Result<Option<Placing>> {
     let Some(url) = &args.join else {
         let advice = "this invitation leaves the stage to the pool, so give its link to --join";
         ensure!(invitation.terms.link_use().is_none(), advice);
@@ -238,17 +315,22 @@ fn placing(args: &Args, seed: [u8; 32], invitation: Invitation) -> Result<Option
     let (memory_bytes, cache_bytes) = match args.memory_mib {
         Some(mib) => (bytes(mib), u64::MAX),
         None => (
-            spare_memory_bytes().map_or(u64::MAX, |it| it as u64),
+            spare_memory_bytes().map_or(u64::MAX, |it| it as u64 / u64::from(args.stages.get())),
             args.compute.engine.cache_mib.map_or(Compute::CACHE_BYTES as u64, bytes),
         ),
     };
-    let offer = Offer { invitation, memory_bytes, cache_bytes };
-    Ok(Placing::new(&args.home.home(), url.trim_end_matches('/'), seed, offer))
+    let offer = Offer { invitation, stages: args.stages, memory_bytes, cache_bytes };
+    Ok(Placing::new(
+        &args.home.home().at_offset(offset),
+        url.trim_end_matches('/'),
+        (seed, offset),
+        offer,
+    ))
 }
 
-fn turned_away(refusal: Refusal) -> Outcome {
+fn turned_away(refusal: Refusal) -> Ending {
     Output::Error.print(format!("The pool turned this volunteer away: {refusal}\n").as_bytes());
-    Outcome::Failed
+    Ending::Refused
 }
 
 /// For all KV caches: what `--memory-mib` leaves, if that is given.
@@ -348,14 +430,13 @@ async fn network(args: &Args, pool: &Pool) -> Result<(Listen, Scope)> {
 async fn serve(
     (volunteer, bound): (&Volunteer, Option<IpAddr>),
     args: &Args,
-    pool: &Arc<Pool>,
-    placing: Option<&Placing>,
-    giving: &Giving,
+    Loaded { home, placing, giving, config }: &Loaded,
+    has_ended: &watch::Sender<bool>,
 ) -> Result<Ending> {
     let until_refused = async {
         if let Ok(welcome) = volunteer.joined().await {
             say!("Joined as {}. Ctrl-C leaves the pool.", welcome.name);
-            let (home, pool) = (args.home.home(), pool.clone());
+            let (home, pool) = (Home(home.0.clone()), config.pool.clone());
             tokio::task::spawn_blocking(move || {
                 if let Err(error) = home.note_joined(welcome.name, &pool) {
                     tracing::warn!("cannot note this volunteer's name: {error}");
@@ -369,14 +450,15 @@ async fn serve(
         volunteer.refused().await
     };
     let outcome = tokio::select! {
-        stopped = stop_signal() => stopped.map(|()| Ending::Exit(Outcome::Fine))?,
+        stopped = stop_signal() => stopped.map(|()| Ending::Stopped)?,
+        () = async { _ = has_ended.subscribe().wait_for(|it| *it).await } => Ending::StartAfresh,
         () = args.hours.until(false) => Ending::StartAfresh,
         () = until_paused(&args.home) => Ending::StartAfresh,
-        Some(next) = async { Some(placing?.moved().await) } => {
+        Some(next) = async { Some(placing.as_ref()?.moved().await) } => {
             say!("The pool now needs this machine more in stage {}.", next.terms.stage);
             Ending::StartAfresh
         }
-        change = network_watch::until_changed(pool, bound) => {
+        change = network_watch::until_changed(&config.pool, bound) => {
             say!("{change}, so this volunteer joins anew.");
             Ending::StartAfresh
         }
@@ -395,20 +477,18 @@ async fn serve(
                 say!("{cure}");
                 tokio::select! {
                     () = tokio::time::sleep(PAUSE_AFTER_REFUSAL) => Ending::StartAfresh,
-                    _ = stop_signal() => Ending::Exit(Outcome::Fine),
+                    _ = stop_signal() => Ending::Stopped,
                 }
             } else {
-                Ending::Exit(turned_away(refusal))
+                turned_away(refusal)
             }
         }
     };
+    has_ended.send_replace(true);
     say!("Leaving, once the work in hand is done and audited. Ctrl-C again stops at once.");
     let (drained, outcome) = tokio::select! {
         drained = volunteer.leave() => (drained, outcome),
-        _ = stop_signal() => match outcome {
-            Ending::StartAfresh => (false, Ending::Exit(Outcome::Fine)),
-            exit => (false, exit),
-        },
+        _ = stop_signal() => (false, outcome.max(Ending::Stopped)),
     };
     let how = if drained { "Left" } else { "Stopped with work unfinished, which is no blame," };
     say!("{how} after {} hops.", volunteer.hops_served());

@@ -255,7 +255,7 @@ impl Membership {
     /// Takes the work from the same machine's names in other stages, if they may serve no longer.
     fn stand_down_other_names(&mut self, volunteer: VolunteerId) {
         let Some(terms) = self.terms(volunteer) else { return };
-        for id in Vec::from_iter(self.roster.other_names(terms).map(|(id, _)| id)) {
+        for id in Vec::from_iter(self.roster.names_of_machine(terms).map(|(id, _)| id)) {
             if self.terms(id).is_some_and(|it| self.roster.admit_use(it).is_err()) {
                 self.leave(id);
             }

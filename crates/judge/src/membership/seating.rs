@@ -92,6 +92,20 @@ impl Membership {
             .unwrap_or_else(|| row.iter().position(Option::is_none).unwrap_or(row.len()) as u32);
         self.seating.next_deal_ms.get_or_insert(self.now_ms + ROUND_MS);
         self.put(name.stage, pipeline, volunteer);
+        self.separate_from_own_machine(volunteer);
+    }
+
+    /// Two names of one machine would be both holders of the tensor between them, and lose it together.
+    fn separate_from_own_machine(&mut self, volunteer: VolunteerId) {
+        let Some(terms) = self.terms(volunteer) else { return };
+        let names = self.roster.names_of_machine(terms).filter(|(id, _)| self.is_serving(*id));
+        for (other, stage) in Vec::from_iter(names.map(|(id, it)| (id, it.name.stage))) {
+            if terms.stage.previous() == Some(stage) {
+                self.separate(other, volunteer);
+            } else if stage.previous() == Some(terms.stage) {
+                self.separate(volunteer, other);
+            }
+        }
     }
 
     pub(super) fn unseat(&mut self, volunteer: VolunteerId) {
@@ -109,6 +123,9 @@ impl Membership {
         {
             self.seating.separations.pop_front();
             self.change(Change::Reunite(upstream, downstream));
+            if self.now_ms - at_ms >= SEPARATION_MS && self.is_serving(upstream) {
+                self.separate_from_own_machine(upstream);
+            }
         }
         let Some(due_ms) = self.seating.next_deal_ms.filter(|due_ms| *due_ms <= self.now_ms) else {
             return;

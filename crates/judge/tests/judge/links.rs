@@ -127,6 +127,17 @@ fn a_flag_ends_a_use_and_a_few_close_the_link_to_newcomers_only() {
 }
 
 #[test]
+fn one_machines_adjacent_stages_are_kept_apart_and_a_flag_on_one_ends_both() {
+    let mut bench = Bench::new(Class::Exact);
+    let uses = [machine(1), machine(1).at_offset(1).numbered(2), machine(3)];
+    let [first, second, _] = uses.map(|it| join(&mut bench, it).unwrap());
+    bench.pass_hours(31 * 24);
+    assert_eq!(bench.judge.roster().separated, [(first, second)].into());
+    convict(&mut bench, second);
+    assert!(!enrol(&mut bench, machine(1), first, Class::Exact));
+}
+
+#[test]
 fn revoking_ends_a_use_under_all_its_names_and_a_shared_link_for_newcomers() {
     let mut bench = Bench::new(Class::Exact);
     let first = join(&mut bench, machine(1)).unwrap();

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hearthmesh_model::STAGES_MAX;
 use hearthmesh_protocol::{Pass, encode};
 use tokio::{
     task::{JoinHandle, spawn_blocking},
@@ -37,6 +38,16 @@ pub struct Giving {
 impl Home {
     /// As it was last saved. Blocks.
     pub fn given(&self) -> Given {
+        let stages = (0..STAGES_MAX).map(|offset| self.at_offset(offset).given_here());
+        stages.fold(Given::default(), |all, it| Given {
+            requests: all.requests.saturating_add(it.requests),
+            tokens: all.tokens.saturating_add(it.tokens),
+            // Several stages are served at the same time.
+            served_ms: all.served_ms.max(it.served_ms),
+        })
+    }
+
+    fn given_here(&self) -> Given {
         let saved = fs::read(self.given_file()).ok();
         saved.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default()
     }
@@ -49,7 +60,7 @@ impl Home {
 impl Giving {
     /// Goes on from what `home` holds. Blocks.
     pub fn open(home: &Home) -> Self {
-        Self { file: home.given_file(), earlier: home.given(), joined: OnceLock::new() }
+        Self { file: home.given_file(), earlier: home.given_here(), joined: OnceLock::new() }
     }
 
     /// Counts for a `volunteer` that has just joined, for ever.

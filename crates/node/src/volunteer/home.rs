@@ -40,6 +40,11 @@ struct Joined {
 }
 
 impl Home {
+    /// The folder for the stage at this `offset` among those that the machine serves.
+    pub fn at_offset(&self, offset: usize) -> Self {
+        Self(if offset == 0 { self.0.clone() } else { self.0.join(format!("plus-{offset}")) })
+    }
+
     /// Where recent hops are kept.
     pub fn hops_dir(&self) -> PathBuf {
         self.0.join("hops")
@@ -133,8 +138,8 @@ impl Home {
     /// Makes [`Self::is_at_work`] true until this program ends or starts afresh, which frees all that it holds.
     pub fn begin_work(&self) -> io::Result<()> {
         let file = fs::File::create(self.0.join(AT_WORK_FILE))?;
-        // Some file systems have no locks.
-        _ = file.lock();
+        // Shared, since each of its stages takes it. Some file systems have no locks.
+        _ = file.lock_shared();
         std::mem::forget(file);
         Ok(())
     }
@@ -142,7 +147,7 @@ impl Home {
     /// Whether a volunteer of this folder may hold a stage in memory.
     pub fn is_at_work(&self) -> bool {
         let file = fs::File::open(self.0.join(AT_WORK_FILE));
-        file.is_ok_and(|it| matches!(it.try_lock_shared(), Err(fs::TryLockError::WouldBlock)))
+        file.is_ok_and(|it| matches!(it.try_lock(), Err(fs::TryLockError::WouldBlock)))
     }
 
     fn joined_file(&self) -> PathBuf {
@@ -150,7 +155,7 @@ impl Home {
     }
 }
 
-fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
+pub(super) fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
     let status = get(&format!("{url}/v1/status"), None)?.read_to_vec()?;
     let oldest = serde_json::from_slice::<Value>(&status)?["oldest_version"].as_u64();
     ensure!(oldest <= Some(VERSION.into()), Refusal::Outdated);

@@ -3,13 +3,13 @@
 use std::{fs, path::PathBuf, sync::Once, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
-use hearthmesh_protocol::{Invitation, Pool, decode, encode, message::Refusal};
+use hearthmesh_protocol::{Invitation, Pass, Pool, decode, encode, message::Refusal};
 use tokio::task::spawn_blocking;
 
-use super::{Home, membership::WAITING};
+use super::{Home, home, membership::WAITING};
 use crate::{
     disk,
-    http::{is_unavailable, put},
+    http::{is_forbidden, is_unavailable, put},
     joining::{Offer, Placed, Unplaced},
     operator::PoolDir,
 };
@@ -28,10 +28,15 @@ pub struct Placing {
 
 impl Placing {
     /// For the machine whose key file holds `seed`, and whose `offer` has the operator's link, which leads to
-    /// `url`. None if that names a stage. Blocks.
-    pub fn new(home: &Home, url: &str, seed: [u8; 32], offer: Offer) -> Option<Self> {
+    /// `url`; and for the stage at this `offset` among its own. None if the link names a stage. Blocks.
+    pub fn new(
+        home: &Home,
+        url: &str,
+        (seed, offset): ([u8; 32], usize),
+        offer: Offer,
+    ) -> Option<Self> {
         let (link, file) = (offer.invitation, home.0.join("place"));
-        let claim = link.terms.link_use()?.link.claim(seed);
+        let claim = link.terms.link_use()?.link.claim(seed).at_offset(offset);
         let is_own =
             |it: &Invitation| it.terms.link_use().is_some_and(|it| it.numbered(0) == claim);
         let saved = fs::read(&file).ok().and_then(|it| decode(&it).ok()).filter(is_own);
@@ -79,6 +84,24 @@ impl Placing {
             said.call_once(|| tracing::warn!("{WAITING}"));
             sleep(Duration::from_secs(1));
         }
+    }
+
+    /// As [`Home::fetch`], from any gateway. A machine that has joined before tries until one answers: it may have
+    /// left its stage at the pool's word, and must not be lost for that. Blocks.
+    pub fn fetch(&self, home: &Home, pass: &Pass) -> Result<PathBuf> {
+        let dir = PoolDir(home.0.clone());
+        if !dir.pool_file().exists() {
+            return home.fetch(&self.urls[0], pass);
+        }
+        for url in self.urls.iter().cycle() {
+            match home::update(&dir, url, pass) {
+                Ok(()) => break,
+                Err(error) if is_forbidden(&error) || error.is::<Refusal>() => return Err(error),
+                Err(error) => tracing::warn!("cannot fetch from {url}: {error:#}; still trying"),
+            }
+            sleep(Duration::from_secs(1));
+        }
+        Ok(dir.pool_file())
     }
 
     /// Waits until the pool gives it another invitation.

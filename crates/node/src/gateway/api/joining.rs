@@ -29,11 +29,14 @@ pub fn routes() -> Router<Arc<Api>> {
         .route_layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }
 
-fn place(api: &Api, Offer { invitation, memory_bytes, cache_bytes }: Offer) -> Placed {
+fn place(api: &Api, Offer { invitation, stages, memory_bytes, cache_bytes }: Offer) -> Placed {
     let (Offers { demands, placer, started, .. }, keyring) = (&api.offers, &api.node.keyring);
     let (claim, roster) = (invitation.terms.link_use(), api.core.roster());
     let claim = claim.filter(|_| invitation.is_from(&keyring.pool()));
     let claim = claim.ok_or(Refusal::ForeignInvitation)?;
+    if usize::from(stages.get()) > demands.len() {
+        return Err(Unplaced::TooManyStages(demands.len()));
+    }
     let size = Size { memory_bytes, cache_bytes };
     // The secret in a use's terms shows that it is this machine's.
     let admit = |own: LinkUse, stage| {
@@ -44,7 +47,7 @@ fn place(api: &Api, Offer { invitation, memory_bytes, cache_bytes }: Offer) -> P
     let online = || api.core.online(roster.members.keys().copied());
     let view =
         View { roster: &roster, online: &online, now_ms: started.elapsed().as_millis() as u64 };
-    let placed = placer.lock().handle_offer(view, (claim, size), admit)?;
+    let placed = placer.lock().handle_offer(view, claim, (size, stages.get().into()), admit)?;
     let mib = demands.iter().map(|it| it.fixed_bytes >> 20).min().unwrap_or(0);
     let (own, stage) = placed.ok_or(Unplaced::TooSmall { mib })?;
     Ok(invitation.with_terms(own.terms(stage)))
