@@ -5,6 +5,7 @@ from pathlib import Path
 
 from common import BINARY, eventually, get, hearthmesh
 from pool import Pool
+from test_canaries import restart
 from test_exact import checked_answer
 from upgrade import sample
 
@@ -48,3 +49,11 @@ def test_a_pool_of_format_1_is_converted_and_loses_nothing(tmp_path: Path) -> No
             file, fetched = tmp_path / f"verdict-{index}" / "evidence", tmp_path / f"verdict-{index}" / "pool.toml"
             assert "The verdict holds" in hearthmesh("evidence", "check", file, "--pool", fetched).stdout
             assert "The verdict holds" in pool.command("evidence", "check", file)
+
+
+def test_options_for_integers_do_not_stop_a_gateway_whose_new_model_is_not_converted(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        (tmp_path / "prefix").write_text("Be brief. " * 40)
+        restart(pool, 0, "--shared-prefix", str(tmp_path / "prefix"), "--guard")
+        pool.command("change-model", "tiny", "--weights", "original", "--max-rows", 1000)
+        eventually(lambda: (get(pool.url + "/v1/status") or {}).get("max_rows") == 1000, "the gateway follows", 60)

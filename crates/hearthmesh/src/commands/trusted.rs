@@ -61,7 +61,9 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     ensure!((0.0..=1.0).contains(&args.canary_share), "--canary-share must be from 0 to 1");
     // A user who comes while the weights are being read, from a disk that may hang, waits for that.
     let (node, port) = args.node.load_after(Role::Gateway, http::reserve)?;
-    args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
+    if !has_left_integers(&node) {
+        args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
+    }
     // It keeps none of them until it has a hit to confirm, and stops if it then cannot read that one.
     if let Some(language) = node.model.language() {
         let each = language.manifest().stages.iter().try_for_each(|it| language.file(it).map(drop));
@@ -79,7 +81,10 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     Template::run_all_with(gateway::language::run_template);
     let bursts = if args.draw_in_bursts { gateway::Bursts::Draw } else { gateway::Bursts::Wait };
     let corpus = args.canary_corpus.as_ref().map(read).transpose()?;
-    let shared_prefixes: Vec<_> = args.shared_prefix.iter().map(read).collect::<Result<_>>()?;
+    let mut shared_prefixes: Vec<_> = args.shared_prefix.iter().map(read).collect::<Result<_>>()?;
+    if has_left_integers(&node) && !std::mem::take(&mut shared_prefixes).is_empty() {
+        tracing::warn!("the pool's new model is not in integers, so no prefix is shared");
+    }
     let can_share = node.model.is_converted() && node.pool.verification;
     ensure!(
         can_share || shared_prefixes.is_empty(),
@@ -116,13 +121,21 @@ pub struct AuditorArgs {
 pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     let node = args.node.load(Role::Auditor)?;
     // A hit is computed again before it counts, so an auditor's flipped bit blames nobody.
-    args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::Never)?;
+    if !has_left_integers(&node) {
+        args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::Never)?;
+    }
     let (model, all) = (&node.model, StageSet::first(node.model.stages()));
     let stages = if args.stages.is_empty() { all } else { args.stages.into_iter().collect() };
     ensure!(stages.without(all).is_empty(), "the model has {} stages", model.stages());
     let known = stages.iter().try_for_each(|it| node.pool.reference.check(model, it.position()));
     known.context("an auditor needs the file of each of its --stages, and its known answer")?;
     run_with_model(1, (node.clone(), &args.node), auditor::run(node, stages))
+}
+
+/// Whether its pool has changed to a model that was not converted. A node starts afresh on that with its old options,
+/// and those for integers must not stop it.
+fn has_left_integers(node: &Trusted) -> bool {
+    !node.pool.former_models.is_empty() && !node.model.is_converted()
 }
 
 /// Runs a `role` that computes with the model, and so has to follow a change of it.
