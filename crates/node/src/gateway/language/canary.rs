@@ -364,6 +364,8 @@ async fn write(
 ) -> Option<Grammar> {
     let grammar_cpu = |it: &Completion| it.grammar.as_ref().map_or(Duration::ZERO, |it| it.cpu);
     let scores_prompt = answer.scores_prompt();
+    // A first call to the auditor just now would hold up the canary's prompt, which volunteers can time.
+    sleep(2 * TICK).await;
     loop {
         let (asked, last) = (Instant::now(), answer.tokens.last().copied());
         let outputs = async {
