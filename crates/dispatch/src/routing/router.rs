@@ -45,8 +45,8 @@ const SLOWER_BY: Duration = Duration::from_secs(1);
 const STAND_IN: i64 = 1 << 24;
 /// Each turn that a volunteer is owed takes this off. One that is not nearby costs it twice.
 const TURN: i64 = 2 * STAND_IN;
-/// Each millisecond until its uplink would be done with the prompt, up to so many.
-const UPLINK_MS: (i64, u128) = (TURN / 256, 30_000);
+/// Each doubling of the milliseconds until its uplink would be done with the prompt, up to so many of those.
+const UPLINK: (i64, u128) = (16 * TURN, 30_000);
 /// A volunteer that has failed this request before.
 const TRIED: i64 = TURN << 10;
 /// A pair that has a penalty from this gateway.
@@ -306,7 +306,8 @@ fn uplink_cost(volunteer: &Volunteer, is_holder: bool, wish: &Wish<'_>) -> i64 {
     if is_holder && !volunteer.uplink.gives_way(rows, wish.trip) {
         return 0;
     }
-    UPLINK_MS.0 * volunteer.uplink.time_with(rows).as_millis().min(UPLINK_MS.1) as i64
+    let time_ms = volunteer.uplink.time_with(rows).as_millis().min(UPLINK.1);
+    (UPLINK.0 as f64 * (1.0 + time_ms as f64).log2()) as i64
 }
 
 /// What a volunteer adds to a route's cost, once the gateway has begun so many `attempts`.
