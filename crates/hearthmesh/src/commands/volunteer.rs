@@ -43,6 +43,7 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Before it tries again after a refusal, in case the gateway that it fetches from has yet to change too.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
+const SAVE_WAIT_MAX: Duration = Duration::from_secs(1);
 const DISK_WAIT_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -259,7 +260,8 @@ fn serve_all(args: &Args, all: &[Loaded]) -> Result<Ending> {
             let volunteer = Volunteer::start(config).await.context("cannot listen")?;
             serving.push(async move {
                 let ending = serve((&volunteer, bound), args, loaded, has_ended).await;
-                drop(loaded.giving.save(&volunteer));
+                // A runtime that shuts down drops a task that has yet to start.
+                _ = tokio::time::timeout(SAVE_WAIT_MAX, loaded.giving.save(&volunteer)).await;
                 volunteer.close().await;
                 ending
             });
