@@ -1,7 +1,7 @@
 # Against llama.cpp
 
 **The problem.** On 8 cores and SmolLM2, a pool gave 69 tokens a second to one session and 329 to 32. The goals were 2 and 6 times what llama.cpp
-gives over 8 RPC servers. The second is met and the first is not; [the table](../docs/measurements.md#against-llamacpp) has the figures.
+gives over 8 RPC servers. The second is met and the first is not; a pool in `q8` gave 67 against 42, and 470 against 68. [Pools in integers came later](one-engine.md).
 
 ## What the profile showed
 

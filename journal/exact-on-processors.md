@@ -24,7 +24,7 @@ own scalar functions, inlined and left to the compiler's vectoriser. Rust never 
 **Flipped bits.** Each block of 512 columns, each strip's scales, and each head's part of a KV page ends in a line that makes its
 32-bit lanes add up to zero. Untouched memory is thus valid, and the cache can be one lazy mapping. A write to the cache moves the
 checksum by what it changed, so earlier damage stays visible. Multipliers, gains and constants are in a digest that ends each call.
-Any one flipped bit gives `DeviceError::Damaged`. Two random flips under one checksum cancel about once in 1,000 times, which is weaker than a CRC.
+Any one flipped bit gives `DeviceError::Damaged`. Two random flips under one checksum cancel about once in 1,000 times, which is weaker than a CRC. [The sums have since been weighted](one-engine.md#checksums), so that none do.
 A checksum row inside the product was not built: it needs 32-bit weights, and so four more rows for each strip, and would miss the scales.
 Rows on their way through a call are not checked, as before.
 
