@@ -41,7 +41,7 @@ stop in mid-step, and still get tokens and one chunk in turn. This was not timed
 
 ## What the floor costs
 
-[The table](../docs/rivals.md#against-llamacpp) has the pool with and without canaries. Without them it met the goals on VNNI, but for twice RPC's one stream of the 1.7B. With them a long prompt waits 5 to 9 times as long.
+[The table](../docs/rivals.md#against-llamacpp) has the pool with and without canaries. Without them it met each goal on VNNI, or came within 3%. With them a long prompt waits 5 to 9 times as long.
 Two causes were found by reading, and not tested. The auditor's probes share cores with the volunteers, so a prompt raises its own floor, and the margins remember that for a minute or more. And a row's cost is timed on only 48 rows.
 
 ## Checksums
