@@ -79,7 +79,7 @@ def test_a_gateway_gives_back_the_memory_of_conversations_that_are_too_old_to_go
         # The gateway remembers 2,048 attempts, and their records are no part of this.
         each_asks(260, 1)
         before = memory(pid, "RssAnon")
-        each_asks(32, 400)
+        each_asks(32, 800)
         assert memory(pid, "RssAnon") > before + 40 * MIB
         each_asks(260, 1)
         eventually(lambda: memory(pid, "RssAnon") < before + 20 * MIB, "it is back where it was", 30)

@@ -1,6 +1,6 @@
-"""How often an honest answer fails a full check, in a converted pool of mixed classes. From `tests`:
+"""How often an honest answer fails a full check, in a converted pool of mixed classes.
 
-    ../checks/greedy.py prompts 1 32 | python -m manual.mixed_checks tiny
+    checks/greedy.py prompts 1 32 | (cd tests && python -m manual.mixed_checks tiny)
 
 Exits with 1 unless under one in 1,000 fails.
 """

@@ -74,7 +74,7 @@ impl Drop for Progress {
 /// A program that keeps a log may have promised that each line of it is JSON.
 fn log(line: &str) {
     if tracing::enabled!(tracing::Level::ERROR) {
-        tracing::info!("{}", line.trim_end());
+        tracing::info!(target: "hearthmesh", "{}", line.trim_end());
     } else {
         writeln!(stderr(), "{line}").ok();
     }

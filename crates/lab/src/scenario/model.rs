@@ -31,7 +31,7 @@ impl Scenario {
         let (model, formed) =
             Form::open(form, &path, self.pool.stages).map_err(|error| flaw(error.to_string()))?;
         if !matches!(formed, Formed::Unchanged) {
-            tracing::info!("{formed}");
+            tracing::info!(target: "hearthmesh", "{formed}");
         }
         let language = model.language().ok_or_else(|| flaw("it is no language model".into()))?;
         // An answer may take half of the context.

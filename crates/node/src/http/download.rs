@@ -19,6 +19,8 @@ use super::client::{Host, Resource, is_forbidden};
 
 /// After each try in a row that brought nothing. Long enough in all for a gateway to restart.
 const PAUSES_S: [u64; 5] = [1, 2, 4, 8, 15];
+/// A model on a hub comes with several smaller files.
+const WORTH_SAYING_BYTES: u64 = 1 << 20;
 const BAR: &str = "{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
 
 /// What is known of a file's length in bytes.
@@ -76,7 +78,9 @@ impl Resource<'_> {
         let found = file.metadata()?.len();
         let from = if found > 0 { format!(", from byte {found}") } else { String::new() };
         let at_most = if is_exact { "" } else { "at most " };
-        tracing::info!("Fetching {name} ({at_most}{}){from}", HumanBytes(bytes));
+        if self.host == Host::Node || bytes >= WORTH_SAYING_BYTES {
+tracing::info!(target: "hearthmesh", "Fetching {name} ({at_most}{}){from}", HumanBytes(bytes));
+}
         let progress = Progress::new(format!("Fetching {name}"), bytes);
         let bar = progress.bar.clone().with_style(ProgressStyle::with_template(BAR)?);
         let (bar, mut have, mut pauses) = (bar.with_position(found), found, PAUSES_S.iter());
