@@ -79,8 +79,8 @@ impl Resource<'_> {
         let from = if found > 0 { format!(", from byte {found}") } else { String::new() };
         let at_most = if is_exact { "" } else { "at most " };
         if self.host == Host::Node || bytes >= WORTH_SAYING_BYTES {
-tracing::info!(target: "hearthmesh", "Fetching {name} ({at_most}{}){from}", HumanBytes(bytes));
-}
+            tracing::info!(target: "hearthmesh", "Fetching {name} ({at_most}{}){from}", HumanBytes(bytes));
+        }
         let progress = Progress::new(format!("Fetching {name}"), bytes);
         let bar = progress.bar.clone().with_style(ProgressStyle::with_template(BAR)?);
         let (bar, mut have, mut pauses) = (bar.with_position(found), found, PAUSES_S.iter());

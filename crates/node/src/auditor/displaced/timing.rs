@@ -26,9 +26,12 @@ const TIMING_MAX: Duration = Duration::from_millis(300);
 /// A probe is steps of one row: about this much work, but no more than so many.
 const PROBE_S: f64 = 0.002;
 const PROBE_STEPS_MAX: usize = 8;
-/// Probes come so often, or after so many times what one takes.
-const PROBE_EVERY_S: f64 = 0.5;
+/// Probes come after so many times what one takes, within these seconds, but never take over one part in so many.
 const PROBE_EVERY_TIMES: f64 = 100.0;
+const PROBE_EVERY_S: (f64, f64) = (0.5, 3.0);
+const PROBE_REST_MIN: f64 = 8.0;
+/// So many are made though no gateway is busy, since the first timings may have met other nodes' start.
+const FIRST_PROBES: usize = 8;
 /// In floats each answer takes a thread. They count on half of the cores, within these.
 const THREADS: (usize, usize) = (2, 4);
 
@@ -82,18 +85,24 @@ impl Timing {
 
     /// A probe may have had to wait for a displaced answer's step, so what it found is told only when the next is due.
     pub(in crate::auditor) async fn keep_probing(self: Arc<Self>) {
-        let (began, probe_s) = (Instant::now(), self.speed.lock().probe * self.stages.len() as f64);
-        let every_s = PROBE_EVERY_S.max(PROBE_EVERY_TIMES * probe_s);
-        let mut probes = 0;
+        let (mut due, mut probes) = (Instant::now(), 0);
         loop {
+            let probe_s = self.speed.lock().probe * self.stages.len() as f64;
+            let every = Duration::from_secs_f64(
+                (PROBE_EVERY_TIMES * probe_s)
+                    .clamp(PROBE_EVERY_S.0, PROBE_EVERY_S.1)
+                    .max(PROBE_REST_MIN * probe_s),
+            );
             let mut found = None;
-            if self.is_wanted.swap(false, Relaxed) {
+            if self.is_wanted.swap(false, Relaxed) || probes < FIRST_PROBES {
                 let (this, _alone) = (self.clone(), self.machine.write().await);
                 probes += 1;
                 found = spawn_blocking(move || this.probe(probes)).await.ok();
             }
-            let next = (began.elapsed().as_secs_f64() / every_s).floor() + 1.0;
-            sleep_until((began + Duration::from_secs_f64(next * every_s)).into()).await;
+            while due <= Instant::now() {
+                due += every;
+            }
+            sleep_until(due.into()).await;
             found.inspect(|speed| *self.speed.lock() = *speed);
         }
     }
@@ -106,7 +115,7 @@ impl Timing {
         speed.probe = speed.probe.min(took_s);
         (speed.lone_row, speed.slowness) =
             (speed.probe / self.probe_steps as f64, took_s / speed.probe);
-        if number.is_power_of_two() && number > 4 {
+        if number.is_power_of_two() && number > 1 {
             let gain = (self.time(MANY_ROWS) / MANY_ROWS as f64 / speed.row).min(1.0);
             (speed.row, speed.attention) = (gain * speed.row, gain * speed.attention);
         }

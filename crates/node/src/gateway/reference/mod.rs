@@ -53,6 +53,9 @@ const ROOM_WAIT: Duration = Duration::from_secs(20);
 const PROMPTS_AT_ONCE: usize = 2;
 /// The most rows that one stage computes at once for an audit.
 const AUDIT_BATCH_ROWS: f64 = 256.0;
+/// A pace allows twice the best, which covers an auditor that is a little slower than that. One that is much slower
+/// is allowed a quarter more than it takes.
+const SLOWNESS_SHARE: f64 = 0.625;
 const ROLL_EVERY: Duration = Duration::from_millis(250);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The trip is the shortest of late. It may grow so many times at each roll call.
@@ -226,8 +229,8 @@ impl Reference {
         let ready = self.ready();
         let is_slowest = ready.iter().all(|it| it.1.slowness <= speed.slowness);
         if is_slowest && before.is_none_or(|it| it.0 != speed) {
-            self.prompts.note_probe(speed.slowness);
-            self.tokens.note_probe(speed.slowness);
+            self.prompts.note_probe(SLOWNESS_SHARE * speed.slowness);
+            self.tokens.note_probe(SLOWNESS_SHARE * speed.slowness);
         }
         let at_once = ready.iter().map(|it| it.1.tokens_at_once).min();
         self.tokens.set_at_once(at_once.unwrap_or(0).max(PROMPTS_AT_ONCE));
