@@ -233,17 +233,26 @@ def test_a_gateway_whose_stage_is_there_but_never_readable_stops_and_says_so(one
 def test_a_gateway_that_is_out_of_open_files_keeps_a_hit_until_it_has_one(one_auditor):
     """Strangers' connections can do that to it, where its limit is low."""
     pool, stage, gain = one_auditor, Llama(one_auditor, 2), 1
-    _, cheater = join(pool, [(1, "q8", None), (2, "fp32", lambda x, notes: gain * stage(x))])
+    has_run_out = False
+
+    def step(x, notes):
+        # Anybody's next connection costs the user its own, so the files run out only once it has asked.
+        nonlocal has_run_out
+        if gain > 1 and not has_run_out:
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+            has_run_out = True
+        return gain * stage(x)
+
+    _, cheater = join(pool, [(1, "q8", None), (2, "fp32", step)])
     [gateway], pid = pool.gateways, pool.nodes["gateway:0"]["pid"]
     eventually(lambda: gateway.get("/v1/status").get("auditing"), "it audits")
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     gain = 1.5
 
     def waits():
         assert not pool.has_ended("gateway:0")
         with contextlib.suppress(requests.RequestException):
-            gateway.call("POST", "/v1/completions", json=dict(prompt="Hello", max_tokens=2))
+            gateway.call("POST", "/v1/completions", json=dict(prompt=["Hello"] * 4, n=16, max_tokens=2))
         return "a hit waits" in pool.log("gateway:0").read_text()
 
     eventually(waits, "the gateway has a hit to confirm", 120)
