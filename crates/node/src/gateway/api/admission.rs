@@ -12,6 +12,9 @@
 //!   For anything else, a user's first request never waits. Nor do short ones wait for others' caches.
 //! - No user has over four fifths of the pool's sessions, however short they are.
 //! - A user who owes nothing and has no open request takes no memory for long.
+//! - A language request whose turn would not come in time is refused at once; see [`Line`].
+
+mod line;
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,6 +29,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
+use self::line::Line;
 use super::usage::{Tab, Usage};
 use crate::{
     http::{KEPT_OPEN_MAX, Problem, keep_open},
@@ -252,6 +256,19 @@ struct Account {
 struct Queue {
     turn: Arc<tokio::sync::Mutex<()>>,
     freed: Notify,
+    line: Mutex<Line>,
+}
+
+/// A request counts in its user's [`Line`] for as long as it keeps this.
+struct InLine {
+    queue: Arc<Queue>,
+    deadline: Instant,
+}
+
+impl Drop for InLine {
+    fn drop(&mut self) {
+        self.queue.line.lock().leave(Instant::now(), self.deadline);
+    }
 }
 
 /// One open request. What it holds is given back when this is dropped.
@@ -267,6 +284,7 @@ pub struct Slot {
 /// A request is the first of its user's for as long as it keeps this.
 pub struct Turn {
     _first: OwnedMutexGuard<()>,
+    _in_line: Option<InLine>,
     /// When it began to wait.
     pub since: Instant,
     deadline: Instant,
@@ -442,8 +460,26 @@ impl Slot {
         self.take(&[(Resource::BodyBytes, bytes)])?;
         let since = Instant::now();
         let deadline = since + WAIT_MAX[usize::from(self.admission.has_sessions)];
+        // The stand-in's wait is short, and no longer than a fault may hold up a healthy pool.
+        let join = || self.join_line(since, deadline);
+        let _in_line = self.admission.has_sessions.then(join).transpose()?;
         let first = keep_open(timeout_at(deadline, self.queue.turn.clone().lock_owned())).await;
-        Ok(Turn { _first: first.map_err(|_| self.admission.over_share())?, since, deadline })
+        let _first = first.map_err(|_| self.admission.over_share())?;
+        Ok(Turn { _first, _in_line, since, deadline })
+    }
+
+    fn join_line(&self, now: Instant, deadline: Instant) -> Result<InLine, Problem> {
+        let running = self.held_by_user(Resource::Sessions);
+        let mut line = self.queue.line.lock();
+        if line.is_too_long(now, deadline - now, running) {
+            return Err(self.admission.over_share());
+        }
+        line.join(now);
+        Ok(InLine { queue: self.queue.clone(), deadline })
+    }
+
+    fn held_by_user(&self, what: Resource) -> usize {
+        self.admission.state.lock().users[&self.user].held[what as usize]
     }
 
     /// Waits until it can take all that is `wanted`.
@@ -496,7 +532,7 @@ impl Slot {
     /// What each of a request's `sessions` books of the caches.
     fn rows_to_book(&self, Growth { prompt, most }: Growth, sessions: usize) -> usize {
         let booking = self.admission.room().booking;
-        let held = self.admission.state.lock().users[&self.user].held[Resource::CacheRows as usize];
+        let held = self.held_by_user(Resource::CacheRows);
         let books_likely = booking == Booking::Paged && held == 0 && sessions == 1;
         booking.cache_rows(if books_likely { most.min(prompt + LIKELY_ANSWER_ROWS) } else { most })
     }
@@ -806,6 +842,40 @@ mod tests {
         let waiting = futures::future::join_all((0..500).map(|_| ask(&admission, 1, small)));
         assert!(waiting.await.into_iter().all(|it| it.is_err_and(|why| why.status == 429)));
         assert!(began.elapsed() < Duration::from_secs(28));
+    }
+
+    /// One user, who may have 80 sessions, asks `every_ms` for 100 s. A session that starts so long after the
+    /// first request lasts as long as `session` says. Gives each request's wait, and whether it was let in.
+    async fn waits(every_ms: u64, session: impl Fn(Duration) -> Duration) -> Vec<(Duration, bool)> {
+        let (admission, began) = (admission(), Instant::now());
+        let request = async |number: u64| {
+            sleep(Duration::from_millis(every_ms * number)).await;
+            let asked = Instant::now();
+            let slot = ask(&admission, 1, (1, 1, 300)).await;
+            let waited = asked.elapsed();
+            sleep(session(began.elapsed())).await;
+            (waited, slot.is_ok())
+        };
+        futures::future::join_all((0..100_000 / every_ms).map(request)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_a_lasting_overload_a_refusal_comes_at_once_and_no_room_is_left_unused() {
+        // Sessions of 8 s make room for ten requests a second.
+        for every_ms in [50, 33, 10] {
+            let all = waits(every_ms, |_| Duration::from_secs(8)).await;
+            let refused = Vec::from_iter(all[all.len() / 2..].iter().filter(|it| !it.1));
+            assert!(refused.len() > 100 && refused.iter().all(|it| it.0.is_zero()), "{every_ms}");
+            assert!(all.iter().filter(|it| it.1).count() >= 1_100, "{every_ms}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_of_a_pool_that_has_room_has_nobody_refused() {
+        for stall in [8, 15, 22].map(Duration::from_secs) {
+            let session = |began| stall.saturating_sub(began) + Duration::from_millis(500);
+            assert!(waits(100, session).await.iter().all(|it| it.1), "{stall:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
