@@ -195,11 +195,11 @@ def test_users_who_keep_displaced_answers_open_suspend_no_canary(tmp_path):
         assert metric(pool, gateway, "canaries") == 81
 
 
-def first_news(connection, by=None):
+def first_news(connection, by=None, silence_max=600):
     """200 once a stream has a token, or else its refusal's status. A head that comes early says neither."""
     link = connection.sock
     until = by or time.monotonic() + (link.gettimeout() or 600)
-    hurry = lambda: link.settimeout(max(until - time.monotonic(), 0.1))
+    hurry = lambda: link.settimeout(min(max(until - time.monotonic(), 0.1), silence_max))
     hurry()
     response = connection.getresponse()
     while line := response.readline():
@@ -418,8 +418,8 @@ def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
             assert first_news(connection, by=began + 30)
 
 
-def overload_slow_volunteers(tmp_path):
-    """Gives the statuses that a crowd gets, each within 30 s."""
+def test_a_crowd_of_long_prompts_at_slow_volunteers_is_served_and_no_stream_is_silent_meanwhile(tmp_path):
+    """Their steps take turns, so all are half done after 30 s. Only one that has got nowhere may be refused, and by then."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, contextlib.ExitStack() as streams:
         # With more cores it has more threads, and this crowd is no overload.
         pool.nodes["gateway:0"]["command"][:0] = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[-4:]))]
@@ -435,21 +435,16 @@ def overload_slow_volunteers(tmp_path):
         await_volunteers(pool)
         users = [pool.new_token(f"user-{number}") for number in range(16)]
         asked += [(streams.enter_context(contextlib.closing(begin(pool, tokens(1000), 2, it))), time.monotonic()) for it in users]
-        statuses = []
-        for connection, began in asked:
-            statuses.append(first_news(connection, by=began + 30))
-            assert statuses[-1] in (200, 503)
+
+        def follow(one):
+            connection, began = one
+            return first_news(connection, by=began + 300, silence_max=15), time.monotonic() - began
+
+        with ThreadPoolExecutor(len(asked)) as readers:
+            news = list(readers.map(follow, asked))
+        assert all(status == 200 or status == 503 and waited < 30 for status, waited in news), news
+        assert sum(status == 200 for status, _ in news) > len(news) / 2, news
         assert not pool.blamed()
-        return statuses
-
-
-def test_in_an_overload_the_thirty_seconds_hold_for_prompts_that_have_left_for_slow_volunteers(tmp_path):
-    overload_slow_volunteers(tmp_path)
-
-
-@pytest.mark.xfail(strict=False, reason="bug 990: their steps take turns, so all are half done when their time is up")
-def test_some_of_a_crowd_at_slow_volunteers_are_served(tmp_path):
-    assert 200 in overload_slow_volunteers(tmp_path)
 
 
 @contextlib.contextmanager

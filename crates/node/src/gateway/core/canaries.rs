@@ -3,7 +3,8 @@
 //! Invariants:
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
 //! - In an overload, a request is refused if its [`Floor`] has allowed no token in [its time](pace::wait_max),
-//!   or if it has none [soon after](pace::TRIP_MIN). It stays in an overload that it has met.
+//!   and at once if that is plain when it comes. It stays in an overload that it has met.
+//! - Once its floor has allowed a token, a prompt has as long as its chunks keep coming back.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's. If that
 //!   fails, the canary ends and volunteers compute the rest.
 
@@ -31,7 +32,7 @@ use hearthmesh_protocol::{
 use parking_lot::Mutex;
 use tokio::{
     sync::SetOnce,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 
 use super::{
@@ -179,11 +180,17 @@ impl Canaries {
             let shared = request.prefixes.kept().map_or(0, |(_, rows)| rows);
             let reusable = self.core.turns.lock().reusable_rows(owner, tokens).max(shared);
             let work = costs.prompt(new_rows(reusable));
+            // A later choice waits, since it may be its own siblings who take the room.
+            let is_first = !draft.is_admitted.load(Relaxed);
             admit(reference, (user, waited.unwrap_or_default()), &draft.is_admitted).await?;
             while let left = deadline - Instant::now()
                 && !left.is_zero()
                 && !reference.prompts.has_room(user, work, left)
             {
+                if is_first && waited.is_some() {
+                    draft.is_refused.store(true, Relaxed);
+                    return Err(SessionError::Overloaded);
+                }
                 sleep(pace::LOOK_EVERY).await;
                 admit(reference, (user, Duration::ZERO), &draft.is_admitted).await?;
             }
@@ -230,12 +237,6 @@ impl Canaries {
             }
             draft.is_allowed.store(true, Relaxed);
             floor.open();
-            if wait_max == pace::WAIT_MAX && is_overloaded() {
-                sleep_until(deadline + pace::TRIP_MIN).await;
-                if draft.waited().is_some() {
-                    return;
-                }
-            }
             pending().await
         };
         let refusing = async {

@@ -55,8 +55,6 @@ const OVERLOADED: f64 = 4.0;
 const OVERLOAD_KEPT: Duration = Duration::from_secs(5);
 /// In one, a session's first token is due within this time of its request, or it is refused: many clients give up after 30 s.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(25);
-/// Its prompt then has at least so long to come back, before it is refused all the same.
-pub(super) const TRIP_MIN: Duration = Duration::from_secs(3);
 /// A prompt that would come near that all alone has so many times its wait, or it could never be served.
 const WAIT_MAX_IN_LONE_WAITS: f64 = 2.5;
 /// Outside an overload, a session that has waited this long to leave has all the usual time for its first step.
