@@ -629,6 +629,21 @@ impl Session {
                 self.close(dispatcher, other, Ending::BrokenOff);
             }
             self.actions.push_back(Action::Pick(request));
+        } else {
+            self.close_hopeless_hedges(dispatcher, at);
+        }
+    }
+
+    /// The attempt `at` that place has just moved. One that is behind it, and is late too or has the very
+    /// same volunteers, would only make a busy pool compute a long prompt twice.
+    fn close_hopeless_hedges(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        for other in 0..self.attempts.len() {
+            let (moved, hedge) = (&self.attempts[at], &self.attempts[other]);
+            if hedge.back_rows < moved.back_rows
+                && (hedge.phase == Phase::Late || hedge.departure.route == moved.departure.route)
+            {
+                self.close(dispatcher, other, Ending::BrokenOff);
+            }
         }
     }
 

@@ -42,3 +42,16 @@ fn a_prompt_is_tried_again_for_as_long_as_each_attempt_gets_further() {
         assert_eq!(user.result, Some(gets_further.then_some(()).ok_or(SessionError::Failed)));
     }
 }
+
+#[test]
+fn a_late_prompt_that_moves_again_keeps_only_a_hedge_that_could_overtake_it() {
+    for (pipelines, hedges, kept) in [(1, 1, 0), (4, 1, 1), (4, 2, 1)] {
+        let mut pool = quick_pool(pipelines);
+        let mut user = User::new(&mut pool, 1_000, 2);
+        let first = user.current();
+        wait_for_hedges(&mut pool, &mut user, hedges);
+        assert_eq!(user.open().count(), 1 + hedges);
+        user.bring_back(&mut pool, first);
+        assert_eq!(user.open().filter(|it| *it != first).count(), kept, "{pipelines} pipelines");
+    }
+}
