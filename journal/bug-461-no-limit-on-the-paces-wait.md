@@ -31,3 +31,6 @@ They use the pace alone, so they could not show the gaps above. The test on real
 
 **Checked independently again.** With crowds of 9 to 150 on four cores, slow volunteers and retries, every request had a token or a 503 by 28 s. But such a crowd is refused almost whole, which is [bug 990](bug-990-a-crowd-at-slow-volunteers.md).
 The test with slow volunteers then failed on 32 cores, where its 16 users are no overload and waited for over 45 s. That is among what is left. The test now gives its gateway four cores, on which it was written.
+
+**Since streams have keep-alives,** the limit of 28 s is gone, and a request that the pace has no room for is refused when it comes ([overloads](overloads.md)). No stream is silent for 15 s.
+A long prompt's first token can still take over 30 s, in an overload too, and a request that does not stream hears nothing until its answer is whole.

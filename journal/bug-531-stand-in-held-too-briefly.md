@@ -12,3 +12,4 @@
 
 **Still open.** With the gateway alone on a busy core, the fastest displaced answers took 59 ms, and real ones 34 ms. That is against promise C8, though no classifier was tried on it.
 `test_the_stand_ins_user_waits_as_long_for_either_…` shows it, and is expected to fail.
+It still fails now that a displaced answer is computed while its canary is out.
