@@ -7,17 +7,17 @@ And a long prompt that was half done was thrown away, by the limit of 28 s ([bug
 
 ## A refusal at once
 
-A user's line (`gateway/api/admission/line.rs`) counts the turns that it has served in the last 25 s. A newcomer gets a 429 at once if at that rate its turn is over 20 s away.
+A user's line (`gateway/api/admission/line.rs`) counts the turns that it has served in the last 25 s. A newcomer gets a 429 at once if at that rate its turn is over 17.5 s away.
 
 | choice | other option | why |
 | --- | --- | --- |
 | The line's own rate. | A fixed length. | One user's sessions take a second, and another's minutes. |
-| 20 s, of the 25 that a request may wait. | All 25. | The line would settle where every other request times out. |
+| 17.5 s, of the 25 that a request may wait. | 20 s. | Some that were let in then timed out in a tenfold overload, probably since sessions end in waves. |
 | It is judged only once it has stood for 12.5 s, and one that has not moved at all only after 25 s. | From the first moment. | A stall looks like an overload, and the first attempt at bug 990 refused nearly all for one of 8 s. |
 | Only newcomers are refused. | Cut the line's tail too. | Just after a stall the rate reads far too low. |
 | Language models only. | The stand-in too. | Its whole wait is 6 s, which a fault can fill. |
 
-None of the other options was built. The cost is that those who come in the first 12.5 s of a steep overload can still wait 25 s for their refusal.
+Of the other options only the 20 s was built. The cost is that those who come in the first 12.5 s of a steep overload can still wait 25 s for their refusal.
 
 In virtual time, with room for 10 requests a second and 20, 30 or 100 asked for 100 s, every refusal of the second half comes at once, and at least 1,100 are served. Stalls of 8, 15 and 22 s refuse nobody.
 
@@ -50,7 +50,7 @@ It is stricter on answers, and no longer holds a first token to 30 s. That has y
 ## What is left
 
 **Short prompts can still wait over 31 s.** Sixty users sent 300 a second for 40 s to a pool of the tiny model with 24 volunteers, all on four busy cores with the client. In two runs, 5 of 11,780 and 216 of 11,770 waited longer, for 31.5 s and 39.6 s at most.
-Earlier programs had 12 and 5, and 32.4 s at most, but not side by side with these, so no gain is shown there. In the second run 3,918 got a 429, half within 0.25 s and nine in ten within 0.95 s, and 863 streams ended with an error, mostly after 25 s or more.
+Both had the margin of 20 s. Earlier programs had 12 and 5, and 32.4 s at most, but not side by side with these, so no gain is shown there. In the second run 3,918 got a 429, half within 0.25 s and nine in ten within 0.95 s, and 863 streams ended with an error, mostly after 25 s or more.
 
 The longest waits ended together, and unrelated streams paused for 3 to 5 s at the same moments. So our guess is that the gateway's one thread is full, and that each wake-up then costs seconds that no timer can cut short. It was not profiled.
 

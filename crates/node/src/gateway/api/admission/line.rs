@@ -9,8 +9,8 @@ use tokio::time::Instant;
 
 /// A line is judged once it has stood for this share of the longest wait.
 const JUDGED_AFTER: f64 = 0.5;
-/// A newcomer's turn has to be due within this share. With no margin, half of those let in would time out.
-const DUE_WITHIN: f64 = 0.8;
+/// A newcomer's turn has to be due within this share. Sessions end in waves, so the rate may read a third too high.
+const DUE_WITHIN: f64 = 0.7;
 
 #[derive(Default)]
 pub(super) struct Line {
