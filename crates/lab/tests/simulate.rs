@@ -460,6 +460,7 @@ fn run_homes(traffic: &str) -> Run {
         spares = 0
         gateways = 1
         classes = {{ exact = 1 }}
+        weights = 'original'
         link_delay_ms = [5, 5]
         uplink_mbit = [8, 8]
         wire_width = 8192
