@@ -421,8 +421,6 @@ def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
 def test_a_crowd_of_long_prompts_at_slow_volunteers_is_served_and_no_stream_is_silent_meanwhile(tmp_path):
     """Their steps take turns, so all are half done after 30 s. Only one that has got nowhere may be refused, and by then."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, contextlib.ExitStack() as streams:
-        # With more cores it has more threads, and this crowd is no overload.
-        pool.nodes["gateway:0"]["command"][:0] = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[-4:]))]
         restart(pool, 0, "--canary-share", "1")
         stage, alone, asked = Llama(pool, 2), threading.Lock(), []
 
@@ -473,7 +471,7 @@ def test_the_pace_is_the_same_with_and_without_a_canary_on_a_machine_that_has_be
             began = time.monotonic()
             return "served_by" in complete(gateway, prompt=tokens(1000), max_tokens=1)["hearthmesh"], time.monotonic() - began
 
-        with crowded(5, *(pool.nodes[it]["pid"] for it in pool.named("gateway"))), ThreadPoolExecutor(2) as users:
+        with crowded(5, *(pool.nodes[it]["pid"] for it in pool.named("gateway", "auditor"))), ThreadPoolExecutor(2) as users:
             while not ask(pool.gateways[0])[0]:
                 pass
             # The probes' noise comes and goes. A step that the canary made would stay.
@@ -493,7 +491,7 @@ def test_a_gateway_on_a_busy_machine_serves_a_users_long_prompts_late_and_refuse
         ask = lambda: requests.post(f"{gateway.url}/v1/completions", json=asked, headers={"Authorization": f"Bearer {gateway.token}"}, timeout=600)
         with ThreadPoolExecutor(2) as user:
             # Until the time at which an overload would refuse them.
-            with crowded(20, pool.nodes["gateway:0"]["pid"]):
+            with crowded(20, *(pool.nodes[it]["pid"] for it in pool.named("gateway", "auditor"))):
                 time.sleep(2)
                 answers = [user.submit(ask) for _ in range(2)]
                 time.sleep(26)
