@@ -1,9 +1,11 @@
 """Routes in integers are audited from their tokens. Volunteers are asked only about the hops behind a hit."""
 
 import json
+import re
 from pathlib import Path
 
 import pytest
+import requests
 from common import eventually, hearthmesh
 from pool import Pool
 from test_power_cuts import ALL, bring_back, cases, complete, lose_hops, stream, undrawn
@@ -92,3 +94,17 @@ def test_a_power_cut_of_a_whole_route_taints_nothing_and_gives_nobody_a_term(tmp
         assert gateway.status(broken_off) != "tainted"
         assert set(map(gateway.status, earlier)) == {"audited"}
         assert not cases(pool) and not pool.verdicts()
+
+
+def test_an_auditors_cache_is_not_shared_between_cache_keys(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, (POOL % 2).replace("auditors = 2", "auditors = 1")) as pool:
+
+        def cached_after_check(key: str) -> int:
+            asked = {"prompt": list(range(40, 300)), "max_tokens": 1, "prompt_cache_key": key}
+            answer = pool.gateways[0].call("POST", "/v1/completions", json=asked | {"hearthmesh": {"check": True}})
+            assert answer.json()["hearthmesh"]["integrity"] == "checked"
+            headers = {"Authorization": f"Bearer {pool.operator}"}
+            metrics = requests.get(pool.nodes["auditor:0"]["url"] + "/metrics", headers=headers, timeout=30).text
+            return int(re.findall(r"^hearthmesh_auditor_cached_rows_total (\d+)", metrics, re.M)[0])
+
+        assert cached_after_check("alice") == cached_after_check("eve") == 0 < cached_after_check("alice")

@@ -1,6 +1,8 @@
 //! An attempt as the dispatcher knows it: a [`Departure`] while it is out, and then an [`Ended`].
 
-use hearthmesh_protocol::{PerStage, RequestId, Route, Stage, StageSet, Stamp, VolunteerId};
+use hearthmesh_protocol::{
+    PerStage, RequestId, Route, Stage, StageSet, Stamp, VolunteerId, digest_of,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::volunteers::Volunteers;
@@ -20,6 +22,8 @@ pub struct Payload {
     pub streams: bool,
     /// Stands for the user who sent it.
     pub user: Option<u64>,
+    /// Stands for its `prompt_cache_key`. One user's requests with different keys share no cache.
+    pub cache_key: u64,
     /// This gateway has sent the same input before.
     pub repeat: bool,
     /// The serial of an earlier turn's attempt, and how many first rows the two have in common. Those
@@ -34,6 +38,12 @@ pub struct Payload {
 }
 
 impl Payload {
+    /// Stands for its user and its cache key together.
+    pub(crate) fn cache_owner(&self) -> Option<u64> {
+        let digest = digest_of("hearthmesh owner of a cache", &(self.user?, self.cache_key));
+        digest.first_chunk().copied().map(u64::from_le_bytes)
+    }
+
     /// The rows of its prefix, for one attempt. If that fails for want of them, the next replays on the same
     /// `route`, so that nobody sheds work by denying to hold a prefix.
     pub(crate) fn take_prefix(&mut self, route: Route) -> u32 {

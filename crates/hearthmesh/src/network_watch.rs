@@ -14,7 +14,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 /// The `host:port` that says through which interface `pool` is reached.
 pub fn way_to(pool: &Pool) -> &str {
-    pool.relay.as_ref().map_or(&pool.gateways[0].address, |relay| &relay.address)
+    pool.relay.as_ref().map_or_else(|| &pool.gateways[0].address, |relay| &relay.address)
 }
 
 /// Says what has changed, once something has. Its sockets are `bound` to that address, unless its owner chose one.

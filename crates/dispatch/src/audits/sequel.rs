@@ -30,7 +30,7 @@ impl AuditOrder {
     /// Chooses between the two ways, as it starts.
     pub(super) fn choose_way(&mut self, attempt: &Ended) {
         let behind_hit = self.behind_hit(attempt);
-        self.scope.owner = attempt.departure.payload.user;
+        self.scope.owner = attempt.departure.payload.cache_owner();
         self.scope.shared_rows = attempt.departure.payload.shared_rows;
         self.scope.from_tokens = self.is_all_exact(attempt) && behind_hit.is_empty();
         if !behind_hit.is_empty() {

@@ -14,6 +14,7 @@ pub const REAL: Payload = Payload {
     rows: 1,
     canary: false,
     is_drawn: false,
+    cache_key: 0,
     exact: false,
     streams: false,
     user: None,

@@ -37,8 +37,8 @@ pub struct Declared {
 }
 
 impl From<Caller> for Payload {
-    fn from(Caller { user, exact, streams, .. }: Caller) -> Self {
-        Self { user: Some(user.0), exact, streams, ..Self::default() }
+    fn from(Caller { user, exact, streams, cache_key, .. }: Caller) -> Self {
+        Self { user: Some(user.0), cache_key: cache_key as u64, exact, streams, ..Self::default() }
     }
 }
 
