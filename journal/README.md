@@ -69,6 +69,9 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [exact-on-vulkan](exact-on-vulkan.md) | Kernels for other GPUs, and why small self-tests miss a fused multiply. |
 | [converting-models](converting-models.md) | Smoothing, GPTQ, the square law for rows between stages, and the loss beside llama.cpp's files. |
 | [integer-pools](integer-pools.md) | How pools serve a converted model, what that gains, and what is left to make it the default. |
+| [integers-by-default](integers-by-default.md) | Coarse classes in converted pools, and why one `exact` hop makes a route `exact` in place of dealing seats by class. |
+| [one-engine](one-engine.md) | Batches stay together along the pipeline, and idle helpers yield. No two flipped bits cancel in a checksum. |
+| [mixtures-of-experts](mixtures-of-experts.md) | Experts, sinks, YaRN and Mistral 3 on every device, held to `transformers`. |
 
 ## Canaries
 
@@ -76,6 +79,8 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | --- | --- |
 | [the-floor](the-floor.md) | The prompt leaves at once, and a later turn's floor counts its new rows. What auditors as the source of displaced answers would take. |
 | [checking-the-floor](checking-the-floor.md) | Drills whose number and length were fixed beforehand show that the floor keeps promise 5. |
+| [auditors-compute-displaced-answers](auditors-compute-displaced-answers.md) | Two paces, right of way over audits, both answers to bursts, and a leak of 100 µs. |
+| [overloads](overloads.md) | Refuse at once, and let progress finish. |
 | [canary-timing](canary-timing.md) | Canaries replay the gaps of live traffic, and join its clumps. |
 | [canary-content](canary-content.md) | Their values were once dealt from many live inputs, and popular inputs were still known to be real. |
 | [canary-sessions](canary-sessions.md) | A language model's canaries take the path of users' sessions, and hold enough chance never to repeat. |
@@ -100,6 +105,11 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 
 | file | what it decided |
 | --- | --- |
+| [cells](cells.md) | The shape of cells, which are not built yet. |
+| [moving-turns](moving-turns.md) | A parked turn moves to the gateway that gets the request. |
+| [declared-prefixes](declared-prefixes.md) | System prompts that volunteers hold like weights. |
+| [uplinks](uplinks.md) | Int8 rows, token ids, and sharing home uplinks. |
+| [founding](founding.md) | Fetching by name, `run`, and a change of model that loses no hit. |
 | [one-request-four-apis](one-request-four-apis.md) | Each API is a reader and a writer around one request and one answer. A stream's head waits 14 s at most. |
 | [scoring-a-prompt](scoring-a-prompt.md) | A prompt's rows ride on its first token, and are scored in `exact`. |
 | [budgets](budgets.md) | How a token's budget holds across gateways and restarts. |
@@ -141,6 +151,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 
 | file | what it decided |
 | --- | --- |
+| [one-link](one-link.md) | Links that many machines share, and how the pool places and moves them. |
 | [engine](engine.md) | The built-in engine is our own graph on ggml: as fast as llama.cpp's interface, with caches that grow, and no cmake. candle lost. |
 | [against-llama-cpp](against-llama-cpp.md) | Smaller batches keep all stages at work, and `Q4_1` has a kernel of our own. Standing threads made a lone session slower. |
 | [hops-in-memory](hops-in-memory.md) | Hops are kept in shared memory, which outlives a crash, and only while their gateway remembers them. |

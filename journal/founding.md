@@ -35,3 +35,16 @@ It prints a link with a token after the `#`, which no server sees. The page take
 | And while some have switched? | A gateway's calls name its model, and an auditor closes the link of one that has the other. | The auditor would find every signature wrong, or compute a user's answer with the other weights. |
 
 A pool that never changed sends nothing more. The number of stages cannot change, since it is in volunteers' names. Answers that are under way at a gateway are cut, as at any restart.
+
+An independent record found one fault: after a change to a model that is not converted, a gateway with `--shared-prefix` started afresh and refused its own options, which stopped the pool. Options for integers are now passed over there.
+
+## A volunteer's new address
+
+After a new lease a volunteer printed "serving" while the pool gave 503 for good: its links to gateways came back, but its listening socket was bound to the old address. It now looks every 5 s at the address through which the pool is reached,
+and at the relay's, and starts afresh if either has changed. Binding anew in place would save loading the weights, but starting afresh is the path that hours, pauses and moves already take. In network namespaces it served again after 17 s with a relay
+and 20 s without (one run each). The relay's change of address has not been tried. A QUIC link now ends after 20 s of silence, and not 10, to outlive iroh's own gaps; that has no test.
+
+## Other systems
+
+Not begun. The program needs Linux in some twenty files outside `crates/system`, half of them the gateway's, which forks. A volunteer that is a crate of its own would need none of those, so the port should follow the split of `node` by role.
+For Rust 1.95, conda-forge has the library for `x86_64-pc-windows-msvc`, and none for Windows with MinGW, arm64 Linux or macOS. `scripts/other-processors` gets arm64's from Debian.
