@@ -90,7 +90,7 @@ impl Handler for Impostor {
                 let tensors = [job.input, job.output].map(|it| it.unwrap_or_else(rows));
                 encode(&Some((
                     invent(*model, &job.trail, &tensors, job.scope.hops, key),
-                    Bytes::new(),
+                    PartEnd::default(),
                 )))
             }
             _ => return,
