@@ -42,7 +42,7 @@ With later turns reused, the scenario as committed fills the narrowest stage to 
 
 ## Figures
 
-Drills of `home-chat.toml`, one run each, with all 45 processes on four cores of a busy machine. A compiler or other tests shared those cores for much of every run but the last, and the gaps show it.
+Drills of `home-chat.toml`, one run each, with all 45 processes on four cores of a busy machine. A compiler or other tests shared those cores for much of every run but the last two, and the gaps show it.
 All were made before routes compared uplinks by ratios.
 
 | | `rate` | answered | `on_time_share` | gaps on time | first token p50 and p99, ms | lines alone | gap p50, ms | lines alone | `wire_bytes_per_row` |
@@ -52,6 +52,7 @@ All were made before routes compared uplinks by ratios.
 | and fair queueing, chunks by the prompt, long prompts off slow lines, the head's wait, and displaced answers at auditors | 2 | 407 | **0.08** | 0.12 | 1,485, 8,284 | 861 | 268 | 215 | **9,369** |
 | the same | 0.25 | 21 of 21 | 0.05 | 0.05 | 889, 4,111 | 659 | 263 | 208 | 9,279 |
 | the same, with no compiler | 0.25 | 21 | 0.90 | 0.90 | 750, 2,052 | 649 | 234 | 208 | 9,278 |
+| the same requests within 120 s, with no compiler | 5 | 407 | 0.13 | 0.15 | 1,712, 7,417 | 836 | 259 | 216 | 9,323 |
 
 The third row's changes were not timed apart. No answer was wrong, and nothing was replayed, against 459 replays before.
 

@@ -60,16 +60,16 @@ impl Home {
     pub fn fetch(&self, url: &str, pass: &Pass) -> Result<PathBuf> {
         let dir = PoolDir(self.0.clone());
         let (update, said) = (|| update(&dir, url.trim_end_matches('/'), pass), Once::new());
-        let mut updated = update();
+        let (mut updated, has_copies) = (update(), has_stage(&dir, pass.invitation.terms.stage));
         // A gateway that is catching up cannot tell whether the invitation is still good.
-        while updated.as_ref().is_err_and(is_unavailable) && !dir.pool_file().exists() {
+        while updated.as_ref().is_err_and(is_unavailable) && !has_copies {
             said.call_once(|| tracing::warn!("{WAITING}"));
             sleep(Duration::from_secs(1));
             updated = update();
         }
         if let Err(error) = updated {
             let error = error.context(format!("cannot join through {url}"));
-            if !dir.pool_file().exists() {
+            if !has_copies {
                 return Err(error);
             }
             tracing::warn!("{error:#}; using the pool file from last time");
@@ -176,6 +176,16 @@ fn fetch_embedding(dir: &PoolDir, (url, word): (&str, &str)) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Whether an earlier start has left all that it takes to serve `stage`.
+fn has_stage(dir: &PoolDir, stage: Stage) -> bool {
+    let Ok(manifest) = fs::read(dir.model_folder().join(Manifest::FILE)) else {
+        return dir.pool_file().exists();
+    };
+    let part =
+        Manifest::parse(&manifest).ok().and_then(|it| it.stages.get(stage.position()).cloned());
+    dir.pool_file().exists() && part.is_some_and(|it| dir.model_folder().join(it.file).exists())
 }
 
 /// Fills `dir` from `url/pool` and `url/model`, showing `word`. The pool must have this `root`, if one
