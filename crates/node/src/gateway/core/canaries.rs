@@ -141,6 +141,7 @@ impl Canaries {
             request.earlier = earlier.filter(|(it, _)| it.made_up.is_none());
             return carry(&self.core, request, answer).await;
         };
+        self.core.turns.lock().note_auditors_failures(reference.failures());
         if self.bursts == Bursts::Draw
             && reference.prompts.crowding(user) > 1.0
             && self.core.turns.lock().find(owner, tokens).is_none()
@@ -285,13 +286,14 @@ impl Canaries {
     }
 
     /// The turn that a prompt of these `tokens` follows, and the rows that the reference would have from it.
-    /// A displaced conversation whose caches are lost begins anew, with a new coin, since it could not keep
+    /// A displaced conversation whose caches are lost begins anew, with a new coin, if it would have to keep
     /// to a later turn's floor. Volunteers see one that ends early, so that counts as a late canary.
     fn take_earlier(&self, owner: Owner, tokens: &[u32]) -> (Option<(Parked, u32)>, usize) {
         let mut turns = self.core.turns.lock();
-        let (reused, earlier) = (turns.reusable_rows(owner, tokens), turns.take(owner, tokens));
+        let (reused, mut earlier) = (turns.reusable_rows(owner, tokens), turns.take(owner, tokens));
         drop(turns);
-        if earlier.as_ref().and_then(|(it, _)| it.kept.as_ref()).is_some_and(|it| it.is_lost()) {
+        let lost = earlier.as_mut().and_then(|(it, _)| it.kept.take_if(|it| it.is_lost()));
+        if lost.is_some() && reused > 0 {
             self.core.lock().counters.late_canaries += 1;
             return (None, 0);
         }

@@ -167,7 +167,7 @@ pub(super) async fn carry(
                             rows_to_match: to_match,
                             prefix_rows: prefixes.tokens().len(),
                             turns,
-                            is_moved: false,
+                            is_unknown_to_auditors: false,
                             exchange: last.into(),
                         };
                         core.turns.lock().park(parked);

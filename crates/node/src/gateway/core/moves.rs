@@ -254,7 +254,7 @@ impl Moves {
             made_up,
             kept: None,
             turns,
-            is_moved: true,
+            is_unknown_to_auditors: true,
             exchange,
         });
         Some(())

@@ -57,8 +57,8 @@ pub(super) struct Parked {
     pub(super) kept: Option<Arc<Kept>>,
     /// The turns of its conversation that came before it.
     pub(super) turns: u32,
-    /// It came from another gateway.
-    pub(super) is_moved: bool,
+    /// Were it a canary, its user's caches might be gone: it came from another gateway, or an auditor has failed since.
+    pub(super) is_unknown_to_auditors: bool,
     pub(super) exchange: Box<Exchange>,
 }
 
@@ -88,6 +88,7 @@ pub(super) struct Turns {
     /// By their numbers, so the oldest first.
     all: BTreeMap<u64, (Parked, Fingerprint)>,
     parkings: u64,
+    auditors_failures: u64,
     by_fingerprint: BTreeSet<(Fingerprint, u64)>,
     users: HashMap<u64, Holding>,
     bytes: usize,
@@ -121,6 +122,7 @@ impl Turns {
         Self {
             all: BTreeMap::new(),
             parkings: 0,
+            auditors_failures: 0,
             by_fingerprint: BTreeSet::new(),
             users: HashMap::new(),
             bytes: 0,
@@ -167,8 +169,17 @@ impl Turns {
 
     /// Those rows, if the reference would have them too had that attempt been a canary.
     pub(super) fn reusable_rows(&self, owner: Owner, prompt: &[u32]) -> usize {
-        let is_kept = |it: &Match| it.parked.exchange.serial.is_some() && !it.parked.is_moved;
+        let is_kept =
+            |it: &Match| it.parked.exchange.serial.is_some() && !it.parked.is_unknown_to_auditors;
         self.find(owner, prompt).filter(is_kept).map_or(0, |it| it.rows as usize)
+    }
+
+    /// Auditors have failed so many times by now. Each failure costs all parked turns their lower floor, real ones
+    /// too, so that displaced conversations can be computed again unnoticed.
+    pub(super) fn note_auditors_failures(&mut self, failures: u64) {
+        if std::mem::replace(&mut self.auditors_failures, failures) != failures {
+            self.all.values_mut().for_each(|(parked, _)| parked.is_unknown_to_auditors = true);
+        }
     }
 
     pub(super) fn park(&mut self, parked: Parked) {
@@ -290,7 +301,7 @@ mod tests {
             made_up: None,
             kept: None,
             turns: 0,
-            is_moved: false,
+            is_unknown_to_auditors: false,
             exchange: Exchange::new(departure(), Vec::new()).adopted(0, output, Vec::new()).into(),
         });
         turns.all.values().map(|(it, _)| it.exchange.transcript.tensor_bytes()).sum()

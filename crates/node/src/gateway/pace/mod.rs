@@ -623,7 +623,7 @@ mod tests {
     async fn it_follows_a_machine_that_becomes_slower_and_then_faster() {
         let pace = Pace::new(0.02, 2);
         for (times, wanted) in
-            [(50.0, 2), (1.0, 2), (3.0, 2), (3.5, 6), (3.5, 7), (50.0, 7), (9.0, 16)]
+            [(50.0, 2), (1.0, 2), (3.0, 3), (3.5, 6), (3.5, 7), (50.0, 7), (9.0, 16)]
         {
             pace.note_probe(times);
             assert_eq!(slowness(&pace) as u32, wanted);

@@ -12,6 +12,7 @@ use std::{
 
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::displaced::{AnswerStep, StepInput};
+use tokio::time::timeout;
 
 use super::Reference;
 
@@ -102,9 +103,20 @@ impl Kept {
                 due_in: rows.due_in,
                 wants_all_rows: rows.wants_all || stages.end < self.reference.stages,
             };
-            output = Some(self.reference.auditors.step(*seat, step, rows.due_in + LATE_MAX).await?);
+            output = Some(self.call(*seat, step).await?);
         }
         output
+    }
+
+    async fn call(&self, seat: usize, step: AnswerStep) -> Option<Tensor> {
+        let (Reference { auditors, known, .. }, due_in) = (&*self.reference, step.due_in);
+        let mut call = auditors.step(seat, step, due_in + LATE_MAX);
+        if let Ok(output) = timeout(due_in, &mut call).await {
+            return output;
+        }
+        known.lock()[seat].overdue += 1;
+        scopeguard::defer!(known.lock()[seat].overdue -= 1);
+        call.await
     }
 }
 

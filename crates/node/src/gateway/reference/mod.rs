@@ -97,8 +97,11 @@ pub(super) struct Reference {
 struct Known {
     /// With the seconds of a round trip.
     speed: Option<(Speed, f64)>,
-    /// The calls that it has missed. It may have lost its caches at each.
+    /// How often it has begun to miss calls. It may have lost its caches each time.
     absences: u64,
+    is_away: bool,
+    /// Its steps that are past their time. That steers new answers, and has no bearing on any floor.
+    overdue: usize,
 }
 
 struct Taken {
@@ -148,6 +151,11 @@ impl Reference {
         }
         costs.hold_up += costs.row * AUDIT_BATCH_ROWS / self.stages as f64;
         Some(costs)
+    }
+
+    /// How often an auditor may have lost its caches.
+    pub(super) fn failures(&self) -> u64 {
+        self.known.lock().iter().map(|it| it.absences).sum()
     }
 
     /// The places of a new session. Take them before its coin is tossed.
@@ -217,10 +225,12 @@ impl Reference {
         let sent = Instant::now();
         let Some(Roll { lost, speed }) = self.auditors.call_roll(seat, call, ROLL_TIMEOUT).await
         else {
-            self.known.lock()[seat].absences += 1;
+            let known = &mut self.known.lock()[seat];
+            known.absences += u64::from(!std::mem::replace(&mut known.is_away, true));
             return;
         };
         lost.iter().for_each(|number| _ = self.wanted.lock().numbers.remove(number));
+        self.known.lock()[seat].is_away = false;
         let before = self.known.lock()[seat].speed;
         let trip_s =
             before.map_or(f64::MAX, |it| TRIP_GROWTH * it.1).min(sent.elapsed().as_secs_f64());
@@ -243,13 +253,17 @@ impl Reference {
         ready.filter_map(|(held, known)| known.speed.map(|it| (held, it.0, it.1))).collect()
     }
 
-    /// Auditors for all stages. Each `turn` begins its search at another.
+    /// Auditors for all stages. Each `turn` begins its search at another. One that has stalled is passed over long
+    /// before its pings fail.
     fn legs(&self, turn: usize) -> Option<Vec<Leg>> {
         let (held, mut legs, mut start) = (self.auditors.held(), Vec::new(), 0);
+        let known = self.known.lock();
         while start < self.stages {
             let round = (0..held.len()).map(|step| (turn % held.len() + step) % held.len());
-            let leg =
-                round.map(|seat| (seat, held[seat].run_from(start))).find(|it| !it.1.is_empty())?;
+            let leg = round
+                .map(|seat| (seat, held[seat].run_from(start)))
+                .filter(|it| !it.1.is_empty())
+                .min_by_key(|(seat, _)| (known[*seat].is_away, known[*seat].overdue))?;
             start = leg.1.end;
             legs.push(leg);
         }
