@@ -11,6 +11,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::FutureExt;
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_model::{
     Tensor,
@@ -332,7 +333,11 @@ impl Generator for Paced<'_> {
         self.answer.may_guess()
     }
 
-    async fn guess(&mut self, trip: Trip) -> Option<Tensor> {
+    async fn guess(&mut self, mut trip: Trip) -> Option<Tensor> {
+        // The links cost nothing to a session that keeps up with its floor.
+        if self.floor.wait_for_token(self.answer.picked()).now_or_never().is_none() {
+            trip.on_links = Duration::ZERO;
+        }
         let Some(canary) = &self.canary else { return self.answer.guess(trip).await };
         let (first, guessed) = (self.answer.picked(), self.answer.guess_tokens(trip).await?);
         let own =
