@@ -44,16 +44,13 @@ def steps_of_an_answer(pool: Pool, stage: Stage, tokens: int) -> int:
     return stage.steps - before
 
 
-def test_a_gateway_drafts_unless_links_are_quick_or_it_is_told_not_to(tmp_path: Path) -> None:
+def test_a_coarse_route_gets_no_drafts_since_they_would_show_its_canaries(tmp_path: Path) -> None:
     options = ["--model", "tiny", "--stages", 2, "--weights", "original", "--draft-model", "tiny"]
     with Pool.by_hand(tmp_path, options=options) as pool:
         stage = Stage(pool)
         join(pool, [(1, "q8", None), (2, "fp32", stage)])
-        assert steps_of_an_answer(pool, stage, 20) == 20
         restart_gateway(pool, "--guess-above-ms", "0")
-        assert steps_of_an_answer(pool, stage, TOKENS) < TOKENS
-        restart_gateway(pool, "--no-drafts")
-        assert steps_of_an_answer(pool, stage, 20) == 20
+        assert steps_of_an_answer(pool, stage, TOKENS) == TOKENS
 
 
 def test_a_draft_model_needs_the_same_tokenizer_and_stays_with_its_model(tmp_path: Path) -> None:

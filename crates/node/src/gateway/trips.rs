@@ -24,6 +24,8 @@ pub struct Trip {
     pub on_links: Duration,
     /// What each guess adds.
     pub row_time: Duration,
+    /// Some hop is not in `exact`.
+    pub is_coarse: bool,
 }
 
 /// The steps that an attempt has made since its prompt.
@@ -61,7 +63,7 @@ impl Trips {
         let larger = sizes().skip(1).filter(|(_, (count, _))| *count >= STEPS_TO_TRUST);
         let slopes = larger.map(|(guesses, (_, it))| it.saturating_sub(time) / (guesses - fewest));
         let row_time = slopes.min().unwrap_or_default().max(sending);
-        let trip = Trip { time, on_links: delays.min(time), row_time };
+        let trip = Trip { time, on_links: delays.min(time), row_time, is_coarse: false };
         (1.0 + self.queueing <= BUSY_ABOVE).then_some(trip)
     }
 }
@@ -79,7 +81,8 @@ mod tests {
         trips.handle_step(4, 280 * MS);
         assert_eq!(trips.next(160 * MS, 2 * MS).unwrap().row_time, 2 * MS);
         (0..2).for_each(|_| trips.handle_step(4, 240 * MS));
-        let expected = Trip { time: 200 * MS, on_links: 160 * MS, row_time: 10 * MS };
+        let expected =
+            Trip { time: 200 * MS, on_links: 160 * MS, row_time: 10 * MS, is_coarse: false };
         assert_eq!(trips.next(160 * MS, 2 * MS), Some(expected));
     }
 

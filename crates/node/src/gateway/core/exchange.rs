@@ -16,7 +16,7 @@ use std::{
 
 use futures::future::join_all;
 use hearthmesh_dispatch::{Departure, Event, Steps};
-use hearthmesh_model::{Rewind, Rewinds, Tensor, Tokens};
+use hearthmesh_model::{Class, Rewind, Rewinds, Tensor, Tokens};
 use hearthmesh_protocol::{
     Digest, GUESSES_MAX, MacKey, PerStage, Pool, REWINDS_MAX, RequestId, RunningDigest, Stage,
     Ticket, Trail, encode,
@@ -225,7 +225,8 @@ impl Exchange {
         let has_room = self.rewinds.0.len() < REWINDS_MAX
             && self.rows as usize + GUESSES_MAX < pool.max_rows * 3 / 4;
         let sending = self.contacts.iter().map(|it| it.line.row_time).sum();
-        self.trips.next(delays, sending).filter(|_| has_room)
+        let is_coarse = self.contacts.iter().any(|it| it.waypoint.class != Class::Exact);
+        self.trips.next(delays, sending).filter(|_| has_room).map(|it| Trip { is_coarse, ..it })
     }
 
     /// Whether wrong guesses have left the transcript no room for another row.

@@ -3,6 +3,8 @@
 //!
 //! Invariants:
 //! - A draft has no bearing on what is picked.
+//! - Only routes in `exact` get drafts. A canary's are held against the reference's answer, so they would be
+//!   right more often than those of a user whose answer drifts.
 //! - A session waits for drafts only for a part of a round trip, and never for other sessions' turn.
 
 #[cfg(test)]
@@ -197,6 +199,9 @@ impl Drafts {
 
     /// Sets the drafter to work, if that pays and it is free. None unless drafts will come soon.
     fn order(&self, trip: Trip, outlook: Outlook) -> Option<mpsc::UnboundedReceiver<(u32, f32)>> {
+        if trip.is_coarse {
+            return None;
+        }
         let drafter = self.drafter.clone();
         let plan = Plan::new(trip, self.odds, *drafter.draft_time.lock());
         if !plan.wants_another() {

@@ -97,7 +97,7 @@ mod tests {
 
     fn drafts([trip_ms, row_ms, draft_ms]: [u64; 3], odds: Odds, probability: f32) -> usize {
         let [time, row_time, draft_time] = [trip_ms, row_ms, draft_ms].map(Duration::from_millis);
-        let mut plan = Plan::new(Trip { time, on_links: time, row_time }, odds, draft_time);
+        let mut plan = Plan::new(Trip { time, row_time, ..Trip::default() }, odds, draft_time);
         (0..8).take_while(|_| plan.wants_another() && plan.take(probability)).count()
     }
 
