@@ -1,0 +1,55 @@
+# Audits from tokens
+
+## The problem
+
+A route in `exact` had a short cut: a whole, clean audit compared hashes. Everything else fetched tensors: a mismatch, a quarantine, a look-back. So volunteers stored both tensors of every hop, 131 KB for a token of the 1.7B.
+A cheater was asked to open before its hit was saved. Each later turn was audited from its first row. And once clean audits asked nobody, any opening told a volunteer that a case was open.
+
+## Decisions
+
+**Every audit of such a route starts from the tokens,** even that of one late hop. The plan was to keep fetching inputs for the look-back, which computes one stage and not 4.5 on average. We pay that, because a look-back that asks nobody
+cannot be noticed, withheld from, or lost in a power cut. A case is rare, and ends at its third hit or so. The cost was not timed. It also falls on pools in `f32`.
+
+**The audit stops at the first hit, and a sequel does the rest.** The sequel is an ordinary order that waits in the dispatcher's queue until all gateways have acted on the hit. Waiting in the gateway's shell was the first idea, but the simulator would not have had it.
+It asks every stage from the hit to its last hop. Asking only the wanted hop and its neighbour would frame that neighbour, who no longer has an output to show.
+
+**Volunteers store inputs, and the first stage nothing.** By arithmetic that is 15 KB for a token of the 1.7B; the tiny model's second stage stored 137 bytes for a row of 128 values.
+A later turn signs for the old rows again, cut anywhere, so it needs the output. That is held with the session. Hash states at page ends would be smaller, but turns could then be cut only there.
+`--memory-mib` counts those rows; `--cache-mib` does not. Inputs are still kept for 512 hops, which the look-back after a stop counts on.
+
+**The second trusted node is the auditor that has the job.** It holds the tokens anyway. Putting them in reports to the leader would send users' words to the verifiers. Before, an heir gave auditors 1 s to vouch if requests waited,
+which a real audit exceeds, and then had every hop of the route drawn for 2,150 requests. Now it takes the job and sees it through. This has tests of the dispatcher and of the auditor, and none of its own on a whole pool.
+
+**The cache only clears.** A mismatch is computed again from the first row, so no evidence rests on it. Keys are hashes of pages of input, which also serves an auditor of later stages. They include the user beyond a declared prefix, since anybody can time a full check.
+A cached audit is left out of the forecasts of long audits, which go by the quickest seen.
+
+## Wrong guesses
+
+- **That the old rule for a silent pair would do.** On real processes a second cheater that withheld right behind the first was sometimes never published as stopped. The first had been flagged and had left, and its absence excused the pair. It holds no output, so it now excuses nobody.
+- **That audits are the cost.** At the usual draw they are about 0.17 of serving alone. In a small pool the unbatched work beside them can cost more.
+
+## Every run
+
+The method is in [capacity.md](../docs/capacity.md). All are on four cores of a machine with a load of 17 to 95, once each. The old program was not measured. Times are seconds of processor time.
+
+| model | turns | requests | canaries | gateway | auditor | verifiers | alone | share | at the usual draw |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.7B, early | 1 | 32 | 1 | 205 | 194 | 5 | 484 | 0.84 | 0.60 |
+| 135M, early | 2.5 | 22 | 0 | 17 | 17 | 1 | 52 | 0.68 | 0.59 |
+| 1.7B | 1 | 49 | 0 | 22 | 141 | 3 | 491 | 0.34 | 0.23 |
+| 1.7B | 2.1 | 63 | 0 | 28 | 291 | 4 | 486 | 0.67 | 0.32 |
+| 1.7B, one stream, `--canary-share 0.5` | 1 | 3 | 3 | 5 | 82 | 1 | 25 | | |
+
+In the early runs the gateway still computed displaced answers, volunteers did not yet keep batches together, and every answer ran to its end, the last ones alone. Three trials of the script, with one to three requests, are left out.
+
+Three runs of the 1.7B on 32 quiet cores, with 64 conversations at a time, gave no figure: each passed its limit of 450 s, at 10 to 13 busy cores, and printed nothing. We do not know why. The script then waited for every answer, and asked again after each refusal.
+It now hangs up at a set time, and has not run on 32 cores since.
+
+## Left
+
+1. **Too many audits of later turns:** 43 of 63. The cause is not confirmed. A session over four times the median is always audited until an audit of its size has been timed. A new gateway's median starts at the first session to end, which is short,
+   and cached audits are not timed. Timing them by the rows that they computed is the first thing to try. Then measure a pool with real batches, three times over.
+2. **Displaced answers in a small pool.** One row reads all the weights, with every thread waiting for memory. Fewer threads for such a batch, or audits held back to ride along with it, should help. Neither was tried.
+3. **Rewinds.** Each run of rows between two is a step of its own, so the audit of an answer with wrong guesses is not one prefill.
+4. An heir reports a hit that it finds only as an erased draw.
+5. The simulator has audits from tokens and sequels. It has no cache and no takeover, and its volunteers still show outputs.
