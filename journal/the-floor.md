@@ -70,6 +70,8 @@ The very same taps are judged replayed before the change and not after it. A can
 
 ## What is left
 
+This was the plan. [auditors-compute-displaced-answers](auditors-compute-displaced-answers.md) and [overloads](overloads.md) say what became of it.
+
 **Overloads.** Sixty users who send short prompts at several times what a pool of the tiny model carries should each have a token or an error within 31 s. Waits of 40 s had been reported. In two runs with the floor, on three busy cores,
 12 of 11,334 and 5 of 10,944 requests still waited longer, for 32.4 s and 31.3 s at most. By reading, a request has 25 s in its user's line and 4 s for its first step, and a saturated gateway adds the rest.
 
