@@ -108,6 +108,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [cells](cells.md) | The shape of cells, which are not built yet. |
 | [moving-turns](moving-turns.md) | A parked turn moves to the gateway that gets the request. |
 | [declared-prefixes](declared-prefixes.md) | System prompts that volunteers hold like weights. |
+| [drafts](drafts.md) | A small model drafts where the links make that pay, on routes in `exact` only. |
 | [uplinks](uplinks.md) | Int8 rows, token ids, and sharing home uplinks. |
 | [founding](founding.md) | Fetching by name, `run`, and a change of model that loses no hit. |
 | [one-request-four-apis](one-request-four-apis.md) | Each API is a reader and a writer around one request and one answer. A stream's head waits 14 s at most. |
@@ -164,6 +165,8 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 
 | file | what it decided, or measured |
 | --- | --- |
+| [audits-from-tokens](audits-from-tokens.md) | Audits that ask nobody, the auditors' cache, what volunteers keep, and what trust costs. |
+| [capacity-before-integers](capacity-before-integers.md) | What pools in `f32` cost, at 7B and 70B. |
 | [first-real-model](first-real-model.md) | The first version with a language model: its tokens against `transformers`, its cost, and what one hostile user could do. |
 | [trusted-cpu](trusted-cpu.md) | Every change that was tried on the project's number, and what it gave. |
 | [less-arithmetic](less-arithmetic.md) | A head of 4 bits picks the same tokens, and products of 16 bits clear coarse hops. What a language model costs now, and its floor. |
