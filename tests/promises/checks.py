@@ -13,7 +13,7 @@ from mishaps import KEYS as MISHAP_KEYS
 from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS
 from workload import is_hard
 
-TICK = .05
+TICK, PAGE_ROWS, HEAD_TOKENS_MAX = .05, 64, 10
 # What a client's clock may add to a promised time, and what a process needs to start.
 SLACK_S, START_S = .2, 2
 LOSSES = (*SWAPS, "damaged")
@@ -38,7 +38,7 @@ class History:
     """A record, with what follows from it."""
 
     def __init__(self, record):
-        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)} | record
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
         for at, name in self.crashes:
@@ -142,10 +142,19 @@ class History:
         return count >= 3 or count == 2 and any(it["do"] in (*LOSSES, "cut") for it in faults)
 
     def was_stolen(self, request, ended):
-        """Whether the key that gave it had been replaced by then, and not as a routine."""
-        later = [it for it in self.faults if it["do"] == "stolen" and request["gateway"] in it["targets"] and request["began"] < it["undone"] + START_S]
-        its_own = [it for it in later if all(other is it or other["began"] > it["began"] or other["undone"] < request["ended"] for other in later)]
-        return any(it["began"] < ended and not it.get("routine") for it in its_own)
+        """Whether the key that gave it, or the one under which it was first shown as `checked`, had been replaced by then, and not as a routine."""
+        shown = [] if request["integrity"] == "checked" else [it for it in self.said[request["id"]] if it["status"] == "checked"][:1]
+        return any(it["began"] < ended and not it.get("routine") for call in [request, *shown] for it in self.ends_of_key(request["gateway"], call))
+
+    def ends_of_key(self, gateway, call):
+        """The replacements that may have ended the key which the gateway had during that call."""
+        later = [it for it in self.faults if it["do"] == "stolen" and gateway in it["targets"] and call["began"] < it["undone"] + START_S]
+        return [it for it in later if all(other is it or other["began"] > it["began"] or other["undone"] < call["ended"] for other in later)]
+
+    def operators_rows(self, request):
+        """The whole pages of the operator's prefix with which its prompt begins. In a chat the template's head comes first."""
+        prompt, shared = self.catalogue[request["entry"]]["prompt_ids"], self.shared_prefix
+        return next(((at + len(shared)) // PAGE_ROWS * PAGE_ROWS for at in range(HEAD_TOKENS_MAX) if prompt[at:at + len(shared)] == shared), 0)
 
     def may_refuse(self, gateway, began, ended):
         """A gateway that has restarted, and may have reached neither a majority nor a serving peer since."""
@@ -301,10 +310,11 @@ def nobody_breaks_a_schema_or_a_call(h):
 
 @check("T2")
 def only_a_users_own_earlier_tokens_are_cached(h):
-    """A broken-off answer may have gone on unseen, so only its prompt is compared."""
+    """Or whole pages of the operator's prefix. A broken-off answer may have gone on unseen, so only its prompt is compared."""
+    def owner(it): return it["user"], h.catalogue[it["entry"]]["body"].get("prompt_cache_key")
     earlier = defaultdict(list)
     for it in h.requests:
-        earlier[it["user"], it["gateway"]].append(it)
+        earlier[owner(it)].append(it)
     for it in h.finished:
         prompt = h.catalogue[it["entry"]]["prompt_ids"]
         def shared(other):
@@ -313,7 +323,8 @@ def only_a_users_own_earlier_tokens_are_cached(h):
                 return len(prompt)
             return max(len(os.path.commonprefix([prompt, theirs + choice["tokens"]])) for choice in [*other["choices"].values(), {"tokens": []}])
         if it["cached"]:
-            most = max((shared(other) for other in earlier[it["user"], it["gateway"]] if other is not it and other["began"] < it["ended"]), default=0)
+            most = max((shared(other) for other in earlier[owner(it)] if other is not it and other["began"] < it["ended"]), default=0)
+            most = max(most, h.operators_rows(it))
             yield it["cached"] > most and f"{h.tell(it)} has {it['cached']} cached tokens, of {most} that its user had sent"
 
 

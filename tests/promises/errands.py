@@ -49,15 +49,16 @@ class Errands:
             self.record["quotas"].append(dict(gateway=owner, began=began, ended=ended, code=code, is_spent="quota" in json.dumps(body)))
 
     async def hoard(self):
-        """One user sends 48 prompts, and then the last and the first of them again."""
-        token, cached = await asyncio.to_thread(self.rig.new_token, f"hoarder{len(self.record['hoards'])}"), []
-        prompts = [self.rng.choices(range(40, 120), k=34) for _ in range(48)]
-        for prompt in [*prompts, prompts[-1], prompts[0]]:
+        """One user sends 48 prompts, and then the last of them again. Another sends one prompt before that, and again after."""
+        hoarder, other = [await asyncio.to_thread(self.rig.new_token, f"{name}{len(self.record['hoards'])}") for name in ("hoarder", "bystander")]
+        prompts, began, cached, routes = [self.rng.choices(range(40, 120), k=34) for _ in range(48)], self.it.now(), [], []
+        for token, prompt in [(other, prompts[0]), *((hoarder, it) for it in [*prompts, prompts[-1]]), (other, prompts[0])]:
             _, ended, code, body = await self.it.call("POST", GATEWAYS[1], "/v1/completions", token, json=self.short | {"prompt": prompt})
             if code != 200:
                 return
             cached.append(body["usage"]["prompt_tokens_details"]["cached_tokens"])
-        self.record["hoards"].append(dict(ended=ended, last=cached[-2], first=cached[-1]))
+            routes.append(body["hearthmesh"]["route"].split(","))
+        self.record["hoards"].append(dict(began=began, ended=ended, route=routes[0], last=cached[-2], first=cached[-1]))
 
     async def keep_apart(self):
         """One prompt under one `prompt_cache_key`, then under another, and again under that."""

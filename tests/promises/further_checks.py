@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import customer_checks
 from checks import LOSSES, RESTARTS, SLACK_S, check, judge
-from rig import GATEWAYS, STAGES, VERIFIERS
+from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
 __all__ = ["customer_checks", "judge"]
@@ -80,28 +80,43 @@ def a_later_turn_that_meets_a_fault_costs_only_a_replay(h):
 
 @check("T3")
 def a_taint_reaches_the_later_turns_on_its_caches(h):
-    """Where all the earlier answers that it may have taken over from are tainted."""
+    """Where all the earlier answers that it may have taken over from are tainted. The whole pages of a declared prefix are no answer's cache."""
     earlier = defaultdict(list)
     for it in h.requests:
-        earlier[it["user"], it["gateway"]].append(it)
+        earlier[it["user"]].append(it)
     for it in h.finished:
-        if it["cached"] and it["last"] and it["named"]:
+        if it["cached"] and it["cached"] != h.operators_rows(it) and it["last"] and it["named"]:
             start = h.catalogue[it["entry"]]["prompt_ids"][:it["cached"]]
             def may_hand_on(other): return start[:len(theirs := h.catalogue[other["entry"]]["prompt_ids"])] == theirs[:len(start)]
-            sources = [other for other in earlier[it["user"], it["gateway"]] if other is not it and other["began"] < it["ended"] and may_hand_on(other)]
+            sources = [other for other in earlier[it["user"]] if other is not it and other["began"] < it["ended"] and may_hand_on(other)]
             # An answer with several attempts or choices may be tainted for other caches than those that it handed on.
             if sources and all(other["last"] == "tainted" and other["route"] == it["route"] and h.catalogue[other["entry"]]["body"]["n"] == 1 for other in sources):
                 yield it["last"] != "tainted" and f"{h.tell(it)} took over from {[other['id'] for other in sources]}"
 
 
 @check("T5")
-def a_users_oldest_parked_attempt_gives_way_to_its_own_later_ones(h):
-    return (it["first"] and f"{it}" for it in h.hoards if it["last"])
+def one_users_many_conversations_push_out_nobody_elses(h):
+    """Unless the other's gateway, auditors or route failed meanwhile, or that route had a cheater or a verdict."""
+    for it in h.hoards:
+        if it["last"] and "route" in it and h.is_calm(it["began"] - 5, it["ended"], [GATEWAYS[1], *(it["route"] if any(it["route"]) else AUDITORS)]):
+            if not set(it["route"]) & {*h.cheats_from, *h.stopped}:
+                yield not it["first"] and f"{it}"
 
 
 @check("T6")
 def another_cache_key_reuses_nothing(h):
     return (it["other"] and f"{it}" for it in h.keyed if it["same"] or it["other"])
+
+
+@check("T7")
+def an_answer_on_the_operators_prefix_has_the_same_bits(h):
+    return (it["wrong"] and h.tell(it) for it in h.finished if is_honest_and_exact(it) and it["cached"] and h.operators_rows(it))
+
+
+@check("A27")
+def a_displaced_answer_that_volunteers_finished_has_the_same_bits(h):
+    """With several choices, some may have been displaced and others not."""
+    return (it["wrong"] and h.tell(it) for it in h.finished if is_honest_and_exact(it) and it["about"].get("served_by") and it["named"] and len(it["choices"]) == 1)
 
 
 def repeats(tokens):
@@ -284,9 +299,13 @@ def one_that_hangs_up_on_what_it_altered_is_flagged(h):
 
 
 def withholders(h):
-    """Partners who both withhold, were seen in quarantine well before the end, and were never flagged."""
+    """Partners who both withhold, were seen in quarantine well before the end, and were never flagged.
+
+    While an auditor is cut off from a pair, honest ones are held too, until their tensor turns up. A real term outlasts that.
+    """
+    def is_cut_off(name, at): return any(not it["apart"] or name in it["apart"] for it in h.hurt(AUDITORS, at - 5, at, ("cut",)))
     pair = {it["volunteer"] for it in h.cheaters if "partner" in it and "withhold" in it.get("evade", [])} - set(h.flagged)
-    return {name for name in pair if any(name in it["held"] and h.cheats_from[name] < it["began"] < h.closing - 60 for it in h.cases)}
+    return {name for name in pair if any(name in it["held"] and h.cheats_from[name] < it["began"] < h.closing - 60 and not is_cut_off(name, it["began"]) for it in h.cases)}
 
 
 @check("C5")

@@ -51,6 +51,10 @@ def further_plants(h, pick, honest, late, say, alter):
         entry = next(at for at, other in enumerate(h.catalogue) if other["next"] == it["entry"])
         r["requests"].append(it | dict(id=len(r["requests"]), entry=entry, began=it["began"] - 1e-5, choices={}, gateway=next(name for name in GATEWAYS if name != it["gateway"])))
         alter(first(it))
+    def resume(r):
+        it = pick(r, lambda it: it["exact"] and honest(it) and len(it["choices"]) == 1)
+        it["about"]["served_by"] = "gateway"
+        alter(first(it))
     def guess(r):
         r["more"] = ["guesses"]
         first(pick(r, lambda it: it["exact"] and honest(it) and it["gateway"] == GATEWAYS[1]))["tokens"] = [7] * 20
@@ -92,9 +96,11 @@ def further_plants(h, pick, honest, late, say, alter):
         f.a_user_has_20_checks_at_each_gateway: lambda r: one(r, "quotas").update(code=429, is_spent=True),
         f.honest_coarse_answers_pass_their_checks: lambda r: pick(r, lambda it: it["check"] and honest(it) and not it["about"].get("exact") and it["integrity"] == "checked")["about"].update(integrity="tainted"),
         f.a_later_turn_that_meets_a_fault_costs_only_a_replay: move,
+        f.an_answer_on_the_operators_prefix_has_the_same_bits: lambda r: alter(first(pick(r, lambda it: it["exact"] and honest(it) and it["cached"] and h.operators_rows(it)))),
+        f.a_displaced_answer_that_volunteers_finished_has_the_same_bits: resume,
         f.a_taint_reaches_the_later_turns_on_its_caches: take_over,
         f.an_exact_answer_that_repeats_itself_has_the_same_bits_with_guesses: guess,
-        f.a_users_oldest_parked_attempt_gives_way_to_its_own_later_ones: lambda r: one(r, "hoards", lambda it: it["last"]).update(first=33),
+        f.one_users_many_conversations_push_out_nobody_elses: lambda r: [it.update(first=0) for it in r["hoards"]],
         f.a_new_issuer_voids_tokens_and_unused_invitations_and_puts_nobody_out: lambda r: one(r, "issuers").update(after=[]),
         f.with_three_disks_lost_a_read_is_refused_or_lacks_nothing: lambda r: one(r, "ruins").update(code=200, chain=[]),
         f.readyz_says_whether_a_node_can_do_its_job: lambda r: next(reversed(r["readiness"])).update(code=503),

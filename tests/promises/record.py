@@ -26,6 +26,9 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     hostile  one hostile volunteer after another, with the tricks of `hearthmesh-lab hostile-volunteer`
     guesses  the second gateway sends guesses on every route
     canaries the first gateway displaces a fifth of its answers
+    exact    every volunteer is in class `exact`, as in a new pool
+    prefixes most prompts begin with a prefix that the operator or their token declares, and one cheater spoils it
+    roaming  each later turn goes to either gateway
     threads  the second gateway has three threads for requests
 `--cheaters hiding` has withholding and splitting pairs, and some that sway words, hang up or frame. With `--cheaters none` all are honest.
 With `--rarer 20` cheaters alter a twentieth as much, so that taints stand for longer with no verdict behind them.

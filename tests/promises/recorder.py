@@ -12,7 +12,7 @@ from mishaps import KEYS as MISHAP_KEYS, Mishaps
 from oddities import Oddities
 from rig import GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run
 from rows import Rows
-from workload import CASTS, ask_quiet_pool, blank, chat_prompts, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
+from workload import CASTS, SHARED_PREFIX, ask_quiet_pool, blank, chat_prompts, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
 
 LOST = (aiohttp.ClientError, OSError)
 # A process that only sleeps. When it is late, the machine has stalled, and not just the clients.
@@ -73,6 +73,7 @@ class Recorder:
         while entry is not None:
             request = await self.ask(entry, user, **wishes)
             entry = self.catalogue[entry]["next"] if request["end"] == "answer" and not self.is_over else None
+            wishes = wishes | {"gateway": self.rng.choice(GATEWAYS)} if "roaming" in self.more else wishes
 
     async def ask(self, entry, user, gateway, stream, exact, check, cancel_after, cancel_s, plain, unsaid):
         """With `unsaid`, a check does not say whether it is to be `exact`."""
@@ -520,6 +521,7 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
     """Plays one run, and gives its record. The seed decides requests, cheaters and faults; the pool's secrets are its own."""
     per_stage, scale, count = (6, 1, 250) if model in ("tiny", "stand-in") else (4, .25, 40)
     classes = {"tiny": "q8 = 3, fp32 = 1, exact = 1", "stand-in": "bf16 = 2, fp16 = 2, fp32 = 1, exact = 1"}.get(model, "q8 = 2, exact = 1")
+    classes = "exact = 1" if "exact" in more else classes
     rngs = [random.Random(f"{seed} {use}") for use in ("requests", "cheaters", "faults", "traffic", "readers")]
     faults = [it | {key: it[key] / pace for key in ("at_s", "for_s")} for it in draw_faults(rngs[2], duration * pace or math.inf, per_stage, decks)]
     duration = duration or max(it["at_s"] + it["for_s"] for it in faults) + 8
@@ -529,16 +531,23 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
         for it in cheaters:
             it |= {"class": "bf16"} if "class" in it else {"attack": "replay", "evade": []} if it["attack"] == "skip-layer" else {}
             it |= {"attack": "steer"} if it["attack"] == "choose-words" else {"evade": []} if "hang-up" in it.get("evade", []) else {}
+    if "exact" in more:
+        cheaters = [{key: it[key] for key in it.keys() - {"class"}} | {"evade": [how for how in it.get("evade", []) if how != "behave-when-exact"]} for it in cheaters]
+    if "prefixes" in more and cheaters:
+        cheaters[-1] = dict(attack="spoil-prefix", share=.3 / rarer, volunteer=cheaters[-1]["volunteer"], from_s=round(duration / 3))
     calm = f'seed = {seed}\npool = {{ {model_key(model)}stages = {STAGES}, pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = {{ exact = 1 }} }}'
     with Rig(calm) as quiet:
         rows = Rows(quiet, seed, count) if model == "stand-in" else None
-        catalogue = rows.catalogue if rows else asyncio.run(ask_quiet_pool(quiet, rngs[0], count, scale))
+        catalogue = rows.catalogue if rows else asyncio.run(ask_quiet_pool(quiet, rngs[0], count, scale, "prefixes" in more))
         with Rig(scenario(seed, model, per_stage, cheaters, classes)) as rig:
             zero = time.monotonic()
             shutil.copy(rig.cluster["pool"], rig.folder / "first-edition.toml")
             rig.nodes[GATEWAYS[0]]["command"] += ["--canary-share", "0.2"] * ("canaries" in more)
             rig.nodes[GATEWAYS[1]]["command"] += ["--guess-above-ms", "0"] * ("guesses" in more)
             rig.nodes[GATEWAYS[1]]["command"] += ["--threads", "3"] * ("threads" in more)
+            (rig.folder / "prefix.txt").write_text(SHARED_PREFIX)
+            for gateway in GATEWAYS:
+                rig.nodes[gateway]["command"] += ["--shared-prefix", str(rig.folder / "prefix.txt")] * ("prefixes" in more)
             rig.wire()
             rig.spawn([sys.executable, "-c", SLEEPER], "stalls")
             busy = [cpu_times()]
@@ -552,6 +561,9 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
                 shutil.copytree(rig.folder, logs, dirs_exist_ok=True, ignore=shutil.ignore_patterns("data", "model", "evidence", "taps", "backup-*", "guests"))
         if not rows:
             made |= chat_prompts(quiet, made)
+            if "prefixes" in more:
+                take(seen := blank(), quiet.call("POST", "/v1/completions", json={"model": "hearthmesh", "prompt": SHARED_PREFIX, "max_tokens": 1, "return_token_ids": True}).json())
+                made["shared_prefix"] = seen["prompt_ids"]
             asyncio.run(score_coarse(quiet, made, 20 + duration / 10))
     return made
 

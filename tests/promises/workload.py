@@ -22,6 +22,9 @@ HARD = [({"enum": [1234567890123456789, 1234567890123456799]}, ""), ({"type": "n
         ({"type": "object", "patternProperties": {"^[ab]$": {"type": "null"}}, "additionalProperties": False, "minProperties": 2, "maxProperties": 2}, "a")]
 
 
+SHARED_PREFIX = " ".join(WORDS) + "\n"
+
+
 def is_hard(body):
     return body.get("response_format", {}).get("json_schema", {}).get("name") == "hard"
 
@@ -52,6 +55,18 @@ def draw_body(rng, scale):
     return body
 
 
+def with_prefix(body, rng):
+    """Two fifths begin with the operator's prefix, and some with one of two that their token declares."""
+    how, own = rng.choice(["operator", "operator", "key", "mark", None]), " ".join(sorted(WORDS, reverse=rng.random() < .5)) + "\n"
+    if how is None:
+        return body
+    start = SHARED_PREFIX if how == "operator" else own
+    body = body | ({"prompt_cache_key": "shop"} if how == "key" else {})
+    if "prompt" in body:
+        return body | {"prompt": start + body["prompt"]}
+    return body | {"messages": [{"role": "system", "content": start}, *body["messages"]]} | ({"cache_control": {"type": "ephemeral"}} if how == "mark" else {})
+
+
 def path_of(body):
     return "/v2/models/hearthmesh/infer" if "inputs" in body else "/v1/chat/completions" if "messages" in body else "/v1/completions"
 
@@ -80,14 +95,16 @@ def blank():
     return {"ids": [], "about": None, "prompt_ids": None, "cached": None, "choices": {}}
 
 
-async def ask_quiet_pool(quiet, rng, count, scale):
+async def ask_quiet_pool(quiet, rng, count, scale, prefixes=False):
     """Draws the requests, and gets each one's right answer: `exact` and `checked`, from a pool with no cheater and no fault."""
     catalogue, room = [], asyncio.Semaphore(4)
 
     async def conversation(body, turns):
         before = None
         for turn in range(turns):
-            async with room, http.post(quiet.url + path_of(body), json=body | {"hearthmesh": {"exact": True, "check": True}}) as reply:
+            # With a key of its own, the right answer owes nothing to any cache.
+            afresh = {key: it for key, it in body.items() if key != "cache_control"} | {"prompt_cache_key": str(body["seed"])}
+            async with room, http.post(quiet.url + path_of(body), json=afresh | {"hearthmesh": {"exact": True, "check": True}}) as reply:
                 got = await reply.json()
             if reply.status != 200 and is_hard(body):
                 return
@@ -104,6 +121,7 @@ async def ask_quiet_pool(quiet, rng, count, scale):
 
     bodies = [draw_body(rng, scale) for _ in range(count)]
     turns = [rng.choice([1, 1, 3, 5]) if "messages" in it and it["max_tokens"] < 80 * scale and len(str(it)) < 700 else 1 for it in bodies]
+    bodies = [with_prefix(it, rng) for it in bodies] if prefixes else bodies
     async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {quiet.token}"}) as http:
         await asyncio.gather(*map(conversation, bodies, turns))
     return catalogue
@@ -115,7 +133,7 @@ def chat_prompts(quiet, record):
     system = [{"role": "system", "content": "You are a helpful AI assistant named SmolLM, trained by Hugging Face"}] * (record["model"] == "smol")
     tokens, printable = fields["tokenizer.ggml.tokens"].contents(), [*range(33, 127), *range(161, 173), *range(174, 256)]
     byte_of = {chr(it): it for it in printable} | {chr(256 + at): it for at, it in enumerate(sorted(set(range(256)) - set(printable)))}
-    chats = {str(at): "".join(f"<|im_start|>{said['role']}\n{said['content']}<|im_end|>\n" for said in system + body["messages"]) + "<|im_start|>assistant\n"
+    chats = {str(at): "".join(f"<|im_start|>{said['role']}\n{said['content']}<|im_end|>\n" for said in system * (body["messages"][0]["role"] != "system") + body["messages"]) + "<|im_start|>assistant\n"
              for at, it in enumerate(record["catalogue"]) if "messages" in (body := it["body"]) and "tools" not in body}
     used = {token for it in record["requests"] for token in it["prompt_ids"] or []}
     return dict(chats=chats, spellings={str(it): bytes(map(byte_of.get, tokens[it])).hex() for it in used})
