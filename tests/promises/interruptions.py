@@ -2,6 +2,7 @@
 
     interruptions.py nodes SEED    half of all answers are displaced, while auditors, gateways and volunteers fail
     interruptions.py resumed SEED  all are displaced, and one or both auditors are killed every few seconds
+    interruptions.py placed SEED   volunteers of a shared link take over, and are killed or paused so that others move
     interruptions.py model SEED [MODEL WEIGHTS]
                                    just as a volunteer has begun to cheat, the pool changes to that model, and back
 
@@ -13,6 +14,7 @@ import asyncio
 import json
 import os
 import random
+import subprocess
 import sys
 import time
 from collections import Counter
@@ -25,9 +27,12 @@ from rig import AUDITORS, GATEWAYS, Rig, broken, command, eventually, held, isol
 from workload import SHARED_PREFIX, WORDS, blank, path_of, take, with_prefix
 
 Json = dict[str, Any]
-LONG_SCHEMA = {"type": "array", "minItems": 25, "maxItems": 40, "items": {"enum": ["Oslo", "Lima", "Pune", "東京"]}}
+LONG_SCHEMA = {"type": "array", "minItems": 25, "maxItems": 100, "items": {"enum": ["Oslo", "Lima", "Pune", "東京"]}}
 KINDS: list[Json] = [
-    {"response_format": {"type": "json_schema", "json_schema": {"name": "towns", "schema": LONG_SCHEMA}}},
+    {
+        "response_format": {"type": "json_schema", "json_schema": {"name": "towns", "schema": LONG_SCHEMA}},
+        "logit_bias": {str(ord(",")): 8},
+    },
     {"stop": ["abbab a", "bb  ab"], "logit_bias": {str(ord(it)): 30 for it in "ab "}},
     {"frequency_penalty": 0.7, "presence_penalty": 0.5, "ignore_eos": True},
     {"ignore_eos": True},
@@ -54,14 +59,15 @@ def right_answer(quiet: Rig, body: Json) -> Json:
     return seen["choices"]
 
 
-def draw_conversations(quiet: Rig, rng: random.Random) -> list[list[Json]]:
+def draw_conversations(quiet: Rig, rng: random.Random, is_long: bool) -> list[list[Json]]:
+    """An auditor writes ahead of its user, so only a long answer is likely to be in its hands when it dies."""
     conversations: list[list[Json]] = []
     for kind in KINDS * 5:
         body = kind | {"messages": [{"role": "user", "content": " ".join(rng.choices(WORDS, k=9))}], "logprobs": True}
         body |= {"max_tokens": 200, "n": rng.choice([1, 1, 3]), "seed": rng.randrange(9999), "return_token_ids": True}
-        body = with_prefix(body, rng)
+        body = with_prefix(body, rng) | ({"max_tokens": 800, "n": 1} if is_long else {})
         conversations.append([])
-        for _ in range(3):
+        for _ in range(2 if is_long else 3):
             right = right_answer(quiet, body)
             conversations[-1].append({"body": body, "rights": [right]})
             said = [{"role": "assistant", "content": right["0"]["text"]}, {"role": "user", "content": "And then?"}]
@@ -125,6 +131,31 @@ async def kill_auditors(rig: Rig, rng: random.Random) -> None:
         await asyncio.sleep(rng.uniform(4, 8))
 
 
+async def unsettle_placed(rig: Rig, rng: random.Random) -> None:
+    link = run("invite", "--uses", 9, "--pool", rig.cluster["pool"], check=True).stdout.strip()
+
+    def join(at: int) -> subprocess.Popen[bytes]:
+        files = "--data-dir", rig.folder / f"stock{at}", "--key", rig.folder / f"stock{at}.key"
+        return rig.spawn(command("volunteer", "--join", link, *files, *["--stages", 2] * (at == 0)), f"stock{at}")
+
+    async def tell(order: str, machines: list[int]) -> None:
+        for at in machines:
+            await asyncio.to_thread(run, order, "--data-dir", rig.folder / f"stock{at}", check=True, timeout=90)
+
+    machines = {at: join(at) for at in range(4)}
+    await asyncio.sleep(10)
+    await asyncio.to_thread(rig.kill, *rig.role("volunteer"))
+    for is_killed in True, False, True, False:
+        away = [0, rng.randint(1, 3)]
+        for at in away * is_killed:
+            machines[at].kill()
+        await tell("pause", away * (not is_killed))
+        await asyncio.sleep(22)
+        machines |= {at: join(at) for at in away * is_killed}
+        await tell("resume", away * (not is_killed))
+        await asyncio.sleep(10)
+
+
 async def change_model(other: tuple[str, str], rig: Rig, _: random.Random) -> None:
     for model, weights in other, ("tiny", "w8"):
         await asyncio.sleep(25)
@@ -185,12 +216,12 @@ def main(what: str, seed: str, model: str = "tiny", weights: str = "original") -
     rng = random.Random(seed)
     os.environ["HEARTHMESH_CANARY_SHARE"] = "0"
     with Rig(scenario(1)) as quiet:
-        conversations = draw_conversations(quiet, rng)
+        conversations = draw_conversations(quiet, rng, what == "resumed")
     if what == "model":
         with Rig(scenario(1, model=model, weights=weights)) as quiet:
             for turn in (turn for it in conversations for turn in it):
                 turn["rights"].append(right_answer(quiet, turn["body"]))
-    os.environ["HEARTHMESH_CANARY_SHARE"] = {"nodes": "0.5", "resumed": "1", "model": "0.1"}[what]
+    os.environ["HEARTHMESH_CANARY_SHARE"] = {"nodes": "0.5", "resumed": "1", "placed": "0.1", "model": "0.1"}[what]
     with Rig(scenario(2, cheater(0.5, 27 if what == "model" else 90))) as rig:
         (rig.folder / "prefix.txt").write_text(SHARED_PREFIX)
         for name in GATEWAYS:
@@ -203,7 +234,12 @@ def main(what: str, seed: str, model: str = "tiny", weights: str = "original") -
             rig.spawn(command("volunteer", *joining, "--key", rig.folder / f"stock{at}.key"), f"stock{at}")
             if not eventually(lambda at=at: "Joined" in (rig.folder / f"stock{at}.log").read_text()):
                 unproved("a stock volunteer did not join")
-        troubles = {"nodes": fail_nodes, "resumed": kill_auditors, "model": partial(change_model, (model, weights))}
+        troubles = {
+            "nodes": fail_nodes,
+            "resumed": kill_auditors,
+            "placed": unsettle_placed,
+            "model": partial(change_model, (model, weights)),
+        }
         answers = asyncio.run(under_load(rig, conversations, rng, troubles[what]))
         if ended := [name for name in GATEWAYS + AUDITORS if not rig.alive(name)]:
             broken(f"{ended} ended unasked")

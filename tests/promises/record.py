@@ -25,6 +25,7 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     mishaps  weights that are damaged in memory, a second Ctrl-C, daily backups, and requests that cannot be honoured
     hostile  one hostile volunteer after another, with the tricks of `hearthmesh-lab hostile-volunteer`
     guesses  the second gateway sends guesses on every route
+    drafts   with guesses: the pool has its own model as its draft model
     canaries the first gateway displaces a fifth of its answers
     exact    every volunteer is in class `exact`, as in a new pool
     prefixes most prompts begin with a prefix that the operator or their token declares, and one cheater spoils it

@@ -539,7 +539,7 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
     with Rig(calm) as quiet:
         rows = Rows(quiet, seed, count) if model == "stand-in" else None
         catalogue = rows.catalogue if rows else asyncio.run(ask_quiet_pool(quiet, rngs[0], count, scale, "prefixes" in more))
-        with Rig(scenario(seed, model, per_stage, cheaters, classes)) as rig:
+        with Rig(scenario(seed, model, per_stage, cheaters, classes, "drafts" in more)) as rig:
             zero = time.monotonic()
             shutil.copy(rig.cluster["pool"], rig.folder / "first-edition.toml")
             rig.nodes[GATEWAYS[0]]["command"] += ["--canary-share", "0.2"] * ("canaries" in more)

@@ -284,7 +284,8 @@ def model_key(model):
     return "" if model == "stand-in" else f'model = "{model}", '
 
 
-def scenario(seed, model, per_stage, cheaters, classes):
+def scenario(seed, model, per_stage, cheaters, classes, drafts=False):
     pool = f'{model_key(model)}stages = {STAGES}, pipelines = {per_stage - 1}, spares = 1, classes = {{ {classes} }}, link_delay_ms = [1, 4]'
+    pool += f', draft_model = "{model}"' * drafts
     tables = ["[[cheater]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in it.items()) for it in cheaters]
     return f"seed = {seed}\nduration_s = 100000\npool = {{ {pool} }}\n" + "".join(tables)
