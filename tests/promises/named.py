@@ -25,6 +25,8 @@ NAMED = {
     "S7": "a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm a_bad_scenario_exits_with_2_and_names_the_line",
     "S8": "a_promise_that_is_not_put_to_the_test_is_not_reported_as_kept two_seeds_repeat_a_run_whatever_the_stock_has_served_before",
     "S9": "the_demo_shows_its_dashboard_and_the_cheater_caught a_comeback_a_crash_and_a_leftover_audit_are_caught",
+    "A27": "displaced::an_answer_is_the_same_if_its_auditor_fails_in_the_middle",
+    "U8": "change_model::a_running_pool_takes_a_new_model_and_volunteers_fetch_it change_model::a_pool_of_format_1_is_converted_and_loses_nothing",
     "T5": "parked_tensors_are_limited_in_bytes_and_whoever_has_most_gives_way one_user_may_park_as_many_conversations_as_the_volunteers_have_room_for",
     "G2": "a_rewound_session_signs_for_its_rewinds_and_for_the_rows_that_it_forgot guesses::a_volunteer_that_spoils_only_guessed_rows_is_flagged_on_evidence_that_stands_alone",
     "K5": "keys::a_new_issuer_voids_tokens_and_unused_invitations_and_puts_no_volunteer_out",

@@ -69,7 +69,7 @@ def plants(h):
         a_flood_costs_others_no_answer_and_no_audit: lambda r: [beside(r, "flood", None), *(r["requests"][it["id"]].update(end="refused") for it in list(filter(late, h.finished))[-9:])],
         a_starting_gateway_that_reaches_nobody_refuses: strand,
         nobody_breaks_a_schema_or_a_call: lambda r: first(pick(r, called))["calls"][0].__setitem__(1, '{"to": 121}') if h.seed % 2 else first(pick(r, formed)).update(text='{"town": "Rome", "days": []}'),
-        only_a_users_own_earlier_tokens_are_cached: lambda r: pick(r, lambda it: it["cached"]).update(user=-1),
+        only_a_users_own_earlier_tokens_are_cached: lambda r: pick(r, lambda it: (it["cached"] or 0) > h.operators_rows(it)).update(user=-1),
         a_check_is_served_in_exact_unless_it_says_otherwise: lambda r: pick(r, lambda it: not it["about"].get("exact") and not it["unsaid"]).update(unsaid=True),
         a_route_has_a_known_volunteer_for_each_stage_unless_the_gateway_served: lambda r: pick(r, honest)["about"].update(route="", served_by=None),
         an_answer_that_the_gateway_computed_alone_is_right_and_never_tainted: lambda r: pick(r, honest)["about"].update(route="", served_by="gateway", integrity="tainted"),
