@@ -25,8 +25,9 @@ The row `prose` of `scripts/against-llama-cpp`: 192 greedy tokens, prompts inclu
 | no guesses | 4.6 | 1.6 | 3.2 | 18.8 |
 | looked up | 4.8 | 1.7 | 3.7 | 20.7 |
 | drafts, no canaries | 11.8 (9.5 on other prompts) | 5.7 | 4.1 | 9.5 |
+| drafts, default settings | 9.3 (7.1 and 8.0 on others) | 5.0 | 5.6 | 11.5 |
 
-Each is one run, and llama.cpp's own drafting was off. Its runs suffered from the load: with the far smaller 135M it has made 4.7 on these lines, which is the safer figure to double.
+Each is one run, and llama.cpp's own drafting was off. Its runs suffered from the load: with the far smaller 135M it has made 4.7 on these lines, which is the safer figure to double. **With canaries, drafts fall short of twice that.**
 Two answers say little of the auditor, whose time is mostly probes and chance. It computes each run between rewinds as a step of its own, so an audit is no longer one pass over the weights.
 
 **The floor came next.** With canaries, the first runs made only 5.6 and 7.1: the [floor](the-floor.md) allowed a token every 140 ms. So a session that keeps up with its floor sends no guesses.
@@ -39,6 +40,7 @@ the rewinds, and the gaps by a step's size. In `scenarios/canaries/drafts-coarse
 
 There the draft model is the reference itself. A displaced answer is the reference's, and a user's drifts with its volunteers, so only users' drafts can be wrong. Any draft model that is nearer to the reference
 has some of that. So only routes in `exact` get drafts, where both answers have the same bits.
+In `drafts.toml` one volunteer then had 0.502 (0.479 to 0.525), and the first stage 0.514 (0.491 to 0.537). With 1,058 canaries scored, that is too short to show 0.52. Its drafts were not counted.
 
 ## Smaller choices
 
