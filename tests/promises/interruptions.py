@@ -234,7 +234,7 @@ def main(what: str, seed: str, model: str = "tiny", weights: str = "original") -
             rig.spawn(command("volunteer", *joining, "--key", rig.folder / f"stock{at}.key"), f"stock{at}")
             if not eventually(lambda at=at: "Joined" in (rig.folder / f"stock{at}.log").read_text()):
                 unproved("a stock volunteer did not join")
-        troubles = {
+        troubles: dict[str, Callable[..., Awaitable[None]]] = {
             "nodes": fail_nodes,
             "resumed": kill_auditors,
             "placed": unsettle_placed,
