@@ -41,8 +41,26 @@ stop in mid-step, and still get tokens and one chunk in turn. This was not timed
 
 ## What the floor costs
 
-[The table](../docs/rivals.md#against-llamacpp) has the pool with and without canaries. Without them it met each goal on VNNI, or came within 3%. With them a long prompt waits 5 to 9 times as long.
-Two causes were found by reading, and not tested. The auditor's probes share cores with the volunteers, so a prompt raises its own floor, and the margins remember that for a minute or more. And a row's cost is timed on only 48 rows.
+[The table](../docs/rivals.md#against-llamacpp) has the pool with and without canaries. With them a long prompt at first waited 5 to 9 times as long.
+Two causes were found by reading. The auditor's probes share cores with the volunteers, so a prompt raises its own floor, and the margins remembered that for a minute or more. And a row's cost is timed on only 48 rows.
+
+The floor [was then lowered](auditors-compute-displaced-answers.md), and the table has the runs since. These are the runs that it had before:
+
+| | pool | one llama-server | ratio before | ratio since |
+| --- | --- | --- | --- | --- |
+| 135M, one stream, tokens/s | 70, 65 | 163, 146 | 0.44 | 0.53 |
+| 32 users, tokens/s | 580, 646 | 319, 343 | 1.85 | 1.89 |
+| a later turn, s | 0.20, 0.14 | 0.13, 0.13 | 1.3 | 0.86 |
+| after 2,000, s | 5.3, 2.9 | 2.9, 3.3 | 1.35 | 0.84 |
+| 1.7B, one stream | 13 | 23 | 0.59 | 0.56 |
+| 32 users | 102 | 51 | 2.0 | 2.0 |
+| a later turn | 0.77 | 0.67 | 1.1 | 0.63 |
+| after 2,000 | 18.5 | 22 | 0.83 | 0.50 |
+
+First tokens gained most, and 32 users nothing. A long prompt still waits nearly four times as long as without canaries, and one stream of the 1.7B has not moved.
+
+The gain may not be the floor's alone. The later runs had other prompts (`--seed 1`), waited 2 s for quiet between requests and not 0.5 s, and left a pool idle for 20 s after its start, which the script does not do by itself.
+The load was 43 to 100 on 32 cores. Test suites ran on the measured cores during the first run of the 135M's pool, its worst, and during most of the only run of the 1.7B's, but seldom during llama-server's.
 
 ## Checksums
 
