@@ -82,6 +82,11 @@ impl Spans {
     }
 }
 
+/// From when until when some stage had no auditor.
+pub fn without_auditor(scenario: &Scenario, record: &Record) -> Vec<(f64, f64)> {
+    FaultsByNode::new(&scenario.pool, record).no_auditor().0
+}
+
 impl Health {
     pub fn new(scenario: &Scenario, record: &Record) -> Self {
         let by_node = FaultsByNode::new(&scenario.pool, record);

@@ -15,6 +15,7 @@ mod service;
 mod tests;
 mod warnings;
 
+pub use self::health::without_auditor;
 use self::{health::Health, history::History};
 use crate::{
     record::Record,

@@ -27,7 +27,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Outcome> {
     let scenario = Scenario::load(&args.scenario)?;
     let secrecy = match &args.taps {
-        Some(dir) => assess(dir, &scenario)
+        Some(dir) => assess(dir, &scenario, &[])
             .with_context(|| format!("cannot read the taps in {}", dir.display()))?,
         None => rehearse(&scenario, args.leak),
     };

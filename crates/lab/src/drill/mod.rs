@@ -75,7 +75,10 @@ pub async fn run(cluster: &Cluster, stop: impl Future) -> Result<(Report, Record
     report.figures.extend(figures.into_iter().filter_map(|(name, it)| Some((name.into(), *it?))));
     if site.tapped {
         let _progress = Progress::new("Training the red team", 1);
-        let secrecy = redteam::assess(&site.tap_dir(), scenario)?;
+        // A language pool then sends no canaries, and promise 5 leaves those requests out.
+        let left_out =
+            scenario.pool.model.as_ref().map(|_| checks::without_auditor(scenario, &record));
+        let secrecy = redteam::assess(&site.tap_dir(), scenario, &left_out.unwrap_or_default())?;
         secrecy.enter(&mut report)?;
         secrecy.best_deciding().inspect(|_| say(secrecy.to_string()));
     }

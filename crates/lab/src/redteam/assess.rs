@@ -2,7 +2,7 @@
 //!
 //! Invariant: each attempt is one example, from a hop that is picked without regard to its label.
 
-use std::{fmt, hash::BuildHasher, path::Path};
+use std::{fmt, hash::BuildHasher, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -81,12 +81,16 @@ pub struct Secrecy {
     pub scores: Vec<Score>,
 }
 
-/// Assesses the taps and the truth that a drill of `scenario` left in `dir`.
-pub fn assess(dir: &Path, scenario: &Scenario) -> Result<Secrecy> {
+/// Assesses the taps and the truth that a drill of `scenario` left in `dir`. Attempts that began in the seconds
+/// that are `left_out` are no examples.
+pub fn assess(dir: &Path, scenario: &Scenario, left_out: &[(f64, f64)]) -> Result<Secrecy> {
     let clock = Clock::read(&dir.with_file_name("started")).context("the drill never began")?;
     let (hops, mut truth) = (tap::read(dir)?, Truth::open(dir)?);
     let split = Split::of(scenario, 1e3 * clock.zero_unix_s);
-    let run = Run { scenario, hops: &hops, sent: truth.sent()?, split };
+    let date_ms = |at_s: f64| 1e3 * (clock.zero_unix_s + at_s);
+    let left_out_ms =
+        left_out.iter().map(|(from, until)| date_ms(*from)..date_ms(*until)).collect();
+    let run = Run { scenario, hops: &hops, sent: truth.sent()?, split, left_out_ms };
     Ok(run.assess(&[View::Alone, View::Tenth, View::FirstStage], &Clues::ALL))
 }
 
@@ -98,6 +102,8 @@ pub(super) struct Run<'a> {
     pub sent: &'a Sent,
     /// None if holding out later times is enough for the data to be fresh.
     pub split: Option<Split>,
+    /// By the dates on tickets.
+    pub left_out_ms: Vec<Range<f64>>,
 }
 
 impl Run<'_> {
@@ -151,6 +157,8 @@ impl Run<'_> {
 
         let (mut by_time, is_canary) =
             (one_hop_of_each_attempt(hops), &|it: &_| self.is_canary(it));
+        by_time
+            .retain(|hop| !self.left_out_ms.iter().any(|it| it.contains(&(hop.issued_ms as f64))));
         let canaries = by_time.iter().filter(|hop| is_canary(hop)).count();
         let share = (REAL_FOR_EACH_CANARY * canaries) as f64 / by_time.len() as f64;
         // Not by the hash that picks an attempt's hop, or some stages would be favoured.

@@ -65,7 +65,13 @@ pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
     hops.sort_by_key(|hop| hop.at_us);
     let mut sent = Sent::default();
     live.iter().for_each(|arrival| *sent.entry(arrival.input.seed).or_default() += 1);
-    let run = Run { scenario, hops: &hops, sent: &sent, split: Split::of(scenario, 0.0) };
+    let run = Run {
+        scenario,
+        hops: &hops,
+        sent: &sent,
+        split: Split::of(scenario, 0.0),
+        left_out_ms: Vec::new(),
+    };
     let clues = if inputs.is_some() { &Clues::ALL } else { &Clues::ALL[..2] };
     run.assess(&[View::Alone, View::FirstStage], clues)
 }
