@@ -39,10 +39,11 @@ Each answer was then asked for again under a new cache key, at a gateway with no
 | meanwhile | canaries' share | errors | compared | different |
 | --- | --- | --- | --- | --- |
 | the only auditor is killed 6 s after each start | 0.4 | 1 | 873 | 0 |
-| the same after 2.5 s, with long answers, of which volunteers finished 11 for it | 1 | 6 | 200 | 0 |
+| the same, once parked turns were made to hide such a failure | 0.4 | 1 | 1,631 | 0 |
+| it is killed after 2.5 s, with long answers, of which volunteers finished 11 for it | 1 | 6 | 200 | 0 |
 | the model is changed to its original weights and back | 0.4 | 24 | 590, those in W8 | 0 |
 
-No run had a case, a verdict or a tainted answer. When the second was repeated, its errors were numbers too large for JSON, which a plain run gave too. Those of the third came of the restarts.
+No run had a case, a verdict or a tainted answer. When the third was repeated, its errors were numbers too large for JSON, which a plain run gave too. Those of the last came of the restarts.
 
 Links, placement and `--stages` were only read. Kernels, conversion, the pacer and drafts were not checked.
 
@@ -71,7 +72,8 @@ Links, placement and `--stages` were only read. Kernels, conversion, the pacer a
 | `drafts.toml`, from `q8` to `exact` | No: it had found a leak, which was fixed in the gateway. | Yes, since `drafts-coarse.toml` keeps that pool. |
 | The record's checks of caches: T2, T3 and T5 | Yes: turns move, the operator's prefix is shared, and a user may park more than 32. | Yes. T2 now keeps cache keys apart too, and T5 asks that a bystander loses nothing. |
 | Its excuses for a stolen key, and for a pair that was held only while an auditor was cut off | Yes: the documents grant the first, and the second is no withholding. | Yes, outside those two cases. |
-| The red team | No. | Stricter: it sees guesses and rewinds. |
+| The red team's clues | No. | Stricter: it sees guesses and rewinds. |
+| Its AUC, less attempts that began while a stage had no auditor | Yes: promise 5 leaves those out. | Yes. The times come from the drill's own faults, with no grace after them, and hold for canaries and real attempts alike. Histories and the test of replays keep every hop, and the stand-in has no such excuse. |
 | Refusals of YaRN and of experts | Yes: both are served. | Yes, with other unsupported values. |
 | The guide's commands in `test_operating`, the demo's fallback, the OpenAPI tests | Yes. | Yes, or stricter. |
 | New names, fields and shapes in the tests of `exact`, `batching`, `model`, `node`, `transport`, `lab` and `fuzz`, and file names in Python | They would not run. | Yes. The pinned bits of the definition are unchanged. |
