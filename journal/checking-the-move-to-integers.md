@@ -74,6 +74,7 @@ Links, placement and `--stages` were only read. Kernels, conversion, the pacer a
 | Its excuses for a stolen key, and for a pair that was held only while an auditor was cut off | Yes: the documents grant the first, and the second is no withholding. | Yes, outside those two cases. |
 | The red team's clues | No. | Stricter: it sees guesses and rewinds. |
 | Its AUC, less attempts that began while a stage had no auditor | Yes: promise 5 leaves those out. | Yes. The times come from the drill's own faults, with no grace after them, and hold for canaries and real attempts alike. Histories and the test of replays keep every hop, and the stand-in has no such excuse. |
+| The drill's count, which takes a cheater's last 1.5 s before its verdict for a possible quarantine | Yes: a short quarantine fell between two looks, so held attempts passed for given up. | Yes. More bad hops count, and nothing changes for a cheater that is never flagged. |
 | Refusals of YaRN and of experts | Yes: both are served. | Yes, with other unsupported values. |
 | The guide's commands in `test_operating`, the demo's fallback, the OpenAPI tests | Yes. | Yes, or stricter. |
 | New names, fields and shapes in the tests of `exact`, `batching`, `model`, `node`, `transport`, `lab` and `fuzz`, and file names in Python | They would not run. | Yes. The pinned bits of the definition are unchanged. |
