@@ -39,7 +39,7 @@ impl<'a> Requests<'a> {
         let Some(senders) = self.senders.get(&hop.input) else { return false };
         // The pool keeps these from users, and has to convict on them all the same.
         let may_be_held_back = plan.attack == Attack::NonFinite
-            || self.history.is_quarantined(plan.volunteer, hop.at_s);
+            || self.history.may_be_quarantined(plan.volunteer, hop.at_s);
         let theirs = senders.iter().flat_map(|user| &self.by_user[user]);
         let mut awaited = theirs.filter(|exchange| self.awaited(exchange, hop));
         !awaited.any(|exchange| may_be_held_back || self.may_have_used(exchange, plan, hop))

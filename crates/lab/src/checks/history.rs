@@ -42,6 +42,13 @@ impl<'a> History<'a> {
         self.quarantines.get(&name).is_some_and(|(spans, _)| spans.touch(at_s, at_s))
     }
 
+    /// The same, or its verdict came so soon after that no look at the watch list need have fallen between.
+    pub fn may_be_quarantined(&self, name: Name, at_s: f64) -> bool {
+        let is_just_before =
+            |flagged_s: &f64| (flagged_s - LISTED_FOR_S..=*flagged_s).contains(&at_s);
+        self.is_quarantined(name, at_s) || self.flagged.get(&name).is_some_and(is_just_before)
+    }
+
     /// Each who served, with the times at which its answers ended.
     pub fn volunteers(&self) -> impl Iterator<Item = (Name, &[f64])> {
         self.served.iter().map(|(name, times)| (*name, times.as_slice()))
