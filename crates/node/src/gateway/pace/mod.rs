@@ -38,7 +38,7 @@ const SLACK_MAX: f64 = 16.0;
 const USUAL_PROBES: f64 = 16.0;
 /// For threads to wake, and for a made-up prompt to be written first. It grows with the highest allowance,
 /// of which so much is kept at each probe. The clock does not, or it would let fewer sessions through.
-const MARGIN_S: f64 = 0.005;
+const MARGIN_S: f64 = 0.0125;
 const PEAK_KEPT: f64 = 0.95;
 /// A made-up prompt of at most so many rows may have to be listed on disk, which is allowed this long. Every
 /// session of that size leaves so late, or a canary would leave later.
