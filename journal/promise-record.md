@@ -420,3 +420,54 @@ None showed a wrong answer from an honest route, a flag on anybody honest, a los
 
 **Not recorded:** an overload such as that of seed 4511, which so stays open; SmolLM2; pools in integers or on a GPU; a power cut of a trusted node that drops unsynced writes; `campaign.py`, `labels.py`, and the tests in `named.py`.
 No run put A5, A20 or G1 to the test.
+
+## Pools in integers, with prefixes, moving turns and drafts
+
+These runs were made independently, each on a new seed and on about four cores. The whole machine had a load of 30 to 120 on 32 cores. The list's tables have the commands; the first two commits there are inferred from when the programs were built.
+None showed a wrong answer from an honest route, a wrong answer called `checked`, a flag on anybody honest, a lost verdict, a taint that was taken back, or a label without a majority.
+
+| seed | pool | its cores idle | what broke when it was first judged |
+| --- | --- | --- | --- |
+| 4701 | mixed | 17% | T5, an outdated check |
+| 4702 | `exact` | 2% | the same, and T2, a mistake of the checker |
+| 4703 | mixed, hiding cheaters | 18% | C5, a mistake of the checker |
+| 4704 | stand-in | 10% | nothing |
+| 4705 | `exact`, nobody cheats | 35% | nothing |
+| 4706 | `exact`, hiding cheaters | 0% | **4** |
+| 4707 | `exact`, drafts | 16% | **2** |
+| 4708 | `exact`, SmolLM2 135M | 35% | nothing |
+| 4709 | mixed, hiding cheaters, drafts | 30% | nothing |
+| 4710 | `exact`, hiding cheaters | 11% | nothing |
+| 4741, after the fixes | `exact`, drafts | 17% | nothing |
+| 4742, after the fixes | mixed, hiding cheaters | 31% | **3** |
+| 4745, the last code | `exact` | 51% | nothing |
+
+The recorder's answers are short, and auditors write ahead, so only one run caught any that volunteers had to finish. `interruptions.py` was written for that, and for changes of model and of stage.
+
+| run | whole answers | result |
+| --- | --- | --- |
+| `nodes 4711` | 305 | Held. It first seemed to show 64 resumed answers, but 62 had several choices, of which only some need be displaced. |
+| `resumed 4712` | 420 | Held, with only 7 resumed, so its answers were made four times as long. |
+| `resumed 4713` | 198 | Held. Of 33 resumed, 4 were wrong, through the cheater, and ended `tainted`. |
+| `model 4721` | | Proved nothing: the tiny model is rightly refused in W4. |
+| `model 4722` | none judged, then 302 | **1**. It held after the fix, with a longer schema. |
+| `model 4723`, to another model in W8 | 152 | Held. |
+| `placed 4731` | 386 | Held. Two machines moved, and 4 requests got a 503 while a stage was empty. |
+| `resumed 4743`, after the fixes | 290 | Held, with 31 resumed. |
+| `model 4744`, after the fixes | 434 | Held. |
+
+1. **A change to an unconverted model ended every gateway that had `--shared-prefix`** (U8). Each started afresh, and refused the option. It is fixed.
+2. **A volunteer with an invitation for another stage exited on a missing file** (V6). Its gateway was catching up, so it fell back on its earlier files, which lacked that stage. It now waits. No later run is known to have met that moment again.
+3. **Open: a term for silence was neither published nor undone** (C5, and by the same cause F12). It began at 93 s, just after an auditor had been cut off, and both gateways were restarted at 99 s. At 245 s the pair was still in quarantine, with no stop.
+   By reading, a waiting recheck lives only in its gateway's memory, as it did before. The pair's past turned `unverified`, so no user was misled, but an honest pair would serve its whole term. The check was left as it is.
+4. **Two prompts of about 2,800 tokens were refused as an overload** (F7), of 818 requests. Their gateway displaced a fifth of its answers, and requests with 16 choices were under way. The pool had no room, but the check does not excuse that.
+
+**Changes to the checker.** The tables judge every record with them.
+
+- `was_stolen` now also asks about the key under which `checked` was first shown. The record that showed the mistake was not judged again.
+- T2 and T3 span gateways, and allow whole pages of the operator's prefix. A first version forgot the template's head before that prefix. T2 is stricter in one way: it keeps cache keys apart.
+- T5 wanted a user's first of 48 prompts to be gone, and that limit was lifted on purpose. It now wants another user's earlier prompt to be kept. So few prompts do not fill the room, so only a Rust test shows who gives way.
+- C5 took any quarantine of a withholding pair for withholding. In seed 4703 an auditor was cut off from them, as from an honest pair beside them, and their term was undone after 5 s. Only a term that outlasts such a cut now counts, which still found 3.
+- `--plant` found all 101 errors that it had a place for in seed 4707, once that for T2 was moved off the operator's prefix.
+
+**Not recorded:** a GPU, mixtures of experts, a measured or slow uplink, a draft model that disagrees, a cheater on a shared link, unconverted pools under faults, a heavy overload, `campaign.py`, `labels.py`, and the tests in `named.py`.
