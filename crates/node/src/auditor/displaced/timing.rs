@@ -41,6 +41,8 @@ pub(in crate::auditor) struct Timing {
     probe_steps: usize,
     speed: Mutex<Speed>,
     is_wanted: AtomicBool,
+    /// Nobody asks in a pool that has no canaries.
+    was_asked: AtomicBool,
     /// Each step of a displaced answer has a share of it, and a probe all of it.
     pub(super) machine: RwLock<()>,
 }
@@ -48,8 +50,8 @@ pub(in crate::auditor) struct Timing {
 impl Timing {
     /// Blocks.
     pub(super) fn measure(stages: Vec<ExactStage>, width: usize) -> Self {
-        let (speed, is_wanted, machine) = Default::default();
-        let mut this = Self { stages, width, probe_steps: 1, speed, is_wanted, machine };
+        let (speed, is_wanted, was_asked, machine) = Default::default();
+        let mut this = Self { stages, width, probe_steps: 1, speed, is_wanted, was_asked, machine };
         let least = |rows| {
             let began = Instant::now();
             let timings =
@@ -79,6 +81,7 @@ impl Timing {
 
     /// What the last probe found. Probes go on while it `is_wanted` now and then.
     pub(super) fn speed(&self, is_wanted: bool) -> Speed {
+        self.was_asked.store(true, Relaxed);
         self.is_wanted.fetch_or(is_wanted, Relaxed);
         *self.speed.lock()
     }
@@ -94,7 +97,8 @@ impl Timing {
                     .max(PROBE_REST_MIN * probe_s),
             );
             let mut found = None;
-            if self.is_wanted.swap(false, Relaxed) || probes < FIRST_PROBES {
+            let is_early = probes < FIRST_PROBES && self.was_asked.load(Relaxed);
+            if self.is_wanted.swap(false, Relaxed) || is_early {
                 let (this, _alone) = (self.clone(), self.machine.write().await);
                 probes += 1;
                 found = spawn_blocking(move || this.probe(probes)).await.ok();
