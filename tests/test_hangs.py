@@ -119,8 +119,9 @@ def test_a_node_serves_and_ends_though_its_log_is_on_a_hung_disk(tmp_path, name)
 def test_a_volunteer_whose_disk_hangs_serves_and_leaves(tmp_path):
     with Pool.up(tmp_path, SMALL) as pool:
         disk, home = Disk(pool), tmp_path / "guest/data"
-        guest = pool.run("guest", *disk.words, BINARY, "volunteer", "--join", pool.url, "--invitation", pool.invite(1), "--data-dir", home)
-        name = guest.says(r"Joined as (s1-\d+)")
+        # The first stage stores no hops.
+        guest = pool.run("guest", *disk.words, BINARY, "volunteer", "--join", pool.url, "--invitation", pool.invite(2), "--data-dir", home)
+        name = guest.says(r"Joined as (s2-\d+)")
         serves = lambda: eventually(lambda: name in complete(pool).get("route", "").split(","), "it gets work", 20)
         serves()
         eventually(lambda: [*home.glob("hops/*.hops"), *home.glob("hops/ram/*.hops")], "it keeps hops")
