@@ -70,6 +70,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [converting-models](converting-models.md) | Smoothing, GPTQ, the square law for rows between stages, and the loss beside llama.cpp's files. |
 | [integer-pools](integer-pools.md) | How pools serve a converted model, what that gains, and what is left to make it the default. |
 | [integers-by-default](integers-by-default.md) | Coarse classes in converted pools, and why one `exact` hop makes a route `exact` in place of dealing seats by class. |
+| [checking-the-move-to-integers](checking-the-move-to-integers.md) | An independent check: one leak, three small gaps, and a ruling on each changed test. |
 | [one-engine](one-engine.md) | Batches stay together along the pipeline, and idle helpers yield. No two flipped bits cancel in a checksum. |
 | [mixtures-of-experts](mixtures-of-experts.md) | Experts, sinks, YaRN and Mistral 3 on every device, held to `transformers`. |
 

@@ -40,6 +40,7 @@ the rewinds, and the gaps by a step's size. In `scenarios/canaries/drafts-coarse
 
 There the draft model is the reference itself. A displaced answer is the reference's, and a user's drifts with its volunteers, so only users' drafts can be wrong. Any draft model that is nearer to the reference
 has some of that. So only routes in `exact` get drafts, where both answers have the same bits.
+The same drill then kept the promise, with 0.493, and 0.500 (0.485 to 0.514) at the first stage.
 In `drafts.toml` one volunteer then had 0.502 (0.479 to 0.525), and the first stage 0.514 (0.491 to 0.537). With 1,058 canaries scored, that is too short to show 0.52. Its first stage saw 60,075 drafts and 5,512 rewinds.
 
 ## Smaller choices
