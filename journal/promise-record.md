@@ -440,7 +440,9 @@ None showed a wrong answer from an honest route, a wrong answer called `checked`
 | 4710 | `exact`, hiding cheaters | 11% | nothing |
 | 4741, after the fixes | `exact`, drafts | 17% | nothing |
 | 4742, after the fixes | mixed, hiding cheaters | 31% | **3** |
-| 4745, the last code | `exact` | 51% | nothing |
+| 4745, after more fixes | `exact` | 51% | nothing |
+
+Seed 4750 then ran on 09bbdd6f for 150 s, in `exact` with prefixes, roaming, canaries and every kind of fault. All 78 checks that it reached held. That run used the same checker, but was not made independently.
 
 The recorder's answers are short, and auditors write ahead, so only one run caught any that volunteers had to finish. `interruptions.py` was written for that, and for changes of model and of stage.
 
