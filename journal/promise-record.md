@@ -473,3 +473,7 @@ The recorder's answers are short, and auditors write ahead, so only one run caug
 - `--plant` found all 101 errors that it had a place for in seed 4707, once that for T2 was moved off the operator's prefix.
 
 **Not recorded:** a GPU, mixtures of experts, a measured or slow uplink, a draft model that disagrees, a cheater on a shared link, unconverted pools under faults, a heavy overload, `campaign.py`, `labels.py`, and the tests in `named.py`.
+
+## Where the older figures of the limits come from
+
+The 21% of honest hops in quarantine in a small pool, and the shares of gentle choosers that were flagged, are of 2d87b90. The mass failure of 4,000 volunteers is of 640df15; two likely causes were mended afterwards, with no new run. There one gateway thread carried about 6,500 tokens a second, before it checked every signature.
