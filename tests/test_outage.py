@@ -175,7 +175,7 @@ def test_hits_outlive_a_stop_of_every_node_if_one_other_disk_is_left(tmp_path, m
         eventually(lambda: not Path(pool.nodes[keeper]["data_dir"], "spool-copies/0").exists(), "the copies are gone")
 
 
-LOGS_HITS = ["env", "HEARTHMESH_LOG=info,hearthmesh_node::gateway::core::auditing=debug"]
+LOGS_HITS = ["env", "HEARTHMESH_LOG=info,hearthmesh_gateway::core::auditing=debug"]
 
 
 def hits_found(pool):

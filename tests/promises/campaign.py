@@ -383,7 +383,7 @@ class Campaign:
 
 def one_pool(seed, rounds, plant):
     isolate()
-    os.environ["HEARTHMESH_LOG"] = "warn,hearthmesh=info,openraft=error,tk_encode=error,hearthmesh_node::gateway::core::auditing=debug"
+    os.environ["HEARTHMESH_LOG"] = "warn,hearthmesh=info,openraft=error,tk_encode=error,hearthmesh_gateway::core::auditing=debug"
     with Rig(scenario(seed, rounds, random.Random(seed))) as rig:
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", rig.folder / "hung_disk.so", Path(__file__).with_name("hung_disk.c"), "-ldl"], check=True)
         for node in rig.nodes.values():

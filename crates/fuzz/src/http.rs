@@ -4,21 +4,19 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use hearthmesh_engine::read_backend_answer;
+use hearthmesh_gateway::{
+    answers::ReceiptKey,
+    api::{Endpoint, inference_request},
+};
+use hearthmesh_host::operator::{Grant, Rights};
 use hearthmesh_ledger::Head;
 use hearthmesh_model::{
     WIDTH_MIN,
     language::tiny,
     text::{Message, Template, Text},
 };
-use hearthmesh_node::{
-    gateway::{
-        answers::ReceiptKey,
-        api::{Endpoint, inference_request},
-    },
-    operator::{Grant, Rights},
-    verifier::{Checkpoint, Listing, Reader},
-};
 use hearthmesh_protocol::{Invitation, Name, Pass, Peer, Pool, PublicKey, SignedPool, digest_of};
+use hearthmesh_verifier::{Checkpoint, Listing, Reader};
 use serde::Deserialize;
 use serde_json::json;
 

@@ -2,19 +2,17 @@
 
 use std::sync::{Arc, LazyLock};
 
+use hearthmesh_gateway::{
+    answers::{Known, NewsPage, Status, Unsure},
+    api::{Briefing, CheckRefusal, List, Question, UsagePage},
+};
+use hearthmesh_host::operator::UserId;
 use hearthmesh_judge::{Evidence, HITS_MIN, Judge, vet};
 use hearthmesh_ledger::wire::{Reply, Request, Stamped};
 use hearthmesh_model::{Class, Element, Embedding, Matrix, Tensor, Tokens};
-use hearthmesh_node::{
-    gateway::{
-        answers::{Known, NewsPage, Status, Unsure},
-        api::{Briefing, CheckRefusal, List, Question, UsagePage},
-    },
-    operator::UserId,
-    verifier::ToPeer,
-};
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::frame::{Deframer, Frame, Kind};
+use hearthmesh_verifier::ToPeer;
 
 use crate::{Decoder, SECRET, WIDTH, http::pool, invitation, key, message, raw, use_tensor};
 

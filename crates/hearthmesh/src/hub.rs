@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use hearthmesh_node::{
+use hearthmesh_host::{
     disk,
     http::{Host, Length, Resource, is_forbidden},
 };

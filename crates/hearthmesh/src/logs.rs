@@ -11,7 +11,7 @@ use crate::output::Output;
 #[group(skip)]
 #[command(next_help_heading = "Logs")]
 pub struct Args {
-    /// What to log: a level, or a list such as `warn,hearthmesh_node=debug`
+    /// What to log: a level, or a list such as `warn,hearthmesh_gateway=debug`
     #[arg(long, global = true, env = "HEARTHMESH_LOG", value_name = "FILTER")]
     // iroh warns of each packet that it drops, and a peer chooses how many those are.
     #[arg(

@@ -3,8 +3,8 @@
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
+use hearthmesh_host::Trusted;
 use hearthmesh_model::{Language, language::Part};
-use hearthmesh_node::Trusted;
 
 use crate::settings::PoolArgs;
 

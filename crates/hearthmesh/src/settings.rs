@@ -9,15 +9,15 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_audit::Form;
-use hearthmesh_model::Model;
-use hearthmesh_node::{
+use hearthmesh_host::{
     Keyring, Revocations, Trusted, disk,
     http::Certificate,
     operator::{CopySecrets, Issuer, PoolDir, Role, has_manifest, read_secrets},
-    volunteer::Home,
 };
+use hearthmesh_model::Model;
 use hearthmesh_protocol::{Identity, Peer, Pool, RoleSecret, SignedPool};
 use hearthmesh_transport::Wire;
+use hearthmesh_volunteer::Home;
 
 /// The pool's public files.
 #[derive(clap::Args)]

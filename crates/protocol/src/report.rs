@@ -187,6 +187,16 @@ impl PassedCheck {
     /// For one answer. Only the present key's counts, so the latest are kept.
     pub const KEPT_MAX: usize = 4;
 
+    /// The key and the signature in `stub`.
+    pub fn seal(&self) -> Option<(crate::PublicKey, crate::Signature)> {
+        crate::decode(&self.stub).ok()
+    }
+
+    /// Whether the ledger is to leave out this check, since a replaced key says nothing more.
+    pub fn is_by_replaced_key(&self, pool: &crate::Pool) -> bool {
+        self.seal().is_some_and(|(key, _)| pool.former_keys.contains(&key))
+    }
+
     /// Those of `more` that `kept` lacks, and would keep.
     pub fn lacking<'a>(kept: &[Self], more: &'a [Self]) -> impl Iterator<Item = &'a Self> {
         let least = kept.iter().min().filter(|_| kept.len() >= Self::KEPT_MAX);

@@ -8,8 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use hearthmesh_host::{disk, http::get};
 use hearthmesh_ledger::{Directory, Head, check_backup};
-use hearthmesh_node::{disk, http::get};
 
 use super::Outcome;
 use crate::settings::OperatorArgs;

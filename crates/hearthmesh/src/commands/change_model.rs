@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Form;
-use hearthmesh_node::draft_model;
+use hearthmesh_host::draft_model;
 
 use super::{Outcome, init, keys};
 
@@ -54,7 +54,7 @@ pub fn run(
     let next = dir.add_model(&pool, &model, max_rows)?.sign(&root)?;
     println!("The model is in {}. Trusted nodes elsewhere need a copy.", folder.display());
     signing.check(&next)?;
-    hearthmesh_node::disk::replace(&signing.pool.pool, &[next.text.as_bytes()])?;
+    hearthmesh_host::disk::replace(&signing.pool.pool, &[next.text.as_bytes()])?;
     if !signing.offline && super::register::is_stopped(&next) {
         println!(
             "No verifier answers. The pool takes the model once it starts from this pool file."

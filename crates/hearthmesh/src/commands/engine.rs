@@ -9,8 +9,8 @@ use hearthmesh_engine::{
     affordable_rows, default_class, test_stage,
 };
 use hearthmesh_model::{Class, Model};
-use hearthmesh_node::volunteer::NICENESS;
 use hearthmesh_protocol::Stage;
+use hearthmesh_volunteer::NICENESS;
 
 use super::device::DeviceArgs;
 

@@ -3,14 +3,14 @@
 use std::{fs, io, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_judge::{BadEvidence, Evidence, Grounds, Summary};
-use hearthmesh_model::language::Manifest;
-use hearthmesh_node::{
+use hearthmesh_host::{
     http::{Resource, get},
     operator::{PoolDir, read_secret},
-    volunteer::{fetch_stage, identity},
 };
+use hearthmesh_judge::{BadEvidence, Evidence, Grounds, Summary};
+use hearthmesh_model::language::Manifest;
 use hearthmesh_protocol::{Invitation, Name, Pass};
+use hearthmesh_volunteer::{fetch_stage, identity};
 use serde::Deserialize;
 use serde_json::Value;
 

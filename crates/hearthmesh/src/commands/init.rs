@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::{Form, Formed};
-use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
-use hearthmesh_node::{
+use hearthmesh_host::{
     draft_model,
     operator::{Addresses, Plan, PoolDir, Role},
 };
+use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
 
 use super::Outcome;
 

@@ -1,7 +1,7 @@
 //! `hearthmesh invite`: leave for one volunteer to join, or for several by one link.
 
 use anyhow::{Result, ensure};
-use hearthmesh_node::operator::Issuer;
+use hearthmesh_host::operator::Issuer;
 use hearthmesh_protocol::{
     Invitation, Name, Serial, Stage, Terms,
     placed::{FLAGS_TO_CLOSE, JoinLink, LinkTerms, PROBATION_HOPS, USES_MAX},

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_node::{
+use hearthmesh_host::{
     disk::{replace, sync_name},
     operator::{CopySecrets, Role, read_secret, write_secret},
 };

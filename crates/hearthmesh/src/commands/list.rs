@@ -1,7 +1,7 @@
 //! `hearthmesh list`: the tokens and invitations that were made on this machine.
 
 use anyhow::Result;
-use hearthmesh_node::{date_ms, operator::Issued};
+use hearthmesh_host::{date_ms, operator::Issued};
 use hearthmesh_protocol::Serial;
 
 use super::{Outcome, register};

@@ -27,7 +27,7 @@ mod volunteer;
 use std::sync::Arc;
 
 use anyhow::Result;
-use hearthmesh_node::gateway::language::{serve_grammars, serve_templates};
+use hearthmesh_gateway::language::{serve_grammars, serve_templates};
 use hearthmesh_transport::Wire;
 use tokio::{
     runtime::Builder,

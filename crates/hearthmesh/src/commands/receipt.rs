@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_node::gateway::signed_receipt::{self, Signer};
+use hearthmesh_gateway::signed_receipt::{self, Signer};
 use hearthmesh_protocol::Pool;
 use serde_json::Value;
 

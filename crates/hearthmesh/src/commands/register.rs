@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use hearthmesh_node::{
+use hearthmesh_host::{
     http::{get, put},
     operator::Issuer,
 };

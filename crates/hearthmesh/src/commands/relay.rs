@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_node::{Keyring, Revocations, operator::read_secret};
+use hearthmesh_host::{Keyring, Revocations, operator::read_secret};
 use hearthmesh_protocol::Identity;
 use hearthmesh_transport::{Config, Endpoint, Listen, RelayServer};
 

@@ -6,7 +6,7 @@
 //! peer that has yet to be told. Two polls do, if the same runs answer both and the ledger saves between.
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_node::operator::Grant;
+use hearthmesh_host::operator::Grant;
 use hearthmesh_protocol::{Invitation, Name, Notice, Pool, Serial};
 
 use super::{Outcome, register};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_node::{
+use hearthmesh_host::{
     disk,
     http::get,
     operator::{PoolDir, Role},

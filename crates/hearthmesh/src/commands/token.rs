@@ -1,7 +1,7 @@
 //! `hearthmesh token`: a bearer token.
 
 use anyhow::{Result, ensure};
-use hearthmesh_node::{
+use hearthmesh_host::{
     date_ms,
     operator::{Grant, Rights},
 };

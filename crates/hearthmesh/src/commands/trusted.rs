@@ -4,8 +4,8 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::Guard;
+use hearthmesh_host::{Trusted, draft_model, http, operator::Role};
 use hearthmesh_model::text::Template;
-use hearthmesh_node::{Trusted, auditor, draft_model, gateway, http, operator::Role, verifier};
 use hearthmesh_protocol::{Stage, StageSet};
 
 use super::{Outcome, device::DeviceArgs, run_node};
@@ -20,7 +20,7 @@ pub struct GatewayArgs {
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     retention_s: u64,
     /// The share of requests whose place a canary takes. With 0, sessions keep no pace
-    #[arg(long, env = "HEARTHMESH_CANARY_SHARE", default_value_t = gateway::CANARY_SHARE)]
+    #[arg(long, env = "HEARTHMESH_CANARY_SHARE", default_value_t = hearthmesh_gateway::CANARY_SHARE)]
     canary_share: f64,
     /// In a burst of prompts send no canary, and audit the request that it would have displaced
     // First tokens then wait for no floor in a burst. Off, since volunteers can tell that a burst has no
@@ -78,8 +78,12 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     let read = |path: &PathBuf| {
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
     };
-    Template::run_all_with(gateway::language::run_template);
-    let bursts = if args.draw_in_bursts { gateway::Bursts::Draw } else { gateway::Bursts::Wait };
+    Template::run_all_with(hearthmesh_gateway::language::run_template);
+    let bursts = if args.draw_in_bursts {
+        hearthmesh_gateway::Bursts::Draw
+    } else {
+        hearthmesh_gateway::Bursts::Wait
+    };
     let corpus = args.canary_corpus.as_ref().map(read).transpose()?;
     let mut shared_prefixes: Vec<_> = args.shared_prefix.iter().map(read).collect::<Result<_>>()?;
     if has_left_integers(&node) && !std::mem::take(&mut shared_prefixes).is_empty() {
@@ -93,7 +97,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     run_with_model(
         args.threads,
         (node.clone(), &args.node),
-        gateway::run(
+        hearthmesh_gateway::run(
             (node, port),
             Duration::from_secs(args.retention_s),
             (args.canary_share, bursts, corpus),
@@ -129,7 +133,7 @@ pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     ensure!(stages.without(all).is_empty(), "the model has {} stages", model.stages());
     let known = stages.iter().try_for_each(|it| node.pool.reference.check(model, it.position()));
     known.context("an auditor needs the file of each of its --stages, and its known answer")?;
-    run_with_model(1, (node.clone(), &args.node), auditor::run(node, stages))
+    run_with_model(1, (node.clone(), &args.node), hearthmesh_auditor::run(node, stages))
 }
 
 /// Whether its pool has changed to a model that was not converted. A node starts afresh on that with its old options,
@@ -154,5 +158,5 @@ fn run_with_model(
 
 /// One thread: the log is applied in order anyway, and handing tasks between threads costs CPU.
 pub fn verifier(args: TrustedArgs) -> Result<Outcome> {
-    run_node(1, verifier::run(args.load(Role::Verifier)?))
+    run_node(1, hearthmesh_verifier::run(args.load(Role::Verifier)?))
 }

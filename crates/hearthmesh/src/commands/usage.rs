@@ -1,11 +1,8 @@
 //! `hearthmesh usage`: what each user has used, over all gateways.
 
 use anyhow::{Context, Result};
-use hearthmesh_node::{
-    date_ms,
-    gateway::api::{UsageReport, UserUsage},
-    http::get,
-};
+use hearthmesh_gateway::api::{UsageReport, UserUsage};
+use hearthmesh_host::{date_ms, http::get};
 use hearthmesh_protocol::Peer;
 
 use super::{Outcome, register::url};

@@ -9,11 +9,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use hearthmesh_node::{
-    disk::replace,
-    http::get,
-    verifier::{Checkpoint, Listing, Reader, Verdict},
-};
+use hearthmesh_host::{disk::replace, http::get};
+use hearthmesh_verifier::{Checkpoint, Listing, Reader, Verdict};
 use serde::de::DeserializeOwned;
 
 use super::Outcome;

@@ -13,18 +13,18 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_engine::{Backend, Checked, Device, References, default_class, open_exact};
-use hearthmesh_model::{Class, Model, Tensor, language::Compute};
-use hearthmesh_node::{
+use hearthmesh_host::{
     disk,
     joining::{Offer, Unplaced, fixed_bytes},
     operator::{read_secret, write_secret},
-    volunteer::{Config, Giving, Home, Placing, RamFolder, Volunteer, identity},
 };
+use hearthmesh_model::{Class, Model, Tensor, language::Compute};
 use hearthmesh_protocol::{
     Address, Identity, Invitation, Pass, Pool, Stage, message::Refusal, placed::JoinLink,
 };
 use hearthmesh_system::{spare_memory_bytes, start_afresh};
 use hearthmesh_transport::{Listen, Scope, local_ip_towards};
+use hearthmesh_volunteer::{Config, Giving, Home, Placing, RamFolder, Volunteer, identity};
 use tokio::{runtime::Builder, sync::watch};
 
 use super::{

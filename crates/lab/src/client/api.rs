@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::future::join_all;
-use hearthmesh_node::operator::{Grant, Rights};
+use hearthmesh_host::operator::{Grant, Rights};
 use hearthmesh_protocol::{Identity, Name, Pool};
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response, body::Incoming, header::AUTHORIZATION, http::request::Builder};

@@ -19,11 +19,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_audit::Form;
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_model::Model;
-use hearthmesh_node::{
+use hearthmesh_host::{
     draft_model,
     operator::{Addresses, Issuer, Plan, PoolDir, Role},
 };
+use hearthmesh_model::Model;
 use hearthmesh_protocol::{
     Identity, Invitation, Name, Peer, Pool, PublicKey, Stage, Terms, digest_of,
 };

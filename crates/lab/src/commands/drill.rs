@@ -9,7 +9,7 @@ use crate::{
     scenario::Scenario,
 };
 use anyhow::{Result, bail};
-use hearthmesh_node::operator::PoolDir;
+use hearthmesh_host::operator::PoolDir;
 
 use super::reports::{conclude, make_folder_for};
 use super::{Outcome, stop_signal};

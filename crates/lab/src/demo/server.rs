@@ -15,7 +15,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use hearthmesh_node::http::Problem;
+use hearthmesh_host::http::Problem;
 use hearthmesh_protocol::Name;
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use serde_json::{Value, json};

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, process::Stdio, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream};
-use hearthmesh_node::operator::PoolDir;
+use hearthmesh_host::operator::PoolDir;
 use tokio::{process::Command, time::sleep};
 
 use super::counters::Counters;

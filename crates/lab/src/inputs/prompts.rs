@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use hearthmesh_engine::PAGE_ROWS;
+use hearthmesh_gateway::language::openings;
 use hearthmesh_model::text::Text;
-use hearthmesh_node::gateway::language::openings;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 

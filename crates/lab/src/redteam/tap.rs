@@ -16,11 +16,11 @@ use std::{
 
 use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_model::{Class, Tensor};
-use hearthmesh_node::volunteer::Arrival;
 use hearthmesh_protocol::{
     Digest, Name, PerStage, RequestId, STEP_ROWS_MAX, encode,
     message::{Job, Resume},
 };
+use hearthmesh_volunteer::Arrival;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};

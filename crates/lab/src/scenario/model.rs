@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::{Form, Formed};
+use hearthmesh_host::draft_model;
 use hearthmesh_model::Model;
-use hearthmesh_node::draft_model;
 
 use super::{ModelSource, Scenario};
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hearthmesh_node::operator::Role;
+use hearthmesh_host::operator::Role;
 use hearthmesh_protocol::Name;
 use serde::{Deserialize, Serialize};
 

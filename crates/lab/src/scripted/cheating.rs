@@ -16,11 +16,11 @@ use std::{
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
 use hearthmesh_model::{Class, Element, Model, Tensor, language::ExactSession};
-use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Digest, Hop, Identity, PublicKey, RequestId, SignedHop, Stage, Ticket, decode, encode,
     message::{Job, Open, Opening, Resume},
 };
+use hearthmesh_volunteer::{Arrival, Conduct};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 

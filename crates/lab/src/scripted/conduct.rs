@@ -7,11 +7,11 @@ use std::{
 };
 
 use hearthmesh_model::Tensor;
-use hearthmesh_node::volunteer::{Arrival, Conduct, Honest};
 use hearthmesh_protocol::{
     Hop, Identity, RequestId, SignedHop,
     message::{Open, Opening, Resume},
 };
+use hearthmesh_volunteer::{Arrival, Conduct, Honest};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 

@@ -7,9 +7,9 @@ use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
 use hearthmesh_engine::{Backend, Checked, Guarded, Options, References};
 use hearthmesh_model::{Class, Model, language::Compute};
-use hearthmesh_node::volunteer::{Config, Volunteer};
 use hearthmesh_protocol::{Identity, Pool, message::Refusal};
 use hearthmesh_transport::Listen;
+use hearthmesh_volunteer::{Config, Volunteer};
 use tokio::{
     signal::unix::{SignalKind, signal},
     task::spawn_blocking,

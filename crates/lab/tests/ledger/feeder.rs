@@ -5,9 +5,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use hearthmesh_host::operator::{Role, read_secret};
 use hearthmesh_lab::cluster::Site;
 use hearthmesh_model::{Class, Matrix, STAGES_DEFAULT, Tensor};
-use hearthmesh_node::operator::{Role, read_secret};
 use hearthmesh_protocol::{
     Address, Attestation, Audit, Batch, BatchId, Cause, Digest, Enrolment, Finding, Findings, Hop,
     Identity, Invitation, Outcome, Peer, PublicKey, Reading, Report, RequestId, RowProof, Stage,

@@ -6,9 +6,9 @@ use std::{
     process::Stdio,
 };
 
+use hearthmesh_host::http::get;
 use hearthmesh_judge::Evidence;
 use hearthmesh_lab::cluster::Condition;
-use hearthmesh_node::http::get;
 use hearthmesh_protocol::{Identity, Marks, Progress, Report, Settled, message::ToVerifier};
 use serde_json::Value;
 use tokio::runtime::Runtime;

@@ -9,11 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hearthmesh_host::http::get;
 use hearthmesh_lab::{
     cluster::{Condition, Process, Site, shipped_program},
     scenario::{Node, Scenario},
 };
-use hearthmesh_node::http::get;
 use serde_json::Value;
 use tempfile::TempDir;
 

@@ -2,9 +2,9 @@
 
 use std::fs;
 
+use hearthmesh_host::operator::PoolDir;
 use hearthmesh_judge::Evidence;
 use hearthmesh_lab::scripted::script::Script;
-use hearthmesh_node::operator::PoolDir;
 use hearthmesh_protocol::{Identity, MacKey, encode};
 
 use super::{hearthmesh, lab, read_json, turn, write_scenario};

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_node::operator::{Grant, PoolDir};
+use hearthmesh_host::operator::{Grant, PoolDir};
 use hearthmesh_protocol::{Address, Identity, Peer, Pool};
 use hearthmesh_transport::{Config, Endpoint, Listen};
 use serde_json::{Value, json};

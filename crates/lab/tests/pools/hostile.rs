@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_fuzz::{DECODERS, mutate};
+use hearthmesh_host::{http, operator::PoolDir};
 use hearthmesh_model::{Class, Matrix, Model, Tensor};
-use hearthmesh_node::{http, operator::PoolDir};
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
 use rand::{Rng, seq::IndexedRandom};

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use hearthmesh_node::{
+use hearthmesh_host::{
     http,
     operator::{PoolDir, Role},
 };

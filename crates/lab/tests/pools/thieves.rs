@@ -11,11 +11,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use hearthmesh_model::{Class, Matrix, Tensor};
-use hearthmesh_node::{
+use hearthmesh_host::{
     date_ms, http,
     operator::{CopySecrets, Grant, PoolDir, Rights, Role, read_secrets},
 };
+use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
 use parking_lot::Mutex;

@@ -1,0 +1,189 @@
+//! How a gateway catches up after a start, and where its answer book's news is copied.
+//!
+//! Invariant: it takes no token and welcomes no volunteer until it has the roster, the flags and the
+//! revocations from a majority of verifiers, or from a peer that is serving. Its own disk is never enough:
+//! a machine that has gone back whole looks just like one that was restarted.
+//!
+//! A peer's word is taken for no flag and no revocation, and for the rest of its roster only until the
+//! ledger is heard. From then on it takes from peers only what the verifiers have signed.
+
+use std::{future::pending, path::PathBuf, sync::Arc, time::Duration};
+
+use axum::{
+    extract::Request,
+    http::{StatusCode, header::AUTHORIZATION},
+    middleware::Next,
+    response::Response,
+};
+use futures::future::join_all;
+use hearthmesh_host::http::Problem;
+use hearthmesh_protocol::{
+    AnswerUpdate, Report, Roster, SignedUpdate, Standing, decode, message::ToKeeper,
+};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::{
+    language::refuse,
+    peers::{BEHIND, Briefing, Peers, Question},
+    state::Shared,
+};
+use crate::{
+    answers::{Key, News, NewsPage, as_updates},
+    date_ms,
+};
+
+/// So long a request waits for a gateway that has just started.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
+/// The ledger's word is better, and mostly comes within this.
+const LEDGER_FIRST: Duration = Duration::from_millis(300);
+const ASK_WAIT: Duration = Duration::from_secs(8);
+/// A look-up may be waiting for an auditor or a verifier.
+const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
+const ASK_EVERY: Duration = Duration::from_millis(500);
+
+/// Refuses whatever depends on the roster while that cannot be believed.
+pub async fn hold_back(api: Shared, request: Request, next: Next) -> Response {
+    let path = request.uri().path();
+    let has_token =
+        [AUTHORIZATION.as_str(), "x-api-key"].iter().any(|it| request.headers().contains_key(*it));
+    let is_held = has_token || path.starts_with("/v1/volunteers");
+    if is_held && !api.core.ledger.is_believed_within(CATCH_UP_WAIT).await {
+        let problem = Problem::unavailable(BEHIND);
+        api.tally.refused(&problem);
+        return refuse(path, problem);
+    }
+    next.run(request).await
+}
+
+impl Peers {
+    /// Catches up, and keeps the copies of the book and of users' usage, for ever.
+    pub async fn keep(self: Arc<Self>, data_dir: PathBuf) {
+        let this = &self;
+        let keepers = (0..self.book.keepers()).map(async |keeper| {
+            let is_ledger = keeper == this.book.gateway;
+            let lone = keeper.checked_sub(this.gateways).map(usize::from);
+            let send = async |news| match lone {
+                Some(at) => {
+                    let call =
+                        ToKeeper::Keep(this.book.for_lone_keeper(&news), this.book.recent_from());
+                    this.core.ask_keeper::<()>(at, call, KEEPER_WAIT).await.is_some()
+                }
+                None if is_ledger => this.tell_ledger(news).await,
+                None => this.ask(keeper, Question::Keep(news)).await == Some(true),
+            };
+            let fetch = async |after| match lone {
+                Some(at) => {
+                    let limit = if after == (0, 0) { KEEPER_WAIT } else { ASK_WAIT };
+                    let page = this.core.ask_keeper(at, ToKeeper::Page(after), limit).await?;
+                    Some(this.book.read_lone_page(page))
+                }
+                None if is_ledger => this.ask_ledger(after).await,
+                None => this.ask(keeper, Question::News(after)).await,
+            };
+            let (book, own) = (&this.book, this.book.gateway);
+            let run = async |it| match lone {
+                Some(at) => this.core.ask_keeper(at, ToKeeper::Run(own, it), KEEPER_WAIT).await,
+                None => this.ask(keeper, Question::Run(own, it)).await,
+            };
+            tokio::join!(book.copy_to(keeper, send), book.recover_from(keeper, fetch, run))
+        });
+        let catch_up = async {
+            let from_ledger = async {
+                self.witness.testified().await;
+                self.core.ledger.heard().await;
+            };
+            let from_peers = async {
+                sleep(LEDGER_FIRST).await;
+                join_all(self.others().map(|peer| self.follow_peer(peer))).await;
+                pending().await
+            };
+            tokio::select! {
+                () = from_ledger => self.core.ledger.believe_roster(),
+                () = from_peers => {}
+            }
+            join_all(self.others().map(|peer| self.follow_updates(peer))).await;
+        };
+        let ask_usage = |peer, after| self.ask(peer, Question::Usage(after));
+        let usage = self.admission.usage.keep(&data_dir, self.others().collect(), ask_usage);
+        tokio::join!(
+            usage,
+            catch_up,
+            join_all(keepers),
+            self.share_bars(),
+            self.witness.keep(&self.core)
+        );
+    }
+
+    /// The other gateways' seats.
+    pub(super) fn others(&self) -> impl Iterator<Item = u16> {
+        (0..self.gateways).filter(|it| *it != self.book.gateway)
+    }
+
+    /// Keeps taking what `peer` knows, for ever. If that one is serving, so can this one.
+    async fn follow_peer(self: &Arc<Self>, peer: u16) {
+        loop {
+            let question = Question::Roster(self.core.roster().version);
+            if let Some(briefing) = self.ask(peer, question).await {
+                self.take_briefing(briefing).await;
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    async fn take_briefing(&self, Briefing { is_serving, mut roster, flags, revoked }: Briefing) {
+        if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
+            tracing::error!(
+                "another gateway tells of flags that no verifier signed; replace its key"
+            );
+        } else if self.take_revocations(revoked, roster.as_mut()).await && is_serving {
+            self.core.adopt(roster);
+            self.core.ledger.believe_roster();
+        }
+    }
+
+    /// In each outage, takes what only `peer` has heard from the ledger, such as that somebody has joined.
+    async fn follow_updates(self: &Arc<Self>, peer: u16) {
+        loop {
+            sleep(ASK_EVERY).await;
+            if self.core.has_lease() {
+                continue;
+            }
+            let updates: Option<Vec<SignedUpdate>> =
+                self.ask(peer, Question::Updates(self.core.roster().version)).await;
+            let Some(updates) = updates.filter(|it| !it.is_empty()) else { continue };
+            let (own, heard_ms) = (self.core.roster(), self.core.ledger.updates.lock().heard_ms);
+            let evidence = self.keyring.pool().evidence;
+            let advanced = spawn_blocking(move || {
+                let mut roster = Roster::clone(&own);
+                updates.into_iter().for_each(|it| it.advance(&mut roster, evidence, heard_ms));
+                Some(roster).filter(|it| it.version > own.version)
+            });
+            if let Ok(Some(roster)) = advanced.await {
+                self.book.add_flags(&roster.flags);
+                self.core.adopt(Some(roster));
+            }
+        }
+    }
+
+    /// Whether the verifiers signed for everybody whom a peer's `roster` calls flagged.
+    fn proves_flags(&self, roster: &Roster) -> bool {
+        let mut flagged = roster.members.values().filter(|it| it.standing == Standing::Flagged);
+        self.heed(&roster.flags)
+            && flagged.all(|it| self.book.flags_of(&[it.holder()]).iter().any(|flag| it.has(flag)))
+    }
+
+    async fn tell_ledger(&self, news: News) -> bool {
+        let report = Report::AnswerUpdates(as_updates(&news), self.book.recent_from());
+        self.core.ledger.submit(report).await.is_ok()
+    }
+
+    async fn ask_ledger(&self, (serial, incarnation): Key) -> Option<NewsPage> {
+        let (path, asked_ms) = (format!("/v1/answer-updates/{serial}/{incarnation}"), date_ms());
+        let page =
+            self.core.ledger.read(path).await.ok().filter(|it| it.status == StatusCode::OK)?;
+        let (updates, founded_ms): (Vec<AnswerUpdate>, Option<u64>) = decode(&page.body).ok()?;
+        // A pool that has had no volunteer yet has given no answer yet.
+        self.book.note_founding(founded_ms.unwrap_or(asked_ms));
+        Some(updates.into())
+    }
+}

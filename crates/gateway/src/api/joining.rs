@@ -1,0 +1,65 @@
+//! Where volunteers ask for their stages, and say what they have given.
+
+use std::sync::Arc;
+
+use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, routing::put};
+use bytes::Bytes;
+use hearthmesh_dispatch::placement::{Size, View};
+use hearthmesh_host::{
+    http::Problem,
+    joining::{Offer, Placed, Told, Unplaced},
+};
+use hearthmesh_protocol::{decode, encode, message::Refusal, placed::LinkUse};
+
+use super::{
+    offers::Offers,
+    state::{Api, Shared},
+};
+
+const BODY_BYTES_MAX: usize = 1_024;
+
+pub fn routes() -> Router<Arc<Api>> {
+    let place = async |api: Shared, body: Bytes| -> Result<Bytes, Problem> {
+        let offer = decode(&body).map_err(|_| Problem::bad_request("this is not an offer"))?;
+        Ok(encode(&place(&api, offer)))
+    };
+    Router::new()
+        .route("/v1/join/place", put(place))
+        .route("/v1/join/given", put(note_given))
+        .route_layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+}
+
+fn place(api: &Api, Offer { invitation, stages, memory_bytes, cache_bytes }: Offer) -> Placed {
+    let (Offers { demands, placer, started, .. }, keyring) = (&api.offers, &api.node.keyring);
+    let (claim, roster) = (invitation.terms.link_use(), api.core.roster());
+    let claim = claim.filter(|_| invitation.is_from(&keyring.pool()));
+    let claim = claim.ok_or(Refusal::ForeignInvitation)?;
+    if usize::from(stages.get()) > demands.len() {
+        return Err(Unplaced::TooManyStages(demands.len()));
+    }
+    let size = Size { memory_bytes, cache_bytes };
+    // The secret in a use's terms shows that it is this machine's.
+    let admit = |own: LinkUse, stage| {
+        let terms = own.terms(stage);
+        let key = roster.register.bound.get(&terms.serial).map(|it| it.key);
+        keyring.admit(&invitation.with_terms(terms), key).map(drop)
+    };
+    let online = || api.core.online(roster.members.keys().copied());
+    let view =
+        View { roster: &roster, online: &online, now_ms: started.elapsed().as_millis() as u64 };
+    let placed = placer.lock().handle_offer(view, claim, (size, stages.get().into()), admit)?;
+    let mib = demands.iter().map(|it| it.fixed_bytes >> 20).min().unwrap_or(0);
+    let (own, stage) = placed.ok_or(Unplaced::TooSmall { mib })?;
+    Ok(invitation.with_terms(own.terms(stage)))
+}
+
+async fn note_given(api: Shared, body: Bytes) -> Result<StatusCode, Problem> {
+    let (pass, given): Told =
+        decode(&body).map_err(|_| Problem::bad_request("this is not a volunteer's count"))?;
+    let register = api.node.keyring.register();
+    let bound = register.bound.get(&pass.invitation.terms.serial).map(|it| it.key);
+    let key = bound.filter(|key| pass.holder() == Some(*key));
+    let key = key.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, "this is no member"))?;
+    api.offers.given.lock().insert(key, given);
+    Ok(StatusCode::NO_CONTENT)
+}

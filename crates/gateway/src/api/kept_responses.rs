@@ -1,0 +1,135 @@
+//! Recent responses, for requests that refer to them by id.
+//!
+//! This is a cache in one gateway's memory, which the others can ask. Clients that keep their own history
+//! send references all the same: Vercel's AI SDK does for every earlier answer, unless it is told not to.
+//!
+//! Invariants:
+//! - Nobody recalls what was another user's.
+//! - It holds at most [`BYTES_MAX`]. Whoever holds the most gives way, with their least used.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use hearthmesh_host::operator::UserId;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+const BYTES_MAX: usize = 256 << 20;
+/// What an entry takes beside its JSON, at most.
+const ENTRY_BYTES: usize = 1024;
+
+/// All users' responses.
+#[derive(Default)]
+pub struct Store(Mutex<State>);
+
+/// One user's view of the store.
+#[derive(Clone)]
+pub struct Shelf {
+    store: Arc<Store>,
+    pub user: UserId,
+}
+
+#[derive(Default)]
+struct State {
+    users: HashMap<UserId, Holding>,
+    bytes: usize,
+    /// How many times anything was kept or recalled.
+    uses: u64,
+}
+
+#[derive(Default)]
+struct Holding {
+    /// By the number of their last use.
+    entries: BTreeMap<u64, Entry>,
+    last_uses: HashMap<String, u64>,
+    bytes: usize,
+}
+
+struct Entry {
+    id: String,
+    json: Arc<str>,
+}
+
+impl Store {
+    pub fn shelf(self: &Arc<Self>, user: UserId) -> Shelf {
+        Shelf { store: self.clone(), user }
+    }
+}
+
+impl Shelf {
+    /// Keeps a response under its `id`, with its `input` as a JSON list, and each item of its `output`.
+    pub fn keep_response(&self, id: &str, input: &str, output: &[Value]) {
+        let mut all = input.strip_suffix(']').expect("it is a list").to_owned();
+        for item in output {
+            all += if all == "[" { "" } else { "," };
+            all += &item.to_string();
+            self.keep(item["id"].as_str().unwrap_or_default(), json!([item]).to_string());
+        }
+        self.keep(id, all + "]");
+    }
+
+    /// Keeps the JSON list of items that this `id` stands for.
+    pub fn keep(&self, id: &str, json: String) {
+        let state = &mut *self.store.0.lock();
+        state.put(self.user, id.into(), json.into());
+        while state.bytes > BYTES_MAX {
+            let (&user, _) = state.users.iter().max_by_key(|it| it.1.bytes).expect("one holds it");
+            let (_, oldest) = state.users[&user].entries.first_key_value().expect("it holds some");
+            state.take(user, &oldest.id.clone());
+        }
+    }
+
+    /// The JSON list of items that this `id` stands for.
+    pub fn recall(&self, id: &str) -> Option<Arc<str>> {
+        let state = &mut *self.store.0.lock();
+        let entry = state.take(self.user, id)?;
+        state.put(self.user, entry.id, entry.json.clone());
+        Some(entry.json)
+    }
+}
+
+impl State {
+    fn put(&mut self, user: UserId, id: String, json: Arc<str>) {
+        self.take(user, &id);
+        let (holding, bytes) = (self.users.entry(user).or_default(), json.len() + ENTRY_BYTES);
+        self.uses += 1;
+        self.bytes += bytes;
+        holding.bytes += bytes;
+        holding.last_uses.insert(id.clone(), self.uses);
+        holding.entries.insert(self.uses, Entry { id, json });
+    }
+
+    fn take(&mut self, user: UserId, id: &str) -> Option<Entry> {
+        let holding = self.users.get_mut(&user)?;
+        let entry = holding.entries.remove(&holding.last_uses.remove(id)?)?;
+        let bytes = entry.json.len() + ENTRY_BYTES;
+        self.bytes -= bytes;
+        holding.bytes -= bytes;
+        if holding.entries.is_empty() {
+            self.users.remove(&user);
+        }
+        Some(entry)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_response_is_its_own_users_and_a_flood_pushes_out_only_the_flooders_unused() {
+        let store = Arc::new(Store::default());
+        let [ada, flooder] = [1, 2].map(|user| store.shelf(UserId(user)));
+        ada.keep_response("first", "[1]", &[json!({ "id": "item" })]);
+        assert_eq!(flooder.recall("first"), None);
+        for at in 0..300 {
+            flooder.keep(&at.to_string(), "x".repeat(1 << 20));
+            assert!(flooder.recall("0").is_some() && store.0.lock().bytes <= BYTES_MAX);
+        }
+        assert!(flooder.recall("1").is_none() && flooder.recall("299").is_some());
+        assert_eq!(ada.recall("first").as_deref(), Some(r#"[1,{"id":"item"}]"#));
+        assert_eq!(ada.recall("item").as_deref(), Some(r#"[{"id":"item"}]"#));
+    }
+}

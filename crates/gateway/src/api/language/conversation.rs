@@ -1,0 +1,272 @@
+//! A chat, whichever API it came by: its turns, its tools and what its answer may be. No I/O.
+
+use hearthmesh_host::http::Problem;
+use hearthmesh_model::text::{Allowed, Text, TextError, Tool};
+use serde_json::{Map, Value, json};
+
+use super::{
+    extent::Extent,
+    fields::{Fields, text_of},
+};
+use crate::literals;
+
+const TOOLS_MAX: usize = 128;
+const NAME_BYTES_MAX: usize = 128;
+/// Two times that differ in every part, from the century to the second, and in the day of the week.
+const UNLIKE_TIMES_S: [u64; 2] = [0, 1_000_043_201];
+
+/// Its messages and tools are in the form that templates take, which is that of OpenAI's chats.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Conversation {
+    pub messages: Vec<Value>,
+    /// The start of the assistant's next turn, from which the answer goes on.
+    pub prefill: String,
+    pub allowed: Allowed,
+    tools: Vec<Value>,
+    variables: Map<String, Value>,
+    /// That of all its calls' arguments, which came as text.
+    arguments: Extent,
+}
+
+/// Whether the answer calls tools, and which.
+pub(super) enum Choice {
+    Auto,
+    None,
+    Required,
+    /// One call, to this tool.
+    Only(String),
+    /// The model is shown all, and may call these.
+    Among {
+        names: Vec<String>,
+        must_call: bool,
+    },
+}
+
+impl Choice {
+    /// Reads a `tool_choice` as a chat writes it, or as a response does, which nests less.
+    pub fn of_openai(given: &Value) -> Result<Self, Problem> {
+        let name_of = |tool: &Value| {
+            let name = tool.get("function").unwrap_or(tool)["name"].as_str()?;
+            Some(full_name(&tool["namespace"], name))
+        };
+        let among = |allowed: &Value| {
+            let must_call = allowed["mode"] == "required";
+            let names = allowed["tools"].as_array()?.iter().map(name_of).collect::<Option<_>>()?;
+            (must_call || allowed["mode"] == "auto").then_some(Self::Among { names, must_call })
+        };
+        let choice = match given.as_str() {
+            Some("auto") => Some(Self::Auto),
+            Some("none") => Some(Self::None),
+            Some("required") => Some(Self::Required),
+            _ if given.is_null() => Some(Self::Auto),
+            _ if given["type"] == "allowed_tools" => {
+                among(given.get("allowed_tools").unwrap_or(given))
+            }
+            _ => name_of(given).map(Self::Only),
+        };
+        let why = "it must be `auto`, `none`, `required`, a function, or some `allowed_tools`";
+        choice.ok_or_else(|| Problem::invalid("tool_choice", why))
+    }
+}
+
+impl Conversation {
+    /// Adds a turn.
+    pub fn say(&mut self, role: &str, content: &str) -> Result<&mut Value, String> {
+        let role = match role {
+            "developer" => "system",
+            "system" | "user" | "assistant" | "tool" => role,
+            _ => Err("the supported roles are system, developer, user, assistant and tool")?,
+        };
+        Ok(self.messages.push_mut(json!({ "role": role, "content": content })))
+    }
+
+    /// Adds to the words of the assistant's turn, which begins here unless it has begun.
+    pub fn add_words(&mut self, text: &str) {
+        append(&mut self.assistants_turn()["content"], text);
+    }
+
+    /// Adds to what it thought in that turn.
+    pub fn add_thought(&mut self, text: &str) {
+        if !text.is_empty() {
+            append(&mut self.assistants_turn()["reasoning_content"], text);
+        }
+    }
+
+    /// Adds to its calls in that turn.
+    pub fn add_call(&mut self, id: Option<&str>, name: &str, arguments: Value) {
+        let function = json!({ "name": name, "arguments": arguments });
+        let call = json!({ "id": id, "type": "function", "function": function });
+        match &mut self.assistants_turn()["tool_calls"] {
+            Value::Array(calls) => calls.push(call),
+            none => *none = json!([call]),
+        }
+    }
+
+    /// Adds what came of the call with this `id`.
+    pub fn add_result(&mut self, id: &str, text: &str) {
+        self.messages.push(json!({ "role": "tool", "content": text, "tool_call_id": id }));
+    }
+
+    fn assistants_turn(&mut self) -> &mut Value {
+        if self.messages.last().is_none_or(|it| it["role"] != "assistant") {
+            self.messages.push(json!({ "role": "assistant", "content": "" }));
+        }
+        self.messages.last_mut().expect("there is one now")
+    }
+
+    /// The arguments of an earlier call, from their `text`.
+    pub fn read_arguments(&mut self, text: &str) -> Result<Value, String> {
+        self.arguments = self.arguments.and(text.as_bytes());
+        self.arguments.check("the `arguments` of all calls", 0).map_err(|it| it.message)?;
+        literals::check_keys(text.as_bytes())?;
+        // Those of an answer that was cut short are no JSON.
+        if serde_json::from_str::<Value>(text).is_err() {
+            return Ok(text.into());
+        }
+        serde_json::from_str(&literals::keep_integers(text)?).map_err(|why| why.to_string())
+    }
+
+    /// Offers a `tool` that is written as templates take it.
+    pub fn offer(&mut self, tool: Value, is_strict: bool) -> Result<(), String> {
+        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "_-.".contains(letter);
+        let name = text_of(&tool["function"], "name")?;
+        if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
+            return Err(format!(
+                "the name `{name:.64}` must be up to {NAME_BYTES_MAX} of a-z, A-Z, 0-9, _, - and ."
+            ));
+        }
+        if self.tools.len() == TOOLS_MAX {
+            return Err(format!("give at most {TOOLS_MAX} tools"));
+        }
+        let read = Tool::new(name, &tool["function"]["parameters"], is_strict);
+        self.allowed.tools.push(read.map_err(|why| format!("in the tool `{name}`, {why}"))?);
+        self.tools.push(tool);
+        Ok(())
+    }
+
+    /// Offers a `tool` of another API, which has its schema under `key`.
+    pub fn offer_as(&mut self, name: &str, tool: &Value, key: &str) -> Result<(), String> {
+        let mut function = json!({ "name": name });
+        for (ours, theirs) in [("description", "description"), ("parameters", key)] {
+            if !tool[theirs].is_null() {
+                function[ours] = tool[theirs].clone();
+            }
+        }
+        self.offer(json!({ "type": "function", "function": function }), tool["strict"] == true)
+    }
+
+    /// To be called once all tools are on offer.
+    pub fn choose(&mut self, choice: Choice, parallel: bool) -> Result<(), Problem> {
+        let refuse = |why: &str| Err(Problem::invalid("tool_choice", why));
+        let allowed = &mut self.allowed;
+        allowed.parallel = parallel && !matches!(choice, Choice::Only(_));
+        let (names, must_call) = match choice {
+            Choice::Auto => (None, false),
+            Choice::Required => (None, true),
+            Choice::Only(name) => (Some(vec![name]), true),
+            Choice::Among { names, must_call } => (Some(names), must_call),
+            Choice::None => {
+                self.tools.clear();
+                (Some(Vec::new()), false)
+            }
+        };
+        if let Some(names) = names {
+            let is_on_offer = |name: &&String| allowed.tools.iter().any(|it| it.name == **name);
+            if let Some(name) = names.iter().find(|name| !is_on_offer(name)) {
+                return refuse(&format!("`{name:.128}` is not among the `tools`"));
+            }
+            allowed.tools.retain(|it| names.contains(&it.name));
+        }
+        allowed.must_call = must_call;
+        if must_call && allowed.tools.is_empty() {
+            return refuse("it asks for a call, and there are no `tools` to call");
+        }
+        Ok(())
+    }
+
+    /// Holds an answer that calls no tool to a format of this `kind`.
+    pub fn set_format(&mut self, kind: &Value, schema: &Value) -> Result<(), String> {
+        self.allowed.schema = match (kind.as_str(), schema) {
+            (Some("text"), _) => None,
+            (Some("json_object"), _) => Some(json!({ "type": "object" })),
+            (Some("json_schema"), Value::Object(_)) => Some(schema.clone()),
+            _ => Err("its `type` must be `text`, `json_object`, or `json_schema` with a `schema`")?,
+        };
+        Ok(())
+    }
+
+    /// Tells the template whether the model is to think. One that has no such switch ignores it.
+    pub fn set_thinking(&mut self, thinks: bool) {
+        self.variables.insert("enable_thinking".into(), thinks.into());
+    }
+
+    /// Tells it how hard, in the three grades that templates know.
+    pub fn set_effort(&mut self, effort: &Value) -> Result<(), String> {
+        let grade = match effort.as_str() {
+            None if effort.is_null() => return Ok(()),
+            Some("none") => None,
+            Some("minimal" | "low") => Some("low"),
+            Some("medium") => Some("medium"),
+            Some("high" | "xhigh" | "max") => Some("high"),
+            _ => Err("the effort must be none, minimal, low, medium, high, xhigh or max")?,
+        };
+        self.set_thinking(grade.is_some());
+        self.variables.extend(grade.map(|it| ("reasoning_effort".into(), it.into())));
+        Ok(())
+    }
+
+    /// Takes the user's own variables for the template, which outrank ours. To be called last.
+    pub fn finish(mut self, fields: &mut Fields, param: &str) -> Result<Self, Problem> {
+        if self.messages.is_empty() {
+            return Err(Problem::invalid(param, "it must have at least one message"));
+        }
+        fields.keep_integers("chat_template_kwargs")?;
+        let variables: Map<_, _> = fields.take("chat_template_kwargs")?.unwrap_or_default();
+        let replaces_tools = variables.contains_key("tools") && !self.tools.is_empty();
+        if variables.contains_key("messages") || replaces_tools {
+            let why = "it cannot replace the request's `messages` or `tools`";
+            return Err(Problem::invalid("chat_template_kwargs", why));
+        }
+        self.variables.extend(variables);
+        Ok(self)
+    }
+
+    /// Another chat with the same system prompt and tools, if it has either.
+    pub fn opening(&self) -> Option<Self> {
+        let system = self.messages.iter().take_while(|it| it["role"] == "system");
+        let mut messages = Vec::from_iter(system.cloned());
+        (!messages.is_empty() || !self.tools.is_empty()).then_some(())?;
+        // Hardly any user's words begin with this.
+        messages.push(json!({ "role": "user", "content": "\u{fffd}" }));
+        let (tools, variables) = (self.tools.clone(), self.variables.clone());
+        Some(Self { messages, tools, variables, ..Self::default() })
+    }
+
+    /// The prompt's text at `time_s`. If the time is not known, the text must not depend on it.
+    pub fn render(self, text: &Text, time_s: Option<u64>, param: &str) -> Result<String, Problem> {
+        let Some(time_s) = time_s else {
+            let [one, other] = UNLIKE_TIMES_S.map(Some);
+            let one = self.clone().render(text, one, param)?;
+            let is_same = one == self.render(text, other, param)?;
+            let why = "this model's prompt has the date in it, so give the response's `created`";
+            return if is_same { Ok(one) } else { Err(Problem::invalid("answer", why)) };
+        };
+        match text.conversation(self.messages, self.tools, self.variables, time_s as i64) {
+            Ok(prompt) => Ok(prompt + &self.prefill),
+            Err(why @ TextError::NoRunner(_)) => Err(Problem::unavailable(why)),
+            Err(why) => Err(Problem::invalid(param, why)),
+        }
+    }
+}
+
+/// What the model calls a tool with this `name`, which may be in a `namespace`.
+pub(super) fn full_name(namespace: &Value, name: &str) -> String {
+    namespace.as_str().map_or(name.into(), |namespace| format!("{namespace}.{name}"))
+}
+
+fn append(said: &mut Value, more: &str) {
+    match said {
+        Value::String(said) if !said.is_empty() => said.extend(["\n", more]),
+        _ => *said = more.into(),
+    }
+}

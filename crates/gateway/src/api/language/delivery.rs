@@ -1,0 +1,179 @@
+//! Hands an answer over, whole or as server-sent events.
+//!
+//! Invariants:
+//! - No stream is silent for 15 s, since proxies and clients give up on a silent connection.
+//! - Short of that, nothing is sent before the first token, so that whatever goes wrong until then
+//!   is an HTTP error, which clients try again by themselves.
+
+use std::{convert::Infallible, time::Duration};
+
+use axum::{
+    extract::Request,
+    response::{
+        IntoResponse, Response, Sse,
+        sse::{self, KeepAlive},
+    },
+};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use hearthmesh_dispatch::SessionError;
+use hearthmesh_host::http::{Problem, hold_until_read, keep_open};
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    Endpoint, Service,
+    answer::Token,
+    endpoint::Event,
+    prepare::Purpose,
+    running::{Running, Update},
+    streams::Streams,
+};
+use crate::api::{admission::Slot, state::RECEIPT};
+
+/// A stream's head waits so long for its first token, from the request's arrival.
+const HEAD_WAIT_MAX: Duration = Duration::from_secs(14);
+const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+struct Arrival(Instant);
+
+/// Notes when a request came, ahead of anything that may hold it up.
+pub async fn note_arrival(mut request: Request) -> Request {
+    request.extensions_mut().insert(Arrival(Instant::now()));
+    request
+}
+
+/// An answer that has its first token.
+type Begun = (Running, Token);
+
+impl Service {
+    pub(super) async fn answer(
+        &self,
+        endpoint: Endpoint,
+        request: Request,
+    ) -> Result<Response, Problem> {
+        let Arrival(arrival) = *request.extensions().get().expect("the router notes it");
+        let (slot, body) = self.receive(request).await?;
+        let streams = Streams::of(body.clone());
+        let mut beginning = Box::pin(self.clone().begin(endpoint, (slot, body), streams.clone()));
+        let (running, first) = match timeout_at(arrival + HEAD_WAIT_MAX, &mut beginning).await {
+            Ok(begun) => begun?,
+            Err(_) if streams.is_so().await => return Ok(self.stream_late(endpoint, beginning)),
+            Err(_) => beginning.await?,
+        };
+        if !running.streams {
+            return whole(running, first).await;
+        }
+        let header = [(RECEIPT, running.answer.receipt.clone())];
+        Ok((header, send(endpoint, events(running, first).map(frame))).into_response())
+    }
+
+    async fn begin(
+        self,
+        endpoint: Endpoint,
+        received: (Slot, Bytes),
+        streams: Streams,
+    ) -> Result<Begun, Problem> {
+        let prepare = async move |this: Self, slot, turn, body| {
+            let purpose = (endpoint, Purpose::Answer(streams));
+            let prepared = this.prepare(purpose, (&slot, &turn), body).await?;
+            Ok((slot, prepared))
+        };
+        let (slot, prepared) = self.in_turn(received, prepare).await?;
+        let mut running = Running::start(self, slot.into(), prepared);
+        match running.next().await {
+            Some(Update::Token(first)) => Ok((running, first)),
+            Some(Update::End(Err(problem))) => Err(problem),
+            _ => Err(SessionError::Failed.into()),
+        }
+    }
+
+    /// A stream that has no receipt yet for its head, and that tells of a refusal in an event.
+    fn stream_late(
+        &self,
+        endpoint: Endpoint,
+        beginning: impl Future<Output = Result<Begun, Problem>> + Send + 'static,
+    ) -> Response {
+        let api = self.api.clone();
+        let rest = stream::once(keep_open(beginning)).flat_map(move |begun| match begun {
+            Ok((running, first)) => events(running, first).left_stream(),
+            Err(problem) => {
+                api.tally.refused(&problem);
+                stream::iter([endpoint.error_event(&problem, 0)]).right_stream()
+            }
+        });
+        send(endpoint, stream::iter([sign_of_life(endpoint)]).chain(rest.map(frame)))
+    }
+}
+
+async fn whole(mut running: Running, first: Token) -> Result<Response, Problem> {
+    let mut choices = Vec::from_iter(running.answer.choices.iter().map(|_| Vec::new()));
+    let mut update = Update::Token(first);
+    let about = loop {
+        match update {
+            Update::Token(token) => {
+                let tokens = &mut choices[token.piece.choice];
+                if token.piece.is_first {
+                    tokens.clear();
+                }
+                tokens.push(token);
+            }
+            Update::End(about) => break about?,
+        }
+        update = running.next().await.expect("the end comes first");
+    };
+    let Running { mut answer, mut writer, slot, service, .. } = running;
+    // Unless the prompt is written out too, this takes little beside what the tokens took.
+    let is_long = writer.repeats_prompt();
+    let write = move || {
+        let choices = choices.into_iter().enumerate().map(|(at, tokens)| answer.read(at, tokens));
+        let choices = Vec::from_iter(choices);
+        let json = writer.whole(&answer, choices, &about);
+        ([(RECEIPT, answer.receipt)], json).into_response()
+    };
+    let response = if is_long { service.completions.aside(|_| write()).await } else { write() };
+    Ok(hold_until_read(response, slot))
+}
+
+/// A stream that fails ends with an error, and never with its API's usual last event.
+fn events(running: Running, first: Token) -> impl Stream<Item = Event> {
+    let batches = stream::unfold((running, Some(first)), async |(mut running, first)| {
+        let update = match first {
+            Some(first) => Update::Token(first),
+            None => running.next().await?,
+        };
+        let Running { answer, writer, service, .. } = &mut running;
+        let events = match update {
+            Update::Token(token) => {
+                let stretch = answer.read(token.piece.choice, [token]);
+                writer.go_on(answer, stretch)
+            }
+            Update::End(Ok(about)) => writer.end(answer, &about),
+            Update::End(Err(mut problem)) => {
+                problem.message.insert_str(0, "the answer broke off: ");
+                service.api.tally.refused(&problem);
+                writer.break_off(answer, &problem)
+            }
+        };
+        Some((stream::iter(events), (running, None)))
+    });
+    batches.flatten()
+}
+
+fn frame(Event { name, data }: Event) -> sse::Event {
+    name.into_iter().fold(sse::Event::default(), sse::Event::event).data(data)
+}
+
+fn sign_of_life(endpoint: Endpoint) -> sse::Event {
+    match endpoint {
+        Endpoint::Messages => frame(Event::named(serde_json::json!({ "type": "ping" }))),
+        _ => sse::Event::default().comment(""),
+    }
+}
+
+fn send(endpoint: Endpoint, events: impl Stream<Item = sse::Event> + Send + 'static) -> Response {
+    let keep_alive = KeepAlive::new().interval(KEEP_ALIVE_EVERY).event(sign_of_life(endpoint));
+    let events = Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(keep_alive);
+    // Without this header, nginx holds the chunks back.
+    ([("x-accel-buffering", "no")], events).into_response()
+}

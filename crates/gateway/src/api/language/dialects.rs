@@ -1,0 +1,77 @@
+//! Picks each API's reader, and its form of errors. No I/O.
+
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use hearthmesh_host::http::Problem;
+use serde_json::{Value, json};
+
+use super::{
+    completions,
+    endpoint::{Endpoint, Event},
+    fields::Fields,
+    messages,
+    request::Request,
+    responses::{self, Recall},
+};
+
+impl Endpoint {
+    /// Reads a request's `body`. It may refer to what its user can `recall`.
+    pub fn read(self, body: &[u8], recall: Recall) -> Result<Request, Problem> {
+        let mut fields = Fields::of(body)?;
+        let request = match self {
+            Self::Chat => completions::read_chat(&mut fields),
+            Self::Text => completions::read_text(&mut fields),
+            Self::Responses => responses::read(&mut fields, recall),
+            Self::Messages => messages::read(&mut fields),
+        }?;
+        fields.finish().map(|()| request)
+    }
+
+    /// An HTTP error in this API's form.
+    pub(super) fn refuse(self, problem: Problem) -> Response {
+        let body = match self {
+            Self::Messages => messages::error(&problem),
+            _ => openai_error(&problem),
+        };
+        (problem.into_response().into_parts().0, Json(body)).into_response()
+    }
+
+    /// The same as an event, for a stream whose head has gone. It has what the head would have said.
+    pub(super) fn error_event(self, problem: &Problem, sequence_number: usize) -> Event {
+        let with_head = |mut body: Value| {
+            body["error"]["status"] = problem.status.as_u16().into();
+            if let Some(wait_s) = problem.retry_after_s() {
+                body["error"]["retry_after"] = wait_s.into();
+            }
+            body
+        };
+        match self {
+            Self::Chat | Self::Text => Event::unnamed(with_head(openai_error(problem))),
+            Self::Messages => Event::named(with_head(messages::error(problem))),
+            // OpenAI documents the error's fields in the event itself, and sends them under `error`.
+            Self::Responses => {
+                let mut event = with_head(openai_error(problem));
+                for key in ["code", "message", "param"] {
+                    event[key] = event["error"][key].clone();
+                }
+                event["type"] = "error".into();
+                event["sequence_number"] = sequence_number.into();
+                Event::named(event)
+            }
+        }
+    }
+}
+
+fn openai_error(Problem { status, message, param, code, .. }: &Problem) -> Value {
+    let (kind, usual_code) = match status.as_u16() {
+        401 => ("invalid_request_error", Some("invalid_api_key")),
+        413 => ("invalid_request_error", Some("context_length_exceeded")),
+        429 => ("rate_limit_error", Some("rate_limit_exceeded")),
+        ..500 => ("invalid_request_error", None),
+        _ => ("server_error", None),
+    };
+    let code = code.or(usual_code);
+    json!({ "error": { "message": message, "type": kind, "param": param, "code": code } })
+}

@@ -1,0 +1,227 @@
+//! OpenAI's and Anthropic's APIs, for a pool that serves a language model.
+//!
+//! Each API has a folder, with a reader that makes the one [`request::Request`], and a writer for
+//! the one [`answer::Answer`]. Everything between the two is shared: `prepare` has a request paid
+//! for, `running` runs its sessions, and `delivery` hands its answer over.
+//!
+//! Invariants:
+//! - A request's sessions run in a task of their own, to their end. Its [`Slot`] is held until both
+//!   they and their reader are done, which bounds what slow readers can pile up.
+//! - Every token of a prompt or an answer is paid for, however the request ends.
+
+mod answer;
+mod completions;
+mod conversation;
+mod delivery;
+mod dialects;
+mod endpoint;
+mod extent;
+mod fields;
+mod form;
+mod messages;
+mod plain;
+mod prepare;
+mod request;
+mod responses;
+mod running;
+mod streams;
+#[cfg(test)]
+mod tests;
+mod wishes;
+
+use std::{sync::Arc, time::Instant};
+
+use axum::{
+    Json, Router,
+    extract::{Request, State},
+    http::HeaderMap,
+    response::{IntoResponse, Response},
+    routing::{any, get, post},
+};
+use hearthmesh_host::http::{Path, Problem};
+use serde_json::{Value, json};
+
+pub(super) use self::delivery::note_arrival;
+pub use self::endpoint::Endpoint;
+use self::{
+    prepare::{CHECK_PRICE, Prepared, Purpose, finish, in_tokens},
+    responses::Store,
+};
+use super::{
+    admission::{Slot, Turn},
+    state::{Api, MODEL},
+};
+use crate::language::{Completion, Completions, TextModel};
+
+/// A body may be this large, or have this much for each token of the context.
+const BODY_BYTES: usize = 4 << 20;
+const BODY_BYTES_A_TOKEN: usize = 32;
+
+const ANSWERS: [(&str, Endpoint); 4] = [
+    ("/v1/chat/completions", Endpoint::Chat),
+    ("/v1/completions", Endpoint::Text),
+    ("/v1/responses", Endpoint::Responses),
+    ("/v1/messages", Endpoint::Messages),
+];
+const COMPARISONS: [(&str, Endpoint); 2] =
+    [("/v1/chat/comparisons", Endpoint::Chat), ("/v1/comparisons", Endpoint::Text)];
+const COUNT: &str = "/v1/messages/count_tokens";
+const MODELS: &str = "/v1/models";
+const ONE_MODEL: &str = "/v1/models/{*id}";
+
+#[derive(Clone)]
+struct Service {
+    api: Arc<Api>,
+    completions: Arc<Completions>,
+    store: Arc<Store>,
+    started_s: u64,
+}
+
+pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
+    let absent = |why: &'static str| {
+        any(async move |request: Request| refuse(request.uri().path(), Problem::not_found(why)))
+    };
+    let Some(completions) = completions else {
+        let why = "this pool serves no language model: POST /v2/models/hearthmesh/infer";
+        let paths = ANSWERS.into_iter().chain(COMPARISONS).map(|(path, _)| path);
+        let paths = paths.chain([COUNT, MODELS, ONE_MODEL]);
+        return paths.fold(Router::new(), |routes, path| routes.route(path, absent(why)));
+    };
+    let mut routes = Router::new();
+    for (path, endpoint) in ANSWERS {
+        let answer = async move |this: State<Service>, request| {
+            let response = this.answer(endpoint, request).await;
+            reply(path, response.inspect_err(|problem| this.api.tally.refused(problem)))
+        };
+        routes = routes.route(path, post(answer));
+    }
+    for (path, endpoint) in COMPARISONS {
+        let compare = async move |this: State<Service>, request| {
+            reply(path, this.compare(endpoint, request).await.map(Json))
+        };
+        routes = routes.route(path, post(compare));
+    }
+    let count =
+        async |this: State<Service>, request| reply(COUNT, this.count(request).await.map(Json));
+    let list = async |this: State<Service>, headers: HeaderMap| {
+        let listed = |model| Json(json!({ "object": "list", "data": [model], "has_more": false }));
+        reply(MODELS, this.describe(&headers, MODEL).map(listed))
+    };
+    let one = async |this: State<Service>, Path(id): Path<String>, headers: HeaderMap| {
+        reply(MODELS, this.describe(&headers, &id).map(Json))
+    };
+    let why = "this call is not supported; /v1/chat/completions and /v1/responses give text";
+    let not_kept = "a response cannot be fetched again; GET /v1/receipts/{id} gives its label";
+    routes
+        .route(COUNT, post(count))
+        .route(MODELS, get(list))
+        .route(ONE_MODEL, get(one))
+        .with_state(Service {
+            store: api.peers.responses.clone(),
+            api,
+            completions,
+            started_s: request::now_s(),
+        })
+        .route("/v1/embeddings", absent(why))
+        .route("/v1/responses/{*rest}", absent(not_kept))
+}
+
+/// A refusal in the form that clients of this `path` read.
+pub(super) fn refuse(path: &str, problem: Problem) -> Response {
+    let mut paths = ANSWERS.into_iter().chain(COMPARISONS);
+    match paths.find(|(start, _)| path.starts_with(start)) {
+        Some((_, endpoint)) => endpoint.refuse(problem),
+        None if path.starts_with(MODELS) || path == "/v1/embeddings" => {
+            Endpoint::Chat.refuse(problem)
+        }
+        None => problem.into_response(),
+    }
+}
+
+fn reply(path: &str, outcome: Result<impl IntoResponse, Problem>) -> Response {
+    outcome.map_or_else(|problem| refuse(path, problem), IntoResponse::into_response)
+}
+
+impl Service {
+    /// With the fields of both OpenAI's API and Anthropic's.
+    fn describe(&self, headers: &HeaderMap, id: &str) -> Result<Value, Problem> {
+        let Completions { model, context, .. } = &*self.completions;
+        self.api.caller(headers)?;
+        check_model(model, id)?;
+        Ok(json!({
+            "id": model.name(),
+            "object": "model",
+            "created": self.started_s,
+            "owned_by": MODEL,
+            "max_model_len": context,
+            "type": "model",
+            "display_name": model.name(),
+            "max_input_tokens": context,
+        }))
+    }
+
+    /// Counts the tokens of a request for a message. Its user pays for the time that this takes.
+    async fn count(&self, request: Request) -> Result<Value, Problem> {
+        let count = async |this: Self, slot: Slot, _turn: Turn, body: bytes::Bytes| {
+            let (context, shelf) = (this.completions.context, this.store.shelf(slot.user));
+            let (count, took) = this
+                .completions
+                .aside(move |model| {
+                    let began = Instant::now();
+                    let read = prepare::read(Endpoint::Messages, &body, (model, context), &shelf);
+                    (read.and_then(|(it, _)| it.count(&model.text, context)), began.elapsed())
+                })
+                .await;
+            slot.settle(0, in_tokens(took));
+            Ok(json!({ "input_tokens": count? }))
+        };
+        self.in_turn(self.receive(request).await?, count).await
+    }
+
+    /// Compares the request's `answer` with the reference.
+    async fn compare(&self, endpoint: Endpoint, request: Request) -> Result<Value, Problem> {
+        let compare = async move |this: Self, slot: Slot, turn: Turn, body| {
+            let Prepared { fitted, mut rows, mut grammars, prepaid, .. } =
+                this.prepare((endpoint, Purpose::Comparison), (&slot, &turn), body).await?;
+            let (mut given, rows) = (fitted.answer.expect("it was required"), rows.remove(0));
+            given.exact.get_or_insert(this.api.node.pool.exact);
+            let count = rows.rows();
+            let inputs = given.inputs(rows, &this.api.core.roster());
+            let count = count * inputs.len();
+            let runs = inputs.into_iter().map(|rows| this.api.core.reference(slot.user, rows));
+            let Some(outputs) = Option::<Vec<_>>::from_iter(futures::future::join_all(runs).await)
+            else {
+                slot.settle(prepaid, 0);
+                return Err(Problem::unavailable("no auditor is there to run the reference"));
+            };
+            let outputs = this
+                .completions
+                .aside(move |_| outputs.iter().map(|it| it.unpack()).collect())
+                .await;
+            let mut completion = Completion::several(this.completions, fitted.settings).0.remove(0);
+            completion.grammar = grammars.pop();
+            let found = completion.compare(outputs, &given).await;
+            // A grammar that fails here allows no more tokens, so they differ.
+            let (grammar_cost, _) = finish(Vec::from_iter(completion.grammar)).await;
+            slot.settle(prepaid, CHECK_PRICE * count + grammar_cost);
+            let first_difference = found.iter().position(|(_, agrees)| !agrees);
+            Ok(json!({
+                "object": "comparison",
+                "status": if first_difference.is_some() { "differs" } else { "matches" },
+                "first_difference": first_difference,
+                "tolerance": given.tolerance(),
+                "reference_logprobs": found.iter().map(|it| it.0).collect::<Value>(),
+            }))
+        };
+        self.in_turn(self.receive(request).await?, compare).await
+    }
+}
+
+fn check_model(model: &TextModel, asked: &str) -> Result<(), Problem> {
+    let name = model.name();
+    let why = format_args!("the model `{asked:.80}` does not exist; this pool serves `{name}`");
+    match asked == MODEL || asked == name {
+        true => Ok(()),
+        false => Err(Problem::not_found(why).of("model", "model_not_found")),
+    }
+}

@@ -1,0 +1,78 @@
+//! Fetches the responses and items that a request refers to from the gateways that gave them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::time::timeout;
+
+use super::Shelf;
+use crate::{
+    api::{peers::Question, state::Api},
+    language::Completions,
+};
+
+const ASKED_AT_ONCE: usize = 4;
+/// More than a conversation has, and little work.
+const IDS_MAX: usize = 4_096;
+const WAIT_MAX: Duration = Duration::from_secs(5);
+
+/// Puts what `body` refers to on its user's `shelf`, up to so many bytes. What stays missing is for the
+/// request's reader to refuse.
+pub async fn fetch(
+    (api, completions): (&Api, &Completions),
+    shelf: &Shelf,
+    body: Bytes,
+    bytes_max: usize,
+) {
+    if api.peers.gateways == 1 {
+        return;
+    }
+    let ids = completions.aside(move |_| referred_to(&body)).await;
+    let missing = ids.into_iter().filter(|id| shelf.recall(id).is_none());
+    let asked = missing.filter_map(|id| {
+        // An item's id is its kind, its index and its response's, which is a receipt.
+        let of_item = || api.book.key.decrypt(id.splitn(3, '_').nth(2)?);
+        let giver = api.book.key.decrypt(&id).or_else(of_item)?.gateway;
+        let json = api.peers.ask::<String>(giver, Question::Response(shelf.user, id.clone()));
+        Some(async move { (id, json.await) })
+    });
+    let mut replies = stream::iter(Vec::from_iter(asked)).buffer_unordered(ASKED_AT_ONCE);
+    let keep = async {
+        let mut bytes = 0;
+        while bytes <= bytes_max
+            && let Some((id, Some(json))) = replies.next().await
+        {
+            bytes += json.len();
+            shelf.keep(&id, json);
+        }
+    };
+    _ = timeout(WAIT_MAX, keep).await;
+}
+
+/// The ids of the previous response and of the items that are only referred to.
+fn referred_to(body: &[u8]) -> Vec<String> {
+    #[derive(Deserialize)]
+    struct Asked<'a> {
+        previous_response_id: Option<String>,
+        #[serde(borrow)]
+        input: &'a RawValue,
+    }
+    #[derive(Deserialize)]
+    struct Item {
+        id: Option<String>,
+        role: Option<String>,
+        r#type: Option<String>,
+    }
+    let Ok(Asked { previous_response_id, input }) = serde_json::from_slice(body) else {
+        return Vec::new();
+    };
+    let items: Vec<&RawValue> = serde_json::from_str(input.get()).unwrap_or_default();
+    let references = items.into_iter().take(IDS_MAX).filter_map(|item| {
+        let Item { id, role, r#type } = serde_json::from_str(item.get()).ok()?;
+        id.filter(|_| r#type.map_or(role.is_none(), |kind| kind == "item_reference"))
+    });
+    previous_response_id.into_iter().chain(references).collect()
+}

@@ -1,0 +1,58 @@
+//! What takes an operator's token, or the issuer's signature.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::DefaultBodyLimit,
+    http::HeaderMap,
+    response::Response,
+    routing::{get, put},
+};
+use bytes::Bytes;
+use hearthmesh_host::http::{Path, Problem, operator_only};
+use hearthmesh_protocol::{Bar, Name};
+
+use super::{
+    state::{Api, Shared},
+    usage::Report,
+    verdicts::relay,
+};
+
+const REVOCATION_BYTES_MAX: usize = 256;
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/v1/cases", get(cases))
+        .route("/v1/cases/{name}", get(profile))
+        .route("/v1/usage", get(usage))
+        .route("/v1/register", put(revoke).layer(DefaultBodyLimit::max(REVOCATION_BYTES_MAX)))
+}
+
+/// For `hearthmesh revoke` alone, so it is no part of the public API. Gives the id of this run, which
+/// refuses what was revoked from now on.
+async fn revoke(api: Shared, body: Bytes) -> Result<String, Problem> {
+    let signed = api.node.keyring.check_revocation(&body).map_err(Problem::bad_request)?;
+    api.node.keyring.revocations.extend(&[signed].into());
+    api.peers.core.adopt(None);
+    // In an outage these copies are what brings it to the ledger later. No confirmation rests on them.
+    let copied = api.peers.offer_bar(Bar::Revocation(signed.0, signed.1));
+    tokio::join!(api.node.keyring.revocations.are_saved(), copied);
+    Ok(api.peers.run.to_string())
+}
+
+async fn usage(api: Shared, headers: HeaderMap) -> Result<Json<Report>, Problem> {
+    operator_only(api.caller(&headers)?)?;
+    api.admission.usage.loaded().await;
+    Ok(Json(api.admission.usage.report()))
+}
+
+async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {
+    operator_only(api.caller(&headers)?)?;
+    api.feed.clone().read("/v1/cases".into()).await.map(relay)
+}
+
+async fn profile(api: Shared, name: Path<Name>, headers: HeaderMap) -> Result<Response, Problem> {
+    operator_only(api.caller(&headers)?)?;
+    api.feed.clone().read(format!("/v1/cases/{}", name.0)).await.map(relay)
+}

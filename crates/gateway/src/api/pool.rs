@@ -1,0 +1,111 @@
+//! What anyone may know of the pool and its volunteers.
+//!
+//! Invariant: nothing here depends on orders, seats or the roster's version, which moves when a
+//! case opens.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Json, Router,
+    http::{HeaderMap, StatusCode, header},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use hearthmesh_host::http::{Path, Problem};
+use hearthmesh_protocol::{Member, Name, VERSION};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use super::state::{Api, Shared};
+
+/// Anybody may ask for the list, so it is made no more often than this while the roster stands still.
+const LIST_LASTS: Duration = Duration::from_secs(1);
+
+pub fn routes() -> Router<Arc<Api>> {
+    let latest = Arc::new(Mutex::new(None));
+    let volunteers = async move |api: Shared, headers: HeaderMap| {
+        let (version, mut latest) = (api.core.roster().version, latest.lock());
+        latest
+            .take_if(|list: &mut List| list.version != version || list.made.elapsed() > LIST_LASTS);
+        latest.get_or_insert_with(|| List::of(&api)).respond(&headers)
+    };
+    Router::new()
+        .route("/v1/status", get(status))
+        .route("/v1/pool.toml", get(async |api: Shared| api.node.keyring.pool().text.clone()))
+        .route("/v1/volunteers", get(volunteers))
+        .route("/v1/volunteers/{name}", get(volunteer))
+}
+
+async fn status(api: Shared) -> Json<Value> {
+    let (health, pool) = (api.core.health(), &api.node.pool);
+    Json(json!({
+        "auditing": pool.verification && health.lease && health.auditors >= pool.auditors_needed() && !health.is_held_up,
+        "verification": pool.verification,
+        "majority": health.lease,
+        "disk_failing": api.is_disk_failing(),
+        "auditors": health.auditors,
+        "reachable": health.reachable,
+        "release": env!("CARGO_PKG_VERSION"),
+        "oldest_version": VERSION,
+        "gateway": api.book.gateway,
+        "stages": pool.stages,
+        "language_model": api.node.model.language().map(|it| &it.manifest().name),
+        "width": pool.width,
+        "max_rows": pool.max_rows,
+        "retention_s": api.book.retention.as_secs(),
+    }))
+}
+
+/// The list of volunteers, ready to send.
+struct List {
+    /// Of the roster that it was made from.
+    version: u64,
+    made: Instant,
+    tag: String,
+    body: Bytes,
+}
+
+impl List {
+    fn of(api: &Api) -> Self {
+        let roster = api.core.roster();
+        let online = api.core.online(roster.members.keys().copied());
+        let mut members: Vec<_> = roster.members.iter().collect();
+        members.sort_unstable_by_key(|(_, member)| member.name);
+        let volunteers: Vec<_> =
+            members.into_iter().map(|(id, member)| public(member, online.contains(id))).collect();
+        let body = Bytes::from(json!({ "volunteers": volunteers }).to_string());
+        let tag = format!("\"{:.16}\"", blake3::hash(&body).to_hex().as_str());
+        Self { version: roster.version, made: Instant::now(), tag, body }
+    }
+
+    fn respond(&self, headers: &HeaderMap) -> Response {
+        let caching = [(header::ETAG, self.tag.as_str()), (header::CACHE_CONTROL, "no-cache")];
+        if headers.get(header::IF_NONE_MATCH).is_some_and(|held| *held == self.tag) {
+            return (StatusCode::NOT_MODIFIED, caching).into_response();
+        }
+        (caching, [(header::CONTENT_TYPE, "application/json")], self.body.clone()).into_response()
+    }
+}
+
+async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, Problem> {
+    let roster = api.core.roster();
+    let member = roster.members.iter().find(|(_, member)| member.name == name);
+    let (id, member) =
+        member.ok_or_else(|| Problem::not_found(format!("no volunteer is named {name}")))?;
+    let mut standing = public(member, api.core.online([*id]).contains(id));
+    standing["key"] = json!(member.key);
+    standing["uptime_s"] = json!(api.core.uptime(&member.key).map(|it| it.as_secs()));
+    if let Some(Value::Object(given)) = api.offers.given(&member.key).map(|it| it.to_json()) {
+        given.into_iter().for_each(|(name, count)| standing[name] = count);
+    }
+    Ok(Json(standing))
+}
+
+fn public(member: &Member, is_online: bool) -> Value {
+    let Member { name, class, standing, .. } = member;
+    json!({ "name": name, "class": class, "standing": standing, "online": is_online })
+}

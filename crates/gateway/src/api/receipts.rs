@@ -1,0 +1,191 @@
+//! What a user can learn about their own answers.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    http::{
+        HeaderMap, StatusCode,
+        header::{ACCEPT, RETRY_AFTER},
+    },
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use hearthmesh_dispatch::CheckError;
+use hearthmesh_host::{
+    http::{Path, Problem, Query},
+    operator::Rights,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::{
+    admission::{FULL_CHECKS, LISTS, Meter},
+    peers::{CheckRefusal, Question},
+    shown::{Page, describe, failure, signed},
+    state::{Api, Shared},
+    taint_stream,
+};
+use crate::answers::{Check, Known, Listed, Obstacle, Status, Stub, Unsure};
+
+const CHECK_POLL: Duration = Duration::from_millis(25);
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/v1/receipts/{id}", get(receipt))
+        .route("/v1/receipts/{id}/check", post(check_in_full))
+        .route("/v1/tainted", get(tainted))
+}
+
+/// Why a look-up shows no label.
+enum Refusal {
+    Plain(Problem),
+    /// A 503 that warns of a taint which it cannot show.
+    Tainted(Obstacle),
+}
+
+impl From<Problem> for Refusal {
+    fn from(problem: Problem) -> Self {
+        Self::Plain(problem)
+    }
+}
+
+impl From<Unsure> for Refusal {
+    fn from(Unsure { cause, is_tainted }: Unsure) -> Self {
+        if is_tainted {
+            return Self::Tainted(cause);
+        }
+        Problem::unavailable(format!("{cause}; do not rely on the answer for now, and ask again"))
+            .into()
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Plain(problem) => problem.into_response(),
+            Self::Tainted(cause) => {
+                let error = format!(
+                    "Do not trust this answer: it is known to be tainted. Its receipt cannot be shown yet, since {cause}"
+                );
+                let body = Json(json!({ "error": error, "warning": Status::Tainted }));
+                (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, 1)], body).into_response()
+            }
+        }
+    }
+}
+
+async fn receipt(
+    api: Shared,
+    id: Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, Refusal> {
+    let stub = own_stub(&api, &id.0, &headers)?;
+    Ok(Json(signed(&api, &stub, &api.peers.status(stub).await?)))
+}
+
+/// Accepts the wish; the receipt turns `checked` or `tainted` once an auditor is done, or says why not.
+async fn check_in_full(
+    api: Shared,
+    id: Path<String>,
+    headers: HeaderMap,
+) -> Result<(StatusCode, Json<Value>), Refusal> {
+    let stub = own_stub(&api, &id.0, &headers)?;
+    let body = match api.peers.status(stub).await {
+        Ok(known) => {
+            let is_decided = matches!(known.status, Status::Checked | Status::Tainted);
+            let body = signed(&api, &stub, &Known { check: Some(Check::Running), ..known });
+            if is_decided {
+                return Ok((StatusCode::OK, Json(body)));
+            }
+            body
+        }
+        // Volunteers will not keep its hops until the outage ends, so the check goes ahead, with no label.
+        Err(Unsure { cause: Obstacle::NoMajority, is_tainted: false }) => {
+            json!({ "receipt": id.0, "check": { "state": "running" } })
+        }
+        Err(unsure) => return Err(unsure.into()),
+    };
+    let silence = Unsure { cause: Obstacle::Silence, is_tainted: false };
+    let refusal = match api.peers.ask(stub.gateway, Question::Check(stub)).await.ok_or(silence)? {
+        Ok(()) => return Ok((StatusCode::ACCEPTED, Json(body))),
+        Err(CheckRefusal::OverQuota) => Problem::too_many(format!(
+            "your quota of full checks is spent; it grows by one every {} s, up to {}",
+            FULL_CHECKS.every.as_secs(),
+            FULL_CHECKS.burst,
+        )),
+        Err(CheckRefusal::Core(why @ CheckError::TooOld)) => Problem::new(StatusCode::GONE, why),
+        Err(CheckRefusal::Core(why)) => Problem::unavailable(why),
+    };
+    Err(refusal.into())
+}
+
+/// Checks an answer that this gateway has just given, and gives its receipt's `check`. The
+/// caller charges for that.
+pub(super) async fn await_check(api: &Arc<Api>, stub: Stub) -> Value {
+    if let Err(why) = api.core.check_in_full(stub.serial).await {
+        api.book.note_check(stub.serial, Check::Failed(why));
+    }
+    while api.book.progress(&stub).1 == Some(Check::Running) {
+        sleep(CHECK_POLL).await;
+    }
+    // This commits what the check has found, and brings any verdict that this gateway has yet to hear of.
+    match api.peers.status(stub).await {
+        Ok(known) => describe(api, &stub, &known)["check"].take(),
+        Err(Unsure { is_tainted: true, .. }) => Value::Null,
+        Err(_) => match api.book.progress(&stub).1 {
+            Some(Check::Failed(why)) => failure(why),
+            _ => failure(CheckError::Unsaved),
+        },
+    }
+}
+
+#[derive(Deserialize)]
+struct Window {
+    #[serde(default)]
+    from_ms: u64,
+}
+
+async fn tainted(
+    api: Shared,
+    Query(Window { from_ms }): Query<Window>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let user = api.caller(&headers)?.user_id();
+    if api.admission.spend(user, LISTS, 1).is_err() {
+        return Err(Problem::too_many("ask for this list at most once a second"));
+    }
+    let mut accepted = headers.get_all(ACCEPT).iter().filter_map(|it| it.to_str().ok());
+    if accepted.any(|it| it.to_ascii_lowercase().contains("text/event-stream")) {
+        return taint_stream::open(api.0.clone(), headers, user, from_ms);
+    }
+    let Page { answers, next_from_ms, complete_from_ms, .. } =
+        Page::read(&api, user, from_ms).await;
+    let answers = answers.iter().map(|Listed { stub, known, is_committed }| {
+        let mut answer = describe(&api, stub, known);
+        answer["current"] = json!(is_committed);
+        answer
+    });
+    Ok(Json(json!({
+        "answers": answers.collect::<Vec<_>>(),
+        "next_from_ms": next_from_ms,
+        "complete": complete_from_ms.is_some_and(|whole_ms| whole_ms <= from_ms),
+        "complete_from_ms": complete_from_ms,
+        "retention_s": api.book.retention.as_secs(),
+    }))
+    .into_response())
+}
+
+/// Another user's receipt gets the same refusal as one that never existed.
+fn own_stub(api: &Api, id: &str, headers: &HeaderMap) -> Result<Stub, Problem> {
+    let grant = api.caller(headers)?;
+    let user = grant.user_id();
+    api.admission.pace(Meter::Lookups, user, grant.requests_per_s)?;
+    let stub = api
+        .book
+        .key
+        .decrypt(id)
+        .filter(|stub| stub.user == user || grant.rights == Rights::Operator);
+    stub.ok_or_else(|| Problem::not_found("no answer of yours has this receipt; paste all of it"))
+}

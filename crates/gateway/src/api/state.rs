@@ -1,0 +1,182 @@
+//! What all calls share, and the way in and out that both inference APIs take.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    extract::{Request, State},
+    http::{HeaderMap, HeaderName, StatusCode, header},
+};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use hearthmesh_dispatch::SessionError;
+use hearthmesh_engine::Booking;
+use hearthmesh_host::{
+    Trusted,
+    http::{Excess, Monitored, Problem, Registry, bearer},
+    operator::Grant,
+};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::{
+    admission::{Admission, Resource, Room, Slot},
+    body,
+    feed::Feed,
+    metrics::{self, Tally},
+    offers::Offers,
+    peers::{BEHIND, Peers},
+    places::Places,
+    witness::Witness,
+};
+use crate::{
+    answers::{AnswerBook, Status},
+    core::Gateway,
+    served::Served,
+};
+
+/// An answer's receipt is in this header too, for clients that drop fields they do not know.
+pub const RECEIPT: HeaderName = HeaderName::from_static("hearthmesh-receipt");
+/// Every pool's model goes by this name.
+pub const MODEL: &str = "hearthmesh";
+/// The `served_by` of an answer whose place a canary took.
+pub const BY_GATEWAY: &str = "gateway";
+/// What a token or a row in `exact` is charged, in coarse ones.
+pub const EXACT_PRICE: usize = 2;
+
+const BODY_WAIT_MAX: Duration = Duration::from_secs(20);
+const DISCARDED_READS_MAX: usize = 64;
+const DISCARD_WAIT_MAX: Duration = Duration::from_secs(2);
+
+pub struct Api {
+    pub node: Trusted,
+    pub core: Arc<Gateway>,
+    pub book: Arc<AnswerBook>,
+    pub admission: Arc<Admission>,
+    pub feed: Arc<Feed>,
+    pub peers: Arc<Peers>,
+    pub taint_streams: Places,
+    pub tally: Tally,
+    pub offers: Offers,
+}
+
+pub type Shared = State<Arc<Api>>;
+
+/// 0 if that is not known.
+fn machine_bytes() -> usize {
+    // SAFETY: these calls only read settings.
+    let (pages, bytes) =
+        unsafe { (libc::sysconf(libc::_SC_PHYS_PAGES), libc::sysconf(libc::_SC_PAGESIZE)) };
+    (pages.max(0) as usize).saturating_mul(bytes.max(0) as usize)
+}
+
+impl Api {
+    pub fn new(node: &Trusted, core: Arc<Gateway>, book: Arc<AnswerBook>) -> Arc<Self> {
+        let (has_sessions, gateway) = (node.model.language().is_some(), core.clone());
+        let (input_bytes, machine_bytes) =
+            (node.pool.max_rows * node.pool.width * size_of::<f32>(), machine_bytes());
+        let booking = Booking::of(&node.model);
+        let admission = Admission::new(has_sessions, move || {
+            let (health, seated) = (gateway.health(), gateway.roster().pipelines());
+            let volunteers = health.reachable.len() * health.reachable.iter().min().unwrap_or(&0);
+            let sessions = health.sessions_max;
+            Room { pipelines: seated, volunteers, sessions, booking, input_bytes, machine_bytes }
+        });
+        let feed = Feed::new(core.clone(), book.clone(), node.keyring.clone());
+        let peers = Arc::new(Peers {
+            gateways: node.pool.gateways.len() as u16,
+            core: core.clone(),
+            book: book.clone(),
+            keyring: node.keyring.clone(),
+            feed: feed.clone(),
+            admission: admission.clone(),
+            responses: Arc::default(),
+            scan: Default::default(),
+            witness: Witness::new(&node.data_dir),
+            run: rand::random(),
+        });
+        Arc::new(Self {
+            node: node.clone(),
+            core,
+            book,
+            admission,
+            feed,
+            peers,
+            taint_streams: Places::default(),
+            tally: Tally::new(),
+            offers: Offers::new(node),
+        })
+    }
+
+    /// Whether answers or findings cannot be saved.
+    pub fn is_disk_failing(&self) -> bool {
+        self.book.disk_failing() || self.core.ledger.is_disk_failing()
+    }
+
+    pub fn caller<'a>(&self, headers: &'a HeaderMap) -> Result<Grant<'a>, Problem> {
+        bearer(headers, &self.node.keyring)
+    }
+
+    /// Takes in a user's request for an answer, and gives its body, inflated if it was compressed.
+    pub async fn receive(&self, request: Request, limit: usize) -> Result<(Slot, Bytes), Problem> {
+        let (head, body) = request.into_parts();
+        let grant = self.caller(&head.headers)?;
+        let slot = match head.extensions.get() {
+            Some(Excess) => Err(SessionError::Overloaded.into()),
+            None => self.admission.open(&grant),
+        };
+        let slot = match slot {
+            Ok(slot) => slot,
+            Err(refusal) => {
+                // A body left unread costs the connection, and a new one costs more than the reading.
+                let pieces = body.into_data_stream().take(DISCARDED_READS_MAX);
+                _ = timeout(DISCARD_WAIT_MAX, pieces.try_for_each(async |_| Ok(()))).await;
+                return Err(refusal);
+            }
+        };
+
+        let late = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the body took too long to come");
+        let read = body::read((body, head.headers.get(header::CONTENT_ENCODING)), limit, &slot);
+        let body = timeout(BODY_WAIT_MAX, read).await.map_err(late)??;
+        slot.release(&[Resource::BodyBytes]);
+        Ok((slot, body))
+    }
+}
+
+/// What a response says of its answer: the stand-in's `parameters`, a completion's `hearthmesh`.
+#[derive(Serialize)]
+pub struct About<'a> {
+    integrity: Status,
+    route: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    served_by: Option<&'static str>,
+    pub receipt: &'a str,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    exact: bool,
+}
+
+impl<'a> About<'a> {
+    /// To be taken just as the answer is handed over.
+    pub async fn of(api: &Api, Served { entry, route, by_gateway, exact, .. }: &'a Served) -> Self {
+        let integrity = api.core.label(entry);
+        let route = Vec::from_iter(route.iter().map(ToString::to_string)).join(",");
+        let served_by = by_gateway.then_some(BY_GATEWAY);
+        Self { integrity, route, served_by, receipt: &entry.receipt, exact: *exact }
+    }
+}
+
+impl Monitored for Api {
+    /// Losing the majority is no trouble here: inference goes on, so users should keep coming.
+    fn trouble(&self) -> Option<&'static str> {
+        if self.peers.is_behind() {
+            return Some(BEHIND);
+        }
+        if self.is_disk_failing() {
+            return Some("its disk is full or hangs, so it answers but saves nothing");
+        }
+        self.core.health().reachable.contains(&0).then_some("some stage has no volunteer")
+    }
+
+    fn metrics(&self, registry: &mut Registry) {
+        metrics::register(registry, &self.core, self.is_disk_failing(), &self.tally);
+    }
+}

@@ -1,0 +1,124 @@
+//! A user's tainted answers as server-sent events: first those so far, and then each new one.
+//!
+//! Invariants:
+//! - An event comes only once a majority has its taint. In an outage the stream stays open, and waits.
+//! - One stream tells of each answer once. A new one begins again, so nothing is missed in between: a verdict
+//!   taints old answers, and no time or number could say where a reader left off.
+//! - The books are scanned only after some gateway has had a new taint or flag, or a scan has fallen short.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use axum::{
+    http::HeaderMap,
+    response::{
+        IntoResponse, Response, Sse,
+        sse::{Event, KeepAlive},
+    },
+};
+use futures::stream;
+use hearthmesh_host::{http::Problem, operator::UserId};
+use tokio::time::{Interval, MissedTickBehavior, interval};
+
+use super::{
+    peers::Question,
+    places::Place,
+    shown::{Page, signed},
+    state::Api,
+};
+use crate::answers::{Key, Listed};
+
+/// More than one, since a stream that broke off may take a while to end.
+const STREAMS_MAX: usize = 8;
+/// As often as a user may ask for the list.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+struct Follower {
+    api: Arc<Api>,
+    /// The request's, whose token may be revoked meanwhile.
+    headers: HeaderMap,
+    user: UserId,
+    from_ms: u64,
+    ticks: Interval,
+    /// Each gateway's count of taints, as of the last scan that missed nothing.
+    counts: Vec<Option<u64>>,
+    /// Where the scan that is under way goes on.
+    next_from_ms: Option<u64>,
+    told: HashSet<Key>,
+    waiting: VecDeque<Listed>,
+    _place: Place,
+}
+
+/// For the answers that `user` began to get from `from_ms` on.
+pub fn open(
+    api: Arc<Api>,
+    headers: HeaderMap,
+    user: UserId,
+    from_ms: u64,
+) -> Result<Response, Problem> {
+    let place = api.taint_streams.take(user, STREAMS_MAX).ok_or_else(|| {
+        Problem::too_many(format_args!(
+            "you may follow your taints in {STREAMS_MAX} streams at a time"
+        ))
+    })?;
+    let mut ticks = interval(ASK_EVERY);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let follower = Follower {
+        api,
+        headers,
+        user,
+        from_ms,
+        ticks,
+        counts: Vec::new(),
+        next_from_ms: None,
+        told: HashSet::new(),
+        waiting: VecDeque::new(),
+        _place: place,
+    };
+    let events = stream::unfold(follower, async |mut it| Some((it.next().await?, it)));
+    let events = Sse::new(events).keep_alive(KeepAlive::default());
+    // Without this header, nginx holds the events back.
+    Ok(([("x-accel-buffering", "no")], events).into_response())
+}
+
+impl Follower {
+    /// None once the token is no longer good.
+    async fn next(&mut self) -> Option<Result<Event, axum::Error>> {
+        loop {
+            self.api.caller(&self.headers).ok()?;
+            if let Some(Listed { stub, known, .. }) = self.waiting.pop_front() {
+                let receipt = signed(&self.api, &stub, &known);
+                return Some(Event::default().event("tainted").json_data(receipt));
+            }
+            match self.next_from_ms.take() {
+                Some(from_ms) => self.read_page(from_ms).await,
+                None => self.look_for_news().await,
+            }
+        }
+    }
+
+    async fn look_for_news(&mut self) {
+        self.ticks.tick().await;
+        let counts = self.api.peers.ask_all(Question::TaintCount).await;
+        if counts != self.counts && self.api.core.has_lease() {
+            let recent_from = self.api.book.recent_from();
+            self.told.retain(|(serial, _)| *serial >= recent_from);
+            (self.counts, self.next_from_ms) = (counts, Some(self.from_ms));
+        }
+    }
+
+    async fn read_page(&mut self, from_ms: u64) {
+        let page = Page::read(&self.api, self.user, from_ms).await;
+        // A gateway that is silent gives a count again when it is back, which begins another scan.
+        let is_short = page.current_gateways < self.counts.iter().flatten().count();
+        if is_short || page.answers.iter().any(|it| !it.is_committed) {
+            self.counts.clear();
+        }
+        self.next_from_ms = page.next_from_ms;
+        let is_new = |it: &Listed| it.is_committed && self.told.insert(it.stub.key());
+        self.waiting.extend(page.answers.into_iter().filter(is_new));
+    }
+}

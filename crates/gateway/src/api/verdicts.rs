@@ -1,0 +1,212 @@
+//! The ledger, which is public, but for a language model's evidence.
+//!
+//! Invariants:
+//! - Every answer rests on a read of a verifier that began after the request, so a gateway is never
+//!   behind one.
+//! - However many ask, one read of each kind is under way. They share a link with the lease.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Router,
+    extract::{Request, State},
+    http::{HeaderMap, StatusCode, header},
+    response::{
+        IntoResponse, Response, Sse,
+        sse::{Event, KeepAlive},
+    },
+    routing::get,
+};
+use bytes::Bytes;
+use futures::stream;
+use hearthmesh_host::http::{
+    Path, Problem, Query, SharedReads, hold_until_read, invited, operator_only,
+};
+use hearthmesh_judge::{Evidence, Summary};
+use hearthmesh_ledger::Hash;
+use hearthmesh_protocol::{
+    PublicKey, Stage,
+    message::{Page, Unavailable},
+};
+use hearthmesh_verifier::{evidence_file, listing};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use tokio::time::sleep;
+
+use super::{feed::Feed, files::Files, state::Api};
+
+/// More than one, since a download that broke off may take a while to end.
+const DOWNLOADS_MAX: usize = 4;
+/// All streams together read the ledger about this often.
+const STREAM_PERIOD: Duration = Duration::from_millis(250);
+
+struct Verdicts {
+    api: Arc<Api>,
+    files: Arc<Files>,
+    checkpoints: SharedReads<(), Result<Page, Problem>>,
+    evidence: SharedReads<u64, Result<Page, Problem>>,
+    attachments: SharedReads<Hash, Result<Page, Problem>>,
+    /// Each accused volunteer's download of its evidence, which may be very large, holds a copy.
+    downloads: Mutex<FxHashMap<PublicKey, Arc<()>>>,
+    /// A summary never changes, and is far smaller than its evidence.
+    summaries: Mutex<FxHashMap<u64, Bytes>>,
+}
+
+type Shared = State<Arc<Verdicts>>;
+
+pub fn routes(api: Arc<Api>, files: Arc<Files>) -> Router {
+    let list = async |this: Shared, Query(After { after })| {
+        this.be_current().await?;
+        let feed = this.api.feed.clone();
+        Ok::<_, Problem>(listing((after..u64::MAX).map_while(move |last| feed.verdict(last + 1))))
+    };
+    let checkpoint = async |this: Shared| {
+        let read = this.api.feed.clone().read("/v1/checkpoint".into());
+        this.checkpoints.share((), read).await.map(relay)
+    };
+    let pool = async |this: Shared, Path(index), headers: HeaderMap| {
+        this.for_recheck(index, &headers).await.map(|_| this.files.pool())
+    };
+    let model = async |this: Shared, Path(index), request: Request| {
+        let (_, stage) = this.for_recheck(index, request.headers()).await?;
+        this.files.stage(stage, request).await
+    };
+    let former = async |this: Shared,
+                        Path((index, id, file)): Path<(u64, String, String)>,
+                        request: Request| {
+        let (_, stage) = this.for_recheck(index, request.headers()).await?;
+        this.files.of_former_model((&id, &file), stage, request).await
+    };
+    let (checkpoints, summaries, shared, attachments, downloads) = Default::default();
+    Router::new()
+        .route("/v1/verdicts", get(list))
+        .route("/v1/verdicts/stream", get(follow))
+        .route("/v1/verdicts/{index}", get(summary))
+        .route("/v1/verdicts/{index}/evidence", get(evidence))
+        .route("/v1/verdicts/{index}/pool", get(pool))
+        .route("/v1/verdicts/{index}/model", get(model))
+        .route("/v1/verdicts/{index}/former/{id}/{file}", get(former))
+        .route("/v1/checkpoint", get(checkpoint))
+        .with_state(Arc::new(Verdicts {
+            api,
+            files,
+            checkpoints,
+            summaries,
+            evidence: shared,
+            attachments,
+            downloads,
+        }))
+}
+
+#[derive(Deserialize)]
+struct After {
+    #[serde(default)]
+    after: u64,
+}
+
+impl Verdicts {
+    async fn be_current(&self) -> Result<(), Unavailable> {
+        self.api.feed.catch_up(Instant::now()).await.then_some(()).ok_or(Unavailable)
+    }
+
+    /// The signed part of a verdict's evidence.
+    async fn signed(&self, index: u64) -> Result<Bytes, Problem> {
+        let feed = &self.api.feed;
+        if feed.verdict(index).is_none() {
+            self.be_current().await?;
+        }
+        let unknown = || Problem::not_found(format_args!("there is no verdict {index}"));
+        feed.verdict(index).ok_or_else(unknown)?;
+        let read = feed.clone().read(format!("/v1/verdicts/{index}/evidence"));
+        Ok(body_of(self.evidence.share(index, read).await?).ok_or(Unavailable)?)
+    }
+
+    fn summary_of(&self, signed: &[u8]) -> Result<Summary, Problem> {
+        let evidence = Evidence::open(signed, self.api.node.pool.evidence);
+        Ok(evidence.map_err(|why| Problem::new(StatusCode::BAD_GATEWAY, why))?.summary())
+    }
+
+    /// The signed part and the accused's stage, for one who may recheck the verdict. A language
+    /// model's rows can be turned back into a user's conversation, so there that is an operator, or
+    /// the accused, who has seen them already.
+    async fn for_recheck(
+        &self,
+        index: u64,
+        headers: &HeaderMap,
+    ) -> Result<(Bytes, Stage), Problem> {
+        let volunteer = invited(headers, &self.api.node.keyring).ok().and_then(|(_, key)| key);
+        if volunteer.is_none() && self.api.node.model.language().is_some() {
+            operator_only(self.api.caller(headers)?)?;
+        }
+        let signed = self.signed(index).await?;
+        let accused = self.summary_of(&signed)?;
+        if volunteer.is_some_and(|key| key != accused.key) {
+            return Err(Problem::new(
+                StatusCode::FORBIDDEN,
+                "this verdict is about another volunteer",
+            ));
+        }
+        Ok((signed, accused.volunteer.stage))
+    }
+}
+
+fn body_of(page: Page) -> Option<Bytes> {
+    (page.status == StatusCode::OK).then_some(page.body)
+}
+
+/// A verifier's answer, as it is.
+pub fn relay(page: Page) -> Response {
+    let status = StatusCode::from_u16(page.status).unwrap_or(StatusCode::BAD_GATEWAY);
+    (status, [(header::CONTENT_TYPE, page.content_type)], page.body).into_response()
+}
+
+async fn evidence(this: Shared, index: Path<u64>, headers: HeaderMap) -> Result<Response, Problem> {
+    let (State(this), (signed, _)) = (this.clone(), this.for_recheck(index.0, &headers).await?);
+    let accused = invited(&headers, &this.api.node.keyring).ok().and_then(|(_, key)| key);
+    let download = accused.map(|key| this.downloads.lock().entry(key).or_default().clone());
+    if download.as_ref().is_some_and(|it| Arc::strong_count(it) - 1 > DOWNLOADS_MAX) {
+        let why = format_args!("you may download {DOWNLOADS_MAX} files of evidence at a time");
+        return Err(Problem::too_many(why));
+    }
+    let file = evidence_file(signed, this.api.node.pool.evidence, move |hash| {
+        let read = this.api.feed.clone().read(format!("/v1/attachments/{}", hex::encode(hash)));
+        let this = this.clone();
+        async move { body_of(this.attachments.share(hash, read).await.ok()?) }
+    });
+    Ok(hold_until_read(file?, download))
+}
+
+/// The evidence without its tensors: what a verdict's page says and plots.
+async fn summary(this: Shared, Path(index): Path<u64>) -> Result<Response, Problem> {
+    if !this.summaries.lock().contains_key(&index) {
+        let summary = this.summary_of(&this.signed(index).await?)?;
+        let summary = serde_json::to_vec(&summary).map_err(Problem::unavailable)?;
+        this.summaries.lock().insert(index, summary.into());
+    }
+    let summary = this.summaries.lock()[&index].clone();
+    Ok(([(header::CONTENT_TYPE, "application/json")], summary).into_response())
+}
+
+/// Server-sent events: each verdict once and in order, with its index as the event's id. Without a
+/// majority the stream stays open, and waits.
+async fn follow(this: Shared, query: Query<After>, headers: HeaderMap) -> Response {
+    let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
+    let start = (this.api.feed.clone(), resumed.unwrap_or(query.0.after));
+    let verdicts = stream::unfold(start, async |(feed, after): (Arc<Feed>, u64)| {
+        let index = after.saturating_add(1);
+        loop {
+            if let Some(verdict) = feed.verdict(index) {
+                let event = Event::default().id(index.to_string()).event("verdict");
+                return Some((event.json_data(verdict), (feed, index)));
+            }
+            let since = Instant::now();
+            sleep(STREAM_PERIOD).await;
+            feed.catch_up(since).await;
+        }
+    });
+    Sse::new(verdicts).keep_alive(KeepAlive::default()).into_response()
+}

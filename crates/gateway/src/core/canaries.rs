@@ -1,0 +1,352 @@
+//! Puts a canary in the place of a user's session, when the secret coin says so.
+//!
+//! Invariants:
+//! - Whether a session is refused, and when it leaves, do not depend on the coin.
+//! - In an overload, a request is refused if its [`Floor`] has allowed no token in [its time](pace::wait_max),
+//!   and at once if that is plain when it comes. It stays in an overload that it has met.
+//! - Once its floor has allowed a token, a prompt has as long as its chunks keep coming back.
+//! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's. If that
+//!   fails, the canary ends and volunteers compute the rest.
+
+use std::{
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+use hearthmesh_dispatch::{
+    Payload, SessionError,
+    canary::{self, Bursts, Coin},
+};
+use hearthmesh_model::Tensor;
+use hearthmesh_protocol::{
+    StageSet,
+    displaced::{AnswerStep, Roll, RollCall},
+    message::ToAuditor,
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep},
+};
+
+use super::{
+    driver::{Output, Request, carry},
+    held::StandIn,
+    state::Core,
+    turns::{Owner, Parked},
+};
+use crate::{
+    generator::Generator,
+    language::{Completion, Completions, Displaced, Paced, Resumed, ShortPrompts},
+    pace::{self, Floor},
+    reference::{Earlier, Reference, Seat, Stages},
+};
+
+pub(super) struct Canaries {
+    core: Arc<Core>,
+    coin: Mutex<Coin>,
+    bursts: Bursts,
+    /// A pool with canaries has one of these two.
+    pub(super) reference: Option<Arc<Reference>>,
+    stand_in: Option<StandIn>,
+    language: Option<Arc<Completions>>,
+    short_prompts: Arc<Mutex<ShortPrompts>>,
+}
+
+#[async_trait]
+impl Stages for Core {
+    fn held(&self) -> Vec<StageSet> {
+        self.auditors.held()
+    }
+
+    async fn step(&self, seat: usize, step: AnswerStep, limit: Duration) -> Option<Tensor> {
+        let output: Tensor = self.auditors.call_one(seat, ToAuditor::Step(step), limit).await?;
+        (output.width() == self.node.pool.width && output.rows() > 0).then_some(output)
+    }
+
+    async fn call_roll(&self, seat: usize, call: RollCall, limit: Duration) -> Option<Roll> {
+        self.auditors.call_one(seat, ToAuditor::RollCall(call), limit).await
+    }
+}
+
+impl Canaries {
+    /// They take the place of this `share` of sessions. Blocks.
+    pub(super) fn new(
+        core: Arc<Core>,
+        (share, bursts): (f64, Bursts),
+        language: Option<Arc<Completions>>,
+    ) -> Result<Self> {
+        let (model, pool) = (&core.node.model, &core.node.pool);
+        let (mut reference, mut stand_in) = (None, None);
+        match model.language() {
+            _ if !pool.verification || share == 0.0 => {}
+            Some(it) => reference = Some(Reference::new(core.clone(), it, pool.max_rows, share)),
+            None => {
+                let known = (0..pool.stages).try_for_each(|at| pool.reference.check(model, at));
+                known.context("for its canaries, a gateway has to run every stage")?;
+                stand_in = Some(StandIn::new(model));
+            }
+        }
+        let short_prompts =
+            ShortPrompts::open(&core.node.data_dir, core.index, pool.gateways.len())?;
+        let (coin, short_prompts) =
+            (Coin::new(rand::random(), share).into(), Arc::new(short_prompts.into()));
+        Ok(Self { core, coin, bursts, reference, stand_in, language, short_prompts })
+    }
+
+    /// Never returns, in a pool that has a pace.
+    pub(super) async fn keep_calling_rolls(&self) {
+        if let Some(reference) = &self.reference {
+            reference.keep_calling_rolls().await;
+        }
+    }
+
+    /// The stand-in's answer to `request`.
+    pub(super) async fn infer(
+        &self,
+        mut request: Request<'_>,
+        output: &mut Output,
+    ) -> Result<(), SessionError> {
+        let Some(stand_in) = &self.stand_in else {
+            return carry(&self.core, request, output).await;
+        };
+        // Every request takes the time that this does.
+        let prompt = &request.prompt;
+        let made_up = canary::rows(prompt.rows(), prompt.width(), &mut rand::rng());
+        let made_up = Tensor::round(&made_up, prompt.element());
+        let (rows, is_chosen) = (prompt.rows(), self.coin.lock().toss(None));
+        let displaced = is_chosen.then(|| self.displace(&mut request, made_up));
+        carry(&self.core, request, &mut stand_in.hold(output, rows, displaced)).await
+    }
+
+    /// Runs the session of one `answer`, as a later turn if it can be one.
+    pub(super) async fn generate(
+        &self,
+        mut request: Request<'_>,
+        answer: &mut Completion,
+    ) -> Result<(), SessionError> {
+        let ((owner, tokens), user) = (request.turn, request.payload.user.unwrap_or_default());
+        // While some stage has no auditor nothing is being checked, so there is no canary to hide.
+        let costs = self.reference.as_ref().and_then(|it| it.costs());
+        let (Some(reference), Some(language), Some(costs)) =
+            (&self.reference, &self.language, costs)
+        else {
+            let earlier = self.core.turns.lock().take(owner, tokens);
+            request.earlier = earlier.filter(|(it, _)| it.made_up.is_none());
+            return carry(&self.core, request, answer).await;
+        };
+        self.core.turns.lock().note_auditors_failures(reference.failures());
+        if self.bursts == Bursts::Draw
+            && reference.prompts.crowding(user) > 1.0
+            && self.core.turns.lock().find(owner, tokens).is_none()
+        {
+            request.payload.is_drawn = self.coin.lock().toss(None);
+            return carry(&self.core, request, answer).await;
+        }
+        let (draft, payload, scores_prompt) =
+            (request.draft, request.payload, answer.scores_prompt());
+        let new_rows = |reused: usize| if scores_prompt { 0 } else { reused }..tokens.len();
+        let (wait_max, waited) = (pace::wait_max(costs.prompt(0..tokens.len())), draft.waited());
+        let deadline = Instant::now() + wait_max.saturating_sub(waited.unwrap_or_default());
+        let has_met_overload = AtomicBool::new(false);
+        let is_overloaded = || {
+            let is_now = reference.prompts.is_overloaded(user);
+            has_met_overload.fetch_or(is_now, Relaxed) || is_now
+        };
+        let refused = async |floor: Option<&Floor>| {
+            let within = deadline - Instant::now();
+            while !draft.is_refused.load(Relaxed) {
+                let left = deadline - Instant::now();
+                let gives_way = |it: &Floor| it.places.prompt.gives_way(it.work(), (left, within));
+                // Once one choice may have a token, the others take their time.
+                if is_overloaded()
+                    && waited.is_some()
+                    && !draft.is_allowed.load(Relaxed)
+                    && (left.is_zero() || floor.is_some_and(gives_way))
+                {
+                    break;
+                }
+                sleep(if left.is_zero() { pace::LOOK_EVERY } else { left.min(pace::LOOK_EVERY) })
+                    .await;
+            }
+            draft.is_refused.store(true, Relaxed);
+        };
+        let has_room = async {
+            let shared = request.prefixes.kept().map_or(0, |(_, rows)| rows);
+            let reusable = self.core.turns.lock().reusable_rows(owner, tokens).max(shared);
+            let work = costs.prompt(new_rows(reusable));
+            // A later choice waits, since it may be its own siblings who take the room.
+            let is_first = !draft.is_admitted.load(Relaxed);
+            admit(reference, (user, waited.unwrap_or_default()), &draft.is_admitted).await?;
+            while let left = deadline - Instant::now()
+                && !left.is_zero()
+                && !reference.prompts.has_room(user, work, left)
+            {
+                if is_first && waited.is_some() {
+                    draft.is_refused.store(true, Relaxed);
+                    return Err(SessionError::Overloaded);
+                }
+                sleep(pace::LOOK_EVERY).await;
+                admit(reference, (user, Duration::ZERO), &draft.is_admitted).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            () = answer.cancelled() => return Err(SessionError::Cancelled),
+            () = refused(None) => return Err(SessionError::Overloaded),
+            has_room = has_room => has_room?,
+        }
+        let reused;
+        (request.earlier, reused) = self.take_earlier(owner, tokens);
+        let caches = request.earlier.as_mut().and_then(|(it, _)| it.kept.take());
+        let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
+        let (places, entered) = (reference.enter(user), Instant::now());
+        // A canary's conversation begins with no prefix that was declared after it.
+        earlier.into_iter().for_each(|(it, _)| request.prefixes.limit(it.prefix_rows));
+        let (caches, reused) = match request.prefixes.kept() {
+            Some((prefix, rows)) if rows > reused => (Some(Earlier::Prefix(prefix)), rows),
+            _ => (caches.map(Earlier::Turn), reused),
+        };
+        let floor = Floor::new(places.clone(), costs, new_rows(reused));
+        let refusal = SetOnce::new();
+        let mut paced = Paced::new(answer, &floor, &refusal);
+        let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
+        let kept = earlier.and_then(|(it, rows)| {
+            let own =
+                || Some((&it.tokens, Tensor::join(std::slice::from_ref(&request.prompt), 0..1)?));
+            let made_up = it.made_up.as_ref().map(|(tokens, first)| (tokens, first.clone()));
+            let (tokens, first) = made_up.or_else(own)?;
+            Some((tokens.get(..*rows as usize)?.into(), first))
+        });
+        let seat = is_chosen.then(|| Seat::new(reference, places, most, caches));
+        // Opens the floor, and returns only if the session is to be refused.
+        let opening = async {
+            tokio::select! {
+                biased;
+                () = refused(Some(&floor)) => return,
+                () = floor.wait_for_prompt() => {}
+            }
+            if draft.is_refused.load(Relaxed) {
+                return;
+            }
+            draft.is_allowed.store(true, Relaxed);
+            floor.open();
+            pending().await
+        };
+        let refusing = async {
+            opening.await;
+            _ = refusal.set(());
+            pending().await
+        };
+        let session = async {
+            let displaced = async {
+                // Every session has a prompt made up, so that a canary leaves no later.
+                let short_prompts = is_chosen.then(|| self.short_prompts.clone());
+                let made_up = language
+                    .make_up((kept, tokens.len()), request.prefixes.tokens().into(), short_prompts)
+                    .await;
+                let seat = seat?;
+                self.displace(&mut request, made_up.rows.clone());
+                Some(Displaced { prompt: tokens.into(), made_up, seat })
+            };
+            paced.wait_to_leave(displaced).await?;
+            request.is_hurried = entered.elapsed() < pace::LONG_WAIT
+                || wait_max == pace::WAIT_MAX && is_overloaded();
+            carry(&self.core, request, &mut paced).await
+        };
+        let ended = tokio::select! {
+            biased;
+            never = refusing => never,
+            ended = session => ended,
+        };
+        if paced.is_stranded() {
+            paced.end(&Ok(())).await;
+            self.core.lock().counters.late_canaries += 1;
+            let mut rest = Resumed::new(answer);
+            let ((tokens, prompt), (earlier, prefixes, is_hurried)) =
+                (rest.prompt(tokens), Default::default());
+            let turn = (owner, &tokens[..]);
+            let request = Request { payload, prompt, turn, earlier, prefixes, draft, is_hurried };
+            return carry(&self.core, request, &mut rest).await;
+        }
+        let ended = ended.map_err(|why| paced.explain(why));
+        let has_failed = ended == Err(SessionError::Overloaded) && draft.waited().is_some();
+        draft.is_refused.fetch_or(has_failed, Relaxed);
+        if paced.end(&ended).await {
+            self.core.lock().counters.late_canaries += 1;
+        }
+        ended
+    }
+
+    /// The turn that a prompt of these `tokens` follows, and the rows that the reference would have from it.
+    /// A displaced conversation whose caches are lost begins anew, with a new coin, if it would have to keep
+    /// to a later turn's floor. Volunteers see one that ends early, so that counts as a late canary.
+    fn take_earlier(&self, owner: Owner, tokens: &[u32]) -> (Option<(Parked, u32)>, usize) {
+        let mut turns = self.core.turns.lock();
+        let (reused, mut earlier) = (turns.reusable_rows(owner, tokens), turns.take(owner, tokens));
+        drop(turns);
+        let lost = earlier.as_mut().and_then(|(it, _)| it.kept.take_if(|it| it.is_lost()));
+        if lost.is_some() && reused > 0 {
+            self.core.lock().counters.late_canaries += 1;
+            return (None, 0);
+        }
+        (earlier, reused)
+    }
+
+    /// Gives the user's prompt. The canary keeps that user, who chose its size and its moment.
+    fn displace(&self, request: &mut Request<'_>, made_up: Tensor) -> Tensor {
+        self.core.lock().counters.canaries += 1;
+        request.payload = Payload { canary: true, repeat: false, ..request.payload };
+        std::mem::replace(&mut request.prompt, made_up)
+    }
+}
+
+/// A request is refused only until one of its choices `is_admitted`. The others then take turns, since
+/// it may be their own siblings who fill the user's share, and a refusal would throw those away.
+async fn admit(
+    reference: &Reference,
+    (user, mut waited): (u64, Duration),
+    is_admitted: &AtomicBool,
+) -> Result<(), SessionError> {
+    while let Err(refusal) = reference.admit(user, std::mem::take(&mut waited)).await {
+        if !is_admitted.load(Relaxed) {
+            return Err(refusal);
+        }
+    }
+    is_admitted.store(true, Relaxed);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::reference::tests::{open, seat};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_choice_outwaits_its_displaced_siblings_and_another_request_is_refused() {
+        let (context, asker) = (1 << 30, (1, Duration::ZERO));
+        let (reference, _) = open(context, 1.0);
+        let ([request, other], mut seats) = ([false; 2].map(AtomicBool::new), Vec::new());
+        for _ in 0..2 {
+            admit(&reference, asker, &request).await.unwrap();
+            seats.push(seat(&reference, 1, context));
+        }
+        let siblings = async {
+            tokio::time::sleep(Duration::from_secs(600)).await;
+            seats.clear();
+        };
+        let (third, other, ()) = tokio::join!(
+            admit(&reference, asker, &request),
+            admit(&reference, asker, &other),
+            siblings
+        );
+        assert_eq!((third, other), (Ok(()), Err(SessionError::Overloaded)));
+    }
+}

@@ -1,0 +1,89 @@
+//! A trusted node that the gateway calls.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use hearthmesh_host::{Keyring, Trusted, operator::Role};
+use hearthmesh_protocol::{encode, message::ToAuditor};
+use hearthmesh_transport::Endpoint;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+/// A link that answers nothing for this long is replaced. TCP doubles its wait with every loss, so
+/// after a partition the old one would stay silent for about as long again.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) struct Client {
+    endpoint: Endpoint,
+    keyring: Arc<Keyring>,
+    role: Role,
+    seat: usize,
+    /// The model that each call names, as [`ToAuditor::Of`] asks.
+    later_model: Option<[u8; 32]>,
+    /// When the first call was made that has timed out since the last answer, or is large. Later by the
+    /// time that large ones take.
+    silent_since: Mutex<Option<Instant>>,
+}
+
+impl Client {
+    pub(super) fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
+        let later_model = Some(node.pool.model)
+            .filter(|it| role == Role::Auditor && *it != node.pool.first_model());
+        let one = |seat| {
+            let (endpoint, keyring) = (endpoint.clone(), node.keyring.clone());
+            Self { endpoint, keyring, role, seat, later_model, silent_since: None.into() }
+        };
+        (0..role.peers(&node.pool).len()).map(one).collect()
+    }
+
+    fn with_model(&self, message: Bytes) -> Bytes {
+        match self.later_model {
+            Some(model) => encode(&ToAuditor::Of(model, message)),
+            None => message,
+        }
+    }
+
+    /// A large message is about to keep the link busy for so long, which is no stall.
+    pub(super) fn expect_silence(&self, time: Duration) {
+        *self.silent_since.lock().get_or_insert_with(Instant::now) += time;
+    }
+
+    /// A call on the link that is there, which fails only once its reply stops coming.
+    pub(super) async fn fetch(&self, message: Bytes) -> Option<Bytes> {
+        let link = self.endpoint.connected(&self.keyring.peer(self.role, self.seat)?.key)?;
+        let stalled = async {
+            let mut pieces = None;
+            while pieces.replace(link.pieces_received()) < pieces {
+                sleep(STALLED_AFTER).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = link.call(self.with_model(message), Duration::MAX) => reply.ok(),
+            () = stalled => None,
+        }
+    }
+
+    /// Dials if need be, within the same `limit`.
+    pub(super) async fn call(&self, message: Bytes, limit: Duration) -> Option<Bytes> {
+        let (peer, started) = (self.keyring.peer(self.role, self.seat)?, Instant::now());
+        let link = match self.endpoint.connected(&peer.key) {
+            Some(link) => link,
+            None => timeout(limit, self.endpoint.connect(peer.key, &peer.link_address()))
+                .await
+                .ok()?
+                .ok()?,
+        };
+        let pieces = link.pieces_received();
+        let reply =
+            link.call(self.with_model(message), limit.saturating_sub(started.elapsed())).await.ok();
+        let mut silent_since = self.silent_since.lock();
+        if reply.is_some() || link.is_closed() || link.pieces_received() > pieces {
+            *silent_since = None;
+        } else if silent_since.get_or_insert(started).elapsed() > STALLED_AFTER {
+            link.close();
+            *silent_since = None;
+        }
+        reply
+    }
+}

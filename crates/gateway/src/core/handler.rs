@@ -1,0 +1,277 @@
+//! What a gateway does with the messages of volunteers and of other gateways.
+//!
+//! Invariant: a stranger can say hello and goodbye and nothing else, and costs the ledger nothing
+//! unless it holds an invitation. Nobody is welcomed before the gateway has caught up.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use hearthmesh_host::{operator::Role, spool_copies::SpoolCopies};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{
+    Enrolment, PublicKey, Report, decode, encode,
+    message::{Hello, Refusal, ToGateway, Welcome},
+};
+use hearthmesh_transport::{Admission, Handler, Link, Reply};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    ledger::Ledger,
+    liveness,
+    moves::Moves,
+    state::{Core, State, start_now},
+};
+
+/// Enough for a hello with many addresses; tickets repeat those, so this bounds them too.
+const HELLO_BYTES_MAX: usize = 1_024;
+/// No volunteer takes more jobs than this into its backlog. Only those that it is dealt fill it.
+const VOLUNTEER_QUEUE_BYTES: usize = 1 << 30;
+/// A link carries replies too, and one may be a whole roster. A parked turn's tensor comes on top.
+const QUESTION_BYTES_MAX: usize = 16 << 20;
+/// Each enrolment is a write to the ledger, so an invitation gets one at most this often.
+const ENROL_EVERY: Duration = Duration::from_secs(2);
+/// So long a hello waits for a gateway that has just started. With an enrolment, less than its volunteer waits.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
+/// How long a leaver waits for its audits without a majority, when none can finish.
+const DRAIN_IN_OUTAGE_MS: u64 = 10_000;
+
+/// Replies to another gateway's question about an answer.
+pub(super) type Replier = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+
+pub(super) struct GatewayHandler {
+    core: Arc<Core>,
+    ledger: Arc<Ledger>,
+    copies: SpoolCopies,
+    moves: Arc<Moves>,
+    replier: Replier,
+    /// When each invitation may next enrol. Grows only with the invitations that were issued.
+    next_enrolment: Mutex<HashMap<u64, Instant>>,
+}
+
+impl Handler for GatewayHandler {
+    fn admit(&self, peer: &PublicKey) -> Admission {
+        match self.is_gateway(*peer) {
+            true => Admission::Member {
+                frame_limit_bytes: QUESTION_BYTES_MAX + self.core.node.pool.max_message_bytes(1),
+            },
+            false => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
+        }
+    }
+
+    fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
+        match (decode(&body), reply) {
+            (Ok(word), None) => self.hear(link, word),
+            // Each costs a signature's check, and only strangers' work is held to a share of the thread.
+            (Ok(ToGateway::Hello(hello)), Some(reply))
+                if body.len() <= HELLO_BYTES_MAX && link.is_stranger() =>
+            {
+                self.greet(link, hello, reply);
+            }
+            (Ok(ToGateway::Probe(_)), Some(reply)) if !link.is_stranger() => {
+                reply.send(Bytes::new())
+            }
+            (Ok(ToGateway::Leave), Some(reply)) => self.see_off(link, reply),
+            (Ok(ToGateway::Question(question)), Some(reply)) if self.is_gateway(link.peer()) => {
+                let answer = (self.replier)(question);
+                tokio::spawn(async move { reply.send(answer.await) });
+            }
+            (Ok(ToGateway::Turns(call)), Some(reply))
+                if let Some(from) = self.core.node.keyring.seat(Role::Gateway, link.peer()) =>
+            {
+                reply.send(self.moves.reply(from, &call).unwrap_or_default());
+            }
+            (Ok(ToGateway::Copies(errand)), Some(reply)) => {
+                match self.core.node.keyring.seat(Role::Gateway, link.peer()) {
+                    Some(owner) => {
+                        reply.send(self.copies.reply(owner, &errand).unwrap_or_default())
+                    }
+                    None => link.close(),
+                }
+            }
+            _ => link.close(),
+        }
+    }
+
+    fn on_close(&self, link: &Link) {
+        let mut state = self.core.lock();
+        if state.presences.remove(link) {
+            liveness::lose(&mut state, link.peer(), self.core.now_ms());
+        }
+    }
+}
+
+impl GatewayHandler {
+    pub(super) fn new(
+        core: Arc<Core>,
+        ledger: Arc<Ledger>,
+        copies: SpoolCopies,
+        moves: Arc<Moves>,
+        replier: Replier,
+    ) -> Self {
+        Self { core, ledger, copies, moves, replier, next_enrolment: Mutex::default() }
+    }
+
+    fn is_gateway(&self, key: PublicKey) -> bool {
+        self.core.node.keyring.seat(Role::Gateway, key).is_some()
+    }
+
+    /// Takes a volunteer's word of its work.
+    fn hear(&self, link: &Link, word: ToGateway) {
+        let (State { dispatcher, presences, flights, .. }, now_ms) =
+            (&mut *self.core.lock(), self.core.now_ms());
+        match (presences.id_of(&link.peer()), word) {
+            (Some(by), ToGateway::Return(returned)) => {
+                if let Some(sent_ms) = flights.hand_in(by, returned) {
+                    dispatcher.handle_passage(now_ms, sent_ms);
+                }
+            }
+            (Some(by), ToGateway::Failure(request, why)) => _ = flights.fail(by, request, why),
+            (Some(by), ToGateway::Behind(cost_us)) => dispatcher.handle_behind(now_ms, by, cost_us),
+            (Some(_), ToGateway::Line(line)) => {
+                presences.on(link).into_iter().for_each(|presence| presence.contact.line = line);
+                presences.review(dispatcher, link.peer());
+            }
+            _ => link.close(),
+        }
+    }
+
+    fn greet(&self, link: &Link, hello: Hello, reply: Reply) {
+        let (enrolment, is_new) = match self.vet(link, &hello) {
+            Ok(vetted) => vetted,
+            Err(refusal) => {
+                reply.send(encode(&Err::<Welcome, _>(refusal)));
+                // Another try should cost a stranger a handshake, as it costs us a signature.
+                return if refusal == Refusal::ForeignInvitation {
+                    link.close()
+                };
+            }
+        };
+        let (core, ledger, link) = (self.core.clone(), self.ledger.clone(), link.clone());
+        start_now(Box::pin(async move {
+            if !ledger.is_believed_within(CATCH_UP_WAIT).await {
+                return reply.send(encode(&Err::<Welcome, _>(Refusal::NotYet)));
+            }
+            // Catching up may have shown it to be a member.
+            let is_new = is_new && is_newcomer(&core.lock(), &enrolment);
+            let is_saved = is_new && ledger.submit(Report::Enrol(enrolment.clone())).await.is_ok();
+            let is_turned_down = is_saved && core.lock().presences.id_of(&enrolment.key).is_none();
+            if is_turned_down {
+                // The invitation may have expired by a date that this gateway had not heard.
+                ledger.hear_date().await;
+            }
+            let state = &mut *core.lock();
+            let State { dispatcher, presences, .. } = state;
+            // Under the lock, so a revocation is either seen here or finds it present.
+            let mut serials = enrolment.invitation.terms.serials();
+            let is_revoked = serials.any(|it| core.node.keyring.revocations.contains(it));
+            let answer = match presences.answer(dispatcher.roster(), &enrolment) {
+                Ok(_) if is_revoked => Err(Refusal::Revoked),
+                Err(Refusal::NotYet) if is_turned_down => {
+                    let why = core.node.keyring.admit(&enrolment.invitation, Some(enrolment.key));
+                    why.and(Err(Refusal::SpentInvitation))
+                }
+                answer => answer,
+            };
+            reply.send(encode(&answer));
+            // Checked under the lock, since `on_close` may have come and gone.
+            if answer.is_ok() && !link.is_closed() {
+                link.confine(VOLUNTEER_QUEUE_BYTES);
+                link.accept(core.node.pool.max_message_bytes(1));
+                core.node.keyring.tell([&link]);
+                // Tickets from the time of an older link are good no longer, as if it had hung up.
+                if presences.arrive(dispatcher, &link, enrolment, hello) {
+                    liveness::lose(state, link.peer(), core.now_ms());
+                }
+                core.room.notify_waiters();
+            }
+        }));
+    }
+
+    /// Gives what a volunteer asks to be enrolled as, and whether the ledger has to be told of that.
+    fn vet(&self, link: &Link, hello: &Hello) -> Result<(Enrolment, bool), Refusal> {
+        let (pool, class) = (&self.core.node.pool, hello.class);
+        let invitation = hello.invitation;
+        let has_lease = self.core.lock().dispatcher.has_lease(self.core.now_ms());
+        let bindings = &self.ledger.bindings;
+        hello.binding.as_ref().filter(|it| it.key == link.peer()).inspect(|it| bindings.learn(it));
+        let is_bound = bindings.has(invitation.terms, link.peer());
+        let terms = match self.core.node.keyring.admit(&invitation, Some(link.peer())) {
+            // It may be bound to this key by now, or soon be so again, and a refusal is final.
+            Err(Refusal::Expired | Refusal::ForeignInvitation)
+                if invitation.root == pool.root && (!has_lease || is_bound) =>
+            {
+                Err(Refusal::NotYet)
+            }
+            // The ledger is about to hear of the second key.
+            Err(Refusal::SpentInvitation) if is_bound => Err(Refusal::NotYet),
+            terms => terms,
+        }?;
+        if hello.model != pool.model || terms.stage.position() >= pool.stages {
+            return Err(Refusal::OtherModel);
+        }
+        let is_allowed = !(pool.exact || terms.is_exact_only()) || class == Class::Exact;
+        if !(is_allowed && self.core.node.model.admits(terms.stage.position(), class)) {
+            return Err(Refusal::OtherClass);
+        }
+        let enrolment =
+            Enrolment { invitation, key: link.peer(), class, address: hello.address.clone() };
+        let is_new = is_newcomer(&self.core.lock(), &enrolment);
+        if is_new && bindings.are_owed() {
+            // Lost members go first, so that nobody takes their invitations or names.
+            return Err(Refusal::NotYet);
+        }
+        if is_new {
+            let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
+            let next = next_enrolment.entry(terms.ration()).or_insert(now);
+            *next = (*next <= now).then_some(now + ENROL_EVERY).ok_or(Refusal::NotYet)?;
+        }
+        Ok((enrolment, is_new))
+    }
+
+    /// Replies at once, so that a leaver can tell a gateway that needs it from one that hangs.
+    fn see_off(&self, link: &Link, reply: Reply) {
+        let core = &self.core;
+        match core.decide(|it, now_ms| it.presences.leave(&mut it.dispatcher, link, now_ms)) {
+            Err(refusal) => return reply.send(encode(&refusal)),
+            Ok(None) => {}
+            Ok(Some(id)) => {
+                let (core, link) = (core.clone(), link.clone());
+                tokio::spawn(async move {
+                    while can_drain(&core, &link) == Some(true) && !link.is_closed() {
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                    core.decide(|it, now_ms| it.dispatcher.report(now_ms, Report::Leave(id)));
+                });
+            }
+        }
+        match can_drain(core, link) {
+            Some(true) => reply.send(encode(&Refusal::NotYet)),
+            Some(false) => drop(reply),
+            None => reply.send(Bytes::new()),
+        }
+    }
+}
+
+/// If the leaver on `link` is still needed: whether waiting can end that.
+fn can_drain(core: &Core, link: &Link) -> Option<bool> {
+    let State { dispatcher, presences, .. } = &mut *core.lock();
+    let id = presences.id_of(&link.peer()).filter(|id| dispatcher.is_needed(*id))?;
+    let now_ms = core.now_ms();
+    // Attempts need no majority.
+    let is_draining = dispatcher.has_lease(now_ms) || dispatcher.volunteers().is_at_work(id);
+    // One whose link broke while it was leaving asks again, with no hello.
+    let Some(drained_ms) = presences.on(link).map(|it| &mut it.drained_ms) else {
+        return Some(is_draining);
+    };
+    if is_draining {
+        *drained_ms = Some(now_ms);
+    }
+    Some(now_ms < *drained_ms.get_or_insert(now_ms) + DRAIN_IN_OUTAGE_MS)
+}
+
+/// Whether the ledger has yet to take `enrolment`.
+fn is_newcomer(state: &State, enrolment: &Enrolment) -> bool {
+    state.presences.answer(state.dispatcher.roster(), enrolment).err() == Some(Refusal::NotYet)
+}

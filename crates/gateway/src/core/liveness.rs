@@ -1,0 +1,157 @@
+//! Finds out which volunteers are still there. There are no standing heartbeats: at 4,000 volunteers
+//! they would cost more than the audits.
+
+use std::{collections::HashSet, future::pending, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use hearthmesh_dispatch::Departure;
+use hearthmesh_protocol::{
+    PublicKey, Report, Route, Stage, Standing, VolunteerId, decode, encode, message::ToVolunteer,
+};
+use hearthmesh_transport::Link;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    Gateway,
+    presence::Ping,
+    state::{Core, State},
+};
+
+/// A volunteer that leaves a ping unanswered for this long has to dial again.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// One that has not answered by now is left out of new routes. When many fall silent at once, the replays
+/// for the first to be given up would otherwise go through the others.
+const SLOW_AFTER: Duration = Duration::from_millis(300);
+/// A pong that took longer tells of an outage, and not of the volunteer's line.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
+/// One that has no link at two looks this far apart gives up its seat, until it is back.
+const ABSENCE_LOOK_EVERY: Duration = Duration::from_secs(45);
+
+impl Gateway {
+    /// Those of `ids` that have a link here and have not fallen silent on it. The roster hears that
+    /// one is gone only from [`report_absences`], which waits so as not to give its seat away.
+    pub(crate) fn online(
+        &self,
+        ids: impl IntoIterator<Item = VolunteerId>,
+    ) -> HashSet<VolunteerId> {
+        let State { dispatcher, presences, .. } = &mut *self.core.lock();
+        let is_online = |id: &VolunteerId| {
+            presences.of(dispatcher.roster(), *id).is_some_and(|it| it.ping != Ping::Overdue)
+        };
+        ids.into_iter().filter(is_online).collect()
+    }
+}
+
+/// The volunteer with this `key` has hung up or fallen silent.
+pub(super) fn lose(
+    State { dispatcher, presences, flights, .. }: &mut State,
+    key: PublicKey,
+    now_ms: u64,
+) {
+    presences.review(dispatcher, key);
+    if let Some(id) = presences.id_of(&key).filter(|id| flights.strand(*id)) {
+        dispatcher.handle_desertion(now_ms, id);
+    }
+}
+
+/// Pings those on `route`. One that takes longer than `limit` is taken for gone.
+pub(super) fn ping(core: &Arc<Core>, route: &Route, limit: Duration) {
+    let State { dispatcher, presences, .. } = &mut *core.lock();
+    for id in route {
+        if let Some(it) =
+            presences.of(dispatcher.roster(), *id).filter(|it| it.ping == Ping::Answered)
+        {
+            it.ping = Ping::Awaited;
+            let limits = [SLOW_AFTER.min(limit), limit].map(|limit| limit.max(2 * it.round_trip));
+            tokio::spawn(await_pong(core.clone(), it.contact.link.clone(), limits));
+        }
+    }
+}
+
+/// What the lines of those on `route` add to a round trip, by their last pings. A step passes each line
+/// twice, as a ping does. Those that were never pinged are now, and count from then on.
+pub(super) fn delays(core: &Arc<Core>, route: &Route, limit: Duration) -> Duration {
+    let (mut total, mut unknown) = (Duration::ZERO, Route::default());
+    {
+        let State { dispatcher, presences, .. } = &mut *core.lock();
+        for id in route {
+            match presences.of(dispatcher.roster(), *id).map(|it| it.round_trip) {
+                Some(Duration::ZERO) => unknown.push(*id),
+                known => total += known.unwrap_or_default(),
+            }
+        }
+    }
+    ping(core, &unknown, limit);
+    total
+}
+
+async fn await_pong(core: Arc<Core>, link: Link, [slow_after, limit]: [Duration; 2]) {
+    let asked = Instant::now();
+    let grow_late = async {
+        for (wait, ping) in [(slow_after, Ping::Slow), (limit, Ping::Overdue)] {
+            sleep_until(asked + wait).await;
+            core.decide(|state, now_ms| {
+                state.presences.on(&link)?.ping = ping;
+                state.presences.review(&mut state.dispatcher, link.peer());
+                (ping == Ping::Overdue).then(|| lose(state, link.peer(), now_ms))
+            });
+        }
+        pending().await
+    };
+    let pong = tokio::select! {
+        biased;
+        pong = link.call(encode(&ToVolunteer::Ping), SILENCE_MAX) => pong,
+        never = grow_late => never,
+    };
+    let State { dispatcher, presences, .. } = &mut *core.lock();
+    let (Ok(_), Some(presence)) = (pong, presences.on(&link)) else { return link.close() };
+    presence.ping = Ping::Answered;
+    if asked.elapsed() < ROUND_TRIP_MAX {
+        presence.round_trip = asked.elapsed();
+    }
+    presences.review(dispatcher, link.peer());
+    core.room.notify_waiters();
+}
+
+/// Finds where a late attempt stopped: a volunteer may answer pings and yet sit on its work.
+pub(super) async fn trace(core: Arc<Core>, attempt: Departure, rows: u32, limit: Duration) {
+    let Departure { request, route, .. } = attempt;
+    let Some(heard) = core.lock().flights.heard(request) else { return };
+    let link_of = |State { dispatcher, presences, .. }: &mut State, stage: Stage| {
+        let presence = presences.of(dispatcher.roster(), route[stage.position()])?;
+        (presence.ping != Ping::Overdue).then(|| presence.contact.link.clone())
+    };
+    let ask = async |stage: Stage| {
+        let link = link_of(&mut core.lock(), stage)?;
+        let reply = link.call(encode(&ToVolunteer::Trace(request, rows)), limit).await.ok()?;
+        decode::<bool>(&reply).ok()?.then_some(stage)
+    };
+    let passed_on =
+        join_all(Stage::all(route.len()).map(ask)).await.into_iter().flatten().collect();
+    core.decide(|State { dispatcher, flights, .. }, now_ms| {
+        if flights.heard(request).is_none_or(|since| since == heard) {
+            dispatcher.handle_trace(now_ms, route, passed_on);
+        }
+    });
+}
+
+/// Frees the seats of those that are long gone, for ever.
+pub(super) async fn report_absences(core: &Arc<Core>) {
+    let mut before = HashSet::new();
+    loop {
+        sleep(ABSENCE_LOOK_EVERY).await;
+        before = core.decide(|State { dispatcher, presences, .. }, now_ms| {
+            // A gateway that has lost the verifiers is more likely to be the one cut off.
+            let members =
+                dispatcher.roster().members.iter().filter(|_| dispatcher.has_lease(now_ms));
+            let absent = members.filter(|(_, it)| {
+                it.standing == Standing::Serving && presences.uptime(&it.key).is_none()
+            });
+            let absent: HashSet<_> = absent.map(|(id, _)| *id).collect();
+            absent
+                .intersection(&before)
+                .for_each(|id| _ = dispatcher.report(now_ms, Report::Leave(*id)));
+            absent
+        });
+    }
+}

@@ -1,0 +1,429 @@
+//! The shell around a gateway's [`Dispatcher`](hearthmesh_dispatch::Dispatcher): links, timers and disk.
+//!
+//! A [`Core`] holds the dispatcher, and what is known of volunteers, attempts and answers. Three kinds
+//! of caller drive it: sessions (`driver`), volunteers (`handler`) and the verifiers (`ledger`).
+
+mod auditing;
+mod auditors;
+mod bindings;
+mod canaries;
+mod client;
+mod confirm;
+mod copies;
+mod driver;
+mod exchange;
+mod flights;
+mod handler;
+mod hashed_file;
+mod held;
+mod leader;
+mod ledger;
+mod liveness;
+mod moves;
+mod prefix;
+mod prefixes;
+mod presence;
+mod records;
+mod spool;
+mod state;
+mod turns;
+mod updates;
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
+use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError, canary::Bursts};
+use hearthmesh_host::{
+    Trusted,
+    operator::{Role, UserId},
+    spool_copies::SpoolCopies,
+};
+use hearthmesh_model::Tensor;
+use hearthmesh_protocol::{
+    Digest, Member, PublicKey, Roster, RosterUpdate, Standing, decode, encode,
+    message::{ToAuditor, ToGateway, ToKeeper, ToVerifier},
+};
+use hearthmesh_transport::Endpoint;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use self::{
+    canaries::Canaries,
+    client::Client,
+    copies::Copies,
+    driver::{Output, Request},
+    handler::{GatewayHandler, Replier},
+    ledger::Ledger,
+    moves::Moves,
+    prefixes::Prefixes,
+    records::Draft,
+    state::{Core, State},
+};
+use super::{
+    answers::{AnswerBook, Check, Entry, Status, Trust},
+    generator::Generator,
+    language::{Completion, Completions},
+    served::{Caller, Counters, Health, Served},
+};
+
+const CHECK_POLL: Duration = Duration::from_millis(50);
+/// Each failure takes a volunteer that came under suspicion while the answer was being made.
+const MAKINGS_MAX: usize = 6;
+
+/// What the HTTP API asks of a gateway. Any of its futures but `generate` may be dropped.
+pub(super) struct Gateway {
+    pub(super) ledger: Arc<Ledger>,
+    core: Arc<Core>,
+    canaries: Canaries,
+    moves: Arc<Moves>,
+    prefixes: Arc<Prefixes>,
+    recent: Mutex<RecentInputs>,
+    endpoint: Endpoint,
+    gateways: Vec<Client>,
+    /// The auditors, and then the verifiers.
+    lone_keepers: Vec<Client>,
+}
+
+impl Gateway {
+    pub(super) fn new(
+        node: Trusted,
+        (index, incarnation): (u16, u64),
+        endpoint: Endpoint,
+        book: Arc<AnswerBook>,
+        (canary_share, bursts, completions): (f64, Bursts, Option<Arc<Completions>>),
+    ) -> Result<Arc<Self>> {
+        // A pin of format 1 may hold some that are nowhere else.
+        node.keyring.revocations.extend(&book.pin.at_start.revocations);
+        book.add_flags(&Vec::from_iter(book.pin.at_start.flags.iter().copied()));
+        let core = Core::new(node, (index, incarnation), Roster::default(), &endpoint, book);
+        let canaries = Canaries::new(core.clone(), (canary_share, bursts), completions.clone())?;
+        let gateway = Arc::new(Self {
+            ledger: Ledger::new(core.clone(), &endpoint),
+            prefixes: Prefixes::new(core.clone(), completions, canaries.reference.clone()),
+            canaries,
+            moves: Moves::new(core.clone(), &endpoint, canary_share),
+            recent: Mutex::default(),
+            gateways: Client::all(&endpoint, &core.node, Role::Gateway),
+            lone_keepers: [Role::Auditor, Role::Verifier]
+                .into_iter()
+                .flat_map(|role| Client::all(&endpoint, &core.node, role))
+                .collect(),
+            endpoint,
+            core,
+        });
+        gateway.adopt(None);
+        Ok(gateway)
+    }
+
+    /// Takes links, and begins its standing work.
+    pub(super) fn start(self: &Arc<Self>, replier: Replier) -> Result<()> {
+        let (core, ledger) = (self.core.clone(), self.ledger.clone());
+        let (this, copies) = (self.clone(), Copies::new(core.clone(), ledger.spool.clone()));
+        let held = SpoolCopies::start(&core.node.data_dir, self.gateways.len())?;
+        let handler =
+            GatewayHandler::new(core.clone(), ledger.clone(), held, self.moves.clone(), replier);
+        self.endpoint.serve(Arc::new(handler));
+        tokio::spawn(async move {
+            let auditors = &this.lone_keepers[..core.node.pool.auditors.len()];
+            let copying = copies.keep(auditors, &this.gateways);
+            tokio::join!(
+                ledger.keep(),
+                copying,
+                this.canaries.keep_calling_rolls(),
+                this.moves.keep_telling(),
+                core.watch_auditors(),
+                core.node.keyring.keep_telling(|| core.lock().presences.links()),
+                liveness::report_absences(&core)
+            )
+        });
+        Ok(())
+    }
+
+    /// Has volunteers hold these `texts`, for all users whose prompts begin with one.
+    pub(super) fn share_prefixes(&self, texts: Vec<String>) {
+        let prefixes = self.prefixes.clone();
+        tokio::spawn(async move { prefixes.keep(texts).await });
+    }
+
+    /// Runs the stand-in's one step. An answer that is known to be tainted is made again.
+    pub(super) async fn infer(
+        &self,
+        caller: Caller,
+        prompt: Tensor,
+    ) -> Result<(Tensor, Served), SessionError> {
+        let digest = self.core.node.pool.verification.then(|| Digest::of(&prompt));
+        for _ in 0..MAKINGS_MAX {
+            let repeat = digest.is_some_and(|digest| self.recent.lock().note(&digest.hash));
+            let (draft, mut output) = (Draft::new(caller.user, &self.core.book), Output::default());
+            let request = Request {
+                payload: Payload { repeat, ..caller.into() },
+                prompt: prompt.clone(),
+                turn: ((0, 0), &[]),
+                earlier: None,
+                prefixes: Default::default(),
+                draft: &draft,
+                is_hurried: true,
+            };
+            let ended = self.canaries.infer(request, &mut output).await;
+            let is_fit = ended.is_err() || self.await_fitness(&draft, &output).await;
+            let mut served = self.close(&draft, [ended])?;
+            if self.accept(&mut served.entry, is_fit) {
+                return Ok((output.0.ok_or(SessionError::Failed)?, served));
+            }
+        }
+        Err(SessionError::Failed)
+    }
+
+    /// Runs a session for each of `generators`, with its own of the `prompts`, `at_once` at a time.
+    /// They make one answer. One that nobody reads until it is whole waits for its hops in
+    /// quarantine, and is made again if it fails.
+    pub(super) async fn generate(
+        &self,
+        caller: Caller,
+        prompts: &[(Tensor, Arc<[u32]>)],
+        generators: &mut [Completion],
+        at_once: usize,
+    ) -> Result<Served, SessionError> {
+        let keep = |it: &State| it.presences.keep_for_choices(&it.dispatcher);
+        let kept = (generators.len() > 1).then(|| keep(&self.core.lock()));
+        let _kept = kept.map(|it| it.ok_or(SessionError::NoRoute)).transpose()?;
+        let (book, mut cached_tokens) = (&self.core.book, None);
+        for making in 0..MAKINGS_MAX {
+            let mut draft = Draft::new(caller.user, book);
+            draft.asked = caller.asked.filter(|_| making == 0);
+            let ended = self.make(caller, prompts, &draft, generators, at_once).await;
+            let is_held = !caller.streams && !caller.check && ended.iter().all(Result::is_ok);
+            let is_fit = !is_held || self.await_fitness(&draft, &generators[0]).await;
+            let mut served = self.close(&draft, ended)?;
+            // What a later making takes over from the first, the user had not sent before.
+            served.cached_tokens = *cached_tokens.get_or_insert(served.cached_tokens);
+            let is_awaited = is_held && generators[0].cancelled().now_or_never().is_none();
+            if !is_awaited || self.accept(&mut served.entry, is_fit) {
+                return Ok(served);
+            }
+            generators.iter_mut().for_each(|generator| generator.restart());
+        }
+        Err(SessionError::Failed)
+    }
+
+    async fn make(
+        &self,
+        caller: Caller,
+        prompts: &[(Tensor, Arc<[u32]>)],
+        draft: &Draft<'_>,
+        generators: &mut [Completion],
+        at_once: usize,
+    ) -> Vec<Result<(), SessionError>> {
+        let user = (caller.user.0, caller.cache_key);
+        // One failure fails the whole answer, so no session begins after it.
+        let failure = &OnceLock::new();
+        let sessions =
+            generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
+                failure.get().copied().map_or(Ok(()), Err)?;
+                let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, &tokens[..]));
+                self.moves.bring(user, tokens).await;
+                let prefixes = self.prefixes.find(user, tokens, caller.declared);
+                self.moves.announce(user, tokens, prefixes.declared());
+                let request = Request {
+                    payload,
+                    prompt,
+                    turn,
+                    earlier: None,
+                    prefixes,
+                    draft,
+                    is_hurried: true,
+                };
+                self.canaries.generate(request, generator).await.inspect_err(|why| {
+                    if *why != SessionError::Cancelled {
+                        failure.get_or_init(|| *why);
+                    }
+                })
+            });
+        stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
+    }
+
+    /// Whether `draft` may be handed over. Nothing is made again for a `user` who has hung up.
+    async fn await_fitness(&self, draft: &Draft<'_>, user: &dyn Generator) -> bool {
+        loop {
+            if let Some(is_fit) = draft.is_fit(&self.core.lock().dispatcher) {
+                return is_fit;
+            }
+            if tokio::time::timeout(CHECK_POLL, user.cancelled()).await.is_ok() {
+                return true;
+            }
+        }
+    }
+
+    /// An answer that is cancelled after its first token is served as far as it got.
+    fn close(
+        &self,
+        draft: &Draft<'_>,
+        sessions: impl IntoIterator<Item = Result<(), SessionError>>,
+    ) -> Result<Served, SessionError> {
+        let served =
+            self.core.decide(|it, now_ms| draft.close(&mut it.records, &mut it.dispatcher, now_ms));
+        match sessions
+            .into_iter()
+            .filter_map(Result::err)
+            .find(|why| *why != SessionError::Cancelled)
+        {
+            Some(why) => Err(why),
+            None => served.ok_or(SessionError::Cancelled),
+        }
+    }
+
+    /// Labels a closed answer that nobody has seen, and says whether it may go out. If not, it is withdrawn.
+    /// That is one step, so no verdict can come between the two.
+    fn accept(&self, entry: &mut Entry, is_fit: bool) -> bool {
+        let label = self.core.book.peek(&entry.stub);
+        entry.label = Some(label).filter(|it| is_fit && *it != Status::Tainted);
+        if entry.label.is_none() {
+            self.core.book.withdraw(entry.stub.serial);
+        }
+        entry.label.is_some()
+    }
+
+    /// The label for the response that hands an answer over. However long ago that ended, nothing vouches
+    /// for it in an outage, which nothing else may have noticed yet if the gateway has stalled.
+    pub(super) fn label(&self, Entry { stub, label, .. }: &Entry) -> Status {
+        let (core, book) = (&self.core, &self.core.book);
+        match label.unwrap_or_else(|| book.peek(stub)) {
+            Status::Checked if !self.has_lease() => Status::Unverified,
+            Status::Audited if !core.decide(|it, now_ms| it.dispatcher.is_auditing(now_ms)) => {
+                book.mark(stub.serial, Trust::Unverified);
+                Status::Unverified
+            }
+            label => label,
+        }
+    }
+
+    /// Starts to recompute every hop of an answer. The outcome goes into the answer book.
+    pub(super) async fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
+        let core = self.core.clone();
+        let serials = core.decide(|state, _| {
+            let serials = state.records.attempts_of(answer).ok_or(CheckError::TooOld)?.to_vec();
+            core.auditors.suffice().then_some(()).ok_or(CheckError::Unable)?;
+            serials.iter().try_for_each(|it| state.dispatcher.check_in_full(*it)).map(|()| serials)
+        })?;
+        core.book.note_check(answer, Check::Running);
+        if serials.is_empty() {
+            // The reference itself computed all of it.
+            core.book.mark(answer, Trust::Checked);
+        }
+        tokio::spawn(async move {
+            let endings = loop {
+                tokio::time::sleep(CHECK_POLL).await;
+                let dispatcher = &core.lock().dispatcher;
+                if let Some(all) = serials.iter().map(|it| dispatcher.full_check(*it)).collect() {
+                    break Result::<(), _>::from_iter::<Vec<_>>(all);
+                }
+            };
+            // A mark hides this. If all passed and there is none, an early attempt was forgotten meanwhile.
+            core.book
+                .note_check(answer, Check::Failed(endings.err().unwrap_or(CheckError::TooOld)));
+        });
+        Ok(())
+    }
+
+    /// The last stage's output by the reference alone. None with no auditor.
+    pub(super) async fn reference(&self, user: UserId, input: Tensor) -> Option<Tensor> {
+        let everybody = (rand::random::<u16>().into(), &[][..]);
+        self.core
+            .auditors
+            .reference(everybody, input, (self.core.node.pool.stages, Some(user.0)))
+            .await
+    }
+
+    pub(super) async fn ask_gateway(
+        &self,
+        gateway: u16,
+        question: Bytes,
+        limit: Duration,
+    ) -> Option<Bytes> {
+        let peer = self.gateways.get(usize::from(gateway))?;
+        peer.call(encode(&ToGateway::Question(question)), limit).await
+    }
+
+    /// Calls an auditor or a verifier, counted in that order, about the copies that it keeps.
+    pub(super) async fn ask_keeper<T: DeserializeOwned>(
+        &self,
+        at: usize,
+        call: ToKeeper,
+        limit: Duration,
+    ) -> Option<T> {
+        let message = match at < self.core.node.pool.auditors.len() {
+            true => encode(&ToAuditor::Keeper(call)),
+            false => encode(&ToVerifier::Keeper(call)),
+        };
+        decode(&self.lone_keepers.get(at)?.call(message, limit).await?).ok()?
+    }
+
+    /// While there is no lease: takes a peer's `later` roster, and the flags that only the answer book has.
+    /// With or without one, sends away the volunteers that it knows to be revoked.
+    pub(super) fn adopt(&self, later: Option<Roster>) {
+        let core = &self.core;
+        core.decide(|State { dispatcher, presences, has_ledgers_roster, .. }, now_ms| {
+            let own = dispatcher.roster().clone();
+            let mut roster =
+                later.filter(|it| it.version > own.version).map_or(own.clone(), Arc::new);
+            for flag in core.book.flags() {
+                let lags = |it: &Member| it.has(&flag) && it.standing != Standing::Flagged;
+                if roster.members.values().any(lags) {
+                    let members = Arc::make_mut(&mut roster).members.values_mut();
+                    members.filter(|it| lags(it)).for_each(|it| it.standing = Standing::Flagged);
+                }
+            }
+            if !dispatcher.has_lease(now_ms) && !Arc::ptr_eq(&roster, &own) {
+                core.node.keyring.follow(&roster.register);
+                *has_ledgers_roster &= roster.version == own.version;
+                let whole = RosterUpdate::Whole(Arc::unwrap_or_clone(roster).into());
+                presences.adopt(dispatcher, now_ms, whole);
+            }
+            presences.dismiss_revoked(dispatcher, &core.node.keyring.revocations);
+        });
+        core.room.notify_waiters();
+    }
+
+    /// The ledger's verdict blames `volunteer`, which gets no work from now on, whatever the roster says.
+    pub(super) fn bar(&self, volunteer: PublicKey) {
+        self.core.decide(|state, _| state.dispatcher.handle_flag(volunteer));
+    }
+
+    pub(super) fn has_lease(&self) -> bool {
+        self.core.lock().dispatcher.has_lease(self.core.now_ms())
+    }
+
+    pub(super) fn roster(&self) -> Arc<Roster> {
+        self.core.lock().dispatcher.roster().clone()
+    }
+
+    pub(super) fn uptime(&self, volunteer: &PublicKey) -> Option<Duration> {
+        self.core.lock().presences.uptime(volunteer)
+    }
+
+    pub(super) fn health(&self) -> Health {
+        let (dispatcher, now_ms) = (&self.core.lock().dispatcher, self.core.now_ms());
+        Health {
+            lease: dispatcher.has_lease(now_ms),
+            auditors: self.core.auditors.ready(),
+            is_held_up: dispatcher.is_held_up(now_ms),
+            audit_lag: Duration::from_millis(dispatcher.audit_lag_ms(now_ms)),
+            reachable: dispatcher.volunteers().reachable(),
+            quarantined: dispatcher.volunteers().in_quarantine().collect(),
+            sessions_max: dispatcher.volunteers().sessions_max(),
+            batches_waiting: self.ledger.batches_waiting(),
+        }
+    }
+
+    pub(super) fn counters(&self) -> Counters {
+        let (state, traffic) = (self.core.lock(), self.endpoint.traffic());
+        let unsent = usize::from(state.dispatcher.next_batch_ms().is_some());
+        let pending = state.dispatcher.audit_backlog() + unsent + self.ledger.batches_waiting();
+        Counters { audits_pending: pending as u64, traffic, ..state.counters }
+    }
+}

@@ -1,0 +1,314 @@
+//! Moves a parked turn to the gateway that gets its conversation's next request.
+//!
+//! Each gateway tells the others two [fingerprints](Fingerprint) of every prompt that it takes on. One that
+//! finds such a fingerprint in a new prompt asks for that turn, and parks it as if it were its own. So no
+//! request leaves the gateway that it came to, and a first turn waits for nobody.
+//!
+//! Invariants:
+//! - A turn is given only to a gateway that shows its tokens, and only on the terms on which a later turn
+//!   could follow it here. A canary's moves like any other.
+//! - A taint follows the caches to the gateway that has taken them.
+//! - A gateway that does not answer costs one wait, and then a replay for each of its conversations.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use hearthmesh_dispatch::{Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Unmoved};
+use hearthmesh_host::operator::Role;
+use hearthmesh_model::Tensor;
+use hearthmesh_protocol::{RequestId, decode, encode, message::ToGateway};
+use hearthmesh_transport::Endpoint;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    client::Client,
+    exchange::Exchange,
+    state::{Core, State},
+    turns::{Fingerprint, Owner, Parked, fingerprint_index, rows_to_match},
+};
+
+/// Another gateway has so long to answer, and the time that a turn's tensor takes on a slow line.
+const CALL_TIMEOUT: Duration = Duration::from_millis(750);
+const SLOW_LINE_BYTES_PER_S: f64 = 20e6;
+/// Fingerprints go to each gateway at most so often, and taints are looked for at least so often.
+const TELL_EVERY: Duration = Duration::from_millis(20);
+const TAINTS_EVERY: Duration = Duration::from_millis(250);
+/// How often a turn that cannot move yet is asked for.
+const ASK_EVERY: Duration = Duration::from_millis(20);
+/// Between so many and twice as many fingerprints are remembered.
+const HOLDERS_KEPT: usize = 1 << 19;
+/// The most that wait for one gateway.
+const UNTOLD_MAX: usize = 1 << 14;
+
+/// What one gateway says to another.
+#[derive(Serialize, Deserialize)]
+enum Call {
+    /// It has taken on prompts with these fingerprints, and these turns that it gave are tainted.
+    News(Vec<Fingerprint>, Vec<RequestId>),
+    /// It wants the turn that this prompt follows, and has this share of canaries. The reply is a
+    /// `Result<Given, Unmoved>`.
+    Give(Owner, Vec<u32>, f64),
+}
+
+/// A parked turn on its way, cut to the rows that it has in common with the next.
+#[derive(Serialize, Deserialize)]
+struct Given {
+    turn: MovedTurn,
+    /// The last stage's.
+    output: Tensor,
+    dithers: Vec<u64>,
+    turns: u32,
+    prefix_rows: usize,
+    made_up: Option<(Vec<u32>, Tensor)>,
+}
+
+pub(super) struct Moves {
+    core: Arc<Core>,
+    /// A conversation keeps its coin, so it moves only between gateways that have the same.
+    canary_share: f64,
+    /// Every gateway, this one too.
+    peers: Vec<Peer>,
+    /// Which gateway last told of each fingerprint: the newer ones, and then the older.
+    holders: Mutex<[HashMap<Fingerprint, Holder>; 2]>,
+    /// The taints of the turns that came from others.
+    adopted: Mutex<HashMap<RequestId, Weak<AtomicBool>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Holder {
+    gateway: u16,
+    /// What it had told is of no use once it has [fallen silent](Outbox::silences) again.
+    silences: u32,
+}
+
+struct Peer {
+    client: Client,
+    outbox: Mutex<Outbox>,
+    news_due: Notify,
+}
+
+#[derive(Default)]
+struct Outbox {
+    untold: Vec<Fingerprint>,
+    /// The turns that it was given, for as long as one may yet be tainted.
+    given: Vec<(RequestId, Arc<AtomicBool>)>,
+    /// How often it has not answered a call for a turn.
+    silences: u32,
+}
+
+impl Moves {
+    pub(super) fn new(core: Arc<Core>, endpoint: &Endpoint, canary_share: f64) -> Arc<Self> {
+        let peer = |client| Peer { client, outbox: Mutex::default(), news_due: Notify::new() };
+        let clients = Client::all(endpoint, &core.node, Role::Gateway);
+        let peers = clients.into_iter().map(peer).collect();
+        Arc::new(Self {
+            core,
+            canary_share,
+            peers,
+            holders: Mutex::default(),
+            adopted: Mutex::default(),
+        })
+    }
+
+    /// Brings the turn that `prompt` follows here, if another gateway has it.
+    pub(super) async fn bring(&self, owner: Owner, prompt: &[u32]) {
+        if self.peers.len() == 1 {
+            return;
+        }
+        let (fingerprints, known) = {
+            let turns = self.core.turns.lock();
+            let known = turns.find(owner, prompt).map(|it| fingerprint_index(it.rows as usize));
+            (turns.fingerprints(owner, &prompt[..prompt.len() - 1]), known)
+        };
+        if let Some(peer) = self.holder(&fingerprints[known.map_or(0, |index| index + 1)..]) {
+            self.fetch(peer, owner, prompt).await;
+        }
+    }
+
+    /// Tells the others where to ask for the turn of `prompt`, of which so many tokens are a declared `prefix`.
+    pub(super) fn announce(&self, owner: Owner, prompt: &[u32], prefix: usize) {
+        let fingerprints = self.core.turns.lock().fingerprints(owner, prompt);
+        let least = fingerprints.get(fingerprint_index(rows_to_match(prompt.len(), prefix)));
+        for fingerprint in least.into_iter().chain(fingerprints.last()) {
+            self.holders.lock().iter_mut().for_each(|holders| _ = holders.remove(fingerprint));
+            for peer in self.others() {
+                let untold = &mut peer.outbox.lock().untold;
+                untold.truncate(UNTOLD_MAX);
+                untold.push(*fingerprint);
+                peer.news_due.notify_one();
+            }
+        }
+    }
+
+    /// The reply to a `call` from this `gateway`.
+    pub(super) fn reply(&self, gateway: usize, call: &[u8]) -> Option<Bytes> {
+        let peer = self.peers.get(gateway)?;
+        match decode(call).ok()? {
+            Call::Give(.., share) if share != self.canary_share => {
+                Some(encode(&Err::<Given, _>(Unmoved::Never)))
+            }
+            Call::Give(owner, prompt, _) => {
+                let given =
+                    self.core.decide(|it, _| self.give(&mut it.dispatcher, peer, owner, &prompt));
+                Some(encode(&given))
+            }
+            Call::News(fingerprints, tainted) => {
+                let silences = peer.outbox.lock().silences;
+                self.note(Holder { gateway: gateway as u16, silences }, fingerprints);
+                for turn in tainted {
+                    let taint = self.adopted.lock().remove(&turn).and_then(|it| it.upgrade());
+                    taint.inspect(|taint| self.core.lock().records.taint_caches(taint, 0));
+                }
+                Some(Bytes::new())
+            }
+        }
+    }
+
+    /// Tells the other gateways its news, for ever.
+    pub(super) async fn keep_telling(&self) {
+        let forget = async {
+            loop {
+                sleep(TAINTS_EVERY).await;
+                self.adopted.lock().retain(|_, taint| taint.strong_count() > 0);
+            }
+        };
+        tokio::join!(join_all(self.others().map(Peer::keep_telling)), forget);
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Peer> {
+        let own = usize::from(self.core.index);
+        self.peers[..own].iter().chain(&self.peers[own + 1..])
+    }
+
+    fn note(&self, holder: Holder, fingerprints: Vec<Fingerprint>) {
+        let [newer, older] = &mut *self.holders.lock();
+        for fingerprint in fingerprints {
+            if newer.len() >= HOLDERS_KEPT {
+                *older = std::mem::take(newer);
+            }
+            newer.insert(fingerprint, holder);
+        }
+    }
+
+    /// Who has told of the last of these `fingerprints` that anybody has. It is asked only once for that.
+    fn holder(&self, fingerprints: &[Fingerprint]) -> Option<&Peer> {
+        let [newer, older] = &mut *self.holders.lock();
+        let holder =
+            fingerprints.iter().rev().find_map(|it| newer.remove(it).or(older.remove(it)))?;
+        let peer = &self.peers[usize::from(holder.gateway)];
+        (peer.outbox.lock().silences == holder.silences).then_some(peer)
+    }
+
+    async fn fetch(&self, peer: &Peer, owner: Owner, prompt: &[u32]) -> Option<()> {
+        let bytes = prompt.len() * self.core.node.pool.width * size_of::<f32>();
+        let limit = CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_S);
+        let deadline = Instant::now() + Duration::from_millis(HAND_ON_WITHIN_MS);
+        loop {
+            let Some(reply) =
+                peer.call(&Call::Give(owner, prompt.into(), self.canary_share), limit).await
+            else {
+                peer.outbox.lock().silences += 1;
+                return None;
+            };
+            match decode::<Result<Given, Unmoved>>(&reply).ok()? {
+                Ok(given) => return self.adopt(owner, prompt, given),
+                Err(Unmoved::NotYet) if Instant::now() < deadline => sleep(ASK_EVERY).await,
+                Err(_) => return None,
+            }
+        }
+    }
+
+    fn adopt(&self, owner: Owner, prompt: &[u32], given: Given) -> Option<()> {
+        let Given { turn, output, dithers, turns, prefix_rows, made_up } = given;
+        let (pool, rows) = (&self.core.node.pool, output.rows());
+        let tokens = prompt.get(..rows)?.to_vec();
+        let fits = |it: &Tensor| it.width() == pool.width && it.rows() > 0;
+        let is_whole = made_up.as_ref().is_none_or(|(all, first)| all.len() >= rows && fits(first));
+        (fits(&output) && is_whole && dithers.len() == pool.stages).then_some(())?;
+        let exchange = {
+            let State { dispatcher, presences, .. } = &mut *self.core.lock();
+            let (number, departure) = dispatcher.adopt_turn(self.core.now_ms(), turn)?;
+            let contacts = presences.contacts(dispatcher.roster(), &departure);
+            Box::new(Exchange::new(departure, contacts).adopted(number, output, dithers))
+        };
+        let taint = Arc::downgrade(&exchange.transcript.taint);
+        self.adopted.lock().insert(exchange.departure.request, taint);
+        self.core.turns.lock().park(Parked {
+            user: owner,
+            tokens,
+            rows_to_match: rows,
+            prefix_rows,
+            made_up,
+            kept: None,
+            turns,
+            is_unknown_to_auditors: true,
+            exchange,
+        });
+        Some(())
+    }
+
+    fn give(
+        &self,
+        dispatcher: &mut Dispatcher,
+        peer: &Peer,
+        owner: Owner,
+        prompt: &[u32],
+    ) -> Result<Given, Unmoved> {
+        let mut turns = self.core.turns.lock();
+        let serial = turns.find(owner, prompt).and_then(|it| it.parked.exchange.serial);
+        let turn = dispatcher.give_turn(self.core.now_ms(), serial.ok_or(Unmoved::Never)?)?;
+        let (mut parked, rows) = turns.take(owner, prompt).ok_or(Unmoved::Never)?;
+        let exchange = &mut parked.exchange;
+        let output = Tensor::join(exchange.outputs(), 0..rows as usize).ok_or(Unmoved::Never)?;
+        let taint = exchange.transcript.taint.clone();
+        peer.outbox.lock().given.push((exchange.departure.request, taint));
+        let dithers = exchange.give_away();
+        Ok(Given {
+            turn,
+            output,
+            dithers,
+            turns: parked.turns,
+            prefix_rows: parked.prefix_rows,
+            made_up: parked.made_up.take(),
+        })
+    }
+}
+
+impl Peer {
+    async fn call(&self, call: &Call, limit: Duration) -> Option<Bytes> {
+        self.client.call(encode(&ToGateway::Turns(encode(call))), limit).await
+    }
+
+    /// Lost fingerprints cost replays. A taint is told until it has been heard.
+    async fn keep_telling(&self) {
+        loop {
+            _ = timeout(TAINTS_EVERY, self.news_due.notified()).await;
+            let (untold, tainted) = {
+                let Outbox { untold, given, .. } = &mut *self.outbox.lock();
+                given.retain(|(_, taint)| Arc::strong_count(taint) > 1 || taint.load(Relaxed));
+                let tainted = given.iter().filter(|(_, taint)| taint.load(Relaxed));
+                (std::mem::take(untold), Vec::from_iter(tainted.map(|(turn, _)| *turn)))
+            };
+            if untold.is_empty() && tainted.is_empty() {
+                continue;
+            }
+            if self.call(&Call::News(untold, tainted.clone()), CALL_TIMEOUT).await.is_some() {
+                self.outbox.lock().given.retain(|(turn, _)| !tainted.contains(turn));
+            }
+            sleep(TELL_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,340 @@
+//! The volunteers that have a link to this gateway, and whether each can be given work.
+//!
+//! Invariant: the dispatcher takes a volunteer for reachable only while it has a link here, and
+//! declares the class that the roster has for it. A ticket therefore never holds a volunteer to
+//! the bound of a class that it has left.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use hearthmesh_dispatch::{Asked, Departure, Dispatcher};
+use hearthmesh_host::revocations::Revocations;
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{
+    Enrolment, MacKey, Orders, PublicKey, Report, Roster, RosterUpdate, Serial, Settled, Standing,
+    VolunteerId, Waypoint, encode,
+    message::{Hello, Line, Refusal, ToVolunteer, Welcome},
+};
+use hearthmesh_transport::Link;
+use tokio::time::{Instant, sleep};
+
+const DISMISS_AFTER: Duration = Duration::from_secs(2);
+/// Time for a newcomer to be enrolled, or for the loss of a majority to be noticed.
+const STAY_MS: u64 = 2_000;
+
+/// What it takes to send a volunteer work and to check what comes back.
+#[derive(Clone)]
+pub(super) struct Contact {
+    pub(super) link: Link,
+    pub(super) waypoint: Arc<Waypoint>,
+    pub(super) mac_key: MacKey,
+    pub(super) line: Line,
+}
+
+pub(super) struct Presence {
+    pub(super) contact: Contact,
+    pub(super) ping: Ping,
+    /// What its last ping took. One that is far from a quick pool would else seem gone on every attempt.
+    pub(super) round_trip: Duration,
+    enrolment: Enrolment,
+    hello: Hello,
+    since: Instant,
+    stay: Stay,
+    /// When it first asked to leave.
+    asked_ms: Option<u64>,
+    /// When it could last get on with leaving.
+    pub(super) drained_ms: Option<u64>,
+    /// Its invitation is revoked, whatever the roster says.
+    is_revoked: bool,
+    told: Option<&'static str>,
+}
+
+impl Presence {
+    /// It dials again and is told why, once the attempts that it is on have passed.
+    fn dismiss(&self) {
+        let link = self.contact.link.clone();
+        tokio::spawn(sleep(DISMISS_AFTER).map(move |()| link.close()));
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ping {
+    Answered,
+    Awaited,
+    /// It gets no new work until it answers, but what it has is still waited for.
+    Slow,
+    /// It is taken for gone until it answers.
+    Overdue,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stay {
+    Staying,
+    /// It would have left, but for answers whose choices take turns.
+    Finishing,
+    Leaving,
+}
+
+/// Keys are chosen by strangers, so both maps have a keyed hash.
+pub(super) struct Presences {
+    present: HashMap<PublicKey, Presence>,
+    /// Of all on the roster.
+    ids: HashMap<PublicKey, VolunteerId>,
+    /// Shared with each answer of several choices that is being made.
+    choices: Arc<()>,
+}
+
+impl Presences {
+    pub(super) fn new(roster: &Roster) -> Self {
+        let ids = roster.members.iter().map(|(id, member)| (member.key, *id)).collect();
+        Self { present: HashMap::new(), ids, choices: Arc::default() }
+    }
+
+    pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
+        self.ids.get(key).copied()
+    }
+
+    pub(super) fn of(&mut self, roster: &Roster, id: VolunteerId) -> Option<&mut Presence> {
+        self.present.get_mut(&roster.members.get(&id)?.key)
+    }
+
+    pub(super) fn on(&mut self, link: &Link) -> Option<&mut Presence> {
+        self.present.get_mut(&link.peer()).filter(|presence| presence.contact.link == *link)
+    }
+
+    pub(super) fn links(&self) -> Vec<Link> {
+        self.present.values().map(|presence| presence.contact.link.clone()).collect()
+    }
+
+    pub(super) fn uptime(&self, key: &PublicKey) -> Option<Duration> {
+        self.present.get(key).map(|presence| presence.since.elapsed())
+    }
+
+    /// For an attempt that the dispatcher has just begun, each with the class that it is asked for.
+    pub(super) fn contacts(&self, roster: &Roster, attempt: &Departure) -> Vec<Contact> {
+        let contact = |id| self.present[&roster.members[id].key].contact.clone();
+        let mut contacts: Vec<_> = attempt.route.iter().map(contact).collect();
+        for stage in attempt.exact.iter() {
+            Arc::make_mut(&mut contacts[stage.position()].waypoint).class = Class::Exact;
+        }
+        contacts
+    }
+
+    /// The roster's word on an enrolment; `NotYet` if the ledger has yet to take it.
+    pub(super) fn answer(
+        &self,
+        roster: &Roster,
+        enrolment: &Enrolment,
+    ) -> Result<Welcome, Refusal> {
+        let (Enrolment { key, class, .. }, terms) = (enrolment, enrolment.invitation.terms);
+        match self.id_of(key).and_then(|id| roster.members.get(&id)) {
+            Some(it) if it.standing == Standing::Flagged => Err(Refusal::Flagged(it.name)),
+            _ if roster.register.revoked.contains_key(&Serial::Invitation(terms.serial)) => {
+                Err(Refusal::Revoked)
+            }
+            Some(it) if it.invitation != terms.serial => Err(Refusal::SpentInvitation),
+            Some(it) if it.standing == Standing::Serving && it.class == *class => {
+                let binding = roster.register.bound.get(&terms.serial).copied();
+                Ok(Welcome { name: it.name, standing: it.standing, binding })
+            }
+            _ => roster.admit_use(terms).and(Err(Refusal::NotYet)),
+        }
+    }
+
+    /// Whether `link` takes the place of an older one. A second hello on one link undoes nothing: neither
+    /// a ping that is out, nor a wish to leave, of which each is a write to the ledger.
+    pub(super) fn arrive(
+        &mut self,
+        dispatcher: &mut Dispatcher,
+        link: &Link,
+        enrolment: Enrolment,
+        hello: Hello,
+    ) -> bool {
+        if self.on(link).is_some() {
+            return false;
+        }
+        let (Enrolment { key, class, .. }, address) = (&enrolment, enrolment.address.clone());
+        let (key, class) = (*key, *class);
+        let waypoint = Arc::new(Waypoint { key, class, address, link: hello.link });
+        let contact =
+            Contact { link: link.clone(), waypoint, mac_key: hello.mac_key, line: Line::default() };
+        let (ping, round_trip, since, stay) =
+            (Ping::Answered, Duration::ZERO, Instant::now(), Stay::Staying);
+        let (asked_ms, is_revoked, told) = (None, false, None);
+        let presence = Presence {
+            contact,
+            ping,
+            round_trip,
+            enrolment,
+            hello,
+            since,
+            stay,
+            asked_ms,
+            drained_ms: None,
+            is_revoked,
+            told,
+        };
+        // If the older link is another process with this key, it has to know to dial again: it
+        // would otherwise wait for ever once the newer one has gone.
+        let older = self.present.insert(key, presence).map(|older| older.contact.link);
+        if let Some(older) = older.as_ref().filter(|older| !older.is_closed()) {
+            tracing::warn!(%key, "a second link with one volunteer's key replaces the first");
+            older.close();
+        }
+        self.review(dispatcher, key);
+        older.is_some()
+    }
+
+    /// False if `link` was nobody's.
+    pub(super) fn remove(&mut self, link: &Link) -> bool {
+        self.on(link).is_some() && self.present.remove(&link.peer()).is_some()
+    }
+
+    /// Takes the wish to leave that came on `link`, and gives who begins to. The last of a stage is
+    /// asked to stay for a moment, for as long as there is no majority to enrol a newcomer, and for answers
+    /// whose choices may yet need a route. Others' sessions move once the roster shows them away.
+    pub(super) fn leave(
+        &mut self,
+        dispatcher: &mut Dispatcher,
+        link: &Link,
+        now_ms: u64,
+    ) -> Result<Option<VolunteerId>, Refusal> {
+        let (leaver, has_choices) =
+            (self.id_of(&link.peer()), Arc::strong_count(&self.choices) > 1);
+        let Some(presence) = self.on(link).filter(|it| it.stay != Stay::Leaving) else {
+            return Ok(None);
+        };
+        let asked_ms = *presence.asked_ms.get_or_insert(now_ms);
+        let is_last = leaver.is_some_and(|id| dispatcher.volunteers().is_last(id));
+        let is_detained = !dispatcher.has_lease(now_ms) || now_ms < asked_ms + STAY_MS;
+        if is_last && (is_detained || has_choices) {
+            presence.stay = if is_detained { Stay::Staying } else { Stay::Finishing };
+            return Err(Refusal::NotYet);
+        }
+        presence.stay = Stay::Leaving;
+        self.review(dispatcher, link.peer());
+        leaver.filter(|_| !is_last).map(|id| dispatcher.report(now_ms, Report::Leave(id)));
+        Ok(leaver)
+    }
+
+    /// Keeps the last of each stage for an answer with several choices, until this is dropped. None if one
+    /// of those only waits for earlier such answers to end: it might else never get away.
+    pub(super) fn keep_for_choices(&self, dispatcher: &Dispatcher) -> Option<Arc<()>> {
+        let finishing = self.present.iter().filter(|(_, it)| it.stay == Stay::Finishing);
+        let mut finishing = finishing.filter_map(|(key, _)| self.id_of(key));
+        (!finishing.any(|id| dispatcher.volunteers().is_last(id))).then(|| self.choices.clone())
+    }
+
+    /// Gives the dispatcher the leader's answer, and follows what that changes on the roster.
+    pub(super) fn follow(
+        &mut self,
+        dispatcher: &mut Dispatcher,
+        now_ms: u64,
+        asked: Asked,
+        settled: Settled,
+    ) {
+        let touched = settled.roster.members_touched(dispatcher.roster());
+        self.change(dispatcher, now_ms, touched, |it| it.handle_settled(now_ms, asked, settled));
+    }
+
+    /// The same for an `update` that comes with no lease.
+    pub(super) fn adopt(&mut self, dispatcher: &mut Dispatcher, now_ms: u64, update: RosterUpdate) {
+        let touched = update.members_touched(dispatcher.roster());
+        self.change(dispatcher, now_ms, touched, |it| it.handle_roster(update));
+    }
+
+    /// Sends away those whose invitations are among `revocations`, which the roster lacks in an outage.
+    pub(super) fn dismiss_revoked(
+        &mut self,
+        dispatcher: &mut Dispatcher,
+        revocations: &Revocations,
+    ) {
+        let mut dismissed = Vec::new();
+        for (key, presence) in self.present.iter_mut().filter(|(_, it)| !it.is_revoked) {
+            if presence.enrolment.invitation.terms.serials().any(|it| revocations.contains(it)) {
+                presence.is_revoked = true;
+                presence.dismiss();
+                dismissed.push(*key);
+            }
+        }
+        dismissed.into_iter().for_each(|key| self.review(dispatcher, key));
+    }
+
+    fn change(
+        &mut self,
+        dispatcher: &mut Dispatcher,
+        now_ms: u64,
+        touched: Vec<VolunteerId>,
+        change: impl FnOnce(&mut Dispatcher),
+    ) {
+        let key_of = |dispatcher: &Dispatcher, id| Some(dispatcher.roster().members.get(&id)?.key);
+        let before: Vec<_> =
+            touched.iter().filter_map(|id| Some((*id, key_of(dispatcher, *id)?))).collect();
+        change(dispatcher);
+        for (id, key) in before {
+            // If it is still here, the ledger has lost it. Once it has dialled again it is enrolled anew.
+            if key_of(dispatcher, id) != Some(key) && self.id_of(&key) == Some(id) {
+                self.ids.remove(&key);
+                self.present.get(&key).inspect(|presence| presence.contact.link.close());
+            }
+        }
+        for id in touched {
+            let Some(member) = dispatcher.roster().members.get(&id) else { continue };
+            let (key, standing, class) = (member.key, member.standing, member.class);
+            self.ids.insert(key, id);
+            self.review(dispatcher, key);
+            let Some(presence) = self.present.get(&key) else { continue };
+            match standing {
+                // Another gateway took it for absent.
+                Standing::Away if presence.stay != Stay::Leaving => {
+                    dispatcher.report(now_ms, Report::Enrol(presence.enrolment.clone()));
+                }
+                Standing::Flagged | Standing::Revoked => presence.dismiss(),
+                // Another gateway gave it another class. Once it has dialled again it is enrolled anew.
+                Standing::Serving if class != presence.enrolment.class => {
+                    presence.contact.link.close();
+                }
+                Standing::Serving | Standing::Away => {}
+            }
+        }
+    }
+
+    /// Tells the dispatcher whether the volunteer with this `key` can be given work, and the
+    /// volunteer whether it is in quarantine.
+    pub(super) fn review(&mut self, dispatcher: &mut Dispatcher, key: PublicKey) {
+        let Some(id) = self.id_of(&key) else { return };
+        let why = dispatcher.roster().members.get(&id).and_then(|it| why_quarantined(it.orders));
+        if let Some(presence) = self.present.get_mut(&key).filter(|it| it.told != why) {
+            presence.told = why;
+            _ = presence.contact.link.send(encode(&ToVolunteer::Quarantine(why.map(String::from))));
+        }
+        let fit = self.present.get(&key).filter(|it| {
+            let is_welcome = self.answer(dispatcher.roster(), &it.enrolment).is_ok();
+            is_welcome
+                && !it.is_revoked
+                && matches!(it.ping, Ping::Answered | Ping::Awaited)
+                && it.stay != Stay::Leaving
+        });
+        dispatcher.handle_reachable(id, fit.is_some());
+        if let Some(Presence { hello, contact, .. }) = fit {
+            // One that keeps no KV caches has room for any number.
+            dispatcher
+                .handle_sessions_max(id, Some(hello.sessions_max).filter(|it| *it < u32::MAX));
+            dispatcher.handle_exact_speed(id, hello.exact_speed);
+            dispatcher.handle_uplink(id, contact.line.row_time);
+        }
+    }
+}
+
+/// No more than a volunteer could tell from its tickets, and from which of its hops are opened.
+fn why_quarantined(orders: Orders) -> Option<&'static str> {
+    orders.quarantined.then_some(match orders {
+        Orders { exact: true, .. } => {
+            "its results were unusual, so it serves in `exact` for a time"
+        }
+        Orders { withheld: true, .. } => {
+            "it failed to show a recent hop; check its disk and network"
+        }
+        _ => "a result of its lay beyond the noise bound; check its hardware and backend",
+    })
+}

@@ -1,0 +1,214 @@
+//! What all parts of a gateway share.
+//!
+//! Invariant: all state sits behind one lock, which is never held across an await or arithmetic.
+//! Whoever changes the dispatcher does so through [`Core::decide`], so that the audits, batches and
+//! marks that follow from the change are acted on.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use hearthmesh_dispatch::{Config, Dispatcher, Keep};
+use hearthmesh_engine::Booking;
+use hearthmesh_host::Trusted;
+use hearthmesh_judge::Budget;
+use hearthmesh_protocol::{Roster, encode, message::ToVolunteer};
+use hearthmesh_transport::{Endpoint, Link};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{sync::Notify, time::Instant};
+
+use super::{
+    auditors::Auditors, flights::Flights, presence::Presences, records::Records, turns::Turns,
+};
+use crate::{
+    answers::{AnswerBook, Trust},
+    date_ms,
+    served::Counters,
+};
+
+/// Of the memory that is spare at the start, for the tensors that audits need. A job copies its own twice.
+/// All gateways together take that part of an auditor's.
+const AUDITS_MEMORY_PART: u64 = 8;
+/// A later answer would be of no use in a busy pool, and a quiet one asks again in time.
+const KEEP_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct Core {
+    pub(super) node: Trusted,
+    pub(super) index: u16,
+    pub(super) book: Arc<AnswerBook>,
+    pub(super) auditors: Auditors,
+    pub(super) turns: Mutex<Turns>,
+    /// Held by the one new session that may look for a route, so that they start in order.
+    pub(super) turn: tokio::sync::Mutex<()>,
+    /// Some volunteer may have room, or may have come back.
+    pub(super) room: Notify,
+    /// An attempt has freed its KV caches. One that lacks a route is woken: thousands may be waiting.
+    pub(super) vacancy: Notify,
+    pub(super) batch_due: Notify,
+    /// An audit waits for the leader to hear of its draw.
+    pub(super) progress_due: Notify,
+    /// A progress report has been answered, or has failed.
+    pub(super) reported: Notify,
+    /// The spool's disk has work to do.
+    pub(super) write_due: Notify,
+    pub(super) started: Instant,
+    /// The date at `started`, so that tickets' times never step back.
+    pub(super) started_ms: u64,
+    state: Mutex<State>,
+}
+
+pub(super) struct State {
+    pub(super) dispatcher: Dispatcher,
+    pub(super) presences: Presences,
+    pub(super) records: Records,
+    pub(super) flights: Flights,
+    pub(super) counters: Counters,
+    /// Not after a start, nor once it has taken a peer's: changes would leave what is false in those.
+    pub(super) has_ledgers_roster: bool,
+}
+
+pub(super) type Work = BoxFuture<'static, ()>;
+
+impl Core {
+    pub(super) fn new(
+        node: Trusted,
+        (index, incarnation): (u16, u64),
+        roster: Roster,
+        endpoint: &Endpoint,
+        book: Arc<AnswerBook>,
+    ) -> Arc<Self> {
+        let config = Config {
+            gateway: index,
+            gateways: node.pool.gateways.len(),
+            stages: node.pool.stages,
+            incarnation,
+            verification: node.pool.verification,
+            budget: Budget::of(&node.model),
+            slow_row_time: node.model.slow_row_time(),
+            seed: rand::random(),
+        };
+        let (turn, room, vacancy, batch_due, write_due, flights, counters) = Default::default();
+        let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
+        records.follow_stops(&roster);
+        let mut dispatcher = Dispatcher::new(config, roster);
+        if node.model.is_converted() {
+            dispatcher.keep_classes_apart();
+        }
+        let state = Mutex::new(State {
+            dispatcher,
+            presences,
+            records,
+            flights,
+            counters,
+            has_ledgers_roster: false,
+        });
+        let (auditors, started, started_ms) =
+            (Auditors::new(endpoint, &node), Instant::now(), date_ms());
+        Arc::new(Self {
+            turns: Turns::new(
+                hearthmesh_system::spare_memory_bytes(),
+                Booking::of(&node.model),
+                node.secret.derive("hearthmesh fingerprints"),
+            )
+            .into(),
+            node,
+            index,
+            book,
+            auditors,
+            turn,
+            room,
+            vacancy,
+            batch_due,
+            progress_due: Notify::new(),
+            reported: Notify::new(),
+            write_due,
+            started,
+            started_ms,
+            state,
+        })
+    }
+
+    /// For reading, and for changes from which no work can follow.
+    pub(super) fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    /// Changes the state at the present time, and starts whatever work follows from that.
+    pub(super) fn decide<T>(self: &Arc<Self>, change: impl FnOnce(&mut State, u64) -> T) -> T {
+        let (result, audits) = self.decide_and_order(change);
+        audits.into_iter().for_each(|audit| drop(tokio::spawn(audit)));
+        result
+    }
+
+    /// As [`decide`](Self::decide), but the caller has to start the audits.
+    pub(super) fn decide_and_order<T>(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut State, u64) -> T,
+    ) -> (T, Vec<Work>) {
+        let (mut state, now_ms, mut audits) = (self.lock(), self.now_ms(), Vec::new());
+        let batch_was_due = state.dispatcher.next_batch_ms();
+        state.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
+        let result = change(&mut state, now_ms);
+        let State { dispatcher, records, presences, .. } = &mut *state;
+        while let Some(order) = dispatcher.poll_audit() {
+            audits.push(self.clone().audit(order, records.job(&order)));
+        }
+        while let Some(keep) = dispatcher.poll_keep() {
+            let presence = presences.of(dispatcher.roster(), keep.volunteer);
+            audits.extend(presence.map(|it| self.clone().keep(keep, it.contact.link.clone())));
+        }
+        records.follow_stops(dispatcher.roster());
+        for serial in dispatcher.poll_written_off() {
+            records.mark(serial, Trust::Unverified);
+        }
+        if dispatcher.next_batch_ms() != batch_was_due {
+            self.batch_due.notify_one();
+        }
+        if dispatcher.wants_leave() {
+            self.progress_due.notify_one();
+        }
+        if dispatcher.has_urgent_report() {
+            self.write_due.notify_one();
+        }
+        (result, audits)
+    }
+
+    fn keep(self: Arc<Self>, keep: Keep, link: Link) -> Work {
+        Box::pin(async move {
+            let call = encode(&ToVolunteer::Keep(keep.begun, keep.requests()));
+            if link.call(call, KEEP_TIMEOUT).await.is_ok() {
+                self.lock().dispatcher.handle_kept(&keep);
+            }
+        })
+    }
+
+    /// Starts what waits for an auditor whenever one is ready, for ever.
+    pub(super) async fn watch_auditors(self: &Arc<Self>) {
+        let own_bytes = hearthmesh_system::spare_memory_bytes().map_or(u64::MAX, |it| it as u64);
+        let row_bytes = (2 * self.node.pool.width * size_of::<f32>()) as u64;
+        let on_change = || {
+            let theirs = self.auditors.spare_bytes() / self.node.pool.gateways.len() as u64;
+            let rows = own_bytes.min(theirs) / AUDITS_MEMORY_PART / row_bytes;
+            self.lock().dispatcher.handle_memory(rows);
+            self.decide(|_, _| {});
+            self.room.notify_waiters();
+        };
+        if self.node.pool.verification {
+            self.auditors.watch(on_change).await;
+        }
+    }
+
+    pub(super) fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    pub(super) fn instant(&self, at_ms: u64) -> Instant {
+        self.started + Duration::from_millis(at_ms)
+    }
+}
+
+/// Does `work` up to its first wait here and now, and the rest in a task of its own.
+pub(super) fn start_now(mut work: Work) {
+    if (&mut work).now_or_never().is_none() {
+        tokio::spawn(work);
+    }
+}

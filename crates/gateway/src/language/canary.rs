@@ -1,0 +1,530 @@
+//! A language session in a pool that has canaries. It keeps above its floor. If it is a canary, it
+//! steps along with the answer whose place it took, which the reference writes ahead.
+//!
+//! Invariants:
+//! - The user gets the reference's tokens only, each when the canary's is released. So a canary ends,
+//!   or is hung up on, when the user's own session would have.
+//! - A canary waits for the user's grammar as long as that session would, and has as many rows guessed,
+//!   and guessed right.
+//! - No token, bias, grammar or seed of a user's goes into a canary.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use hearthmesh_dispatch::SessionError;
+use hearthmesh_model::{
+    Tensor,
+    text::{Sampling, Steering},
+};
+use parking_lot::Mutex;
+use rand::Rng;
+use tokio::{
+    sync::{
+        SetOnce,
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    },
+    task::{JoinHandle, spawn_blocking},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::{Completion, Completions, Grammar, Piece, ShortPrompts};
+use crate::{
+    answers::Entry,
+    generator::{Generator, Trip},
+    pace::Floor,
+    reference::{Kept, Seat},
+};
+
+/// A bias that outweighs any logit.
+const DECISIVE: f32 = 1e4;
+/// Timers tick so often.
+const TICK: Duration = Duration::from_millis(1);
+/// A row that is no token's has each of its values from one of so many.
+const MIXED_TOKENS: usize = 16;
+
+/// A made-up prompt.
+pub struct MadeUp {
+    /// What the first stage takes.
+    pub rows: Tensor,
+    tokens: Vec<u32>,
+    /// Its user knew that it would be displaced, as its earlier turn was.
+    is_later_turn: bool,
+}
+
+/// What turns a session into a canary.
+pub(crate) struct Displaced {
+    /// The user's.
+    pub prompt: Vec<u32>,
+    pub made_up: MadeUp,
+    /// Where the user's answer is computed.
+    pub seat: Seat,
+}
+
+/// The generator of one session.
+pub struct Paced<'a> {
+    answer: &'a mut Completion,
+    floor: &'a Floor,
+    /// Set if an overload has refused it. None once it has picked a token, after which it goes on.
+    refusal: Option<&'a SetOnce<()>>,
+    canary: Option<Canary>,
+}
+
+/// A token of the displaced answer, how long its grammar took to allow it, and when it was ready.
+type Written = (Piece, Duration, Instant);
+
+struct Canary {
+    writer: JoinHandle<Option<Grammar>>,
+    news: UnboundedReceiver<Written>,
+    kept: Option<Arc<Kept>>,
+    /// All that has come from the writer. A rewind takes back none of it.
+    written: Vec<Written>,
+    /// Its own prompt, and then its own answer.
+    tokens: Vec<u32>,
+    seed: u64,
+    /// What was last guessed of the user's answer, and from which place on.
+    guessed: Mutex<(usize, Vec<u32>)>,
+    is_late: bool,
+    /// The reference has failed, and all that it wrote has been taken.
+    is_stranded: bool,
+}
+
+impl Completions {
+    /// A new prompt of so many `tokens`, which begins with those `kept` from an earlier turn, and with
+    /// that one's first row. If none of that length is left, its first row is no token's, and so is new.
+    /// A first turn begins with its user's declared `prefix`. One that will not be sent needs no list of `short` ones.
+    pub async fn make_up(
+        &self,
+        (kept, tokens): (Option<(Vec<u32>, Tensor)>, usize),
+        prefix: Vec<u32>,
+        short: Option<Arc<Mutex<ShortPrompts>>>,
+    ) -> MadeUp {
+        let (model, prompts) = (self.model.clone(), self.prompts.clone());
+        let made = spawn_blocking(move || {
+            let ((kept, first), rng) = (kept.unzip(), &mut rand::rng());
+            let (is_later_turn, kept) = (kept.is_some(), kept.unwrap_or(prefix));
+            let claim = |it: &[u32]| {
+                !kept.is_empty()
+                    || it.len() == tokens && short.as_ref().is_none_or(|list| list.lock().claim(it))
+            };
+            let added = prompts.compose(&model.text, tokens - kept.len(), claim, rng);
+            let added = added.unwrap_or_default();
+            let is_new = added.len() == tokens || !kept.is_empty();
+            let mut any = |count| {
+                Vec::from_iter(
+                    (0..count).map(|_| rng.random_range(0..model.text.vocabulary()) as u32),
+                )
+            };
+            let mut made_up = [kept, added].concat();
+            made_up.extend(any(tokens.saturating_sub(made_up.len())));
+            made_up.truncate(tokens);
+            let mut rows = model.embed(&made_up);
+            let mixed = || (!is_new).then(|| mix(&model.embed(&any(MIXED_TOKENS))));
+            if let Some(first) = first.or_else(mixed) {
+                rows = rows.with_first_row(&first).expect("it is one row like the others");
+            }
+            MadeUp { rows, tokens: made_up, is_later_turn }
+        });
+        made.await.expect("a panic ends the process")
+    }
+}
+
+/// A row that has each of its values from any of `rows`.
+fn mix(rows: &Tensor) -> Tensor {
+    let mut values = rows.unpack();
+    for at in 0..rows.width() {
+        values.row_mut(0)[at] = values.row(rand::random_range(0..rows.rows()))[at];
+    }
+    Tensor::round(&values.slice(0..1), rows.element())
+}
+
+impl Completion {
+    /// Whether it needs the last stage's output for every row of its prompt, which no cache holds.
+    pub fn scores_prompt(&self) -> bool {
+        self.settings.scores_prompt
+    }
+}
+
+impl<'a> Paced<'a> {
+    pub(crate) fn new(
+        answer: &'a mut Completion,
+        floor: &'a Floor,
+        refusal: &'a SetOnce<()>,
+    ) -> Self {
+        Self { answer, floor, refusal: Some(refusal), canary: None }
+    }
+
+    /// Waits until the session may leave. It becomes a canary meanwhile, if its user's prompt is
+    /// `displaced`, and the reference begins on that prompt.
+    pub(crate) async fn wait_to_leave(
+        &mut self,
+        displaced: impl Future<Output = Option<Displaced>>,
+    ) -> Result<(), SessionError> {
+        let listing = self.floor.places.prompt.listing_time(self.floor.rows());
+        let listed = listing.map(|it| Instant::now() + it);
+        let displaced = displaced.await;
+        let is_late = listed.is_some_and(|it| it < Instant::now());
+        self.canary = displaced.map(|Displaced { prompt, made_up, seat }| {
+            if made_up.is_later_turn {
+                self.floor.places.note_choosing();
+            }
+            let (sender, news) = unbounded_channel();
+            let (answer, kept) = (self.answer.twin(), Some(seat.keep()));
+            let writer =
+                tokio::spawn(write(answer, (prompt, self.floor.reused_rows()), seat, sender));
+            let (tokens, seed) = (made_up.tokens, rand::random());
+            let (written, guessed) = Default::default();
+            Canary {
+                writer,
+                news,
+                kept,
+                written,
+                tokens,
+                seed,
+                guessed,
+                is_late,
+                is_stranded: false,
+            }
+        });
+        let ready = async {
+            if let Some(listed) = listed {
+                // Every other such session leaves at a tick.
+                if is_late { sleep(TICK).await } else { sleep_until(listed).await }
+            }
+            self.floor.wait_to_leave().await;
+        };
+        tokio::select! {
+            biased;
+            () = self.cancelled() => Err(SessionError::Cancelled),
+            () = ready => Ok(()),
+        }
+    }
+
+    /// Whether it is a canary that has ended early, since the reference could not finish its user's answer.
+    pub fn is_stranded(&self) -> bool {
+        self.canary.as_ref().is_some_and(|it| it.is_stranded)
+    }
+
+    /// Its session takes a refusal for a hang-up.
+    pub fn explain(&self, why: SessionError) -> SessionError {
+        let is_refused = why == SessionError::Cancelled && !self.answer.was_cancelled();
+        if is_refused { SessionError::Overloaded } else { why }
+    }
+
+    /// Stops the reference, and waits until it has. True if this was a canary that had to wait for it.
+    pub async fn end(self, ended: &Result<(), SessionError>) -> bool {
+        if *ended == Err(SessionError::Cancelled) {
+            self.floor.places.note_choosing();
+        }
+        let Some(Canary { writer, news, is_late, .. }) = self.canary else { return false };
+        drop(news);
+        self.answer.grammar = writer.await.expect("a panic ends the process");
+        is_late
+    }
+}
+
+/// Returns once the user of `answer` has hung up, or at its `refusal`.
+async fn cancelled(answer: &Completion, refusal: Option<&SetOnce<()>>) {
+    let Some(refusal) = refusal else { return answer.cancelled().await };
+    tokio::select! {
+        biased;
+        () = answer.cancelled() => {}
+        () = refusal.wait() => {}
+    }
+}
+
+impl Canary {
+    /// Waits for the displaced `answer`'s next token, and as long as its grammar took to allow it. False if
+    /// none will come.
+    async fn wait_for_token(&mut self, answer: &Completion) -> bool {
+        let (place, wanted, was_late) = (answer.picked(), Instant::now(), self.is_late);
+        if place == self.written.len() {
+            // It counts as late if it is cancelled meanwhile.
+            self.is_late = true;
+            let Some(written) = self.news.recv().await else {
+                self.is_stranded = true;
+                return false;
+            };
+            self.written.push(written);
+        }
+        let (_, grammar_took, ready) = self.written[place];
+        let asked = answer.last_picked.filter(|_| !grammar_took.is_zero());
+        let allowed = asked.map_or(wanted, |it| wanted.max((it + grammar_took).into()));
+        self.is_late = was_late || ready > allowed;
+        // A timer would round a time that has passed up to its next tick.
+        if allowed > Instant::now() {
+            sleep_until(allowed).await;
+        }
+        true
+    }
+
+    /// Stands in for a guess of the user's token at `place`. Its prompt has so many `rows`.
+    fn guess(&self, rows: usize, place: usize) -> u32 {
+        self.tokens[(rows / 2 + place) % rows]
+    }
+}
+
+#[async_trait]
+impl Generator for Paced<'_> {
+    async fn wait_to_pick(&mut self) -> bool {
+        let Self { answer, floor, refusal, canary } = self;
+        let ready = async {
+            floor.wait_for_token(answer.picked()).await;
+            match canary {
+                Some(canary) => canary.wait_for_token(answer).await,
+                None => true,
+            }
+        };
+        tokio::select! {
+            biased;
+            is_ready = ready => is_ready,
+            () = cancelled(answer, *refusal) => false,
+        }
+    }
+
+    async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
+        self.refusal = None;
+        let (place, rows, answer) = (self.answer.picked(), self.floor.rows(), &mut *self.answer);
+        let Some(canary) = &mut self.canary else { return answer.pick(output).await };
+        let piece = canary.written[place].0.clone();
+        let ends = answer.shared.model.text.ends().iter().filter(|_| !answer.settings.ignore_eos);
+        let mut biases: Vec<_> = ends.map(|end| (*end, -DECISIVE)).collect();
+        let (first, guessed) = &*canary.guessed.get_mut();
+        if let Some(guessed) = place.checked_sub(*first).and_then(|at| guessed.get(at)) {
+            let bias = if *guessed == piece.pick.token { 2.0 * DECISIVE } else { -DECISIVE };
+            biases.push((canary.guess(rows, place), bias));
+        }
+        let (prompt, so_far) = canary.tokens.split_at(rows);
+        let steering =
+            Steering { prompt: prompt.into(), answer: so_far.into(), biases, mask: None };
+        let sampling = Sampling { seed: canary.seed, ..answer.settings.sampling };
+        let (own, next) = answer.ask_head(output, sampling, steering).await;
+        canary.tokens.push(own.token);
+        let goes_on = piece.finish.is_none();
+        answer.adopt(piece);
+        goes_on.then_some(next)
+    }
+
+    fn release(&mut self, count: usize, entry: Option<&Entry>) {
+        self.answer.release(count, entry);
+    }
+
+    fn rewind(&mut self, count: usize) {
+        self.answer.rewind(count);
+        let rows = self.floor.rows() + count;
+        self.canary.iter_mut().for_each(|canary| canary.tokens.truncate(rows));
+    }
+
+    async fn cancelled(&self) {
+        cancelled(self.answer, self.refusal).await;
+    }
+
+    fn begin(&mut self, prompt: &[u32]) {
+        self.answer.begin(prompt);
+    }
+
+    fn hear_outputs(&mut self, outputs: &[Tensor]) {
+        if self.canary.is_none() {
+            self.answer.hear_outputs(outputs);
+        }
+    }
+
+    fn may_guess(&self) -> bool {
+        self.answer.may_guess()
+    }
+
+    async fn guess(&mut self, mut trip: Trip) -> Option<Tensor> {
+        // The links cost nothing to a session that keeps up with its floor.
+        if self.floor.wait_for_token(self.answer.picked()).now_or_never().is_none() {
+            trip.on_links = Duration::ZERO;
+        }
+        let Some(canary) = &self.canary else { return self.answer.guess(trip).await };
+        let (first, guessed) = (self.answer.picked(), self.answer.guess_tokens(trip).await?);
+        let own =
+            (first..first + guessed.len()).map(|place| canary.guess(self.floor.rows(), place));
+        *canary.guessed.lock() = (first, guessed);
+        Some(self.answer.shared.model.embed(&Vec::from_iter(own)))
+    }
+
+    fn tokens(&self) -> &[u32] {
+        self.answer.tokens()
+    }
+
+    fn made_up(&self) -> Option<&[u32]> {
+        self.canary.as_ref().map(|canary| &canary.tokens[..])
+    }
+
+    fn take_kept(&mut self) -> Option<Arc<Kept>> {
+        self.canary.as_mut()?.kept.take()
+    }
+}
+
+/// Writes the whole `answer` by the reference, or until that fails or nobody reads it. Its auditors may have so many `reused` rows.
+/// Gives back its grammar.
+async fn write(
+    mut answer: Completion,
+    (prompt, reused): (Vec<u32>, usize),
+    mut seat: Seat,
+    reader: UnboundedSender<Written>,
+) -> Option<Grammar> {
+    let grammar_cpu = |it: &Completion| it.grammar.as_ref().map_or(Duration::ZERO, |it| it.cpu);
+    let scores_prompt = answer.scores_prompt();
+    // A first call to the auditor just now would hold up the canary's prompt, which volunteers can time.
+    sleep(2 * TICK).await;
+    loop {
+        let (asked, last) = (Instant::now(), answer.tokens.last().copied());
+        let outputs = async {
+            match last {
+                Some(token) => Some(vec![seat.go_on(token).await?]),
+                None => seat.begin(&prompt, reused, scores_prompt).await,
+            }
+        };
+        let mut outputs = tokio::select! {
+            biased;
+            () = reader.closed() => break,
+            outputs = outputs => outputs.unwrap_or_default(),
+        };
+        answer.hear_outputs(&outputs);
+        let Some(output) = outputs.pop() else { break };
+        let (before, mut waited) = (grammar_cpu(&answer), Duration::ZERO);
+        let steering = {
+            let mut steering = pin!(answer.steering());
+            if let Ok(steering) = timeout(TICK, &mut steering).await {
+                steering
+            } else {
+                let steering = steering.await;
+                waited = asked.elapsed();
+                steering
+            }
+        };
+        let took = grammar_cpu(&answer).saturating_sub(before).max(waited);
+        let (model, sampling) = (answer.shared.model.clone(), answer.sampling());
+        let picked = spawn_blocking(move || {
+            let last = output.unpack().slice(output.rows() - 1..output.rows());
+            sampling.pick(model.language().logits(&last).row_mut(0), &steering)
+        });
+        let piece = answer.take(picked.await.expect("a panic ends the process")).await;
+        let is_last = piece.finish.is_some();
+        _ = reader.send((piece, took, Instant::now()));
+        answer.release(answer.picked(), None);
+        if is_last {
+            break;
+        }
+    }
+    answer.grammar
+}
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_audit::Calibrated;
+    use hearthmesh_model::Model;
+
+    use super::*;
+    use crate::{language::Settings, reference::tests::open};
+
+    /// Here volunteers take no time, and a clock that is paused lets the reference take none either.
+    #[tokio::test(start_paused = true)]
+    async fn a_session_keeps_the_pace_whether_or_not_it_is_a_canary() {
+        let (model, dir) = (Model::tiny(2), tempfile::tempdir().unwrap());
+        let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
+        let (reference, _) = open(4096, 0.02);
+        let (costs, prompt) = (reference.costs().unwrap(), shared.model.embed(&[5; 200]));
+        let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
+        let mut both = Vec::new();
+        for is_canary in [false, true] {
+            let settings = Settings { max_tokens: 30, ignore_eos: true, ..Settings::default() };
+            let (mut answer, _reader) = Completion::new(shared.clone(), settings);
+            let (began, place) = (Instant::now(), reference.enter(1));
+            let (floor, refusal) = (Floor::new(place.clone(), costs, 0..200), SetOnce::new());
+            let mut paced = Paced::new(&mut answer, &floor, &refusal);
+            let displaced = async {
+                let seat = is_canary.then(|| Seat::new(&reference, place, 230, None))?;
+                let made_up = shared.make_up((None, 200), Vec::new(), Some(short.clone())).await;
+                Some(Displaced { prompt: vec![5; 200], made_up, seat })
+            };
+            let opening = async {
+                floor.wait_for_prompt().await;
+                floor.open();
+            };
+            let session = async {
+                paced.wait_to_leave(displaced).await.unwrap();
+                let (mut times, mut next) = (vec![began.elapsed()], Some(prompt.clone()));
+                while let Some(rows) = next {
+                    assert!(paced.wait_to_pick().await);
+                    next = paced.pick(rows).await;
+                    times.push(began.elapsed());
+                }
+                times
+            };
+            let ((), times) = tokio::join!(opening, session);
+            assert!(!paced.end(&Ok(())).await, "it was late");
+            assert!(times[0] < Duration::from_millis(30), "it left after {:?}", times[0]);
+            assert!(times[1].as_secs_f64() >= 1.5 * costs.prompt(0..200));
+            assert!((times[30] - times[1]).as_secs_f64() >= 1.5 * costs.tokens(200, 29));
+            both.push(times);
+        }
+        assert_eq!(both[0], both[1]);
+    }
+
+    /// Of the oldest of forty users' displaced answers. The others are in sessions that are `later` turns
+    /// or not, and their users may have `hung_up` on one before.
+    async fn stretch_of_the_oldest(later: bool, hung_up: bool) -> f64 {
+        let (model, dir) = (Model::tiny(2), tempfile::tempdir().unwrap());
+        let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
+        let (reference, _) = open(4096, 0.02);
+        let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
+        let mut places = Vec::new();
+        for user in 0..39 {
+            let (mut answer, reader) = Completion::new(shared.clone(), Settings::default());
+            let place = reference.enter(user);
+            places.push(reference.enter(user));
+            let (floor, refusal) =
+                (Floor::new(place.clone(), reference.costs().unwrap(), 0..9), SetOnce::new());
+            let mut paced = Paced::new(&mut answer, &floor, &refusal);
+            let displaced = async {
+                let kept = later.then(|| (vec![5], shared.model.embed(&[5])));
+                let made_up = shared.make_up((kept, 9), Vec::new(), Some(short.clone())).await;
+                Some(Displaced {
+                    prompt: vec![5; 9],
+                    made_up,
+                    seat: Seat::new(&reference, place, 30, None),
+                })
+            };
+            let _reader = (!hung_up).then_some(reader);
+            let ended = paced.wait_to_leave(displaced).await;
+            assert_eq!(ended.is_err(), hung_up);
+            paced.end(&ended).await;
+        }
+        places.push(reference.enter(39));
+        reference.tokens.stretch(places.iter().map(|it| it.tokens.user), 39)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_answers_of_users_who_hung_up_come_after_anothers() {
+        assert!(stretch_of_the_oldest(false, false).await > 1.0);
+        assert_eq!(stretch_of_the_oldest(false, true).await, 1.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_later_turns_of_displaced_conversations_come_after_anothers_answer() {
+        assert_eq!(stretch_of_the_oldest(true, false).await, 1.0);
+    }
+
+    #[tokio::test]
+    async fn prompts_of_one_token_neither_run_out_nor_come_twice() {
+        let dir = tempfile::tempdir().unwrap();
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
+        let mut sent = std::collections::HashSet::new();
+        for _ in 0..2 * shared.model.text.vocabulary() {
+            let MadeUp { rows, tokens, .. } =
+                shared.make_up((None, 1), Vec::new(), Some(short.clone())).await;
+            assert!(rows.rows() == 1 && sent.insert(rows.bytes().to_vec()));
+            let later = shared
+                .make_up((Some((tokens, rows.clone())), 9), Vec::new(), Some(short.clone()))
+                .await
+                .rows;
+            assert!(later.rows() == 9 && later.bytes().starts_with(rows.bytes()));
+        }
+    }
+}

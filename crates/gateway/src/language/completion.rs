@@ -1,0 +1,426 @@
+//! One answer: the [`Generator`] that a session drives, and the [`Reader`] at its other end.
+//!
+//! Invariants:
+//! - The reader gets released tokens only, each once and in order, unless the answer is made again.
+//! - The session never waits for the reader. What piles up for a slow one is at most `max_tokens`.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use async_trait::async_trait;
+use hearthmesh_model::{
+    Tensor,
+    text::{Allowed, Decoder, Pick, Sampling, Steering},
+};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use super::{Completions, Grammar, drafts::Outlook, guessing::Guesser, head::Order};
+use crate::{answers::Entry, generator::Generator, trips::Trip};
+
+/// A row waits for company at the head for at most this share of its time among the volunteers.
+const LINGER_SHARE: f32 = 0.25;
+const LINGER_MAX: Duration = Duration::from_millis(40);
+
+/// How an answer is made, and when it ends.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// The tokens that it follows.
+    pub prompt: Arc<[u32]>,
+    /// How its tokens are picked.
+    pub sampling: Sampling,
+    /// It ends with so many tokens.
+    pub max_tokens: usize,
+    /// Nothing else ends it until it has so many.
+    pub min_tokens: usize,
+    /// It goes on past the model's own end.
+    pub ignore_eos: bool,
+    /// It ends before the first of these, unless that is in JSON or a call. None is empty.
+    pub stops: Vec<String>,
+    /// Added to these tokens' logits.
+    pub biases: Vec<(u32, f32)>,
+    /// How many answers its user asked for with this prompt.
+    pub choices: usize,
+    /// Its first piece brings what the last stage made of its prompt.
+    pub scores_prompt: bool,
+    /// What its grammar is made from.
+    pub allowed: Allowed,
+}
+
+impl Settings {
+    /// Those that the token at `place` may complete.
+    fn stops_at(&self, place: usize) -> &[String] {
+        if place >= self.min_tokens { &self.stops } else { &[] }
+    }
+}
+
+/// Why an answer ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finish {
+    /// The model or a stop string ended it.
+    Stop,
+    /// It has `max_tokens`.
+    Length,
+}
+
+/// A token, as the reader gets it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Piece {
+    /// Which of the request's choices it is of.
+    pub choice: usize,
+    /// It is its choice's first, and takes the place of all that came before a restart.
+    pub is_first: bool,
+    /// The token.
+    pub pick: Pick,
+    /// What may be shown now that it has come, which may be nothing or more than itself.
+    pub text: String,
+    /// On the last one.
+    pub finish: Option<Finish>,
+    /// On the first one, if its prompt is to be scored. They come of the same attempt as the token,
+    /// so the answer's label covers them.
+    pub prompt_outputs: Vec<Tensor>,
+}
+
+/// The user's end. To drop it is to hang up.
+pub struct Reader {
+    /// Closes when the session has ended.
+    pub pieces: UnboundedReceiver<Piece>,
+    /// Set before the first piece comes.
+    pub receipt: Arc<OnceLock<String>>,
+}
+
+/// The session's end.
+pub struct Completion {
+    pub(super) shared: Arc<Completions>,
+    _counted: Arc<()>,
+    pub(super) settings: Arc<Settings>,
+    /// Among all of its request's.
+    choice: usize,
+    /// For its first piece.
+    prompt_outputs: Vec<Tensor>,
+    /// Only what this allows is picked.
+    pub grammar: Option<Grammar>,
+    /// Every token picked, released or not.
+    pub(super) tokens: Vec<u32>,
+    /// If the gateway guesses.
+    guesser: Option<Guesser>,
+    reader: UnboundedSender<Piece>,
+    receipt: Arc<OnceLock<String>>,
+    released: usize,
+    /// As it was after the last token released.
+    decoder: Decoder,
+    /// Each with the decoder as it was after it.
+    unreleased: VecDeque<(Piece, Decoder)>,
+    pub(super) last_picked: Option<Instant>,
+    hung_up: OnceLock<()>,
+}
+
+impl Completion {
+    /// Both ends of an answer.
+    pub fn new(shared: Arc<Completions>, settings: Settings) -> (Self, Reader) {
+        let (mut one, reader) = Self::several(shared, vec![Settings { choices: 1, ..settings }]);
+        (one.remove(0), reader)
+    }
+
+    /// All the choices for each prompt's `settings` in turn, for one reader.
+    pub fn several(shared: Arc<Completions>, settings: Vec<Settings>) -> (Vec<Self>, Reader) {
+        let ((reader, pieces), receipt) = (unbounded_channel(), Arc::new(OnceLock::new()));
+        let settings =
+            settings.into_iter().map(Arc::new).flat_map(|it| vec![it.clone(); it.choices]);
+        let each = settings.enumerate().map(|(choice, settings)| Self {
+            _counted: shared.head.sessions.clone(),
+            receipt: receipt.clone(),
+            ..Self::blank(shared.clone(), settings, choice, reader.clone())
+        });
+        (each.collect(), Reader { pieces, receipt })
+    }
+
+    /// The same choice from its start, with this one's grammar. Nobody reads it, and the head does not
+    /// wait for it.
+    pub(super) fn twin(&mut self) -> Self {
+        let (shared, settings) = (self.shared.clone(), self.settings.clone());
+        let twin = Self::blank(shared, settings, self.choice, unbounded_channel().0);
+        Self { grammar: self.grammar.take(), ..twin }
+    }
+
+    fn blank(
+        shared: Arc<Completions>,
+        settings: Arc<Settings>,
+        choice: usize,
+        reader: UnboundedSender<Piece>,
+    ) -> Self {
+        Self {
+            _counted: Arc::default(),
+            decoder: shared.model.text.calls().decoder(&settings.allowed),
+            shared,
+            settings,
+            choice,
+            prompt_outputs: Vec::new(),
+            grammar: None,
+            tokens: Vec::new(),
+            guesser: None,
+            reader,
+            receipt: Arc::default(),
+            released: 0,
+            unreleased: VecDeque::new(),
+            last_picked: None,
+            hung_up: OnceLock::new(),
+        }
+    }
+
+    /// What bears on the next pick, but for its grammar.
+    fn free_steering(&self) -> Steering {
+        let Settings { min_tokens, ignore_eos, ref biases, .. } = *self.settings;
+        let (text, answer) = (&self.shared.model.text, self.tokens.clone());
+        let prompt = self.settings.prompt.clone();
+        let mut steering = Steering { prompt, answer, biases: biases.clone(), mask: None };
+        steering.biases.extend(text.suppressed().iter().map(|it| (*it, f32::NEG_INFINITY)));
+        if self.tokens.len() < min_tokens && !ignore_eos {
+            steering.biases.extend(text.ends().iter().map(|end| (*end, f32::NEG_INFINITY)));
+        }
+        steering
+    }
+
+    /// What bears on the next pick. A grammar that has failed allows only an end.
+    pub(super) async fn steering(&mut self) -> Steering {
+        let (mut steering, text) = (self.free_steering(), &self.shared.model.text);
+        if let Some(grammar) = &mut self.grammar {
+            // After a rewind, the question under way is the wrong one.
+            grammar.ask(&self.tokens).await;
+            steering.mask = Some(grammar.reply().await.map(Vec::from).unwrap_or_else(|_| {
+                let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);
+                mask[end as usize / 8] = 1 << (end % 8);
+                mask
+            }));
+        }
+        steering
+    }
+
+    /// How many tokens it has, released or not.
+    pub fn picked(&self) -> usize {
+        self.tokens.len()
+    }
+
+    /// How many it may come to have.
+    pub fn max_tokens(&self) -> usize {
+        self.settings.max_tokens
+    }
+
+    /// Whether the session heard that its user had hung up.
+    pub fn was_cancelled(&self) -> bool {
+        self.hung_up.get().is_some()
+    }
+
+    pub(super) fn sampling(&self) -> Sampling {
+        // So a prompt in a list gets the answers that it would get alone.
+        self.settings.sampling.of_choice(self.choice % self.settings.choices)
+    }
+
+    /// A token from the last row of `output`, and its row for the first stage.
+    pub(super) async fn ask_head(
+        &mut self,
+        output: Tensor,
+        sampling: Sampling,
+        steering: Steering,
+    ) -> (Pick, Tensor) {
+        let away = self.last_picked.map_or(Duration::ZERO, |at| at.elapsed());
+        let due = Instant::now() + away.mul_f32(LINGER_SHARE).min(LINGER_MAX);
+        let picked = self.shared.head.pick(Order { output, sampling, steering, due }).await;
+        self.last_picked = Some(Instant::now());
+        picked
+    }
+
+    /// Makes `pick` its next token.
+    pub(super) async fn take(&mut self, pick: Pick) -> Piece {
+        let Settings { max_tokens, ignore_eos, .. } = *self.settings;
+        let (place, text) = (self.picked(), &self.shared.model.text);
+        let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
+        let stops = self.settings.stops_at(place);
+        let (mut shown, stopped) = decoder.push(text.shown(pick.token), stops);
+        let mut finish = if stopped || (!ignore_eos && text.ends().contains(&pick.token)) {
+            Some(Finish::Stop)
+        } else {
+            (place + 1 >= max_tokens).then_some(Finish::Length)
+        };
+        if finish.is_some() {
+            let (rest, stopped) = decoder.finish(stops);
+            shown += &rest;
+            finish = if stopped { Some(Finish::Stop) } else { finish };
+        }
+        let piece = Piece {
+            choice: self.choice,
+            is_first: place == 0,
+            pick,
+            text: shown,
+            finish,
+            prompt_outputs: std::mem::take(&mut self.prompt_outputs),
+        };
+        self.push(piece.clone(), decoder);
+        if let (Some(grammar), None) = (&mut self.grammar, finish) {
+            grammar.ask(&self.tokens).await;
+        }
+        piece
+    }
+
+    /// The same for a token that its [twin](Self::twin) took.
+    pub(super) fn adopt(&mut self, piece: Piece) {
+        self.push(piece, self.decoder.clone());
+    }
+
+    /// Goes on by itself after the tokens that were released, which its own decoder has yet to see.
+    pub(super) fn leave_twin(&mut self) {
+        self.rewind(self.released);
+        for (place, token) in self.tokens.iter().enumerate() {
+            self.decoder.push(self.shared.model.text.shown(*token), self.settings.stops_at(place));
+        }
+    }
+
+    fn push(&mut self, piece: Piece, decoder: Decoder) {
+        self.tokens.push(piece.pick.token);
+        self.guesser.iter_mut().for_each(|it| it.push(piece.pick.token));
+        self.unreleased.push_back((piece, decoder));
+    }
+
+    /// The tokens whose rows it [guesses](Generator::guess).
+    pub(super) async fn guess_tokens(&mut self, trip: Trip) -> Option<Vec<u32>> {
+        // The last token needs no row.
+        let rows_left = self.settings.max_tokens.saturating_sub(self.picked() + 1);
+        if rows_left == 0 || trip.on_links < self.shared.guessing.get()?.above {
+            return None;
+        }
+        let outlook =
+            Outlook { sampling: self.sampling(), steering: self.free_steering(), rows_left };
+        let tokens = match self.guesser.as_mut()? {
+            Guesser::Drafts(drafts) => drafts.guess(trip, outlook).await,
+            Guesser::LookUp(look_up) => look_up.guess().into_iter().take(rows_left).collect(),
+        };
+        (!tokens.is_empty()).then_some(tokens)
+    }
+}
+
+#[async_trait]
+impl Generator for Completion {
+    async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
+        let steering = self.steering().await;
+        let (pick, next) = self.ask_head(output, self.sampling(), steering).await;
+        self.take(pick).await.finish.is_none().then_some(next)
+    }
+
+    fn release(&mut self, count: usize, entry: Option<&Entry>) {
+        if let Some(entry) = entry {
+            self.receipt.get_or_init(|| entry.receipt.clone());
+        }
+        for (piece, decoder) in self.unreleased.drain(..count.saturating_sub(self.released)) {
+            self.decoder = decoder;
+            self.released += 1;
+            _ = self.reader.send(piece);
+        }
+    }
+
+    fn rewind(&mut self, count: usize) {
+        self.unreleased.truncate(count - self.released);
+        self.guesser.iter_mut().for_each(|it| it.forget(self.tokens.len() - count));
+        self.tokens.truncate(count);
+    }
+
+    fn restart(&mut self) {
+        self.decoder = self.shared.model.text.calls().decoder(&self.settings.allowed);
+        self.released = 0;
+        self.rewind(0);
+    }
+
+    async fn cancelled(&self) {
+        self.reader.closed().await;
+        self.hung_up.get_or_init(|| ());
+    }
+
+    fn begin(&mut self, prompt: &[u32]) {
+        self.guesser = self.shared.guessing.get().map(|it| it.begin(prompt));
+    }
+
+    fn hear_outputs(&mut self, outputs: &[Tensor]) {
+        if self.settings.scores_prompt && self.tokens.is_empty() {
+            self.prompt_outputs = outputs.to_vec();
+        }
+    }
+
+    fn may_guess(&self) -> bool {
+        self.guesser.is_some()
+    }
+
+    async fn guess(&mut self, trip: Trip) -> Option<Tensor> {
+        let tokens = self.guess_tokens(trip).await?;
+        Some(self.shared.model.embed(&tokens))
+    }
+
+    fn tokens(&self) -> &[u32] {
+        &self.tokens
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use hearthmesh_audit::Calibrated;
+    use hearthmesh_model::{
+        Model,
+        language::{Quantisation, Stored, tiny},
+    };
+
+    use super::*;
+
+    /// Drives `generator` with no stages between the ends. Every `rewind_every` tokens it first
+    /// picks three from wrong rows, and takes them back.
+    async fn answer(shared: Arc<Completions>, rewind_every: usize) -> Vec<Piece> {
+        let sampling = Sampling {
+            temperature: 1.5,
+            top_p: 0.9,
+            seed: 1,
+            frequency_penalty: 0.5,
+            // A last bit of a logit hardly ever changes a token, but it shows in these.
+            logprobs: Some(20),
+            ..Sampling::default()
+        };
+        let stops = vec!["e never".into(), "t never".into()];
+        let settings =
+            Settings { sampling, max_tokens: 200, ignore_eos: true, stops, ..Settings::default() };
+        let (mut generator, mut reader) = Completion::new(shared.clone(), settings);
+        let mut next = Some(shared.model.embed(&[5, 6, 7]));
+        while let Some(row) = next {
+            let picked = generator.picked();
+            if picked % rewind_every == 1 {
+                for wrong in 100..103 {
+                    generator.pick(shared.model.embed(&[wrong])).await;
+                }
+                generator.rewind(picked);
+            }
+            next = generator.pick(row).await;
+            generator.release(generator.picked().saturating_sub(2), None);
+        }
+        assert_eq!(reader.pieces.len(), 198, "only what was released is shown");
+        generator.release(200, None);
+        std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect()
+    }
+
+    /// A product may take another way for each type of weights, and for few rows or many.
+    #[tokio::test]
+    async fn neither_rewinds_nor_company_in_a_batch_change_an_answer() {
+        for kind in [Quantisation::Q8_0, Quantisation::F32] {
+            let mut file = tiny();
+            let head = file.tensors.get_mut("output.weight").unwrap();
+            *head = Stored::quantise(&head.to_f32(), head.width(), kind);
+            answers_alike(Model::split(file, 2).unwrap()).await;
+        }
+    }
+
+    async fn answers_alike(model: Model) {
+        let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
+        let alone = answer(shared.clone(), 1).await;
+        assert_eq!(alone.last().unwrap().finish, Some(Finish::Length));
+        for in_company in join_all((2..40).map(|every| answer(shared.clone(), every))).await {
+            assert_eq!(in_company, alone);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The tokens with which prompts begin, if they begin with a given text. No I/O.
+
+use hearthmesh_host::date_ms;
+use hearthmesh_model::text::Text;
+use serde_json::json;
+
+/// Whatever may follow a text, and change its last token.
+const SEQUELS: [&str; 4] = ["", "a", " b", "\n\nc"];
+
+/// Those of every chat whose system prompt begins with `words`, and those of every plain prompt that does.
+pub fn openings(text: &Text, words: &str) -> [Vec<u32>; 2] {
+    // Some editors begin a file with this mark.
+    let words = words.trim_start_matches('\u{feff}');
+    let chat = |system: String| {
+        let system = json!({ "role": "system", "content": system });
+        let messages = vec![system, json!({ "role": "user", "content": "?" })];
+        let time_s = (date_ms() / 1_000) as i64;
+        text.conversation(messages, Vec::new(), Default::default(), time_s).ok()
+    };
+    [opening(text, words, chat), opening(text, words, Some)].map(Option::unwrap_or_default)
+}
+
+fn opening(
+    text: &Text,
+    words: &str,
+    render: impl Fn(String) -> Option<String>,
+) -> Option<Vec<u32>> {
+    let tokenize = |sequel| text.prompt(&render([words.trim_end(), sequel].concat())?).ok();
+    let mut common = tokenize(SEQUELS[0])?;
+    for sequel in &SEQUELS[1..] {
+        common.truncate(common_start(&common, &tokenize(sequel)?));
+    }
+    Some(common)
+}
+
+/// How many first tokens two prompts have in common.
+pub fn common_start(one: &[u32], other: &[u32]) -> usize {
+    one.iter().zip(other).take_while(|(a, b)| a == b).count()
+}

@@ -1,0 +1,91 @@
+//! The gateway: takes users' requests, routes them and has them audited.
+
+pub mod answers;
+pub mod api;
+mod core;
+pub mod generator;
+pub mod language;
+mod literals;
+mod pace;
+pub mod pin;
+mod reference;
+mod served;
+pub mod signed_receipt;
+mod trips;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use hearthmesh_dispatch::canary::BUILT_IN_CORPUS;
+pub use hearthmesh_dispatch::canary::{Bursts, SHARE as CANARY_SHARE};
+use hearthmesh_host::{Trusted, date_ms, draft_model, http};
+use hearthmesh_model::Model;
+use hearthmesh_protocol::Peer;
+use hearthmesh_transport::{Config, Endpoint};
+
+use self::{
+    answers::AnswerBook,
+    core::Gateway,
+    language::{Completions, Drafter, Guessing},
+    pin::Pin,
+};
+
+/// Runs a gateway, on the HTTP `port` that was reserved for it, until it cannot listen.
+/// Receipts can be looked up for `retention`. Canaries take the
+/// place of a `canary_share` of sessions, and a language model's take their words from `corpus`, or
+/// else from the built-in one. Its next tokens are guessed on routes whose links take at least `guess_above`,
+/// by the `draft` model if there is one. All users share the caches of the `shared_prefixes`.
+pub async fn run(
+    (node, port): (Trusted, std::net::TcpListener),
+    retention: Duration,
+    (canary_share, bursts, corpus): (f64, Bursts, Option<String>),
+    (guess_above, draft): (Option<Duration>, Option<Model>),
+    shared_prefixes: Vec<String>,
+) -> Result<()> {
+    let corpus = corpus.as_deref().unwrap_or(BUILT_IN_CORPUS);
+    let completions = Completions::open(&node.model, node.pool.max_rows, corpus)?;
+    if let Some(completions) = &completions {
+        let drafter = draft.map(|it| Drafter::load(it, completions.model.clone())).transpose();
+        let drafter = drafter.context(draft_model::UNUSABLE)?;
+        if let Some(guessing) = Guessing::new(guess_above, drafter) {
+            completions.guessing.get_or_init(|| guessing);
+        }
+    }
+    let index = Peer::index_in(&node.pool.gateways, node.identity.public_key());
+    let index = index.context("the pool file lists no gateway with this key")? as u16;
+    // Room for a burst of the largest audits, which all share one link.
+    let queue_bytes = node.links().queue_bytes.max(256 * node.pool.max_message_bytes(2));
+    // An auditor's reply may hold the tensors of a hit at every stage.
+    let frame_limit_bytes = node.links().frame_limit_bytes.max(node.pool.max_findings_bytes());
+    let endpoint = Endpoint::bind(Config { queue_bytes, frame_limit_bytes, ..node.links() }).await;
+    let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
+
+    let (incarnation, pool) = (rand::random(), &node.pool);
+    let book = AnswerBook::new(
+        (&node.data_dir.join("answers"), Pin::open(node.key_file.with_extension("pin"))),
+        (&node.secret, &node.identity),
+        (index, incarnation),
+        (pool.gateways.len() as u16, pool.auditors.len() as u16, pool.verifiers.len() as u16),
+        retention,
+    );
+    book.await_disk().await;
+    let gateway = Gateway::new(
+        node.clone(),
+        (index, incarnation),
+        endpoint,
+        book.clone(),
+        (canary_share, bursts, completions.clone()),
+    )?;
+    let api = api::Api::new(&node, gateway.clone(), book.clone());
+    let peers = api.peers.clone();
+    gateway.start(Box::new(move |question| peers.clone().reply(question).boxed()))?;
+    gateway.share_prefixes(shared_prefixes);
+    tokio::spawn(book.keep());
+    tokio::spawn(api.peers.clone().keep(node.data_dir.clone()));
+    tokio::spawn(api.feed.clone().keep());
+    scopeguard::defer!(gateway.ledger.flush());
+
+    http::serve_on(tokio::net::TcpListener::from_std(port)?, &node, api::router(api, completions))
+        .await
+}

@@ -1,0 +1,364 @@
+//! What a running node knows of whose keys, invitations and tokens are good.
+//!
+//! Invariants:
+//! - Its pool file only ever gives way to a later edition that the root signed. That is saved, so a
+//!   restart brings no revoked key back. If neither its file nor the ledger's succeeds the other, as
+//!   when the operator signed two from one, the ledger's holds.
+//! - What it has once known to be revoked stays so, whatever a later register says.
+//! - Keys and addresses change while the node runs. All else in the file, the number of seats too,
+//!   waits for its next start. Only a new auditor is known at once, since silence towards one is a fault.
+
+use std::{
+    collections::HashSet,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use hearthmesh_protocol::{
+    Invitation, Notice, Peer, Pool, PublicKey, Register, Serial, Signature, SignedPool, Terms,
+    decode, encode,
+    message::{Refusal, ToVerifier, ToVolunteer, Unavailable},
+};
+use hearthmesh_transport::{Endpoint, Link};
+use parking_lot::{Mutex, RwLock};
+use tokio::{sync::watch, time::sleep};
+
+use crate::{
+    Revocations, date_ms, disk,
+    operator::{BadToken, Grant, Role},
+};
+
+/// How soon auditors and the relay hear of a revocation.
+const FOLLOW_EVERY: Duration = Duration::from_secs(2);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+const FOLLOW_TIMEOUT: Duration = Duration::from_secs(5);
+/// Four times the users that a pool is built for, in 4 MB.
+const TOKENS_KEPT: usize = 1 << 17;
+
+/// One for each node.
+pub struct Keyring {
+    first: Arc<Pool>,
+    /// Locked by whoever writes it.
+    file: Option<Arc<Mutex<PathBuf>>>,
+    pool: watch::Sender<Arc<Pool>>,
+    register: RwLock<Arc<Register>>,
+    /// The revocations that this node has heard of.
+    pub revocations: Revocations,
+    /// The tokens whose signatures held. Each would otherwise cost 30 µs on every request.
+    tokens: Mutex<HashSet<blake3::Hash>>,
+    /// The verifiers' date, and when it was heard. Only a gateway asks for it.
+    ledgers_date: Mutex<Option<(u64, Instant)>>,
+}
+
+impl Keyring {
+    /// Starts from `pool`, and keeps later editions in `file`.
+    pub fn new(pool: Arc<Pool>, file: Option<PathBuf>) -> Arc<Self> {
+        Self::with_revocations(pool, file, Revocations::default())
+    }
+
+    /// The same, for a node that keeps those.
+    pub fn with_revocations(
+        pool: Arc<Pool>,
+        file: Option<PathBuf>,
+        revocations: Revocations,
+    ) -> Arc<Self> {
+        let (first, (register, tokens)) = (pool.clone(), Default::default());
+        Arc::new(Self {
+            first,
+            file: file.map(|path| Arc::new(Mutex::new(path))),
+            pool: watch::Sender::new(pool),
+            register,
+            revocations,
+            tokens,
+            ledgers_date: Mutex::default(),
+        })
+    }
+
+    /// The latest pool file.
+    pub fn pool(&self) -> Arc<Pool> {
+        self.pool.borrow().clone()
+    }
+
+    /// As far as this node has followed it.
+    pub fn register(&self) -> Arc<Register> {
+        self.register.read().clone()
+    }
+
+    /// Where `key` sits among the nodes of `role`, if it does.
+    pub fn seat(&self, role: Role, key: PublicKey) -> Option<usize> {
+        let seat = Peer::index_in(role.peers(&self.pool.borrow()), key);
+        seat.filter(|seat| role == Role::Auditor || *seat < role.peers(&self.first).len())
+    }
+
+    /// Who sits there.
+    pub fn peer(&self, role: Role, seat: usize) -> Option<Peer> {
+        role.peers(&self.pool.borrow()).get(seat).cloned()
+    }
+
+    /// The same, once somebody does.
+    pub async fn seated(&self, role: Role, seat: usize) -> Peer {
+        let mut pool = self.pool.subscribe();
+        let pool = pool.wait_for(|pool| seat < role.peers(pool).len()).await;
+        role.peers(&pool.expect("the sender is in `self`"))[seat].clone()
+    }
+
+    /// Returns once `peer` sits there no longer.
+    pub async fn unseated(&self, role: Role, seat: usize, peer: &Peer) {
+        _ = self.pool.subscribe().wait_for(|pool| role.peers(pool).get(seat) != Some(peer)).await;
+    }
+
+    /// Returns once the pool has another model than this node started with.
+    pub async fn other_model(&self) {
+        let own = self.first.present_model();
+        _ = self.pool.subscribe().wait_for(|pool| pool.present_model() != own).await;
+    }
+
+    /// Takes a pool file, if it is a later edition. Never waits for the disk.
+    pub fn adopt(&self, next: &SignedPool) {
+        self.adopt_if(next, |own| next.succeeds(own));
+    }
+
+    /// Takes a pool file that the ledger has saved, unless its own is a later edition of that.
+    pub fn adopt_saved(&self, saved: &SignedPool) {
+        self.adopt_if(saved, |own| !own.succeeds(saved));
+    }
+
+    fn adopt_if(&self, next: &SignedPool, beats: impl Fn(&Pool) -> bool) {
+        let mut before = None;
+        self.pool.send_if_modified(|pool| {
+            let is_taken = next.root == pool.root && next.text != pool.text && beats(pool);
+            before = is_taken.then(|| std::mem::replace(pool, Arc::clone(next)));
+            is_taken
+        });
+        let Some(before) = before else { return };
+        tracing::info!(edition = next.edition, "the pool file has a new edition");
+        if let Some(file) = self.file.clone() {
+            let pool = next.clone();
+            thread::spawn(move || save(&file.lock(), &before, &pool));
+        }
+    }
+
+    /// Takes another node's pool file if it is later, and gives its own if that is.
+    pub fn swap_pool(&self, text: String) -> Option<String> {
+        let own = self.pool();
+        let theirs = (own.text != text).then(|| Pool::from_toml(&text).ok())??;
+        SignedPool::try_from(text).iter().for_each(|it| self.adopt(it));
+        own.succeeds(&theirs).then(|| own.text.clone())
+    }
+
+    /// Takes the ledger's register.
+    pub fn follow(&self, register: &Arc<Register>) {
+        register.pool.iter().for_each(|saved| self.adopt_saved(saved));
+        let before = std::mem::replace(&mut *self.register.write(), register.clone());
+        if !Arc::ptr_eq(&before, register) {
+            self.revocations.extend(&register.revoked);
+            // Volunteers are told again, now that it is saved.
+            self.pool.send_if_modified(|_| before.pool != register.pool);
+        }
+    }
+
+    /// Returns once the ledger lacks some revocations, as after an outage or a restore.
+    pub async fn revocations_to_report(&self) -> Vec<Notice> {
+        loop {
+            sleep(REPORT_EVERY).await;
+            let missing = self.revocations.missing_from(&self.register());
+            if !missing.is_empty() {
+                return missing;
+            }
+        }
+    }
+
+    /// Reads a revocation as the operator's command sends it.
+    pub fn check_revocation(&self, sent: &[u8]) -> Result<(Serial, Signature), &'static str> {
+        let (serial, signature) = decode(sent).map_err(|_| "this is not a revocation")?;
+        let is_signed = Notice::Revoke(serial, signature).is_from(&self.pool());
+        is_signed.then_some((serial, signature)).ok_or("the present issuer did not sign this")
+    }
+
+    /// For a node with no roster: asks a verifier for the register, for ever.
+    pub async fn follow_verifiers(&self, endpoint: &Endpoint, on_change: impl Fn()) -> ! {
+        let ask = async |seat| {
+            let (peer, version) = (self.peer(Role::Verifier, seat)?, self.register.read().version);
+            let link = endpoint.connect(peer.key, &peer.link_address()).await.ok()?;
+            let reply = link.call(encode(&ToVerifier::Register(version)), FOLLOW_TIMEOUT).await;
+            let reply = reply.inspect_err(|_| link.close()).ok()?;
+            decode::<Result<Option<Arc<Register>>, Unavailable>>(&reply).ok()?.ok()
+        };
+        let seats = self.first.verifiers.len();
+        loop {
+            for seat in 0..seats {
+                while let Some(news) = ask(seat).await {
+                    news.inspect(|it| self.follow(it)).inspect(|_| on_change());
+                    sleep(FOLLOW_EVERY).await;
+                }
+            }
+            sleep(FOLLOW_EVERY).await;
+        }
+    }
+
+    /// Gives the latest pool file to the volunteers on `links`, who have no other way to hear of it.
+    pub fn tell<'a>(&self, links: impl IntoIterator<Item = &'a Link>) {
+        let pool = self.pool();
+        if pool.edition > 1 {
+            let is_saved = self.register().pool.as_ref().is_some_and(|it| it.text == pool.text);
+            let kind = if is_saved { ToVolunteer::SavedPool } else { ToVolunteer::Pool };
+            let message = encode(&kind(pool.text.clone()));
+            links.into_iter().for_each(|link| _ = link.send(message.clone()));
+        }
+    }
+
+    /// Tells all of `links` whenever the pool file changes, for ever.
+    pub async fn keep_telling(&self, links: impl Fn() -> Vec<Link>) {
+        let mut pool = self.pool.subscribe();
+        while pool.changed().await.is_ok() {
+            self.tell(&links());
+        }
+    }
+
+    /// Takes the verifiers' date. Invitations and tokens then expire by that, whatever this machine's says.
+    pub fn follow_date(&self, date_ms: u64) {
+        *self.ledgers_date.lock() = Some((date_ms, Instant::now()));
+    }
+
+    /// The verifiers' date if it has been heard, and otherwise this machine's.
+    fn date_ms(&self) -> u64 {
+        let now = |(ms, at): (u64, Instant)| ms.saturating_add(at.elapsed().as_millis() as u64);
+        self.ledgers_date.lock().map_or_else(date_ms, now)
+    }
+
+    /// Whether the holder of `key` may use `invitation`.
+    pub fn admit(&self, invitation: &Invitation, key: Option<PublicKey>) -> Result<Terms, Refusal> {
+        let (pool, register) = (self.pool(), self.register());
+        // A withdrawn link is closed to newcomers, though the ledger has yet to hear of that.
+        let unused = invitation.terms.link_use().filter(|it| register.admit_use(*it) == Ok(false));
+        let link = unused.map(|it| Serial::Invitation(it.link.terms().serial));
+        let is_revoked =
+            invitation.terms.serials().chain(link).any(|it| self.revocations.contains(it));
+        match register.admit(&pool, (invitation, key), self.date_ms()) {
+            Ok(_) | Err(Refusal::Expired) if is_revoked => Err(Refusal::Revoked),
+            // Until it has heard from the ledger, it cannot tell a member's old invitation from a bad one.
+            Err(Refusal::Expired) if register.version == 0 => Ok(invitation.terms),
+            Err(_) if register.version == 0 && pool.edition > 1 => Err(Refusal::NotYet),
+            terms => terms,
+        }
+    }
+
+    /// What `token` grants.
+    pub fn grant<'a>(&self, token: &'a str) -> Result<Grant<'a>, BadToken> {
+        let (issuer, grant) = (self.pool.borrow().issuer, Grant::claimed_by(token)?);
+        let hash = blake3::keyed_hash(&issuer.0, token.as_bytes());
+        if !self.tokens.lock().contains(&hash) {
+            Grant::check(token, issuer)?;
+            let mut tokens = self.tokens.lock();
+            if tokens.len() == TOKENS_KEPT {
+                tokens.clear();
+            }
+            tokens.insert(hash);
+        }
+        if grant.expires_s.is_some_and(|expires_s| expires_s <= self.date_ms() / 1000) {
+            return Err(BadToken::Expired);
+        }
+        let is_revoked = self.revocations.contains(Serial::Token(grant.serial));
+        if is_revoked { Err(BadToken::Revoked) } else { Ok(grant) }
+    }
+}
+
+fn save(path: &Path, before: &Pool, pool: &Pool) {
+    // Nodes on one machine may share the file with each other, and with the operator.
+    let saved = || fs::read_to_string(path).ok().and_then(|it| Pool::from_toml(&it).ok());
+    let is_due = || saved().is_none_or(|saved| pool.succeeds(&saved) || saved.text == before.text);
+    if is_due()
+        && let Err(error) = disk::replace_if(path, &[pool.text.as_bytes()], is_due)
+    {
+        tracing::error!(%error, "cannot save the pool file; copy it here before a restart");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_protocol::{Identity, Stage};
+
+    use super::*;
+    use crate::operator::Rights;
+
+    const ADA: Grant = Grant { rights: Rights::Operator, ..Grant::unlimited("ada", 7) };
+
+    fn pool_of(issuer: &Identity) -> Arc<Pool> {
+        Arc::new(Pool { issuer: issuer.public_key(), ..Pool::default() })
+    }
+
+    #[test]
+    fn a_commands_token_expires() {
+        let (issuer, now_s) = (Identity::generate(), date_ms() / 1000);
+        let keyring = Keyring::new(pool_of(&issuer), None);
+        let until = |expires_s| Grant { expires_s: Some(expires_s), ..ADA }.sign(&issuer).unwrap();
+        let grant = Grant { expires_s: Some(now_s + 600), ..ADA };
+        assert_eq!(keyring.grant(&until(now_s + 600)), Ok(grant));
+        assert_eq!(keyring.grant(&until(now_s)), Err(BadToken::Expired));
+    }
+
+    #[test]
+    fn a_token_expires_by_the_verifiers_date_whatever_this_machines_says() {
+        let (issuer, now_s) = (Identity::generate(), date_ms() / 1000);
+        let keyring = Keyring::new(pool_of(&issuer), None);
+        let until = |expires_s| Grant { expires_s: Some(expires_s), ..ADA }.sign(&issuer).unwrap();
+        keyring.follow_date((now_s + 7_200) * 1000);
+        assert_eq!(keyring.grant(&until(now_s + 600)), Err(BadToken::Expired));
+        keyring.follow_date((now_s - 7_200) * 1000);
+        assert!(keyring.grant(&until(now_s - 600)).is_ok());
+    }
+
+    #[test]
+    fn a_new_pool_file_holds_at_once_though_the_disk_hangs() {
+        let (root, dir) = (Identity::generate(), tempfile::tempdir().unwrap());
+        // Nobody writes to this pipe, so reading it never ends.
+        let file = dir.path().join("pool.toml");
+        assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
+        let peers = || {
+            let (address, url) = Default::default();
+            vec![Peer { key: Identity::generate().public_key(), address, url }]
+        };
+        let first = Pool {
+            root: root.public_key(),
+            stages: 2,
+            width: 1024,
+            max_rows: 1,
+            gateways: peers(),
+            auditors: peers(),
+            verifiers: peers(),
+            ..Pool::default()
+        };
+        let next = first.sign(&root).unwrap();
+        let (keyring, (done, is_done)) =
+            (Keyring::new(first.into(), Some(file)), std::sync::mpsc::channel());
+        thread::spawn(move || {
+            keyring.adopt(&next);
+            done.send(keyring.pool().edition)
+        });
+        assert_eq!(is_done.recv_timeout(Duration::from_secs(20)), Ok(1));
+    }
+
+    #[tokio::test]
+    async fn what_was_revoked_stays_so_though_the_register_goes_back_and_the_node_restarts() {
+        let (issuer, dir) = (Identity::generate(), tempfile::tempdir().unwrap());
+        let start = || {
+            let revocations = Revocations::open(dir.path().join("revoked")).unwrap();
+            Keyring::with_revocations(pool_of(&issuer), None, revocations)
+        };
+        let terms = Terms { serial: 8, stage: Stage::FIRST, index: None, formerly: None };
+        let invitation = Invitation::issue(&issuer, Pool::default().root, terms, u64::MAX);
+        let revoked = [Serial::Token(7), Serial::Invitation(8)].map(|it| (it, Default::default()));
+        let first = start();
+        first.follow(&Arc::new(Register { revoked: revoked.into(), ..Register::default() }));
+        while !first.revocations.are_saved().await {}
+        for keyring in [first, start()] {
+            keyring.follow(&Arc::default());
+            assert_eq!(keyring.grant(&ADA.sign(&issuer).unwrap()), Err(BadToken::Revoked));
+            assert_eq!(keyring.admit(&invitation, None), Err(Refusal::Revoked));
+            assert_eq!(keyring.revocations.missing_from(&keyring.register()).len(), 2);
+        }
+    }
+}

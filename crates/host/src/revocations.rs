@@ -1,0 +1,108 @@
+//! Every revocation that a node has heard of, from the ledger or from the operator.
+//!
+//! Invariants:
+//! - It only grows, though the ledger may be restored to before a revocation.
+//! - A trusted node writes each to its disk at once, and confirms none to the operator before that.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, ErrorKind},
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use hearthmesh_protocol::{Notice, Register, Serial, Signature, decode, encode};
+use parking_lot::RwLock;
+use tokio::{sync::watch, time::timeout};
+
+use crate::disk;
+
+const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+const SAVE_RETRY: Duration = Duration::from_millis(500);
+
+/// Revoked serials, each with the issuer's signature.
+pub type Signed = BTreeMap<Serial, Signature>;
+
+/// The default is kept in memory alone.
+#[derive(Default)]
+pub struct Revocations {
+    all: Arc<RwLock<Signed>>,
+    /// Wakes the thread that writes, and shows how many it has synced.
+    writer: Option<(mpsc::SyncSender<()>, watch::Receiver<usize>)>,
+}
+
+impl Revocations {
+    /// Those in the file at `path`, where the later ones are kept too.
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            text => text?,
+        };
+        // One to a line, so that damage takes no others along.
+        let lines = text.split(|byte| *byte == b'\n');
+        let found: Signed =
+            lines.filter_map(|line| decode(&hex::decode(line).ok()?).ok()).collect();
+        let ((wake, woken), (synced, shown)) = (mpsc::sync_channel(1), watch::channel(found.len()));
+        let all = Arc::new(RwLock::new(found));
+        let shared = all.clone();
+        let write = move || {
+            let all = shared.read().clone();
+            let text: String = all.iter().map(|it| hex::encode(encode(&it)) + "\n").collect();
+            disk::replace(&path, &[text.as_bytes()]).map(|()| synced.send_replace(all.len()))
+        };
+        thread::Builder::new().name("revocations".into()).spawn(move || {
+            for () in woken {
+                let Err(error) = write() else { continue };
+                tracing::error!(%error, "cannot save a revocation; make room before a restart");
+                while write().is_err() {
+                    thread::sleep(SAVE_RETRY);
+                }
+            }
+        })?;
+        Ok(Self { all, writer: Some((wake, shown)) })
+    }
+
+    /// Adds some, whose signatures have been checked.
+    pub fn extend(&self, news: &Signed) {
+        let mut all = self.all.write();
+        let before = all.len();
+        all.extend(news);
+        if let Some((wake, _)) = self.writer.as_ref().filter(|_| all.len() > before) {
+            _ = wake.try_send(());
+        }
+    }
+
+    /// Every revocation that it holds.
+    pub fn all(&self) -> Signed {
+        self.all.read().clone()
+    }
+
+    /// How many revocations it holds.
+    pub fn count(&self) -> usize {
+        self.all.read().len()
+    }
+
+    /// Whether `serial` is revoked.
+    pub fn contains(&self, serial: Serial) -> bool {
+        self.all.read().contains_key(&serial)
+    }
+
+    /// Waits until all so far are on disk. False if that takes too long.
+    pub async fn are_saved(&self) -> bool {
+        let (count, Some((_, synced))) = (self.all.read().len(), &self.writer) else {
+            return false;
+        };
+        let mut synced = synced.clone();
+        timeout(SAVE_TIMEOUT, synced.wait_for(|it| *it >= count)).await.is_ok_and(|it| it.is_ok())
+    }
+
+    /// Those that `register` lacks.
+    pub fn missing_from(&self, register: &Register) -> Vec<Notice> {
+        let all = self.all.read();
+        let missing = all.iter().filter(|(serial, _)| !register.revoked.contains_key(serial));
+        missing.map(|(serial, signature)| Notice::Revoke(*serial, *signature)).collect()
+    }
+}

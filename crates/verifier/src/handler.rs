@@ -1,0 +1,261 @@
+//! Calls that come over links: the other verifiers' for the ledger, and the gateways'.
+//!
+//! Invariants:
+//! - Only keys that the pool file lists now are heard. A gateway speaks only for itself, and auditors
+//!   and the relay only read the register.
+//! - A gateway's lease is renewed only by a leader that a majority has lately acknowledged.
+//! - Each kind of call has its own bound, so a flood of public reads cannot hold up a commit.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Router, body::Body, extract::Request, http::header::CONTENT_TYPE};
+use bytes::Bytes;
+use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
+use hearthmesh_host::{Keyring, Trusted, date_ms, keeper::Keeper, operator::Role};
+use hearthmesh_ledger::{Ledger, Seat};
+use hearthmesh_protocol::{
+    Identity, Pool, Progress, PublicKey, Register, Settled, decode, encode,
+    message::{Page, ToVerifier, Unavailable},
+};
+use hearthmesh_transport::{Admission, Handler, Link, Reply};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::{sync::Semaphore, time::Instant};
+use tower_service::Service;
+
+use super::{
+    StateMachine,
+    network::{ToPeer, Verifiers},
+    proposer::Proposer,
+};
+
+/// Above any batch, verdict or piece of a snapshot, and within what a link will queue.
+const FRAME_BYTES_MAX: usize = 32 << 20;
+
+const FOLLOWER_BYTES_MAX: usize = 64;
+
+/// Calls of one kind that may be under way. Further ones are declined.
+const CALLS_MAX: usize = 512;
+
+pub struct LinkHandler {
+    pool: Arc<Pool>,
+    keyring: Arc<Keyring>,
+    seat: Seat,
+    signer: Identity,
+    peers: Arc<Verifiers>,
+    ledger: Ledger<StateMachine>,
+    proposer: Proposer,
+    router: Router,
+    keeper: Keeper,
+    started: Instant,
+    /// What the gateways have reported in the latest term in which this replica led.
+    clock: Mutex<Option<Clock>>,
+    ledger_calls: Arc<Semaphore>,
+    submissions: Arc<Semaphore>,
+    relays: Arc<Semaphore>,
+    reads: Arc<Semaphore>,
+    copies: Arc<Semaphore>,
+}
+
+impl LinkHandler {
+    pub fn new(node: &Trusted, proposer: Proposer, router: Router, keeper: Keeper) -> Self {
+        let room = || Arc::new(Semaphore::new(CALLS_MAX));
+        let Proposer { ledger, keyring, seat, peers } = proposer.clone();
+        Self {
+            pool: node.pool.clone(),
+            keyring,
+            proposer,
+            seat,
+            signer: node.secret.signer(),
+            peers,
+            ledger,
+            router: router.with_state(()),
+            keeper,
+            started: Instant::now(),
+            clock: Mutex::new(None),
+            ledger_calls: room(),
+            submissions: room(),
+            relays: room(),
+            reads: room(),
+            copies: room(),
+        }
+    }
+
+    /// A gateway that cannot reach the leader still reaches a majority, so followers pass its calls on.
+    fn on_gateway_call(&self, gateway: u16, body: Bytes, reply: Reply, may_relay: bool) {
+        let leader = self.ledger.leader().filter(|leader| may_relay && *leader != self.seat);
+        match (decode(&body), leader) {
+            (Ok(ToVerifier::Read(path)), _) => {
+                let router = self.router.clone();
+                answer_later(&self.reads, reply, async move { told(read(router, &path).await) });
+            }
+            (Ok(ToVerifier::Keeper(call)), _) => {
+                answer_later(&self.copies, reply, self.keeper.answer(call));
+            }
+            (Ok(_), Some(leader)) if self.ledger.is_in_touch() => {
+                let peers = self.peers.clone();
+                answer_later(&self.relays, reply, async move {
+                    peers
+                        .relay(leader, ToPeer::Relayed(gateway, body))
+                        .await
+                        .unwrap_or_else(|| told(None::<()>))
+                });
+            }
+            (Ok(ToVerifier::Ping), _) => reply.send(told(self.leading().map(|_| self.seat as u16))),
+            (Ok(ToVerifier::Progress(progress)), _) if progress.gateway == gateway => {
+                reply.send(told(self.settle(progress).map(|settled| (settled, self.seat as u16))));
+            }
+            (Ok(ToVerifier::Lacks(attachments)), _) => {
+                reply.send(told(self.leading().and(self.ledger.lacks(&attachments).ok())));
+            }
+            (Ok(ToVerifier::HasSaved(batches)), _) => {
+                let version = self.ledger.peek(|StateMachine { judge, .. }, _| {
+                    batches.iter().all(|id| judge.has_applied(*id)).then(|| judge.roster().version)
+                });
+                reply.send(told(self.leading().and(version.ok())));
+            }
+            (Ok(ToVerifier::Agrees(legends)), _) => {
+                let agrees = self.ledger.peek(|StateMachine { judge, .. }, _| {
+                    legends.into_iter().all(|(ids, it)| it.agrees_with(judge.roster(), ids))
+                });
+                reply.send(told(self.leading().and(agrees.ok())));
+            }
+            (Ok(ToVerifier::Date), _) => {
+                let (peers, seat) = (self.peers.clone(), self.seat);
+                answer_later(&self.reads, reply, async move { told(peers.date_ms(seat).await) });
+            }
+            (Ok(ToVerifier::Pool(theirs)), _) => {
+                let own = self.keyring.swap_pool(theirs);
+                reply.send(told(Some(own)));
+            }
+            (Ok(ToVerifier::Attach(bytes)), _) => {
+                let ledger = self.ledger.clone();
+                answer_later(&self.submissions, reply, async move {
+                    told(ledger.attach(bytes).await.ok())
+                });
+            }
+            (Ok(ToVerifier::Submit(batches)), _)
+                if batches.iter().all(|b| b.id.gateway == gateway) =>
+            {
+                let proposer = self.proposer.clone();
+                answer_later(&self.submissions, reply, async move {
+                    told(proposer.submit(Vec::new(), batches).await.ok().flatten())
+                });
+            }
+            (Ok(_), _) => {
+                tracing::warn!(gateway, "a gateway spoke for another: do the pool files differ?")
+            }
+            (Err(error), _) => tracing::warn!(gateway, %error, "a gateway runs another version"),
+        }
+    }
+
+    fn is_follower(&self, key: PublicKey) -> bool {
+        let pool = self.keyring.pool();
+        pool.auditors
+            .iter()
+            .map(|it| it.key)
+            .chain(pool.relay.iter().map(|it| it.key))
+            .any(|it| it == key)
+    }
+
+    /// The term, if this replica may renew leases.
+    fn leading(&self) -> Option<u64> {
+        self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))
+    }
+
+    fn settle(&self, progress: Progress) -> Option<Settled> {
+        let term = self.leading()?;
+        let now_ms = self.started.elapsed().as_millis() as u64;
+        let version = progress.roster_version;
+        let roster = self
+            .ledger
+            .peek(|state, _| (state.judge.now_ms(), state.judge.roster_since(version)))
+            .ok()?;
+        let mut clock = self.clock.lock();
+        clock.take_if(|clock| clock.term() != term);
+        let clock = clock.get_or_insert_with(|| Clock::new(term, self.pool.gateways.len(), now_ms));
+        let mut settled = clock.handle(now_ms, progress, roster)?;
+        settled.sign(&self.signer, version);
+        Some(settled)
+    }
+}
+
+impl Handler for LinkHandler {
+    fn admit(&self, peer: &PublicKey) -> Admission {
+        let sits = |role| self.keyring.seat(role, *peer).is_some();
+        match sits(Role::Verifier) || sits(Role::Gateway) {
+            true => Admission::Member { frame_limit_bytes: FRAME_BYTES_MAX },
+            _ if self.is_follower(*peer) => {
+                Admission::Member { frame_limit_bytes: FOLLOWER_BYTES_MAX }
+            }
+            _ => Admission::Refuse,
+        }
+    }
+
+    fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
+        let Some(reply) = reply else { return };
+        if let Some(gateway) = self.keyring.seat(Role::Gateway, link.peer()) {
+            return self.on_gateway_call(gateway as u16, body, reply, true);
+        }
+        if self.keyring.seat(Role::Verifier, link.peer()).is_none() {
+            let (true, Ok(ToVerifier::Register(has))) =
+                (self.is_follower(link.peer()), decode(&body))
+            else {
+                return link.close();
+            };
+            // An older one is the leader's after a restore, and otherwise one that is catching up.
+            let is_current = |it: &Arc<Register>| it.version >= has || self.leading().is_some();
+            let register =
+                self.ledger.is_in_touch().then(|| self.keyring.register()).filter(is_current);
+            return reply.send(told(register.map(|it| (it.version != has).then_some(it))));
+        }
+        match decode(&body) {
+            Ok(ToPeer::Ledger(call)) => {
+                let ledger = self.ledger.clone();
+                answer_later(&self.ledger_calls, reply, async move { ledger.handle(&call).await });
+            }
+            Ok(ToPeer::Relayed(gateway, call)) => self.on_gateway_call(gateway, call, reply, false),
+            Ok(ToPeer::Notices(notices)) => {
+                let proposer = self.proposer.clone();
+                answer_later(&self.submissions, reply, async move {
+                    told(proposer.submit(notices, Vec::new()).await.ok().flatten())
+                });
+            }
+            Ok(ToPeer::Date) => reply.send(encode(&date_ms())),
+            Ok(ToPeer::PoolAfter(edition)) => {
+                let pool = self.keyring.pool();
+                reply.send(encode(&(pool.edition > edition).then_some(&pool.text)));
+            }
+            Err(error) => tracing::warn!(%error, "a verifier runs another version"),
+        }
+    }
+}
+
+/// Declines the call if there is no `room`.
+fn answer_later(
+    room: &Arc<Semaphore>,
+    reply: Reply,
+    answer: impl Future<Output = Bytes> + Send + 'static,
+) {
+    let Ok(place) = room.clone().try_acquire_owned() else { return };
+    tokio::spawn(async move {
+        reply.send(answer.await);
+        drop(place);
+    });
+}
+
+/// A reply to a gateway; with no answer, that this replica cannot give one.
+fn told(answer: Option<impl Serialize>) -> Bytes {
+    encode(&answer.ok_or(Unavailable))
+}
+
+/// `None` if this replica refuses, so that the gateway tries another.
+async fn read(mut router: Router, path: &str) -> Option<Page> {
+    let Ok(response) = router.call(Request::get(path).body(Body::empty()).ok()?).await;
+    let (head, body) = response.into_parts();
+    let content_type = head.headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let content_type = content_type.unwrap_or("text/plain").to_owned();
+    let body = axum::body::to_bytes(body, FRAME_BYTES_MAX).await.ok()?;
+    let page = Page { status: head.status.as_u16(), content_type, body };
+    (!head.status.is_server_error()).then_some(page)
+}

@@ -1,0 +1,74 @@
+//! The verifier: one replica of the ledger, with the judge as its state machine.
+//!
+//! Its links carry the ledger's own calls (`network`) and the gateways' (`handler`). Its HTTP API shows
+//! the verdicts to anyone, and a [`Reader`] checks that they never change.
+
+mod dates;
+mod handler;
+mod http;
+mod monitor;
+mod network;
+mod proposer;
+mod published;
+mod reader;
+mod state_machine;
+mod witness;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use hearthmesh_host::{Trusted, date_ms, keeper::Keeper};
+use hearthmesh_judge::Budget;
+use hearthmesh_ledger::{Directory, Ledger, Settings};
+use hearthmesh_protocol::Peer;
+use hearthmesh_transport::{Config, Endpoint};
+pub use http::{evidence_file, listing};
+pub use network::ToPeer;
+pub use published::{Checkpoint, Decision, Listing, Verdict};
+pub use reader::{Alarm, Reader};
+pub use state_machine::StateMachine;
+pub use witness::Sighting;
+
+use self::{handler::LinkHandler, network::Verifiers, proposer::Proposer};
+
+/// Short, so that a healed partition is noticed well within promise 4's 5 s.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs a verifier. Ends only if it cannot listen: on a fault of its disk it keeps trying.
+pub async fn run(node: Trusted) -> Result<()> {
+    let verifiers = &node.pool.verifiers;
+    let seat = Peer::index_in(verifiers, node.identity.public_key())
+        .context("the pool file does not list this key among its verifiers")?;
+    let endpoint = Endpoint::bind(Config { dial_timeout: DIAL_TIMEOUT, ..node.links() }).await;
+    let endpoint = endpoint.with_context(|| {
+        format!("cannot take links at {}; free that port, or give --listen another", node.listen)
+    })?;
+
+    let (keyring, signer, budget) =
+        (node.keyring.clone(), node.secret.signer(), Budget::of(&node.model));
+    ensure!(signer.public_key() == node.pool.evidence, "the key file's second line is wrong");
+    let peers = Arc::new(Verifiers::new(endpoint.clone(), &node));
+    let (ledger, replica) = Ledger::new(
+        Settings { date_ms: date_ms(), ..Settings::new(seat, verifiers.len(), rand::random()) },
+        Arc::new(Directory::new(&node.data_dir, Some(node.key_file.with_extension("pin")))),
+        peers.clone(),
+        move || StateMachine::new(keyring.clone(), signer.clone(), budget),
+    );
+    let proposer = Proposer { ledger: ledger.clone(), keyring: node.keyring.clone(), seat, peers };
+    let router = http::router(&node, proposer.clone()).merge(monitor::router(
+        &node.keyring,
+        ledger.clone(),
+        endpoint.clone(),
+    ));
+    let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
+    let for_gateways = for_gateways.merge(witness::router(&node, ledger.clone()));
+    let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
+    let keeper = Keeper::start(&node.data_dir, node.keyring.clone())?;
+    endpoint.serve(Arc::new(LinkHandler::new(&node, proposer.clone(), for_gateways, keeper)));
+    tokio::select! {
+        never = replica => match never {},
+        never = proposer.report_revocations() => never,
+        never = proposer.follow_pool_file() => never,
+        ended = hearthmesh_host::http::serve(&node, router) => ended,
+    }
+}

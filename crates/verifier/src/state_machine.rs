@@ -1,0 +1,134 @@
+//! The judge, as the ledger's state machine: a command is some batches, and evidence is signed with
+//! the verifiers' shared key. Ed25519 is deterministic, so every replica writes the same file.
+//!
+//! Invariant: each command and snapshot begins with a version, and a replica applies none that it
+//! does not know. A change to the judge's rules must wait for [`StateMachine::version`] to reach it.
+
+use std::{collections::BTreeSet, error::Error, sync::Arc};
+
+use hearthmesh_host::Keyring;
+use hearthmesh_judge::{Budget, Judge, Verdict, must_wait, vet};
+use hearthmesh_ledger::{Draft, Hash, Machine};
+use hearthmesh_protocol::{
+    AnswerUpdates, Batch, Identity, Report, VERSIONS, decode_versioned, encode,
+};
+
+use super::Decision;
+
+/// What every verifier replicates.
+pub struct StateMachine {
+    /// The highest on any command so far: the version by whose rules it judges.
+    pub version: u32,
+    /// All that it decides by.
+    pub judge: Judge,
+    /// What gateways may lose with their disks.
+    pub updates: AnswerUpdates,
+    /// The date of the first enrolment. No answer is older.
+    pub founded_ms: Option<u64>,
+    /// Those that verdicts name.
+    attachments: BTreeSet<Hash>,
+    /// Is told of each change to the register.
+    keyring: Arc<Keyring>,
+    signer: Identity,
+}
+
+impl StateMachine {
+    /// With an empty pool.
+    pub fn new(keyring: Arc<Keyring>, signer: Identity, budget: Budget) -> Self {
+        let (updates, attachments) = Default::default();
+        let (version, judge) = (*VERSIONS.start(), Judge::new(budget));
+        keyring.follow(&judge.roster().register);
+        Self { version, judge, updates, founded_ms: None, attachments, keyring, signer }
+    }
+
+    fn keep_updates(&mut self, batch: &Batch) {
+        for report in &batch.reports {
+            match report {
+                Report::Enrol(_) => _ = self.founded_ms.get_or_insert(batch.time_ms),
+                Report::AnswerUpdates(updates, recent_from) => {
+                    let mut updates = updates.clone();
+                    if let Some(pool) = &self.judge.roster().register.pool {
+                        for update in &mut updates {
+                            update.passed.retain(|it| !it.is_by_replaced_key(pool));
+                        }
+                    }
+                    self.updates.add(&updates, *recent_from)
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Machine for StateMachine {
+    fn apply(&mut self, command: &[u8]) -> Result<Vec<Draft>, Box<dyn Error + Send + Sync>> {
+        let (version, batches): (_, Vec<Batch>) = decode_versioned(command)?;
+        self.version = self.version.max(version);
+        let mut verdicts = Vec::new();
+        for mut batch in batches {
+            if !self.judge.has_applied(batch.id) && must_wait(self.judge.roster(), &batch) {
+                break;
+            }
+            self.keep_updates(&batch);
+            verdicts.extend(self.judge.resolve(&mut batch));
+            vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
+            verdicts.extend(self.judge.apply(&batch));
+        }
+        self.judge.sign(&verdicts, &self.signer);
+        let draft = |Verdict { kind, name, formerly, time_ms, evidence, .. }| {
+            let grounds = evidence.grounds();
+            self.attachments.extend(evidence.attachments().iter().map(|it| it.hash));
+            let decision = Decision { kind, volunteer: name, time_ms, grounds, formerly };
+            Draft { body: decision.body(), evidence: evidence.sign(&self.signer) }
+        };
+        let drafts = verdicts.into_iter().map(draft).collect();
+        self.keyring.follow(&self.judge.roster().register);
+        Ok(drafts)
+    }
+
+    fn handle_loss(&mut self) {
+        self.judge.handle_loss();
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        let state = (&self.judge, &self.updates, self.founded_ms, &self.attachments);
+        encode(&(self.version, state)).into()
+    }
+
+    fn attachments(&self) -> Vec<Hash> {
+        let of_hits = self.judge.attachments().map(|it| it.hash);
+        self.attachments.iter().copied().chain(of_hits).collect()
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>> {
+        (self.version, (self.judge, self.updates, self.founded_ms, self.attachments)) =
+            decode_versioned(snapshot)?;
+        self.keyring.follow(&self.judge.roster().register);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_protocol::VERSION;
+
+    use super::*;
+
+    #[test]
+    fn nothing_of_a_later_version_is_applied_even_if_it_would_parse() {
+        let mut machine = StateMachine::new(
+            Keyring::new(Arc::default(), None),
+            Identity::generate(),
+            Budget::default(),
+        );
+        let command = |version: u32| encode(&(version, Vec::<Batch>::new()));
+        assert!(machine.apply(&command(VERSION)).is_ok());
+        let refused = machine.apply(&command(VERSION + 1)).unwrap_err();
+        assert!(refused.to_string().contains("update the program"), "{refused}");
+
+        let mut snapshot = machine.snapshot();
+        assert!(machine.restore(&snapshot).is_ok());
+        snapshot[0] += 1;
+        assert!(machine.restore(&snapshot).is_err());
+    }
+}

@@ -1,0 +1,224 @@
+//! A volunteer's folder, and what it fetches from a gateway's public API.
+//!
+//! Invariant: nothing that is fetched is believed for where it came from. The invitation pins the
+//! root's key, the root signs the pool file, and that holds the hashes of the model and of a language
+//! model's manifest, which holds each stage's hash.
+
+use std::{fs, io, path::PathBuf, sync::Once, thread::sleep, time::Duration};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hearthmesh_host::{
+    disk::replace,
+    http::{get, is_unavailable},
+    operator::PoolDir,
+};
+use hearthmesh_model::{
+    STAGES_MAX,
+    language::{Manifest, Part},
+};
+use hearthmesh_protocol::{
+    Name, Pass, Pool, PublicKey, SignedPool, Stage, Standing, VERSION, decode, message::Refusal,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{download, membership::WAITING};
+
+/// A stand-in stage has three matrices, each of the width by twice that.
+const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = (STAGES_MAX * 3 * 2 * size_of::<f32>()) as u64;
+const MODEL_HEADER_BYTES_MAX: u64 = 1 << 20;
+const PAUSED_FILE: &str = "paused";
+const AT_WORK_FILE: &str = "at-work";
+
+/// The folder. All of it may be lost; the key lives elsewhere.
+pub struct Home(pub PathBuf);
+
+#[derive(Serialize, Deserialize)]
+struct Joined {
+    name: Name,
+    gateways: Vec<String>,
+}
+
+impl Home {
+    /// The folder for the stage at this `offset` among those that the machine serves.
+    pub fn at_offset(&self, offset: usize) -> Self {
+        Self(if offset == 0 { self.0.clone() } else { self.0.join(format!("plus-{offset}")) })
+    }
+
+    /// Where recent hops are kept.
+    pub fn hops_dir(&self) -> PathBuf {
+        self.0.join("hops")
+    }
+
+    /// Where its binding is kept.
+    pub fn binding_file(&self) -> PathBuf {
+        self.0.join("binding")
+    }
+
+    /// Brings the pool file and the model up to date from the gateway at `url`, and gives the
+    /// path of the former. If that fails, earlier copies will do.
+    pub fn fetch(&self, url: &str, pass: &Pass) -> Result<PathBuf> {
+        let dir = PoolDir(self.0.clone());
+        let (update, said) = (|| update(&dir, url.trim_end_matches('/'), pass), Once::new());
+        let (mut updated, has_copies) = (update(), has_stage(&dir, pass.invitation.terms.stage));
+        // A gateway that is catching up cannot tell whether the invitation is still good.
+        while updated.as_ref().is_err_and(is_unavailable) && !has_copies {
+            said.call_once(|| tracing::warn!("{WAITING}"));
+            sleep(Duration::from_secs(1));
+            updated = update();
+        }
+        if let Err(error) = updated {
+            let error = error.context(format!("cannot join through {url}"));
+            if !has_copies {
+                return Err(error);
+            }
+            tracing::warn!("{error:#}; using the pool file from last time");
+        }
+        Ok(dir.pool_file())
+    }
+
+    /// Deletes the weights of every stage but this one, so that moves do not fill the disk.
+    pub fn keep_only(&self, part: &Part) {
+        let files = fs::read_dir(PoolDir(self.0.clone()).model_folder()).into_iter().flatten();
+        for file in files.flatten() {
+            let name = file.file_name();
+            if name.to_string_lossy().starts_with("stage-") && name != *part.file {
+                _ = fs::remove_file(file.path());
+            }
+        }
+    }
+
+    /// Notes what [`Self::standing`] needs.
+    pub fn note_joined(&self, name: Name, pool: &Pool) -> io::Result<()> {
+        let gateways = pool.gateways.iter().map(|gateway| gateway.url.clone()).collect();
+        replace(&self.joined_file(), &[&serde_json::to_vec(&Joined { name, gateways })?])
+    }
+
+    /// Asks each gateway in turn for this volunteer's public standing.
+    pub fn standing(&self) -> Result<(Name, Standing)> {
+        #[derive(Deserialize)]
+        struct Public {
+            standing: Standing,
+        }
+        let joined = fs::read(self.joined_file()).with_context(|| {
+            format!("no volunteer has joined from {}; give --data-dir its folder", self.0.display())
+        })?;
+        let Joined { name, gateways } = serde_json::from_slice(&joined)?;
+        let mut failure = anyhow!("the pool has no gateway");
+        for url in gateways {
+            let ask = || -> Result<Public> {
+                let mut body = get(&format!("{url}/v1/volunteers/{name}"), None)?;
+                Ok(serde_json::from_slice(&body.read_to_vec()?)?)
+            };
+            match ask() {
+                Ok(public) => return Ok((name, public.standing)),
+                Err(error) => failure = error.context(format!("{url} did not say")),
+            }
+        }
+        Err(failure)
+    }
+
+    /// Whether its owner has paused it.
+    pub fn is_paused(&self) -> bool {
+        self.0.join(PAUSED_FILE).exists()
+    }
+
+    /// Asks the volunteer of this folder to rest, or to serve again.
+    pub fn set_paused(&self, is_paused: bool) -> Result<()> {
+        let (file, shown) = (self.0.join(PAUSED_FILE), self.0.display());
+        ensure!(self.0.is_dir(), "no volunteer has run in {shown}; give --data-dir its folder");
+        let done = match (is_paused, self.is_paused()) {
+            (true, false) => fs::write(file, ""),
+            (false, true) => fs::remove_file(file),
+            _ => Ok(()),
+        };
+        done.with_context(|| format!("cannot write to {shown}"))
+    }
+
+    /// Makes [`Self::is_at_work`] true until this program ends or starts afresh, which frees all that it holds.
+    pub fn begin_work(&self) -> io::Result<()> {
+        let file = fs::File::create(self.0.join(AT_WORK_FILE))?;
+        // Shared, since each of its stages takes it. Some file systems have no locks.
+        _ = file.lock_shared();
+        std::mem::forget(file);
+        Ok(())
+    }
+
+    /// Whether a volunteer of this folder may hold a stage in memory.
+    pub fn is_at_work(&self) -> bool {
+        let file = fs::File::open(self.0.join(AT_WORK_FILE));
+        file.is_ok_and(|it| matches!(it.try_lock(), Err(fs::TryLockError::WouldBlock)))
+    }
+
+    fn joined_file(&self) -> PathBuf {
+        self.0.join("joined.json")
+    }
+}
+
+pub(super) fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
+    let status = get(&format!("{url}/v1/status"), None)?.read_to_vec()?;
+    let oldest = serde_json::from_slice::<Value>(&status)?["oldest_version"].as_u64();
+    ensure!(oldest <= Some(VERSION.into()), Refusal::Outdated);
+    let (url, invitation) = (format!("{url}/v1/join"), pass.invitation);
+    let (word, stage) = (pass.to_string(), invitation.terms.stage);
+    fetch_stage(dir, (&url, &word), stage, Some(invitation.root))?;
+    if stage == Stage::FIRST { fetch_embedding(dir, (&url, &word)) } else { Ok(()) }
+}
+
+/// Adds a converted model's ends to `dir`, with which a first stage is sent token ids in place of rows.
+fn fetch_embedding(dir: &PoolDir, (url, word): (&str, &str)) -> Result<()> {
+    let folder = dir.model_folder();
+    // The stand-in has none.
+    let Ok(manifest) = fs::read(folder.join(Manifest::FILE)) else { return Ok(()) };
+    match Manifest::parse(&manifest)? {
+        Manifest { weights: Some(_), ends, .. } => {
+            download::stage(&format!("{url}/embedding"), word, &ends, &folder)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether an earlier start has left all that it takes to serve `stage`.
+fn has_stage(dir: &PoolDir, stage: Stage) -> bool {
+    let Ok(manifest) = fs::read(dir.model_folder().join(Manifest::FILE)) else {
+        return dir.pool_file().exists();
+    };
+    let part =
+        Manifest::parse(&manifest).ok().and_then(|it| it.stages.get(stage.position()).cloned());
+    dir.pool_file().exists() && part.is_some_and(|it| dir.model_folder().join(it.file).exists())
+}
+
+/// Fills `dir` from `url/pool` and `url/model`, showing `word`. The pool must have this `root`, if one
+/// is given.
+pub fn fetch_stage(
+    dir: &PoolDir,
+    (url, word): (&str, &str),
+    stage: Stage,
+    root: Option<PublicKey>,
+) -> Result<()> {
+    let reply = get(&format!("{url}/pool"), Some(word))?.read_to_vec()?;
+    let (pool, manifest): (SignedPool, Option<Vec<u8>>) = decode(&reply)?;
+    let hash = manifest.as_ref().map(|it| blake3::hash(it).as_bytes().to_vec());
+    ensure!(
+        root.is_none_or(|root| pool.root == root) && hash.unwrap_or_default() == pool.manifest,
+        "the pool that answered is not the one that this invitation is from"
+    );
+    let held = fs::read_to_string(dir.pool_file()).ok().and_then(|it| Pool::from_toml(&it).ok());
+    ensure!(!held.is_some_and(|held| held.succeeds(&pool)), "its pool file is out of date");
+    let model_url = format!("{url}/model");
+    fs::create_dir_all(&dir.0)?;
+    if let Some(manifest) = manifest {
+        let folder = dir.model_folder();
+        let stages = Manifest::parse(&manifest)?.stages;
+        let part =
+            stages.get(stage.position()).context("the invitation's stage is not the pool's")?;
+        fs::create_dir_all(&folder)?;
+        download::stage(&model_url, word, part, &folder)?;
+        replace(&folder.join(Manifest::FILE), &[&manifest])?;
+    } else {
+        let weights_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2);
+        let limit_bytes = 2 * weights_bytes + MODEL_HEADER_BYTES_MAX;
+        download::stand_in(&model_url, word, pool.model, limit_bytes, &dir.model_file())?;
+    }
+    Ok(replace(&dir.pool_file(), &[pool.text.as_bytes()])?)
+}
