@@ -83,21 +83,24 @@ impl Directory {
         if contents.last_held().is_some_and(|last| last.index > 0) {
             return Err(BadBackup::Occupied);
         }
-        self.replace(|database: &Database| {
-            let save = |change| tables::commit(database, &[change]);
-            let (meta, image) = unpack(backup, save)?;
-            let (last, head) = (meta.last_log_id.ok_or(BadBackup::Damaged)?, image.head);
-            let known = Incarnations::new(meta.last_membership.voter_ids().count());
-            let changes = [
-                Change::Standing(Standing { known, condition: Condition::Restored }),
-                Change::Vote(Vote::new(last.leader_id.term + 1, 0)),
-                Change::Snapshot(meta, image, Default::default()),
-                Change::Purge(last),
-            ];
-            tables::commit(database, &changes)?;
-            Ok(head)
-        })
+        self.replace(|database| restore_into(database, backup))
     }
+}
+
+/// Fills an empty `database` from a backup, and returns the head of its chain.
+pub fn restore_into(database: &Database, backup: impl Read) -> Result<Head, BadBackup> {
+    let save = |change| tables::commit(database, &[change]);
+    let (meta, image) = unpack(backup, save)?;
+    let (last, head) = (meta.last_log_id.ok_or(BadBackup::Damaged)?, image.head);
+    let known = Incarnations::new(meta.last_membership.voter_ids().count());
+    let changes = [
+        Change::Standing(Standing { known, condition: Condition::Restored }),
+        Change::Vote(Vote::new(last.leader_id.term + 1, 0)),
+        Change::Snapshot(meta, image, Default::default()),
+        Change::Purge(last),
+    ];
+    tables::commit(database, &changes)?;
+    Ok(head)
 }
 
 fn unpack(

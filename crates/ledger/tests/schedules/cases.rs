@@ -6,15 +6,15 @@ use hearthmesh_ledger::{
     Phase, Seat,
     wire::{Reply, Request, Stamped, Testimony},
 };
+use hearthmesh_testbed::{File, within};
 use openraft::{Vote, raft::VoteRequest};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Bug, SMALL, Variant,
-    disk::File,
     history::{self, Command},
-    pool::{Pool, within},
+    pool::Pool,
     schedule::RECOVERY,
 };
 

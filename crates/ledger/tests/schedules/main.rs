@@ -8,12 +8,11 @@
 
 #![allow(unexpected_cfgs)]
 
+mod bugs;
 mod cases;
 mod client;
-mod disk;
 mod history;
 mod machine;
-mod network;
 mod pins;
 mod pool;
 mod schedule;

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::TryStreamExt;
-use hearthmesh_ledger::{Directory, Head, Phase, Pin, Seat};
+use hearthmesh_ledger::{Head, Phase, Pin, Seat};
+use hearthmesh_testbed::{File, within};
 use rand::{Rng, seq::SliceRandom};
 use rayon::prelude::*;
 use tokio::time::sleep;
@@ -11,9 +11,8 @@ use tokio::time::sleep;
 use crate::{
     PINNED,
     cases::{A_WHILE, SEEDS, command},
-    disk::File,
     history,
-    pool::{Pool, within},
+    pool::Pool,
     schedule::RECOVERY,
 };
 
@@ -31,13 +30,7 @@ fn for_each(seeds: std::ops::Range<u64>, script: impl AsyncFn(&Arc<Pool>)) {
 impl Pool {
     /// The database that `hearthmesh restore` makes of a backup that is taken now.
     async fn backup(&self, seat: Seat) -> File {
-        let pieces = self.running(seat).unwrap().0.backup().await.unwrap();
-        let bytes = pieces.try_collect::<Vec<_>>().await.unwrap().concat();
-        let folder = tempfile::tempdir().unwrap();
-        Directory::new(folder.path(), None).restore(&bytes[..]).unwrap();
-        let mut file = File::default();
-        file.write(0, &std::fs::read(folder.path().join("ledger.redb")).unwrap());
-        file
+        File::restored_from(&self.take_backup(seat).await.unwrap())
     }
 
     /// Saves a verdict that only `holders` hear of, lets them pin it, and stops every replica.

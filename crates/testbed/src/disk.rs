@@ -2,23 +2,33 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use hearthmesh_ledger::{Disk, Fault, Pin};
+use hearthmesh_ledger::{Disk, Fault, Pin, restore_into};
 use parking_lot::Mutex;
 use rand::Rng;
 use redb::{BackendError, Builder, Database, StorageBackend};
 
-use crate::pool::Process;
+use crate::process::Process;
 
 const PAGE_BYTES: usize = 4096;
 
 /// A file. Copies share their pages, so they are cheap.
 #[derive(Clone, Debug, Default)]
 pub struct File {
+    /// Its length.
     pub bytes: usize,
     pages: Vec<Option<Arc<[u8; PAGE_BYTES]>>>,
 }
 
 impl File {
+    /// The database that `hearthmesh restore` makes of a `backup`.
+    pub fn restored_from(backup: &[u8]) -> Self {
+        let mount = Mount { drive: Arc::default(), process: Arc::default() };
+        let database = mount.open(&Builder::new()).expect("the drive is healthy");
+        restore_into(&database, backup).expect("the backup is whole");
+        drop(database);
+        mount.drive.lock().cached.clone()
+    }
+
     fn resize(&mut self, bytes: usize) {
         self.bytes = bytes;
         self.pages.resize(bytes.div_ceil(PAGE_BYTES), None);
@@ -33,6 +43,7 @@ impl File {
         })
     }
 
+    /// Writes `data` at `offset`, and grows to hold it.
     pub fn write(&mut self, offset: usize, data: &[u8]) {
         self.resize(self.bytes.max(offset + data.len()));
         for [page, in_page, in_data, bytes] in Self::pieces(offset, data.len()) {
@@ -70,6 +81,7 @@ pub struct Drive {
     pub cached: File,
     /// What is sure to survive a power cut.
     pub synced: File,
+    /// Every write fails for lack of room.
     pub is_full: bool,
     /// How long each piece of work waits for the disk.
     pub lag: Duration,
@@ -95,6 +107,7 @@ impl Drive {
         self.replace(survivor);
     }
 
+    /// Leaves `file` on a healthy drive, in place of what it had.
     pub fn replace(&mut self, file: File) {
         self.late_sync = self.late_sync.as_ref().map(|_| file.clone());
         (self.cached, self.synced, self.operations_left) = (file.clone(), file, None);
