@@ -432,7 +432,7 @@ def test_a_volunteer_that_joined_just_before_an_outage_gets_work_from_every_gate
 def test_an_auditor_that_answers_pings_and_ends_no_audit_loses_its_work_to_another(tmp_path):
     with Pool.up(tmp_path, TINY + "pipelines = 1\nauditors = 2\n") as pool:
         pool.kill("auditor:1")
-        ailments.restart_with(pool, "auditor:0", ailments.HUNG_THREADS).touch()
+        ailments.restart_hung(pool, "auditor:0")
         eventually(lambda: pool.get("/v1/status")["auditing"], "it is ready")
         eventually(lambda: [complete(pool) for _ in range(40)] and not pool.get("/v1/status")["auditing"], "the gateway owns up", 60)
         pool.restart("auditor:1")
@@ -442,7 +442,7 @@ def test_an_auditor_that_answers_pings_and_ends_no_audit_loses_its_work_to_anoth
 
 def test_a_gateway_that_is_held_up_keeps_few_tensors(tmp_path):
     with Pool.up(tmp_path, "[pool]\nstages = 2\npipelines = 1\nverifiers = 1\ngateways = 1\nauditors = 1\n") as pool:
-        ailments.restart_with(pool, "auditor:0", ailments.HUNG_THREADS).touch()
+        ailments.restart_hung(pool, "auditor:0")
         x, status = normal(256), Path(f"/proc/{pool.nodes['gateway:0']['pid']}/status")
         eventually(lambda: pool.get("/v1/status")["auditing"], "it is ready")
         eventually(lambda: "unverified" in [pool.infer(x)[1]["integrity"] for _ in range(50)], "nothing settles", 60)
@@ -455,14 +455,14 @@ def test_a_gateway_that_is_held_up_keeps_few_tensors(tmp_path):
 def test_a_hit_waits_for_no_second_opinion_from_an_auditor_that_hangs(tmp_path):
     cheater = '[[cheater]]\nvolunteer = "s2-0"\nshare = 1.0\n'
     with Pool.up(tmp_path, TINY + "pipelines = 2\nauditors = 2\n" + cheater) as pool:
-        ailments.restart_with(pool, "auditor:1", ailments.HUNG_THREADS).touch()
+        ailments.restart_hung(pool, "auditor:1")
         eventually(lambda: [complete(pool) for _ in range(5)] and pool.blamed() == {"s2-0"}, "the cheater is flagged", 90)
 
 
 def test_audits_that_hang_are_given_up_though_small_ones_go_on(tmp_path):
     with Pool.up(tmp_path, "[pool]\nstages = 2\npipelines = 1\nverifiers = 1\ngateways = 1\nauditors = 2\n") as pool:
         pool.kill("auditor:1")
-        ailments.restart_with(pool, "auditor:0", ailments.HUNG_THREADS).touch()
+        ailments.restart_hung(pool, "auditor:0")
         # They come first, so that they are the usual size and wait in no user's share.
         eventually(lambda: pool.infer(normal(256))[1]["integrity"] == "audited", "it is ready")
         for _ in range(100):
@@ -480,7 +480,7 @@ def test_a_hang_is_seen_though_the_auditor_has_only_a_long_session(tmp_path):
         for _ in range(200):
             pool.infer(normal(1))
         eventually(lambda: metric(pool, "audit_lag_seconds") == 0, "their audits have ended")
-        ailments.restart_with(pool, "auditor:0", ailments.HUNG_THREADS).touch()
+        ailments.restart_hung(pool, "auditor:0")
         long = lambda: pool.infer(normal(256))[1]
         answers = [eventually(lambda: (it := long())["integrity"] == "audited" and it, "it is ready"), long(), long()]
         status = lambda: {pool.gateways[0].status(it, pool.operator) for it in answers}
@@ -491,8 +491,7 @@ def test_a_hang_is_seen_though_the_auditor_has_only_a_long_session(tmp_path):
 def test_no_answer_is_audited_while_the_only_auditor_is_known_to_end_no_audit(tmp_path, fault):
     with Pool.up(tmp_path, TINY + "pipelines = 1\nauditors = 1\nclasses = { fp32 = 1 }\n") as pool:
         if fault == "hung":
-            switches = [ailments.restart_with(pool, "auditor:0", ailments.HUNG_THREADS)]
-            switches[0].touch()
+            switches = [ailments.restart_hung(pool, "auditor:0")]
             is_known = lambda: "ends no audit" in pool.log("gateway:0").read_text()
         else:
             switches = ailments.cut_volunteers_off_from_auditor(pool)

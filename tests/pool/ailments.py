@@ -38,14 +38,19 @@ extern "C" int open64(const char *path, int flags, int mode) {
     return syscall(SYS_openat, -100, path, flags, mode);
 }
 """
-# While it exists, no new thread gets to work.
+# While it exists, no thread gets to work that was started after the node took port PORT.
 HUNG_THREADS = """
+static bool is_serving;
+extern "C" int bind(int socket, const sockaddr *address, socklen_t size) noexcept {
+    if (address->sa_family == AF_INET && ((sockaddr_in *)address)->sin_port == htons(PORT)) is_serving = true;
+    return syscall(SYS_bind, socket, address, size);
+}
 struct Start { void *(*run)(void *); void *with; };
 static void *late(void *start) { stall(); return ((Start *)start)->run(((Start *)start)->with); }
 extern "C" int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*run)(void *), void *with) {
     Start *start = (Start *)malloc(sizeof(Start));
     *start = {run, with};
-    return ((decltype(&pthread_create))dlsym(RTLD_NEXT, "pthread_create"))(thread, how, late, start);
+    return ((decltype(&pthread_create))dlsym(RTLD_NEXT, "pthread_create"))(thread, how, is_serving ? late : run, is_serving ? start : with);
 }
 """
 # Connections to each of the ports in CASES go to another.
@@ -79,14 +84,21 @@ extern "C" int listen(int socket, int backlog) noexcept {
 """
 
 
-def restart_with(pool, name, source, awaits=True):
-    """Starts a node again with these functions in place of the C library's. Gives the switch, which does not exist yet."""
+def restart_with(pool, name, source, awaits=True, is_on=False):
+    """Starts a node again with these functions in place of the C library's. Gives the switch, which exists only if it `is_on`."""
     library, switch = (pool.folder / f"{name.replace(':', '-')}.{suffix}" for suffix in ("so", "switch"))
     subprocess.run(["c++", "-shared", "-fPIC", "-x", "c++", "-o", library, "-"], input=PRELUDE + source, text=True, check=True)
     pool.kill(name)
+    if is_on:
+        switch.touch()
     pool.nodes[name]["command"][:0] = ["env", f"LD_PRELOAD={library}", f"SWITCH={switch}"]
     (pool.restart if awaits else pool.start)(name)
     return switch
+
+
+def restart_hung(pool, name):
+    """Starts an auditor again, hung from its first call on: a thread that had begun before the fault would go on taking audits."""
+    return restart_with(pool, name, HUNG_THREADS.replace("PORT", pool.nodes[name]["url"].rsplit(":", 1)[1]), is_on=True)
 
 
 def cut_volunteers_off_from_auditor(pool):
