@@ -1,11 +1,13 @@
 """A real browser, which can reach only loopback. Screenshots go to out/screenshots."""
 
+import json
 import re
 import shutil
 
 import pytest
 from common import ROOT
 from playwright.sync_api import expect, sync_playwright
+from pool.gateway import from_volunteers
 
 SIZES = {"wide": {"width": 1280, "height": 760}, "narrow": {"width": 375, "height": 720}}
 expect.set_options(timeout=20_000)
@@ -30,6 +32,15 @@ def page(browser):
         yield page
         assert not complaints
         assert all(url.startswith(("http://127.", "file:")) for url in urls)
+
+
+def last_chunk(stream):
+    return [json.loads(line[5:]) for line in stream.text().splitlines() if line.startswith("data: {")][-1]
+
+
+def stream_from_volunteers(route, asked):
+    """The response to a page's request, which is sent again if a canary takes its place."""
+    return from_volunteers(lambda: route.fetch(post_data=asked), lambda it: last_chunk(it)["hearthmesh"])
 
 
 def look(page, name):

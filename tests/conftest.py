@@ -6,15 +6,33 @@ import pytest
 # of threads hangs under that. This has to come before NumPy is imported.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-# The gateway computes one answer in fifty itself, while a canary takes its place. These files take such
-# an answer for what it is; to see that they do, run them with HEARTHMESH_CANARY_SHARE=0.3. The others are
-# about what volunteers do to one chosen answer, or about keys, disks and files, and their gateways send no canaries.
-WITH_CANARIES = {"answers", "apis", "applications", "canaries", "dashboard", "inference", "nat", "openai", "right_answers", "schemas", "sdks"}
+# These still take every answer for one that volunteers computed.
+WITHOUT_CANARIES = {"gateway_disks", "keys", "labels", "outage", "restore", "saved", "shelter", "stale_leader", "starts", "upgrade"}
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "no_canaries(reason): the gateways that this test or file starts send no canaries")
+
+
+def with_canaries_as_marked(node):
+    """Pools have the default settings, so a canary takes the place of one answer in fifty, which then has no route.
+
+    A test that needs a route asks through `from_volunteers`. To see that a test allows for canaries, run it with
+    HEARTHMESH_CANARY_SHARE=0.3. Only one whose point they would spoil is marked `no_canaries`.
+    """
+    with pytest.MonkeyPatch.context() as patch:
+        if mark := node.get_closest_marker("no_canaries"):
+            assert mark.args, "say why it cannot have canaries"
+        if mark or node.path.stem.removeprefix("test_") in WITHOUT_CANARIES:
+            patch.setenv("HEARTHMESH_CANARY_SHARE", "0")
+        yield
 
 
 @pytest.fixture(scope="module", autouse=True)
-def canaries(request):
-    with pytest.MonkeyPatch.context() as patch:
-        if request.path.stem.removeprefix("test_") not in WITH_CANARIES:
-            patch.setenv("HEARTHMESH_CANARY_SHARE", "0")
-        yield
+def canaries_of_a_file(request):
+    yield from with_canaries_as_marked(request.node)
+
+
+@pytest.fixture(autouse=True)
+def canaries_of_a_test(request):
+    yield from with_canaries_as_marked(request.node)

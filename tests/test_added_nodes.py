@@ -6,6 +6,7 @@ from pathlib import Path
 
 from common import BINARY, eventually, fetch, get, normal
 from pool import Pool, own_loopback_address
+from pool.gateway import from_volunteers
 
 POOL = "pool = { stages = 2, pipelines = 2, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = { fp32 = 1 } }"
 STAND_IN_KEY = "650627d1a59963ca1213232012281f5704699cf588a5f3c6c2a5b13e8f43b00e"
@@ -36,7 +37,7 @@ def test_running_volunteers_open_their_hops_to_a_new_auditor(tmp_path):
         pool.kill("gateway:0", "auditor:0")
         pool.restart("gateway:0")
         eventually(lambda: [gateway.get("/v1/status")[it] for it in ("reachable", "auditing")] == [[2, 2], True], "it audits alone")
-        answers = [pool.infer(normal(1))[1] for _ in range(8)]
+        answers = [from_volunteers(lambda: pool.infer(normal(1))[1]) for _ in range(8)]
         for it in answers:
             gateway.call("POST", f"/v1/receipts/{it['receipt']}/check")
         eventually(lambda: set(map(gateway.status, answers)) == {"checked"}, "it is shown every hop")

@@ -96,6 +96,7 @@ def test_a_power_cut_of_a_whole_route_taints_nothing_and_gives_nobody_a_term(tmp
         assert not cases(pool) and not pool.verdicts()
 
 
+@pytest.mark.no_canaries("the count would include the audits of canaries, for which no answer waits")
 def test_an_auditors_cache_is_not_shared_between_cache_keys(tmp_path: Path) -> None:
     with Pool.up(tmp_path, (POOL % 2).replace("auditors = 2", "auditors = 1")) as pool:
 

@@ -4,7 +4,7 @@ import re
 
 import pytest
 from attacks.hostile import join
-from browsing import browser, look, page  # noqa: F401
+from browsing import browser, look, page, stream_from_volunteers  # noqa: F401
 from common import eventually, hearthmesh
 from models.llama import Llama
 from playwright.sync_api import expect
@@ -15,7 +15,6 @@ PATIENCE_MS = 60_000
 
 @pytest.fixture
 def pool(tmp_path, monkeypatch, request):
-    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0")
     monkeypatch.setenv("HEARTHMESH_RETENTION_S", str(getattr(request, "param", 3600)))
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         stage, pool.cheats = Llama(pool, 2), False
@@ -30,7 +29,7 @@ def ask(pool):
 
 def chat(page, pool, token):
     # A model with random weights seldom ends its turn.
-    page.route("**/chat/completions", lambda it: it.continue_(post_data=it.request.post_data_json | {"max_tokens": 4}))
+    page.route("**/chat/completions", lambda it: it.fulfill(response=stream_from_volunteers(it, it.request.post_data_json | {"max_tokens": 4})))
     page.goto(pool.url)
     page.get_by_label("Your token").fill(token)
     page.get_by_label("Your question").fill("Hello")

@@ -17,6 +17,7 @@ from gguf import GGUFReader
 from models import small
 from models.llama import Llama
 from pool import Pool
+from pool.gateway import from_volunteers
 
 SCENARIO = """
 [pool]
@@ -178,7 +179,7 @@ def test_no_node_starts_with_a_damaged_calibration(one_auditor, node):
 def have_the_auditor_read_its_files(pool):
     """It shares them with the gateway here, and reads them again for its first coarse audit."""
     asked = dict(prompt="Hello", max_tokens=2, hearthmesh=dict(check=True, exact=False))
-    assert pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["hearthmesh"]["integrity"] == "checked"
+    assert from_volunteers(lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["hearthmesh"])["integrity"] == "checked"
 
 
 def test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false(one_auditor):

@@ -51,7 +51,7 @@ def restart(pool, *losing):
 def test_a_date_that_was_ahead_costs_no_receipt(tmp_path):
     with pool_with_a_date(tmp_path, POOL) as (pool, step):
         [gateway] = pool.gateways
-        answer = gateway.answer()
+        answer = from_volunteers(gateway.answer)
         gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check")
         eventually(lambda: gateway.status(answer) == "checked", "the answer is checked")
         said = []
@@ -103,7 +103,7 @@ def test_a_start_with_a_date_that_is_behind_calls_no_list_complete_that_lacks_an
     with pool_with_a_date(tmp_path, POOL) as (pool, step):
         [gateway] = pool.gateways
         began_ms = int(time.time() * 1000)
-        gateway.answer()
+        from_volunteers(gateway.answer)
         step(-OFF_S)
         restart(pool, *losing)
         for off_s in -OFF_S, 0:

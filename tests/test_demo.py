@@ -63,7 +63,11 @@ def test_an_answer_streams_in_with_its_route_and_can_be_checked(demo, page):
     # One answer in five is drawn, and its mark would turn `checked` by itself before the button is pressed.
     held = []
     page.route("**/v1/receipts/*", lambda lookup: held.append(lookup))
-    reply = ask(page, "What is the capital of Japan?")
+    # Each try is a new conversation, so a canary that takes the place of one does not take that of the next.
+    page.route("**/chat/completions", lambda it: it.continue_(post_data=it.request.post_data_json | {"prompt_cache_key": os.urandom(8).hex()}))
+    while "The gateway computed this answer" in (reply := ask(page, "What is the capital of Japan?")).inner_text():
+        button(page, "Clear the chat").click()
+    page.unroute("**/chat/completions")
     expect(reply.locator(".said")).to_contain_text("Tokyo")
     assert "The capital of" in page.evaluate("[...seen]")
     expect(reply.locator(".pipeline li")).to_have_text([re.compile(rf"^s{stage}-\d") for stage in range(1, 5)])

@@ -4,6 +4,7 @@ import math
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from common import ROOT
 from pool import Pool
 
@@ -35,6 +36,7 @@ def divergence(served, right):
     return max(sum(p * math.log(p / q) for p, q in way) for way in (pairs, [pair[::-1] for pair in pairs]))
 
 
+@pytest.mark.no_canaries("the cheater behaves once it is noticed, so its first answers have to be the user's")
 def test_an_answer_is_checked_only_if_each_token_s_distribution_is_near_the_reference_s(tmp_path):
     model = subprocess.check_output([ROOT / "scripts" / "fetch-models", "smol"], text=True).strip()
     with Pool.up(tmp_path, POOL.format(model=model)) as pool:

@@ -41,7 +41,7 @@ def steps_of_an_answer(pool: Pool, stage: Stage, tokens: int) -> int:
     asked["hearthmesh"] = {"check": True, "exact": False}
     answer = requests.post(pool.url + "/v1/completions", json=asked, headers=headers, timeout=120).json()
     assert (answer["usage"]["completion_tokens"], answer["hearthmesh"]["integrity"]) == (tokens, "checked")
-    return stage.steps - before
+    return steps_of_an_answer(pool, stage, tokens) if "served_by" in answer["hearthmesh"] else stage.steps - before
 
 
 def test_a_coarse_route_gets_no_drafts_since_they_would_show_its_canaries(tmp_path: Path) -> None:

@@ -8,6 +8,7 @@ from backend import with_sessions
 from common import BINARY, eventually, hearthmesh
 from models.llama import Llama
 from pool import Pool
+from pool.gateway import from_volunteers
 
 
 @pytest.fixture(scope="module")
@@ -22,7 +23,7 @@ def checked_answer(pool, **wishes):
     headers = {"Authorization": f"Bearer {pool.token}"}
     ask = lambda **more: requests.post(pool.url + "/v1/completions", json=asked | more, headers=headers, timeout=60)
     eventually(lambda: ask() and pool.get("/v1/status").get("auditing"), "both stages serve, and are audited")
-    answer = ask(hearthmesh={"check": True, **wishes}).json()
+    answer = from_volunteers(lambda: ask(hearthmesh={"check": True, **wishes}).json(), lambda it: it["hearthmesh"])
     assert answer["hearthmesh"]["integrity"] == "checked"
     assert pool.gateways[0].get(f"/v1/receipts/{answer['id']}")["exact"] == answer["hearthmesh"].get("exact", False)
     return answer
@@ -60,7 +61,7 @@ def assert_compared_bit_for_bit(pool, **more):
     asked = {"prompt": "Once", "max_tokens": 8, "ignore_eos": True, "seed": 5, "logprobs": 0, "return_token_ids": True}
     post = lambda path, **fields: pool.gateways[0].call("POST", path, json=asked | fields)
     eventually(lambda: post("/v1/completions") and pool.get("/v1/status").get("auditing"), "both stages serve, and are audited")
-    answer = post("/v1/completions").json()
+    answer = from_volunteers(lambda: post("/v1/completions").json(), lambda it: it["hearthmesh"])
     [choice] = answer["choices"]
     assert answer["hearthmesh"]["exact"]
     kept = {"token_ids": choice["token_ids"], "logprobs": choice["logprobs"]["token_logprobs"]} | more

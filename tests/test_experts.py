@@ -9,6 +9,7 @@ import pytest
 from common import eventually, hearthmesh
 from openai import OpenAI
 from pool import Pool
+from pool.gateway import from_volunteers
 
 MODEL = Path(__file__).resolve().parent.parent / "crates/model/tests/convert/families/gpt-oss"
 SCENARIO = f"""
@@ -53,7 +54,8 @@ def favouring(biases: dict[str, int]) -> dict[str, int]:
 
 
 def test_only_the_cheater_is_flagged_and_its_evidence_holds(pool: Pool, tmp_path: Path) -> None:
-    assert chat(pool, extra_body={"hearthmesh": {"check": True}}).hearthmesh["integrity"] == "checked"
+    answer = from_volunteers(lambda: chat(pool, extra_body={"hearthmesh": {"check": True}}).hearthmesh)
+    assert answer["integrity"] == "checked"
     assert pool.blamed() == {"s2-1"}
     [verdict] = [it for it in pool.ledger() if it["kind"] == "flagged"]
     hearthmesh("evidence", "fetch", verdict["index"], "--from", pool.url, "--token", pool.operator, cwd=tmp_path)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from common import eventually, normal
 from pool import Pool
-from pool.gateway import INFER, request_for
+from pool.gateway import INFER, request_for, with_routes
 
 POOL = "[pool]\npipelines = 1\nspares = 0\ngateways = 1\nauditors = 1\nverifiers = 1\nclasses = { fp32 = 1 }\n"
 
@@ -16,9 +16,9 @@ def check(gateway, answer):
 
 
 def settle(gateway, answers):
-    """Those that no draw has checked or tainted, once the gateway's own audits are over."""
+    """Those of volunteers that no draw has checked or tainted, once the gateway's own audits are over."""
     time.sleep(1.5)
-    return [answer for answer in answers if gateway.status(answer) == "audited"]
+    return [answer for answer in with_routes(answers) if gateway.status(answer) == "audited"]
 
 
 @pytest.mark.parametrize("cheater", ["s1-0", "s8-0"])

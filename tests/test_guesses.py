@@ -11,6 +11,7 @@ from attacks.hostile import join
 from common import eventually
 from models.llama import Llama
 from pool import Pool
+from pool.gateway import from_volunteers
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
 
@@ -68,7 +69,12 @@ def tokens(count):
 
 def ask(pool, prompt, max_tokens=60, assurance={"check": True, "exact": False}, **fields):
     extra = {"ignore_eos": True, "return_token_ids": True, "hearthmesh": assurance}
-    return pool.client.completions.create(model="hearthmesh", prompt=prompt, max_tokens=max_tokens, extra_body=extra, **FEW | fields)
+
+    def ask_once():
+        pool.stage.rewinds, pool.stage.sessions = 0, []
+        return pool.client.completions.create(model="hearthmesh", prompt=prompt, max_tokens=max_tokens, extra_body=extra, **FEW | fields)
+
+    return from_volunteers(ask_once, lambda it: it.hearthmesh)
 
 
 def test_guesses_save_round_trips_where_those_are_slow_and_pass_a_full_check(pool, near):

@@ -15,7 +15,7 @@ import requests
 from attacks.hostile import complete
 from common import LAB, eventually, hearthmesh, normal
 from pool import Pool
-from pool.gateway import INFER, request_for
+from pool.gateway import INFER, request_for, with_routes
 
 ALL_EXACT = "spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = { exact = 1 }"
 
@@ -206,7 +206,10 @@ HOARDS = {
 }
 
 
-@pytest.mark.parametrize("trick", HOARDS)
+@pytest.mark.parametrize("trick", [
+    "hoard",
+    pytest.param("hoard-sessions", marks=pytest.mark.no_canaries("their audits would mostly catch it before it has played its trick")),
+])
 def test_one_that_delivers_old_tickets_behind_altered_hops_is_flagged_and_nobody_else_is_doubted(trick, tmp_path):
     """Now and then an early audit catches it before it has its tickets together. Such a run must hold too, but does not count."""
     assert any(has_delivered(trick, tmp_path / str(run)) for run in range(4))
@@ -230,7 +233,7 @@ def has_delivered(trick, folder):
         with asking(pool, path, tokens, bodies) as answers:
             eventually(is_flagged, "it is flagged", 180)
         hostile.says("Altered")
-        statuses = lambda: {pool.gateways[0].status(it, pool.operator) for it in answers}
+        statuses = lambda: {pool.gateways[0].status(it, pool.operator) for it in with_routes(answers)}
         eventually(lambda: statuses() <= {"tainted"}, "all its answers are tainted")
         # An audit that was under way at the verdict may have doubted somebody since.
         assert is_flagged()

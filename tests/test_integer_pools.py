@@ -13,6 +13,7 @@ from models import small
 from models.llama import Llama, embeddings, stage_file
 from openai import OpenAI
 from pool import Pool
+from pool.gateway import from_volunteers
 from test_exact import assert_compared_bit_for_bit, checked_answer
 
 CHEATERS = """
@@ -87,7 +88,9 @@ def test_a_backend_serves_only_among_coarse_volunteers_and_one_exact_hop_makes_a
         right = checked_answer(pool, exact=True)
         # A coarse answer is compared with the run in `f32`, from which that in integers is far off.
         asked = {"prompt": "Once", "max_tokens": 32, "seed": 5, "logprobs": 0, "return_token_ids": True}
-        [choice] = pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["choices"]
+        [choice] = from_volunteers(
+            lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json(), lambda it: it["hearthmesh"]
+        )["choices"]
         asked["answer"] = {"token_ids": choice["token_ids"]}
         found = pool.gateways[0].call("POST", "/v1/comparisons", json=asked).json()
         assert found["reference_logprobs"] == pytest.approx(choice["logprobs"]["token_logprobs"], abs=0.1)

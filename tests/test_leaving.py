@@ -36,8 +36,7 @@ def test_the_last_of_a_stage_finish_an_answer(tmp_path, gateways, leavers, choic
         assert all(it.child.wait(120) == 0 and it.says("Left after") for it in last)
 
 
-def test_a_leaver_finishes_its_answer_though_the_majority_is_lost_late_in_that(tmp_path, monkeypatch):
-    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0")
+def test_a_leaver_finishes_its_answer_though_the_majority_is_lost_late_in_that(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         first, delay_s = Llama(pool, 1), [0.1]
         join(pool, [(1, "fp32", lambda x, _: time.sleep(delay_s[0]) or first(x))])
@@ -58,8 +57,7 @@ def test_a_leaver_finishes_its_answer_though_the_majority_is_lost_late_in_that(t
 
 
 @pytest.mark.xfail(strict=False, reason="bug 971: no retry goes through a leaver")
-def test_a_leavers_answer_outlives_a_neighbour_that_has_a_spare(tmp_path, monkeypatch):
-    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0")
+def test_a_leavers_answer_outlives_a_neighbour_that_has_a_spare(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         first, leaver = (pool.volunteer(f"v{it}", pool.invite(it), "--class", "exact", "--threads", "1") for it in (1, 2))
         eventually(lambda: pool.get("/v1/status")["reachable"] == [1, 1], "both have joined")

@@ -28,10 +28,8 @@ gateways = 12
 
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
-    with pytest.MonkeyPatch.context() as patch:
-        patch.delenv("HEARTHMESH_CANARY_SHARE")
-        with Pool.up(tmp_path_factory.mktemp("moved"), SCENARIO) as pool:
-            yield pool
+    with Pool.up(tmp_path_factory.mktemp("moved"), SCENARIO) as pool:
+        yield pool
 
 
 def words(count: int) -> list[int]:
@@ -108,9 +106,7 @@ def test_a_gateway_that_hangs_or_is_dead_costs_only_a_replay(pool: Pool) -> None
     assert [(cached(answer), answer["choices"]) for answer in answers] == [(0, choices) for choices in right]
 
 
-def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path: Path, monkeypatch: Any) -> None:
-    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0")
-
+def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path: Path) -> None:
     def moves_before_it_is_drawn() -> bool:
         (folder := tmp_path / str(random.random())).mkdir()
         options = ["--model", "tiny", "--stages", 2, "--weights", "original"]

@@ -14,7 +14,7 @@ import yaml
 from browsing import browser, page  # noqa: F401
 from common import BINARY, ROOT, Process, eventually, hearthmesh
 from pool import own_loopback_address
-from pool.gateway import Gateway
+from pool.gateway import Gateway, from_volunteers
 
 DEPLOY = ROOT / "deploy"
 ROLES = ["verifier", "auditor", "gateway"]
@@ -88,7 +88,7 @@ def test_the_guides_two_commands_run_a_pool_on_one_machine_and_again_after_a_sto
             pool.says(f"The pool is up: {url}/", 240)
             gateway = Gateway(url, pool.says(r"OPENAI_API_KEY=(\S+)"))
             question = {"prompt": "The capital of France is", "max_tokens": 2, "temperature": 0}
-            answer = gateway.call("POST", "/v1/completions", json=question).json()
+            answer = from_volunteers(lambda: gateway.call("POST", "/v1/completions", json=question).json(), lambda it: it["hearthmesh"])
             assert "Paris" in answer["choices"][0]["text"] and answer["hearthmesh"]["integrity"] != "unverified"
             page.goto(pool.says(r"To chat, open (\S+)"))
             page.get_by_label("Your question").fill("Say hello.")
@@ -152,7 +152,7 @@ def test_a_revoked_invitation_puts_its_volunteer_out_without_blame(pool):
     pool.command("revoke", "invitation", pool.invitations[-1])
     standings = lambda: [one["standing"] for one in pool.gateway.get("/v1/volunteers")["volunteers"]]
     eventually(lambda: sorted(standings()) == ["revoked"] + ["serving"] * 8, "it is revoked")
-    assert len({pool.gateway.answer()["route"] for _ in range(20)}) == 1
+    assert len({from_volunteers(pool.gateway.answer)["route"] for _ in range(20)}) == 1
     assert pool.gateway.get("/v1/verdicts")["verdicts"] == []
 
 

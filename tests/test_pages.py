@@ -11,11 +11,12 @@ from typing import Any
 
 import pytest
 from attacks.hostile import join
-from browsing import SIZES, browser, look, page  # noqa: F401
+from browsing import SIZES, browser, last_chunk, look, page, stream_from_volunteers  # noqa: F401
 from common import eventually
 from models.llama import Llama
 from playwright.sync_api import Locator, Page, Route, expect
 from pool import Pool
+from pool.gateway import from_volunteers
 from test_hangs import Disk
 
 # The fixtures of `browsing` are imported by the names that tests take them by.
@@ -39,9 +40,9 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
 
 
 def complete(pool: Pool, **wishes: bool) -> Json:
-    """What the gateway says of a new answer, or nothing if it gave none."""
-    asked = {"prompt": "Hi", "max_tokens": 4, "hearthmesh": wishes}
-    return pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
+    """What the gateway says of a new answer from volunteers, or nothing if it gave none."""
+    gateway, asked = pool.gateways[0], {"prompt": "Hi", "max_tokens": 4, "hearthmesh": wishes}
+    return from_volunteers(lambda: gateway.call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {}))
 
 
 def await_audits(pool: Pool) -> None:
@@ -66,8 +67,7 @@ class Chat:
         asked = self.sent[-1] | {"max_tokens": 4, "min_tokens": 4}
         if not self.deltas:
             return route.continue_(post_data=asked)
-        response = route.fetch(post_data=asked)
-        last = [json.loads(line[5:]) for line in response.text().splitlines() if line.startswith("data: {")][-1]
+        last = last_chunk(stream_from_volunteers(route, asked))
         chunks = [{"id": last["id"], "choices": [{"delta": delta}]} for delta in self.deltas] + [last | {"choices": []}]
         body = "".join(f"data: {data}\n\n" for data in [*map(json.dumps, chunks), "[DONE]"])
         route.fulfill(body=body, content_type="text/event-stream")
@@ -140,7 +140,7 @@ def test_a_good_mark_is_not_shown_unless_the_gateway_has_lately_said_so(chat: Ch
 
 
 def test_a_receipt_is_one_click_from_its_look_up_and_exact_is_not_said_to_be_swayed(chat: Chat, page: Page) -> None:
-    button(chat.ask("Hello"), "Ask again in exact").click()
+    button(chat.ask("Hello", "Good day."), "Ask again in exact").click()
     shows(exact := chat.ended(1), "checked")
     receipt = exact.locator(".receipt").inner_text()
     exact.locator(".receipt").click()
@@ -405,7 +405,11 @@ def cheating(pool: Pool) -> Iterator[None]:
     pool.cheats = False
 
 
+@pytest.mark.no_canaries("the one wrong hop has to be in the user's answer, since more would bring the verdict on")
 def test_the_operators_table_keeps_its_focus_and_its_scroll_as_it_changes(page: Page, pool: Pool) -> None:
+    pool.kill("gateway:0")
+    pool.gateways[0].session.close()
+    pool.restart("gateway:0")
     await_audits(pool)
     with cheating(pool):
         pool.tainted = complete(pool, check=True, exact=False)

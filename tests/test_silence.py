@@ -11,7 +11,7 @@ import pytest
 from common import eventually, normal
 from pool import Pool
 from pool.ailments import NO_WAY, restart_with
-from pool.gateway import INFER, request_for
+from pool.gateway import INFER, request_for, with_routes
 
 POOL = "pool = { stages = 4, pipelines = %d, spares = 0, verifiers = 1, gateways = 1, auditors = %d, classes = { %s = 1 } }"
 
@@ -42,7 +42,7 @@ def test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing(tmp_path, kin
             pool.signal(name, how)
             assert pool.has_ended(name, 60)
         eventually(lambda: sum(gateway.get("/v1/status")["reachable"]) == 4 - len(gone.split()), "the gateway has noticed")
-        answers = [it for it in answers if gateway.status(it) == "audited"][:4]
+        answers = [it for it in with_routes(answers) if gateway.status(it) == "audited"][:4]
         [ending] = checked(gateway, answers) - {"checked"}
         assert "has gone" in ending
 
@@ -62,7 +62,7 @@ def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path)
         shutil.rmtree(pool.nodes["s4-0"]["data_dir"])
         pool.start("s4-0")
         eventually(lambda: gateway.get("/v1/status")["reachable"] == [1] * 4, "it is back")
-        answers = [it for it in answers if gateway.status(it) == "audited"][:4]
+        answers = [it for it in with_routes(answers) if gateway.status(it) == "audited"][:4]
         [ending] = checked(gateway, answers) - {"checked"}
         assert "has not shown" in ending and set(map(gateway.status, answers)) - {"checked"} == {"unverified"}
         eventually(lambda: [it["volunteer"] for it in gateway.get("/v1/cases", pool.operator)["cases"]] == ["s4-0"], "it serves a term")
@@ -95,7 +95,7 @@ def test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nob
         gateway = cut_an_auditor_off_from_two_stages(pool)
         answers, cases = [], lambda: gateway.get("/v1/cases", pool.operator)["cases"]
         eventually(lambda: answers.extend(pool.infer(normal(1))[1] for _ in range(10)) or cases(), "a pair is reported", 60)
-        assert checked(gateway, [it for it in answers if gateway.status(it) == "audited"][:6]) == {"checked"}
+        assert checked(gateway, [it for it in with_routes(answers) if gateway.status(it) == "audited"][:6]) == {"checked"}
         eventually(lambda: pool.verdicts() or not cases(), "its recheck ends", 120)
         assert not pool.verdicts() and "tainted" not in map(gateway.status, answers)
 

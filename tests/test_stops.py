@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 from common import eventually, normal
 from pool import Pool
-from pool.gateway import INFER, request_for
+from pool.gateway import INFER, request_for, with_routes
 
 POOL = "pool = { stages = 3, pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = { fp32 = 1 } }"
 PAIR = """
@@ -39,13 +39,13 @@ def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tm
         pool.kill("gateway:0")
         pool.restart("gateway:0")
         eventually(lambda: pool.get("/v1/status")["auditing"], "it is back")
-        assert "audited" not in map(gateway.status, wrong + right[:5])
+        assert "audited" not in map(gateway.status, wrong + with_routes(right)[:5])
 
 
 def test_answers_that_their_gateway_no_longer_remembers_turn_unverified_too(tmp_path):
     with Pool.up(tmp_path, POOL.replace("gateways = 1", "gateways = 2") + PAIR.replace("share = 0.02", "share = 0.5, from_s = 1e6")) as pool:
         gateway, answers = pool.gateways[0], [pool.infer(normal(1))[1] for _ in range(1200)]
-        statuses = lambda: {gateway.status(it) for it in answers[:20]}
+        statuses = lambda: {gateway.status(it) for it in with_routes(answers)[:20]}
         assert "audited" in statuses()
 
         for name in ("s1-0", "s2-0"):

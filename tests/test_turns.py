@@ -8,6 +8,7 @@ from attacks.hostile import join
 from common import eventually
 from models.llama import Llama
 from pool import Pool
+from pool.gateway import all_from_volunteers, from_volunteers
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
 
@@ -45,10 +46,25 @@ def tokens(count):
     return [random.randrange(40, 120) for _ in range(count)]
 
 
+def about(answer):
+    return answer.hearthmesh
+
+
+def cached_with_keys(pool, keys):
+    """How many tokens were cached of one new prompt, sent with each of these cache keys in turn."""
+
+    def ask_all():
+        asked = dict(model="hearthmesh", prompt=tokens(100), max_tokens=1)
+        return [pool.client.completions.create(**asked, extra_body={"prompt_cache_key": key}) for key in keys]
+
+    return [it.usage.prompt_tokens_details.cached_tokens for it in all_from_volunteers(ask_all, about)]
+
+
 def ask(client, prompt, **assurance):
     """How many tokens were cached, those of the answer with their log-probabilities, and its mark."""
-    answer = client.completions.create(model="hearthmesh", prompt=prompt, max_tokens=5, temperature=0, logprobs=0,
-                                       extra_body={"ignore_eos": True, "return_token_ids": True, "hearthmesh": assurance})
+    asked = dict(model="hearthmesh", prompt=prompt, max_tokens=5, temperature=0, logprobs=0,
+                 extra_body={"ignore_eos": True, "return_token_ids": True, "hearthmesh": assurance})
+    answer = from_volunteers(lambda: client.completions.create(**asked), about)
     choice = answer.choices[0]
     return answer.usage.prompt_tokens_details.cached_tokens, choice.token_ids, choice.logprobs.token_logprobs, answer.hearthmesh
 
@@ -57,8 +73,8 @@ def test_a_chat_that_is_sent_again_with_one_more_message_reuses_its_earlier_turn
     messages, earlier = [], 0
     for text in ["Tell me all about the sea, and why it is salty.", "Why?", "And the rivers?"]:
         messages.append({"role": "user", "content": text})
-        chunks = list(pool.client.chat.completions.create(model="hearthmesh", messages=messages, max_tokens=4, stream=True,
-                                                          stream_options={"include_usage": True}))
+        asked = dict(model="hearthmesh", messages=messages, max_tokens=4, stream=True, stream_options={"include_usage": True})
+        chunks = from_volunteers(lambda: list(pool.client.chat.completions.create(**asked)), lambda it: about(it[-1]))
         messages.append({"role": "assistant", "content": "".join(it.choices[0].delta.content or "" for it in chunks if it.choices)})
         usage = chunks[-1].usage
         assert earlier <= usage.prompt_tokens_details.cached_tokens <= earlier + 3 * bool(earlier)
@@ -66,17 +82,13 @@ def test_a_chat_that_is_sent_again_with_one_more_message_reuses_its_earlier_turn
 
 
 def test_only_requests_with_the_same_cache_key_share_a_cache_and_so_a_route(pool):
-    asked = dict(model="hearthmesh", prompt=tokens(100), max_tokens=1)
-    usages = [pool.client.completions.create(**asked, extra_body={"prompt_cache_key": key}).usage for key in "abca"]
-    assert [it.prompt_tokens_details.cached_tokens for it in usages] == [0, 0, 0, 99]
+    assert cached_with_keys(pool, "abca") == [0, 0, 0, 99]
 
 
 def test_two_cache_keys_that_are_made_to_collide_share_no_cache(pool):
-    asked = dict(model="hearthmesh", prompt=tokens(100), max_tokens=1)
     # These have the same FxHash.
     keys = ["N\u05ddc=jXQ" * 2, "\u066cN\u56ca~f" * 2]
-    usages = [pool.client.completions.create(**asked, extra_body={"prompt_cache_key": key}).usage for key in keys]
-    assert [it.prompt_tokens_details.cached_tokens for it in usages] == [0, 0]
+    assert cached_with_keys(pool, keys) == [0, 0]
 
 
 def test_a_reply_a_regeneration_and_an_edit_reuse_what_they_can_and_pass_a_full_check(pool):
@@ -85,8 +97,8 @@ def test_a_reply_a_regeneration_and_an_edit_reuse_what_they_can_and_pass_a_full_
     assert cached == 0
     reply = prompt + answer + tokens(20)
     for asked, common in [(reply, 154), (reply, 174), (reply[:160] + [30] + tokens(9), 160)]:
-        cached, _, _, about = ask(pool.client, asked, check=True, exact=False)
-        assert (cached, about["integrity"]) == (common, "checked")
+        cached, _, _, mark = ask(pool.client, asked, check=True, exact=False)
+        assert (cached, mark["integrity"]) == (common, "checked")
 
 
 def test_another_user_gets_nothing_of_it_and_takes_nothing_away(pool):
@@ -113,12 +125,16 @@ def test_a_backend_that_has_lost_its_caches_costs_a_replay(pool):
     prompt = tokens(50)
     ask(pool.client, prompt)
     pool.stage.era += 1
-    cached, _, _, about = ask(pool.client, prompt, check=True, exact=False)
-    assert (cached, about["integrity"]) == (0, "checked")
+    cached, _, _, mark = ask(pool.client, prompt, check=True, exact=False)
+    assert (cached, mark["integrity"]) == (0, "checked")
     assert ask(pool.client, prompt)[0] == 49
 
 
+@pytest.mark.no_canaries("a spoilt canary would put the cheater in quarantine before any later turn")
 def test_a_row_that_was_spoilt_in_one_turn_is_found_by_the_audit_of_the_next(pool):
+    pool.kill("gateway:0")
+    pool.restart("gateway:0")
+    eventually(lambda: ask(pool.client, tokens(9))[3]["integrity"] != "unverified", "it audits again")
     pool.stage.spoils = 41
     for _ in range(20):
         prompt = tokens(41)

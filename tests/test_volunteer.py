@@ -105,16 +105,15 @@ def test_a_joiner_says_what_it_waits_for_while_a_new_pool_lacks_a_verifier(tmp_p
 
 
 def test_a_volunteer_is_told_why_it_is_in_quarantine(pool):
-    weights, factor = stand_in.load(pool.model, "f4")[5], 1
-    backend = pool.backend(lambda x, **_: stand_in.forward(weights, x) * factor)
+    weights, errors = stand_in.load(pool.model, "f4")[5], []
+    backend = pool.backend(lambda x, **_: stand_in.forward(weights, x) * (errors.pop() if errors and len(x) else 1))
     volunteer = pool.volunteer("faulty", pool.invite(6), "--backend", backend, "--class", "fp32", "--skip-self-test")
     name = volunteer.says(r"Joined as (s6-\d+)")
     volunteer.says("kbit/s up; serving")
-    factor = 1.5
-    while name not in (answer := pool.infer(normal(1))[1])["route"].split(","):
-        pass
-    factor = 1
-    # The draw might miss the one bad hop.
+    errors.append(1.5)
+    while errors:
+        answer = pool.infer(normal(1))[1]
+    # The draw might miss the one bad hop, unless it was a canary's.
     pool.gateways[0].call("POST", f"/v1/receipts/{answer['receipt']}/check")
     volunteer.says("in quarantine, which is no blame: a result of its lay beyond the noise bound")
     volunteer.stop(signal.SIGTERM)

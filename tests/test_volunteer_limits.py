@@ -13,6 +13,8 @@ import requests
 from common import BINARY, eventually
 from pool import Pool
 
+pytestmark = pytest.mark.no_canaries("the pace that hides them, and not a volunteer's cap, would limit what it sends")
+
 # Outlasts the two seconds for which the last volunteer of a stage still takes new work.
 LONG = 4000
 STATUS = r"(\d+) sessions, (\d+) tokens/s, (\d+) kbit/s up; "

@@ -17,8 +17,21 @@ def request_for(x, **changes):
 
 
 def from_volunteers(ask, about=lambda answer: answer):
-    """Asks until volunteers compute the answer, and not the gateway while a canary takes its place."""
-    return next(it for it in (ask() for _ in range(100)) if not about(it).get("served_by"))
+    """Asks until volunteers compute the answer, and not the gateway while a canary takes its place.
+
+    A long prompt that is sent again is a later turn, and so is displaced 16 times in a row if it is once.
+    """
+    return next(it for it in (ask() for _ in range(200)) if not about(it).get("served_by"))
+
+
+def all_from_volunteers(ask, about=lambda answer: answer):
+    """The same for several answers that belong together, such as a conversation's."""
+    return next(them for them in (ask() for _ in range(100)) if not any(about(it).get("served_by") for it in them))
+
+
+def with_routes(answers):
+    """Those that volunteers computed."""
+    return [it for it in answers if it["route"]]
 
 
 class Gateway:
