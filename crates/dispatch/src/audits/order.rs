@@ -8,7 +8,7 @@
 //!   still hold, it is reported and the answer is unverified. For an older one the check only fails, and
 //!   says so; as it does if the holders were gone before it began, and so cannot have gone because of it.
 
-use hearthmesh_protocol::{Cause, Findings, Outcome, StageSet, message::Scope};
+use hearthmesh_protocol::{Cause, Findings, Outcome, Stage, StageSet, message::Scope};
 
 use super::recheck::Recheck;
 use crate::attempts::{CheckError, Ended, FullCheck};
@@ -33,6 +33,8 @@ pub struct AuditOrder {
     pub(crate) draw: Option<u64>,
     /// How often no auditor could end it.
     pub(crate) failures: u8,
+    /// If it is a sequel: the hop at which the audit from tokens stopped.
+    pub(crate) behind: Option<Stage>,
 }
 
 /// The kinds of audit, in the order in which they are started.
@@ -61,7 +63,16 @@ pub struct Conclusion {
 
 impl AuditOrder {
     pub(crate) fn new(serial: u64, scope: Scope, cause: Cause) -> Self {
-        Self { serial, scope, cause, gate: StageSet::NONE, recheck: None, draw: None, failures: 0 }
+        Self {
+            serial,
+            scope,
+            cause,
+            gate: StageSet::NONE,
+            recheck: None,
+            draw: None,
+            failures: 0,
+            behind: None,
+        }
     }
 
     /// In a full check or a recheck, volunteers that are only slow are waited for.

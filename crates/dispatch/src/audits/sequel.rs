@@ -3,6 +3,7 @@
 //!
 //! Invariants:
 //! - Nobody is asked about such a route before its first hit is saved, unless the ledger is out of reach.
+//! - A hit that turns out to be false has its sequel too, so that an auditor that errs hides no later hop.
 //! - A sequel covers every hop from the hit on, since volunteers in `exact` may keep only their inputs. So
 //!   whoever shows its input is judged, and stands in for the next stage as the holder of its output.
 
@@ -18,8 +19,14 @@ impl AuditOrder {
         let hops = self.scope.hops.without(reached);
         let cause = if self.kind() == Kind::FullCheck { Cause::LookBack } else { self.cause };
         let scope = Scope::new(hops, hops, self.scope.due);
-        (self.scope.from_tokens && !findings.hits().is_empty() && !hops.is_empty())
-            .then_some(Self { scope, cause, gate: StageSet::NONE, ..*self })
+        let behind = findings.hops.last().map(|hop| hop.stage);
+        (self.scope.from_tokens && behind.is_some() && !hops.is_empty()).then_some(Self {
+            scope,
+            cause,
+            gate: StageSet::NONE,
+            behind,
+            ..*self
+        })
     }
 
     /// Whether it would tell volunteers of a hit in a batch after the one that was last `acted_on`.
@@ -32,7 +39,8 @@ impl AuditOrder {
         let behind_hit = self.behind_hit(attempt);
         self.scope.owner = attempt.departure.payload.cache_owner();
         self.scope.shared_rows = attempt.departure.payload.shared_rows;
-        self.scope.from_tokens = self.is_all_exact(attempt) && behind_hit.is_empty();
+        self.scope.from_tokens =
+            self.is_all_exact(attempt) && behind_hit.is_empty() && self.behind.is_none();
         if !behind_hit.is_empty() {
             let hops = self.scope.hops.union(behind_hit).without(attempt.audits.hits);
             (self.scope.hops, self.scope.openers, self.scope.answer) = (hops, hops, false);
@@ -43,9 +51,10 @@ impl AuditOrder {
         departure.exact == StageSet::first(departure.route.len()) && self.recheck.is_none()
     }
 
-    /// The stages after the first known hit of such a route, up to its own last hop.
+    /// The stages after the first hit of such a route, true or false, up to its own last hop.
     fn behind_hit(&self, attempt: &Ended) -> StageSet {
-        let hit = attempt.audits.hits.iter().next().filter(|_| self.is_all_exact(attempt));
+        let hit = attempt.audits.hits.iter().chain(self.behind).min();
+        let hit = hit.filter(|_| self.is_all_exact(attempt));
         hit.zip(self.scope.hops.iter().last()).map_or(StageSet::NONE, |(hit, last)| {
             StageSet::first(last.position() + 1).without(StageSet::first(hit.position() + 1))
         })

@@ -102,3 +102,25 @@ fn a_look_back_asks_nobody_until_it_meets_an_earlier_hit_and_reports_no_hop_twic
     // Any of these can supply the last stage's input, by showing its own.
     assert_eq!(pool.gateways[0].poll_audit().unwrap().scope.hops, StageSet::at(2..8));
 }
+
+#[test]
+fn a_hit_that_is_refuted_hides_no_later_hop() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.attempt(0, Payload { exact: true, ..CANARY }).unwrap();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    pool.sync_all();
+    let mut refuted = up_to_hit(&order, 3);
+    refuted.hops[2].outcome = Outcome::Unseen;
+    refuted.doubt_pair(stage(3), 8);
+    pool.gateways[0].handle_findings(0, &order, Some(refuted));
+    save(&mut pool);
+    assert_eq!(pool.gateways[0].finished_below(), 0, "it has settled with five hops unaudited");
+
+    let mut orders = std::iter::from_fn(|| pool.gateways[0].poll_audit());
+    let sequel = orders.find(|it| it.scope.due).unwrap();
+    assert!(!sequel.scope.from_tokens && sequel.scope.hops == StageSet::at(3..8));
+    let mut findings = clean(&sequel);
+    findings.hops[2].outcome = hit(stage(6));
+    assert!(pool.gateways[0].handle_findings(0, &sequel, Some(findings)).tainted);
+    assert_eq!(save(&mut pool)[0].hits(), StageSet::only(stage(6)));
+}
