@@ -8,7 +8,7 @@ Its 87 answers of the next 5.6 s read `expired` at both gateways when they were 
 | option | |
 | --- | --- |
 | With no pin, follow a step ahead at once | It helps only once the machine's date is corrected, and one brief step ahead would date answers in the future. |
-| **Date no answer earlier than the verifiers' median date** | Chosen. Gateways hear it already, for [invitations](bug-1060-a-late-date-takes-an-expired-invitation.md), and it is right for as long as the machine's is wrong. |
+| **Date no answer earlier than the verifiers' median date** | Chosen. Gateways hear it already, for [invitations](bugs/bug-1060-a-late-date-takes-an-expired-invitation.md), and it is right for as long as the machine's is wrong. |
 
 While the verifiers' date is ahead of the book's own, no list of tainted answers is called `complete`, since the book's marks of what it has lost are by the wrong date.
 

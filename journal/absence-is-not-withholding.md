@@ -9,7 +9,7 @@ Four separate rules took silence for guilt:
 | --- | --- |
 | A recheck that ended without a tensor was final, after 22 s. | Any longer absence tainted, and published a stop. |
 | After a stop, a past hop that both withheld while online tainted its answer. | Hops live in memory, so a power cut tainted some 400 undrawn answers for each volunteer. |
-| A full check tainted if a tensor was not shown. | One lost disk at an end stage was enough ([bug 820](bug-820-a-check-took-absence-for-withholding.md)). |
+| A full check tainted if a tensor was not shown. | One lost disk at an end stage was enough ([bug 820](bugs/bug-820-a-check-took-absence-for-withholding.md)). |
 | Streams through two neighbours that had both withheld waited for their audit. | Half of a stage's streams stopped streaming, for 2,150 requests. |
 
 Reading turned up two more. With over 512 rechecks open, a missing tensor tainted at once, so a large cut skipped even the 22 s. And a hop in `exact` whose hash was the reference's

@@ -1,6 +1,6 @@
 # Attacking the proofs
 
-A review by someone who had written neither, of [statistics.md](../docs/statistics.md) against the promises and the code. The tables and
+A review by someone who had written neither, of [statistics.md](../crates/judge/docs/statistics.md) against the promises and the code. The tables and
 thresholds recomputed, and Ville's argument and Lemma 1 held. What failed was mostly the step from the code to an assumption. Below,
 *q* = 1 − *p*. The probabilities are derived; only the figures for censoring are measured.
 

@@ -18,7 +18,7 @@ displaced answers would have to share two threads. Its probes alone took 0.45 of
 | Steps carry a sequence number. | None. | A step that was given up at a hang-up could arrive after the next turn's first, and put wrong rows under a user's answer. |
 | A prompt is made up for every session, and thrown away unless it is a canary. | All wait 20 ms. | That wait was 40% of a trip over eight links of 5 ms. Only prompts of up to 16 tokens still wait, for the disk. |
 
-The stand-in's gateway still computes its own, since promise 5 excuses only a language pool while it has no auditor. It now does so while the canary is out, which narrows [531](bug-531-stand-in-held-too-briefly.md) and does not end it.
+The stand-in's gateway still computes its own, since promise 5 excuses only a language pool while it has no auditor. It now does so while the canary is out, which narrows [531](bugs/bug-531-stand-in-held-too-briefly.md) and does not end it.
 
 ## Every drill, in order
 

@@ -1,6 +1,6 @@
 # The campaigns, after the fixes
 
-Short runs of those in [figures.md](../docs/figures.md), once each, on 069e037 with the fixes of bugs 480 to 482. Each is `hearthmesh-lab campaign` with these arguments, and each exited with 0.
+Short runs of those in [figures.md](campaign-figures.md), once each, on 069e037 with the fixes of bugs 480 to 482. Each is `hearthmesh-lab campaign` with these arguments, and each exited with 0.
 
 | arguments | result |
 | --- | --- |

@@ -7,7 +7,7 @@ The first half of this page is measured, on processors only. The second is arith
 
 ## Measured
 
-These figures are older than the [fixes](../docs/fixes.md), which made audits, coarse volunteers and the head dearer.
+These figures are older than the [fixes](what-the-fixes-cost.md), which made audits, coarse volunteers and the head dearer.
 The models have the shape of a 70B Llama: width 8,192, in 8 stages. One has 8 layers (7B), and one all 80 (39 GB). Their weights are random, in `Q4_K`, and they have 49,152 tokens.
 All ran on one busy machine with 32 cores of Zen 5, mostly once; two more runs of the 7B, at a load of 50 to 110, took up to 4 times as long, and twice the processor time.
 Each time is in seconds by the clock, and in brackets of processor time.
@@ -90,4 +90,4 @@ cd tests && python -m manual.large_pool /tmp/7b.gguf /tmp/large q8:252 exact:252
 cargo run --release -p hearthmesh-engine --example stage_cost /tmp/large/pool/model 1 260 8 q8
 ```
 
-[The journal](real-sizes.md) says what broke at this size, and [measurements.md](../docs/measurements.md) what small models cost.
+[The journal](real-sizes.md) says what broke at this size, and [measurements.md](measurements-of-version-1.md) what small models cost.

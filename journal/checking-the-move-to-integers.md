@@ -27,7 +27,7 @@ These were read, not run.
 
 ## What held
 
-**The proof of promise 2 for routes in `exact`** (Lemma 5 of [the statistics](../docs/statistics.md#routes-in-exact)) agrees with the code, but for the first gap above.
+**The proof of promise 2 for routes in `exact`** (Lemma 5 of [the statistics](../crates/judge/docs/statistics.md#routes-in-exact)) agrees with the code, but for the first gap above.
 The sequel inherits the open draw, a hop that passes yields the next input, and an honest volunteer that has no output to show is not counted as silent. The lemma rests on one hop in `exact` making its whole route so, since the first stage stores nothing.
 
 **No way to frame a neighbour was found.** Odd int8 blocks give a volunteer and an auditor the same rows. An abridged ticket is restored before its MAC is checked. A hit on a stage that nobody asked about does not bias the judge, which counts hops begun.

@@ -13,7 +13,7 @@ alternate, and Llama 3.1's one call at a time. An agent got a 400 on its second 
 `history.rs` has seven fits, each with a few short conversations. A template needs a fit if it refuses one of those. If it refuses even the fitted history, and there are tools, they
 are spelt out in plain words, as for a template that knows none. That serves a template that cannot write a schema, or a call that was cut short.
 
-Only a refusal that Jinja would make too starts any of this. After one of [our own](bug-594-pythons-types-in-a-template.md), another prompt would hide the fault, as in [bug 770](bug-770-a-second-try-with-other-variables.md).
+Only a refusal that Jinja would make too starts any of this. After one of [our own](bugs/bug-594-pythons-types-in-a-template.md), another prompt would hide the fault, as in [bug 770](bugs/bug-770-a-second-try-with-other-variables.md).
 
 ## Numbers
 

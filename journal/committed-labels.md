@@ -4,7 +4,7 @@
 
 A label must never go back, whatever happens to a gateway's disk, its pin or its key. It used to be decided from those, and from copies at the other trusted nodes, the *keepers*.
 So each start had to prove that it had forgotten nothing, and each look-up that the next start would not. That took a sync, a quorum of keepers and a count of retractions, with seven terms for "is sure".
-Four known issues were left, and each entry proves that no further patch closes it: [5](bug-05-a-taint-lived-on-one-disk.md), [500](bug-500-checked-again-after-a-verdict.md), [560](bug-560-checked-is-lost-with-key-and-disk.md) and [603](bug-603-a-taint-is-unverified-while-its-keepers-are-away.md).
+Four known issues were left, and each entry proves that no further patch closes it: [5](bugs/bug-05-a-taint-lived-on-one-disk.md), [500](bugs/bug-500-checked-again-after-a-verdict.md), [560](bugs/bug-560-checked-is-lost-with-key-and-disk.md) and [603](bugs/bug-603-a-taint-is-unverified-while-its-keepers-are-away.md).
 The proofs of 500 and 603 rest on one promise of our own, that a gateway which is up always gives a label. Promise 4 says the opposite: a label is never guessed.
 
 ## The options
@@ -23,7 +23,7 @@ The proofs of 500 and 603 rest on one promise of our own, that a gateway which i
 3. Otherwise it gives 503, with a warning if it knows of a taint. It first tries for 3 s from when the ledger fell silent, so that an election costs time and no look-up.
 4. A passed check is signed by the gateway's key. The ledger takes none from a replaced key, and those that it has count unless the key was stolen.
 
-A response's label comes from memory and waits for nothing, which closed [bug 1080](bug-1080-a-verdict-while-the-label-waits.md).
+A response's label comes from memory and waits for nothing, which closed [bug 1080](bugs/bug-1080-a-verdict-while-the-label-waits.md).
 
 Deleted: the wait for disk and pin, the quorum before a label is shown, the counts of retractions, the three ways of having heard enough, gateways asking each other for flags, and the renewal of checks under new keys.
 Without tests, `gateway/answers` is only 104 lines shorter, since signatures and format 1's checks came in.

@@ -25,7 +25,7 @@ Twenty of the drills on SmolLM2 were run again at `550ddfb`, after mends to the 
 | Honest work inside the bound | [noise-bound.md](../docs/noise-bound.md) |
 | Honest answers near the reference's | [audits.md](../docs/audits.md) |
 | Canaries | [canaries.md](../docs/canaries.md) |
-| Simulated pools | [figures.md](../docs/figures.md) |
+| Simulated pools | [figures.md](campaign-figures.md) |
 
 ## On language models, before `exact`
 
@@ -40,7 +40,7 @@ Twenty of the drills on SmolLM2 were run again at `550ddfb`, after mends to the 
 ## At full size, on a stand-in
 
 The *stand-in* is one feed-forward block for each stage, cheap enough to run 4,000 volunteers on one machine. `campaign` stands for
-`hearthmesh-lab campaign`, which simulates; [figures.md](../docs/figures.md) has those runs in full. **But for the row on canaries, these figures are from before
+`hearthmesh-lab campaign`, which simulates; [figures.md](campaign-figures.md) has those runs in full. **But for the row on canaries, these figures are from before
 `exact`, and most from before requests became sessions of many steps.** Since then trusted CPU on `scenarios/benchmark.toml` has risen by 11% to 21%, and its p99 too ([more](first-real-model.md#what-it-cost-the-stand-in)).
 
 | promise | seen | command |

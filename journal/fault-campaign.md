@@ -2,7 +2,7 @@
 
 Faults that we chose test what we had thought of. So `scripts/fault-campaign` draws them: one every 3 s on average, each lasting up to
 5 s and free to overlap, on 48 volunteers, 5 verifiers, 2 gateways and 2 auditors at 120 requests a second. A new cheater starts every
-15 s. Every check of [docs/drills.md](../docs/drills.md) that the run puts to the test has to hold.
+15 s. Every check of [docs/drills.md](../crates/lab/docs/drills.md) that the run puts to the test has to hold.
 
 ## The campaign
 
@@ -39,7 +39,7 @@ That campaign has no hung disk and no slow link, and counts neither hits nor rev
 .venv/bin/python tests/promises/campaign.py
 ```
 
-| seeds 1 to 5, on four shared cores | copies in the other gateway's memory | [copies on auditors' and gateways' disks](bug-304-hits-lived-on-one-disk.md) |
+| seeds 1 to 5, on four shared cores | copies in the other gateway's memory | [copies on auditors' and gateways' disks](bugs/bug-304-hits-lived-on-one-disk.md) |
 | --- | --- | --- |
 | faults | 1,050, in 105 rounds, beside 90,838 requests | the same, beside 85,205 |
 | kill, pause | 215, 79 | the same |

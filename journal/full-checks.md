@@ -17,4 +17,4 @@ A check waits as long as a [recheck](slow-or-withheld.md), and puts nobody in qu
 
 ## What is left
 
-Two faults of this design were mended as [bug 15](bug-15-late-checks.md).
+Two faults of this design were mended as [bug 15](bugs/bug-15-late-checks.md).

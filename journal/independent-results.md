@@ -159,7 +159,7 @@ The other 2 are [the misses](#the-misses).
 | --- | --- | --- | --- | --- |
 | Honest routes give right answers | all | 4f63307 | 0 wrong of 737,928; the worst was 0.71 of its route's noise | |
 | One answer or one clear error, within 30 s | all | 4f63307 | all 798,743 that went to a running gateway; the slowest took 24.0 s | |
-| At most 0.1% of requests fail ([drills.md](../docs/drills.md)) | all | 4f63307 | 0 of 752,624, outside overloads and the loss of a whole stage | see [what is allowed](#what-is-allowed-and-hurts) |
+| At most 0.1% of requests fail ([drills.md](../crates/lab/docs/drills.md)) | all | 4f63307 | 0 of 752,624, outside overloads and the loss of a whole stage | see [what is allowed](#what-is-allowed-and-hurts) |
 | Overload gives 429 or 503, not collapse | `overload` | 4f63307 | 31,882 of 123,177 got a 503; answers were never more than 1.7 s apart; all else held | |
 | Receipts say which answers to distrust | all | 4f63307 | 0 wrong of 57,693; 243 of 243 were `tainted` as soon as the verdict was seen | |
 | Past answers are listed as tainted | those with a verdict, and a gateway that never crashed | 4f63307 | 0 of 140,725 missing | |
@@ -207,7 +207,7 @@ self-test, which refused to start it again.
 
 ## What this check does not test
 
-- The two chances of one in a million. Those are proofs ([statistics.md](../docs/statistics.md)), and they rest on [the noise bound](../docs/noise-bound.md).
+- The two chances of one in a million. Those are proofs ([statistics.md](../crates/judge/docs/statistics.md)), and they rest on [the noise bound](../docs/noise-bound.md).
 - Pools of more than 32 volunteers, NATs, HTTPS, backups, rate limits, and who may read a receipt. Drills and `scripts/test` are for those.
 - Clients that take each refusal to all the other gateways. These send nothing twice; [the journal](overload.md#what-is-left) has the others.
 - What a volunteer could learn of canaries from tickets, ids or openings: a backend sees only tensors and times. `hearthmesh red-team` sees the rest.

@@ -4,7 +4,7 @@
 
 Reports named volunteers by id, and an id means something only in the ledger that gave it out. A restore makes another ledger. Four patches tried to get the old ids back before the reports that used them:
 a file of bindings at each gateway, sent first and lowest id first; a gap of 4,096 ids; a table from old ids to new; and bindings taken from peers. Independent testers found a further order of faults after each
-(bugs [864](bug-864-a-restore-lost-newcomers-and-their-hits.md), 1001, 1051 and 1070), and five tests were expected to fail. All had one cause: a report's meaning was kept apart from the report.
+(bugs [864](bugs/bug-864-a-restore-lost-newcomers-and-their-hits.md), 1001, 1051 and 1070), and five tests were expected to fail. All had one cause: a report's meaning was kept apart from the report.
 
 ## The rule
 
@@ -31,7 +31,7 @@ For two keys, "the older binding wins" was rejected: after two restores no order
 
 ## Hits with no count
 
-A hit can come with no count of its signer's hops: from a [replaced key's copies](bug-582-a-replaced-key-spoke-through-a-keeper.md), or from a spool of format 1 whose ids nobody can explain.
+A hit can come with no count of its signer's hops: from a [replaced key's copies](bugs/bug-582-a-replaced-key-spoke-through-a-keeper.md), or from a spool of format 1 whose ids nobody can explain.
 Counted alone, it would make a run look shorter than it was, which could convict an honest volunteer. So each such hit adds 2^20 hops to its run: over four days of one volunteer's work at the target load.
 Three still convict on the stand-in, and six on a language model. The guess was seven; the test showed six. Promise 1's proof holds as long as fewer hops than that went uncounted for each hit.
 

@@ -46,7 +46,7 @@ Three designs were worked through on paper.
 | Let each request that ends pay for two coarse attempts, and ask for `exact` beyond that | It does bound the count. But one that fails 11 attempts for each request and behaves in `exact` then has 9 hits in 2,000 requests and is never flagged, where the plain test flags it. |
 | Leave out the attempts of users who cancel much | With one token nothing would count. |
 
-None can be complete, since a framed volunteer can be given the same record ([statistics.md](../docs/statistics.md#dilution)). So the test is as it was, with 96 hits kept in place of 64; it waits for as long as the pace would convict, and otherwise stops the volunteer without blame.
+None can be complete, since a framed volunteer can be given the same record ([statistics.md](../crates/judge/docs/statistics.md#dilution)). So the test is as it was, with 96 hits kept in place of 64; it waits for as long as the pace would convict, and otherwise stops the volunteer without blame.
 
 ## What a review of the proofs found
 

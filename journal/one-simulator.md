@@ -1,7 +1,7 @@
 # One simulator, and one set of rules
 
 There were two simulators and two scorers. The pool's simulator had 3,550 lines, with one object, `World`, spread over nine files that imported each other in a
-circle. `examples/schedules` had 2,100 more. [../docs/simulation.md](../docs/simulation.md) says what there is now.
+circle. `examples/schedules` had 2,100 more. [../docs/simulation.md](../crates/lab/docs/simulation.md) says what there is now.
 
 ## The schedules
 

@@ -3,7 +3,7 @@
 ## The problem
 
 An overloaded pool did the worst of both things. A request that had no chance waited 25 s in its user's line before it was told so, and one that was let in just then had 4 s left for its first step.
-And a long prompt that was half done was thrown away, by the limit of 28 s ([bug 990](bug-990-a-crowd-at-slow-volunteers.md)) or by its own hedges. Drills with real-sized prompts had lost 3% to 16% of their requests.
+And a long prompt that was half done was thrown away, by the limit of 28 s ([bug 990](bugs/bug-990-a-crowd-at-slow-volunteers.md)) or by its own hedges. Drills with real-sized prompts had lost 3% to 16% of their requests.
 
 ## A refusal at once
 

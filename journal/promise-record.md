@@ -88,7 +88,7 @@ Five runs of `tests/promises/record.py` saw 10,496 requests and 113 faults, on f
 | Accepted schemas were broken. | 40 |
 | Floods left answers `unverified`, and made receipts give 503. The floods overlapped; most of it came with padded bodies. | probably 46 and 50 |
 | One request got a 503 for overload with no fault about. That alone is what F1, F5 and O2 show. | none: the cores were 92% busy |
-| Steps of a gateway's date. | [171](bug-171-a-date-that-is-ahead.md), [172](bug-172-a-date-that-is-behind.md) |
+| Steps of a gateway's date. | [171](bugs/bug-171-a-date-that-is-ahead.md), [172](bugs/bug-172-a-date-that-is-behind.md) |
 
 **Left out.** In a sixth run (`--seed 6 --duration 150 --faults nodes --rate 8 --pace 2`) the machine's own disk was full for 20 s. Five right answers of honest routes were tainted
 just then, probably because neighbours could keep no hops. Taints were also lost with a gateway's disk (bug 5). The recorder now says that such a run proves nothing.
@@ -97,7 +97,7 @@ just then, probably because neighbours could keep no hops. Taints were also lost
 
 - A gateway may fail requests while its key is withdrawn, or while all its links share 100 kB/s.
 - A gateway with a full or hung disk is compared with its peer, since on busy cores both were slow.
-- The stand-in's allowance gained a term for `fp16` underflow ([bug 170](bug-170-the-answer-that-was-3-percent-off.md)), after one answer was 1.75 times over it. That answer was not judged again.
+- The stand-in's allowance gained a term for `fp16` underflow ([bug 170](bugs/bug-170-the-answer-that-was-3-percent-off.md)), after one answer was 1.75 times over it. That answer was not judged again.
 
 **Not met then:** an answer that the gateway computed, a receipt that is refused as unsure, and a stopped cheater's wrong answer.
 
@@ -121,9 +121,9 @@ No run showed a wrong answer from an honest route, a lost verdict or revocation,
 
 | what broke | runs | cause |
 | --- | --- | --- |
-| An answer counted its own prompt as cached. | 1, 3, 6 | [240](bug-240-own-prompt-counted-as-cached.md), since fixed |
-| A gateway that was paused for 30 s reset three connections. | 2 | [241](bug-241-pause-reset-connections.md), since fixed |
-| A gateway started with its date two days behind, and 16 fresh receipts later said `expired`. | 5 | [213](bug-213-wrong-date-at-a-start.md), since fixed |
+| An answer counted its own prompt as cached. | 1, 3, 6 | [240](bugs/bug-240-own-prompt-counted-as-cached.md), since fixed |
+| A gateway that was paused for 30 s reset three connections. | 2 | [241](bugs/bug-241-pause-reset-connections.md), since fixed |
+| A gateway started with its date two days behind, and 16 fresh receipts later said `expired`. | 5 | [213](bugs/bug-213-wrong-date-at-a-start.md), since fixed |
 | 32 answers took over 120 s, streams were silent for up to 75 s, and a gateway with a hung disk fell behind its peer. | 1 | Probably overload: 20 requests a second on cores that were 92% busy. The silences followed the loss of a whole stage, and a replay's steps give no token. Nothing was changed for it, and the later runs of that model had 8 or 10 requests a second. |
 
 **The three allowances above were reviewed.**
@@ -134,7 +134,7 @@ No run showed a wrong answer from an honest route, a lost verdict or revocation,
 
 The restore now follows the runbook's step 4: a reader's pin has to pass before the gateways start. Each of the 49 checks found its planted error in run 6.
 
-Of six more runs at 021441d, five held, and one showed [bug 270](bug-270-late-receipts-after-a-damaged-disk.md).
+Of six more runs at 021441d, five held, and one showed [bug 270](bugs/bug-270-late-receipts-after-a-damaged-disk.md).
 
 ## The wider record
 
@@ -144,9 +144,9 @@ None showed a wrong answer from an honest route, a lost verdict or revocation, a
 
 | what broke | seed | cause |
 | --- | --- | --- |
-| A verifier was ready without a majority. | 403 | [350](bug-350-ready-without-a-majority.md), since fixed |
-| A gateway that was started on a hung disk kept its port closed. | 406 | [270](bug-270-late-receipts-after-a-damaged-disk.md), since fixed. The same command then held. |
-| A gateway that woke from a pause said `audited` with no auditor. | 409 | [351](bug-351-audited-after-a-pause.md), since fixed |
+| A verifier was ready without a majority. | 403 | [350](bugs/bug-350-ready-without-a-majority.md), since fixed |
+| A gateway that was started on a hung disk kept its port closed. | 406 | [270](bugs/bug-270-late-receipts-after-a-damaged-disk.md), since fixed. The same command then held. |
+| A gateway that woke from a pause said `audited` with no auditor. | 409 | [351](bugs/bug-351-audited-after-a-pause.md), since fixed |
 | A withholding pair's stop was not published. | 409 | 130, since fixed. It was published in seed 410. |
 | A stopped pair's wrong answer ended `unverified`, and not `tainted`. It was only 71 hops old, but its gateway had come back with an old disk since. | 410 | Known issue 8 |
 
@@ -156,7 +156,7 @@ None showed a wrong answer from an honest route, a lost verdict or revocation, a
 - 19 streams were silent for 26 to 61 s. All fell silent when a whole stage was killed, and hundreds of sessions replayed at once. F6 counts steps, and a replay's steps give no token, so a client cannot tell whether it held. By reading, it does, and 12 attempts bound the silence.
 - 31 requests got a 429 after 25 s. The pool had no room, so F7 does not cover them. A gateway with a hung disk ended 1 of 32 requests in time, and its peer 2 of 29.
 - 8 answers said `audited` 2.5 to 3.2 s after an outage began. Two had ended before it and waited for a check, and their receipts stayed `audited`. Six were read after the recorder itself had stalled for 1.7 s.
-  The first two were a fault, since fixed ([bug 352](bug-352-late-labels-under-overload.md)).
+  The first two were a fault, since fixed ([bug 352](bugs/bug-352-late-labels-under-overload.md)).
 
 **Changed after a first failure,** both in the new parts, after seed 403:
 
@@ -181,8 +181,8 @@ None showed a wrong answer from an honest route, a lost verdict or revocation, a
 
 | what broke | seed | cause |
 | --- | --- | --- |
-| A volunteer stopped with work unfinished, as a gateway's key was withdrawn while it left. | 513 | [430](bug-430-a-leaver-and-a-withdrawn-key.md), fixed since |
-| Another did so with no gateway down. | 513 | [431](bug-431-a-leaver-stopped-early.md), fixed since |
+| A volunteer stopped with work unfinished, as a gateway's key was withdrawn while it left. | 513 | [430](bugs/bug-430-a-leaver-and-a-withdrawn-key.md), fixed since |
+| Another did so with no gateway down. | 513 | [431](bugs/bug-431-a-leaver-stopped-early.md), fixed since |
 
 ## At 9d2a8b1, with narrower excuses and whole machines
 
@@ -190,12 +190,12 @@ Nine runs, made independently on four cores that other work shared, saw 40,644 r
 
 | `python tests/promises/record.py` | what broke |
 | --- | --- |
-| `--seed 600 --duration 240 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | [562](bug-562-no-leader-on-slow-disks.md) in a first run, which is not counted; 430 and 560 in the second |
-| `--seed 601 --duration 240 --rate 5 --rarer 3 --pace 3 --more errands,guests,hostile,guesses,canaries,oddities` | [430](bug-430-a-leaver-and-a-withdrawn-key.md), [560](bug-560-checked-is-lost-with-key-and-disk.md) |
+| `--seed 600 --duration 240 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | [562](bugs/bug-562-no-leader-on-slow-disks.md) in a first run, which is not counted; 430 and 560 in the second |
+| `--seed 601 --duration 240 --rate 5 --rarer 3 --pace 3 --more errands,guests,hostile,guesses,canaries,oddities` | [430](bugs/bug-430-a-leaver-and-a-withdrawn-key.md), [560](bugs/bug-560-checked-is-lost-with-key-and-disk.md) |
 | `--seed 602 --duration 200 --model smol --rate 0.7 --pace 2 --more errands,guesses` | 560 |
-| `--seed 603 --duration 200 --model stand-in --rate 30 --rarer 20 --faults machines --more errands,oddities` | 560, [561](bug-561-the-stand-ins-download-did-not-resume.md) |
+| `--seed 603 --duration 200 --model stand-in --rate 30 --rarer 20 --faults machines --more errands,oddities` | 560, [561](bugs/bug-561-the-stand-ins-download-did-not-resume.md) |
 | `--seed 604 --duration 240 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,canaries` | 560 |
-| `--seed 605 --duration 200 --rate 5 --rarer 20 --pace 2 --faults machines,nodes,disks --more errands,guesses` | 560, [563](bug-563-a-machine-that-goes-back-forgets-revocations.md): a revoked token |
+| `--seed 605 --duration 200 --rate 5 --rarer 20 --pace 2 --faults machines,nodes,disks --more errands,guesses` | 560, [563](bugs/bug-563-a-machine-that-goes-back-forgets-revocations.md): a revoked token |
 | `--seed 606 --duration 0 --model stand-in --rate 30 --rarer 5 --faults machines --more errands,oddities` | 560, 561, 563: work for a flagged volunteer |
 | `--seed 607 --duration 200 --rate 5 --pace 2 --cheaters none --more errands,guests,guesses,canaries,oddities` | 430; and 461, it seems: prompts of 2,737 and 3,501 tokens had no reply for 63 and 54 s |
 | `--seed 608 --duration 180 --model stand-in --rate 40 --rarer 20 --pace 4 --faults nodes,disks,keys,machines` | 560 |
@@ -221,24 +221,24 @@ The new check of the cap is the weaker one: in seed 607, volunteers sent up to 1
 ## At eaa631d, the last programs
 
 Eight runs, made independently, four at a time on four cores each, once each and with no check changed, saw 42,017 requests and 1,228 faults. The cores were 28 to 49% idle.
-None showed a wrong answer from an honest route, a lost verdict, a taint that was taken back, a revoked token that worked, or a flag on anybody honest. **Every one showed [560](bug-560-checked-is-lost-with-key-and-disk.md),** and none 563.
+None showed a wrong answer from an honest route, a lost verdict, a taint that was taken back, a revoked token that worked, or a flag on anybody honest. **Every one showed [560](bugs/bug-560-checked-is-lost-with-key-and-disk.md),** and none 563.
 
 | `python tests/promises/record.py --duration 300` | requests | faults | what else broke |
 | --- | --- | --- | --- |
-| `--seed 620 --rate 5 --rarer 3 --pace 3 --more errands,guests,hostile,guesses,canaries,oddities` | 2,279 | 202 | [720](bug-720-a-welcome-from-an-old-roster.md), and one refusal |
+| `--seed 620 --rate 5 --rarer 3 --pace 3 --more errands,guests,hostile,guesses,canaries,oddities` | 2,279 | 202 | [720](bugs/bug-720-a-welcome-from-an-old-roster.md), and one refusal |
 | `--seed 621 --model smol --rate 0.7 --pace 2 --more errands,guesses` | 324 | 114 | |
 | `--seed 622 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | 9,849 | 192 | |
 | `--seed 623 --model stand-in --rate 30 --rarer 20 --faults machines --more errands,oddities` | 9,736 | 52 | |
 | `--seed 624 --model stand-in --rate 40 --rarer 20 --pace 4 --faults nodes,disks,keys,machines` | 12,961 | 234 | A bare gateway served with no majority |
-| `--seed 625 --rate 5 --pace 2 --cheaters none --more errands,guests,guesses,canaries,oddities` | 2,325 | 137 | [461](bug-461-no-limit-on-the-paces-wait.md), it seems: a long prompt had no reply for 32 s |
+| `--seed 625 --rate 5 --pace 2 --cheaters none --more errands,guests,guesses,canaries,oddities` | 2,325 | 137 | [461](bugs/bug-461-no-limit-on-the-paces-wait.md), it seems: a long prompt had no reply for 32 s |
 | `--seed 626 --rate 5 --rarer 20 --pace 4` | 2,242 | 203 | The same, for 34 s, with 2,999 tokens |
 | `--seed 627 --rate 5 --rarer 20 --pace 2 --faults machines,nodes,disks --more errands,guesses` | 2,301 | 94 | |
 
-- **Bug 720** led to [721](bug-721-a-revoked-volunteer-works-on-in-an-outage.md) and [722](bug-722-a-revocation-is-confirmed-before-it-is-pinned.md), which no run showed.
+- **Bug 720** led to [721](bugs/bug-721-a-revoked-volunteer-works-on-in-an-outage.md) and [722](bugs/bug-722-a-revocation-is-confirmed-before-it-is-pinned.md), which no run showed.
 - **The refusal.** A prompt of 3,685 tokens got a 503 after 25 s, at the gateway that displaces a fifth of its answers. Up to ten users had some 30 choices open there, and another flooded it for 2 s.
   By reading, the pace took that for an overload, so this is the cost of the fix of bug 461. It alone is what F1, F5, F7 and O2 show.
 - **The bare gateway** started just after its peer was killed and the ledger lost its majority. Its log shows that it heard from the ledger 0.3 s after that loss, while the leader could still renew leases.
-  Its 30 answers rested on that leader's roster. The check allows no time for a lease, and nor does F10: this is [bug 800](bug-800-a-lease-taken-for-a-majority.md).
+  Its 30 answers rested on that leader's roster. The check allows no time for a lease, and nor does F10: this is [bug 800](bugs/bug-800-a-lease-taken-for-a-majority.md).
 
 ## At 124b343, after the fixes of bugs 721 and 722
 
@@ -296,7 +296,7 @@ None showed a wrong answer from an honest route, a lost verdict, a taint that wa
 | 742 | A stopped pair's wrong answer ended `unverified`. Its gateway had started twice between the answer and the stop. | Known issue 8 |
 | 742 | An invitation let a volunteer in some seconds after it had expired, at a gateway whose date was 90 s behind. By reading, the ledger judges it by that gateway's date too. | **New: bug 1060** |
 | 743 | 9 of 1,679 requests got a 503, all of about 2,000 tokens or more, at the gateway that displaces a fifth of its answers. | Known issue 461. Seeds 620 and 720 had one each; whether the fix of bug 990, which has since been undone, added to it was not measured. |
-| 744 | 1.5% of hops were in quarantine, though nobody cheated: three volunteers, while one auditor was cut off from their stages. Seed 726 had 7.8%. Nobody was stopped, and nothing tainted. | **Bug 1061,** what is left of [821](bug-821-one-auditors-word-on-a-silence.md) |
+| 744 | 1.5% of hops were in quarantine, though nobody cheated: three volunteers, while one auditor was cut off from their stages. Seed 726 had 7.8%. Nobody was stopped, and nothing tainted. | **Bug 1061,** what is left of [821](bugs/bug-821-one-auditors-word-on-a-silence.md) |
 | 745, 746 | 17 streams of over 1,400 tokens had no reply for 31 to 54 s, and 34 such prompts got a 503. | Known issue 461 |
 | 745, 746 | So did 13 shorter prompts, four of them within 3 s. | An overload, it seems. The cause of those four was not found. |
 
@@ -316,7 +316,7 @@ None showed a wrong answer from an honest route, a lost verdict, a taint that wa
 | `--seed 753 --duration 180 --rate 5 --pace 2 --more errands,guests,hostile,guesses,canaries,oddities,mishaps` | 1,545 | 105 | **A21**, once; 461, it seems |
 
 - **New: A21 breaks while a gateway's disk hangs.** Three answers that were not streamed were handed over `tainted`, and not made again. Each time the gateway's disk hung, a volunteer on the route was flagged meanwhile, and the answer came within 0.2 s of the disk's return.
-  The label was true, and no answer was wrong. By reading, the gateway asks whether an answer is fit, then waits for its disk, and only then takes the label. The fix of [824](bug-824-the-stand-in-handed-over-tainted-answers.md) does not cover that wait. That is [bug 1080](bug-1080-a-verdict-while-the-label-waits.md).
+  The label was true, and no answer was wrong. By reading, the gateway asks whether an answer is fit, then waits for its disk, and only then takes the label. The fix of [824](bugs/bug-824-the-stand-in-handed-over-tainted-answers.md) does not cover that wait. That is [bug 1080](bugs/bug-1080-a-verdict-while-the-label-waits.md).
 - **Known issue 560** (F3, F14). In 183 of 307 looks, a `checked` answer had lost that label. All had been checked before a new key started on a bare machine, and none was seen lost before that start.
 - **Known issue 8** (C5). A stopped pair's wrong answer ended `unverified`. Its gateway had started four times between the answer and the stop.
 - **Known issue 461, it seems** (F1, F5, F7, O2). A prompt of 3,758 tokens got a 503 for an overload after 14 s, at the gateway that displaces a fifth of its answers. That gateway's disk hung for 5 s of them, which was not ruled out as a cause.

@@ -1,14 +1,14 @@
 # Does an honest pool give the right answer?
 
-An independent check of bugs 38 to 45, by somebody who wrote none of their fixes. It found bugs [320](bug-320-patterns-as-python-reads-them.md), [321](bug-321-names-taken-for-keywords.md) and
-[322](bug-322-displaced-siblings.md), whose fixes are the checker's own, and have not been attacked.
+An independent check of bugs 38 to 45, by somebody who wrote none of their fixes. It found bugs [320](bugs/bug-320-patterns-as-python-reads-them.md), [321](bugs/bug-321-names-taken-for-keywords.md) and
+[322](bugs/bug-322-displaced-siblings.md), whose fixes are the checker's own, and have not been attacked.
 
 The scripts are run from `tests/`. Python had `torch` 2.16, `transformers` 5.27, `accelerate` and `jsonschema[format]`.
 
 | what | how | at | result |
 | --- | --- | --- | --- |
 | The cases of 38 to 43, and 45 | as they are | 32fa79f, 175a371 | held |
-| The case of [44](bug-44-many-choices-on-an-idle-pool.md) | a copy that waits 500 s, and not 170 | 32fa79f, 175a371 | held, after 240 s and 237 s |
+| The case of [44](bugs/bug-44-many-choices-on-an-idle-pool.md) | a copy that waits 500 s, and not 170 | 32fa79f, 175a371 | held, after 240 s and 237 s |
 | The example backend | `pytest test_example_backend.py` | 32fa79f with 320 and 321 fixed | 9 passed, none skipped |
 | Random schemas | `SCHEMAS=5000 pytest test_schemas.py`, with seeds from 700,000 | the same | 1,050 refused; 7,120 answers and calls, none rejected |
 | Odder ones | `python -m manual.odd_schemas 5000 10000` | 32fa79f | bug 320 |
@@ -25,7 +25,7 @@ Templates, start and end tokens and model files' keys were attacked only by read
 
 ## Again, at 1baed25
 
-By another checker, who wrote none of the code. It found bugs [490](bug-490-long-integers-in-a-prompt.md) and [491](bug-491-spelling-of-a-prompt.md), which have since been fixed.
+By another checker, who wrote none of the code. It found bugs [490](bugs/bug-490-long-integers-in-a-prompt.md) and [491](bugs/bug-491-spelling-of-a-prompt.md), which have since been fixed.
 
 | what | how | result |
 | --- | --- | --- |
@@ -37,7 +37,7 @@ By another checker, who wrote none of the code. It found bugs [490](bug-490-long
 | Real models, through a pool | `python -m manual.real_chats smol`, and `gemma` | the same tokens and text as `transformers`, within 7e-5 nats |
 | Canaries, guesses, turns, streams and kills | `python -m manual.same_answers 400 7` | 400 requests, each answered or refused as by a plain pool; 93 replays |
 | Stop strings | 120 random sets, half of them streamed, against the same answer cut in Python | the same |
-| Prompts, before and after templates got [a process](bug-379-templates-and-memory.md) | `python -m manual.same_prompts`, here and at 32fa79f: both real models, and a template with the date and tools | the same tokens for 46 chats each. Each of Gemma's begins with one start token |
+| Prompts, before and after templates got [a process](bugs/bug-379-templates-and-memory.md) | `python -m manual.same_prompts`, here and at 32fa79f: both real models, and a template with the date and tools | the same tokens for 46 chats each. Each of Gemma's begins with one start token |
 | Prompts against Jinja | the same, with llama.cpp's templates of Qwen 2.5 and 3, Llama 3.1 to 3.3 and Mistral Nemo | the same but for bugs 490 and 491 |
 | One user's costly chats | ten kinds, of up to 4 MB, on one to four real templates; the costliest on 8 connections | each took under 0.8 s. Another user's chats took up to 0.65 s, where they had taken 0.06 s |
 
@@ -48,8 +48,8 @@ cannot be compared with Jinja. The script's Jinja could not run the templates of
 
 ## A third time, at 0f334f4
 
-By a third checker. This attempt too got wrong answers from an honest pool: bugs [590](bug-590-fields-that-were-passed-over.md), [591](bug-591-a-key-that-fooled-the-validator.md) and [592](bug-592-generators-and-filters.md),
-whose fixes are the checker's own and have not been attacked, and [594](bug-594-pythons-types-in-a-template.md), which has since been fixed. The machine was overloaded. Rows marked * are from 1dc3cf6 with those fixes.
+By a third checker. This attempt too got wrong answers from an honest pool: bugs [590](bugs/bug-590-fields-that-were-passed-over.md), [591](bugs/bug-591-a-key-that-fooled-the-validator.md) and [592](bugs/bug-592-generators-and-filters.md),
+whose fixes are the checker's own and have not been attacked, and [594](bugs/bug-594-pythons-types-in-a-template.md), which has since been fixed. The machine was overloaded. Rows marked * are from 1dc3cf6 with those fixes.
 
 | what | how | result |
 | --- | --- | --- |
@@ -67,8 +67,8 @@ The script now allows for that, and the same requests were asked again.
 
 ## A fourth time
 
-By a fourth checker, who mended [594](bug-594-pythons-types-in-a-template.md). This attempt was on templates alone, and **it did not fail**: it found bugs [660](bug-660-more-of-minijinjas-ways.md), now fixed, and
-[661](bug-661-scopes-and-attributes-in-a-template.md), which has since been fixed. Both need a template written for the purpose. The fixes are the checker's own. Their files say how they were attacked later.
+By a fourth checker, who mended [594](bugs/bug-594-pythons-types-in-a-template.md). This attempt was on templates alone, and **it did not fail**: it found bugs [660](bugs/bug-660-more-of-minijinjas-ways.md), now fixed, and
+[661](bugs/bug-661-scopes-and-attributes-in-a-template.md), which has since been fixed. Both need a template written for the purpose. The fixes are the checker's own. Their files say how they were attacked later.
 
 `SEED=660 manual/template_fuzz.py` ran 50 chats for each of the 220 templates of `trl`, before and after those fixes, against Jinja set up by hand as `transformers` does it.
 Both times 9,953 prompts were the same and none differed. We alone refused 2, Jinja alone 24, and both 1,021.

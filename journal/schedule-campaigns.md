@@ -2,7 +2,7 @@
 
 What the two campaigns were when they were last run in full, and what they found. The commands are those of that time.
 
-One campaign has real Raft under the real judge, and no traffic; the other has the real dispatcher and traffic, and models Raft. [Drills](../docs/drills.md) have it all, on real processes.
+One campaign has real Raft under the real judge, and no traffic; the other has the real dispatcher and traffic, and models Raft. [Drills](../crates/lab/docs/drills.md) have it all, on real processes.
 
 **The ledger's** runs the real replicas, openraft, redb and the judge included, on simulated disks and links. A schedule has 5 seats (or 1, 3, 4 or 7), two gateways, two readers, and eight
 overlapping faults: kills, pauses, power cuts in mid-write, partitions of one or both ways, lost, late and doubled messages, full and slow disks, and

@@ -7,7 +7,7 @@ sees what a user wrote. The rest of this page describes that commit.
 At real size, recomputing 17% of hops on trusted machines takes some 700 GPUs like a volunteer's, where the cooperative budgeted for 2%
 ([../docs/capacity.md](../docs/capacity.md)). So both sides were built: trusted recomputation of every drawn hop, and **second opinions** (`4f6d5d4`), in
 which another volunteer of the same stage repeats the hop first. Both are on main, because which is better depends on the model: `bad_seconds` in the pool
-file turns the second on. [../docs/statistics.md](../docs/statistics.md) has the proof, and [../docs/figures.md](../docs/figures.md) the simulated cheaters.
+file turns the second on. [../docs/statistics.md](../crates/judge/docs/statistics.md) has the proof, and [../docs/figures.md](campaign-figures.md) the simulated cheaters.
 
 ## Three ways for a second to fail
 

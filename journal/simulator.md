@@ -1,7 +1,7 @@
 # Simulating a pool at full size
 
 The figures asked for are 10 billion requests and 100,000 cheaters. A drill carries a few hundred requests a second on a core, so it can give neither. The
-problem was to go a thousand times faster and still be testing the real thing. [../docs/figures.md](../docs/figures.md) has the results.
+problem was to go a thousand times faster and still be testing the real thing. [../docs/figures.md](campaign-figures.md) has the results.
 
 ## What is real
 

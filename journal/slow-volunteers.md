@@ -65,7 +65,7 @@ product, which changes no rounding but an underflow's. CPU time of all eight sta
 
 ## What is left
 
-- Hostile volunteers that are slow, keep quiet about it, and make up a third of every stage failed requests, as in the second row, until [slow steps were probed](bug-61-volunteers.md).
+- Hostile volunteers that are slow, keep quiet about it, and make up a third of every stage failed requests, as in the second row, until [slow steps were probed](bugs/bug-61-volunteers.md).
 - Gateways do not tell each other whom they pause, so a quiet one can still hold up a busy one through a volunteer that is slow to open.
 - An auditor takes up to twice as long over tiny rows. A volunteer's own backend may be slow with them too, and is then paced.
 - Pacing is one more rule beside rests, partings, waivers and lost turns. Those deal with volunteers that lie, and were left as they were.

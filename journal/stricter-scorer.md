@@ -2,7 +2,7 @@
 
 Drills passed in which a quarter of all requests failed, in which two neighbours spoilt 5,640 answers, and in which the red team had seen too little to
 rule out an AUC of 0.63. Each check had been written for the attack that we had in mind, and said nothing, or "kept", about the rest. So we listed every
-condition under which a check looks away, and kept only what [../docs/drills.md](../docs/drills.md) now gives a reason for.
+condition under which a check looks away, and kept only what [../docs/drills.md](../crates/lab/docs/drills.md) now gives a reason for.
 
 | it used to excuse | now |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A canary needs each token of the answer that it displaced, so no session may be faster than the gateway's reference ([bug 62](bug-62-canaries-take-a-requests-place.md)).
+A canary needs each token of the answer that it displaced, so no session may be faster than the gateway's reference ([bug 62](bugs/bug-62-canaries-take-a-requests-place.md)).
 That is all that is needed, and the pace asked for more in three ways. The wait came *before* the prompt left, so the reference's time and the volunteers' were added up. A later turn was charged for its cached rows,
 since the reference threw a displaced answer's caches away. And the reference is a few unbatched threads. We knew from `scripts/against-llama-cpp`: on SmolLM2-135M a later turn's first token had gone from 0.3 s to 15 s, and one stream from 30 tokens a second to 14.
 
@@ -21,7 +21,7 @@ The type holds a place, the costs and a range of rows, and nothing of the coin. 
 | The wait is between the return and the pick. | Hold the return back, like a slow link. | The timeouts would learn the floor, and hedge on it. |
 | A prompt leaves at most 30 s before its floor. | Always at once. | Volunteers drop a session after 60 s, and would be penalised for it. It also keeps a crowd that will be refused away from them. |
 | A conversation whose caches are lost begins anew, with a new coin. | Compute them again, and be late. | A conversation that ends is common, and a pause of seconds is not. |
-| The user with most on the shelf loses its oldest. | The oldest of all. | Users can keep only displaced conversations ([bug 700](bug-700-later-turns-choose-displaced-answers.md)). Many of them together can still push out another's long one. |
+| The user with most on the shelf loses its oldest. | The oldest of all. | Users can keep only displaced conversations ([bug 700](bugs/bug-700-later-turns-choose-displaced-answers.md)). Many of them together can still push out another's long one. |
 
 None of the other options was built. The cost is a third room for caches, as large as the first (1 GiB, or four contexts), volunteers' work on prompts that are then refused, and their sessions staying open while the floor is waited for.
 A canary whose first token is late used to leave late, which showed little. Now it pauses after its prompt.
@@ -76,7 +76,7 @@ This was the plan. [auditors-compute-displaced-answers](auditors-compute-displac
 12 of 11,334 and 5 of 10,944 requests still waited longer, for 32.4 s and 31.3 s at most. By reading, a request has 25 s in its user's line and 4 s for its first step, and a saturated gateway adds the rest.
 
 A refusal at once needs the users' lines in `api/admission.rs` to refuse a newcomer when the line's own rate of service says that its turn will not come within 25 s. Today it waits for that long first.
-In an overload a long prompt is still refused at 28 s though it is making progress, so [461](bug-461-no-limit-on-the-paces-wait.md) and [990](bug-990-a-crowd-at-slow-volunteers.md) stay open. Streams now have keep-alives, so for them that limit could become one on progress. The tests of 461 demand the 30 s, and would have to be replaced.
+In an overload a long prompt is still refused at 28 s though it is making progress, so [461](bugs/bug-461-no-limit-on-the-paces-wait.md) and [990](bugs/bug-990-a-crowd-at-slow-volunteers.md) stay open. Streams now have keep-alives, so for them that limit could become one on progress. The tests of 461 demand the 30 s, and would have to be replaced.
 
 **Auditors as the source.** The session sees the reference through `Seat` (`take_over`, `forward`, `pick`, `keep`) and `Costs`, and the floor through `Costs` alone. So:
 

@@ -1,13 +1,13 @@
 # The work that was refused
 
-After 83aca7f came one large submission: two programs, keys and upgrades, caches between turns, guesses, and two shortcuts in arithmetic. CI refused it for one test ([bug 63](bug-63-demo-kill.md)).
-It closes security holes ([bug 60](bug-60-keys-and-invitations.md)), so it was taken whole, as 2d87b90, and then reviewed. All of it is still here but the two shortcuts.
+After 83aca7f came one large submission: two programs, keys and upgrades, caches between turns, guesses, and two shortcuts in arithmetic. CI refused it for one test ([bug 63](bugs/bug-63-demo-kill.md)).
+It closes security holes ([bug 60](bugs/bug-60-keys-and-invitations.md)), so it was taken whole, as 2d87b90, and then reviewed. All of it is still here but the two shortcuts.
 
 ## The shortcuts, which are removed
 
 - **Estimates that cleared hops,** in 16 bits or from an auditor's `--backend`. An estimate must never clear a hop that the reference would call a hit, whatever a cheater sends. That rested on a short random search,
   and such searches had missed every framing of the noise bound. Those of a backend had not been attacked at all.
-- **The head in 4 bits.** Its proof was sound as far as we can see. But it was a second copy of the weights that no checksum covered, and one flipped bit there could rule out the right token ([bug 11](bug-11-damaged-head.md)).
+- **The head in 4 bits.** Its proof was sound as far as we can see. But it was a second copy of the weights that no checksum covered, and one flipped bit there could rule out the right token ([bug 11](bugs/bug-11-damaged-head.md)).
 
 [less-arithmetic](less-arithmetic.md) has what they had gained, which is lost again.
 
@@ -30,10 +30,10 @@ Not tried: caches on a real model under kills, and coarse classes under kills.
 
 Both were checked independently, and both stay. Replacing keys had five faults, which are mended but for a remainder of the first:
 
-- An auditor's new key dropped the hits that waited in an outage, and so a verdict ([bug 201](bug-201-hits-of-a-replaced-auditor.md)).
-- A new issuer let a restore undo a revocation ([200](bug-200-revocation-of-a-replaced-issuer.md)), and a revocation that came with a pool file was confirmed unsaved ([205](bug-205-revocation-beside-a-pool-file.md)).
-- A verifier that had missed two new keys never came back ([202](bug-202-verifier-that-missed-new-keys.md)).
-- A new pool file stopped a node whose disk hung ([204](bug-204-pool-file-on-a-hung-disk.md)).
+- An auditor's new key dropped the hits that waited in an outage, and so a verdict ([bug 201](bugs/bug-201-hits-of-a-replaced-auditor.md)).
+- A new issuer let a restore undo a revocation ([200](bugs/bug-200-revocation-of-a-replaced-issuer.md)), and a revocation that came with a pool file was confirmed unsaved ([205](bugs/bug-205-revocation-beside-a-pool-file.md)).
+- A verifier that had missed two new keys never came back ([202](bugs/bug-202-verifier-that-missed-new-keys.md)).
+- A new pool file stopped a node whose disk hung ([204](bugs/bug-204-pool-file-on-a-hung-disk.md)).
 
 No way was found to lose a verdict that had been saved. With those fixes, one run of each on a busy machine:
 

@@ -24,7 +24,7 @@ two versions.
 | Seal receipts, and check one signature a trip in place of eight (`979403b`) | gateways 10.7 to 4.0 s, for 12,424 requests | kept |
 | Audit in 16-bit integers (`6c37bcd`) | see [audit-arithmetic.md](audit-arithmetic.md) | kept |
 | Seal tickets; keep small audits on the links' thread ([gateway-cost.md](gateway-cost.md)) | about 5% of each role | kept |
-| Put trusted nodes' heaps on huge pages (`688826a`) | side by side on a busy machine, twice: gateways 3.03 to 2.90 s and 2.88 to 2.79, auditors 1.58 to 1.33 and 1.46 to 1.36 | removed for [bug 421](bug-421-memory-under-attack.md) |
+| Put trusted nodes' heaps on huge pages (`688826a`) | side by side on a busy machine, twice: gateways 3.03 to 2.90 s and 2.88 to 2.79, auditors 1.58 to 1.33 and 1.46 to 1.36 | removed for [bug 421](bugs/bug-421-memory-under-attack.md) |
 | Hold routine audits, and run them back to back every 200 ms (`1158a06`) | auditors 3.43, 3.60 and 3.89 s against 3.69, 4.29 and 3.83: about 2% of the whole, and inside the noise | removed in `aad533a` |
 | mimalloc | 0.83, 0.85 and 0.87 ms against 0.78, 0.82 and 0.85, and 11.4 MiB for a volunteer against 4.4 | never on main |
 | A larger cache in glibc's allocator, and no fast bins | 0.75 and 0.69 ms against 0.72 and 0.69 | never on main |

@@ -1,6 +1,6 @@
 """What a backend can do to its hops. Each attack maps (x, honest y) to the output that it passes on, or None for y.
 
-Every backend declares `fp32`, whose bound is two millionths of the output's norm (docs/statistics.md), and every
+Every backend declares `fp32`, whose bound is two millionths of the output's norm (crates/judge/docs/statistics.md), and every
 alteration here is at least ten times that.
 """
 

@@ -8,7 +8,7 @@ from checker.finding import Finding
 from checker.timeline import GRACE_S
 from checker.views import allowance, answers, first_seen, longest_read, revoked
 
-# The promise gives no figure for "its share"; docs/drills.md says half of its due.
+# The promise gives no figure for "its share"; crates/lab/docs/drills.md says half of its due.
 LEAST_SHARE = 0.5
 LEAST_DUE = 200
 # Two first terms of quarantine, in hops. An excess of less may be one false alarm in a short run.

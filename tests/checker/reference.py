@@ -5,7 +5,7 @@ The stand-in's reference is the recorder's own, in numpy. A language model's is 
 
 import math
 
-# What one hop may be off by, as a share of its output's norm: at most stage 1's bounds in docs/statistics.md, section 8.
+# What one hop may be off by, as a share of its output's norm: at most stage 1's bounds in crates/judge/docs/statistics.md, section 8.
 NOISE = {"fp32": 2e-6, "tf32": 0.0031, "fp16": 0.0013, "fp16-acc16": 0.01, "bf16": 0.01}
 # By stage, what is left of that in the answer. The bound falls to 0.55 of it by stage 8, while the stages that follow
 # enlarge an error by 1.8, 1.6, 1.4, 1.3, 1.2, 1.1, 1.06 and 1 (medians, in the reference, on normal inputs).

@@ -59,7 +59,7 @@ class Faults:
         return note | dict(undone=now())
 
     def resolve(self, wanted, leader):
-        """Names as docs/scenarios.md has them, and also `follower:N`, patterns and lists."""
+        """Names as crates/lab/docs/scenarios.md has them, and also `follower:N`, patterns and lists."""
         if isinstance(wanted, list):
             return [name for each in wanted for name in self.resolve(each, leader)]
         role, _, which = wanted.partition(":")

@@ -10,7 +10,7 @@ from workload import path_of
 sys.path.append(str(Path(__file__).parents[1]))
 from models import stand_in
 
-# What one hop may be off by, as a share of its output's norm: stage 1's bounds in docs/statistics.md. The reference itself sums in fp32.
+# What one hop may be off by, as a share of its output's norm: stage 1's bounds in crates/judge/docs/statistics.md. The reference itself sums in fp32.
 NOISE = {"exact": 2e-6, "fp32": 2e-6, "tf32": .0031, "fp16": .0013, "fp16-acc16": .01, "bf16": .01}
 # One direction can be enlarged far less than most are.
 DIRECTIONS = 8

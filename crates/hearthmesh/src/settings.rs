@@ -142,7 +142,7 @@ pub struct TrustedArgs {
     http: Option<SocketAddr>,
     /// Serve HTTPS with this certificate chain (PEM)
     // Off, since it needs a certificate. Turn it on in a pool made with `init --https`, which says
-    // what that gains, unless a proxy does the TLS. See journal/bug-52-tls-hellos.md.
+    // what that gains, unless a proxy does the TLS. See journal/bugs/bug-52-tls-hellos.md.
     #[arg(long, env = "HEARTHMESH_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The certificate's private key (PEM)

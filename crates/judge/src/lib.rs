@@ -6,7 +6,7 @@
 //!
 //! Only `hits` can blame, within one [`Budget`]. Whatever they cannot decide, and every sign in
 //! `watch`, leads to `quarantine` in the class `exact`, where any change at all is a hit.
-//! `docs/statistics.md` has the hypotheses and the proofs.
+//! `crates/judge/docs/statistics.md` has the hypotheses and the proofs.
 
 mod applied;
 mod budget;

@@ -29,7 +29,7 @@ pub struct ComputeArgs {
     /// http://HOST:PORT/v2/models/NAME [default: the built-in kernels]
     // Lets another program's kernels serve. No gain was measured, and it is no faster than the
     // reference, which checks each step; so it is off. Turn it on to try such kernels. See
-    // journal/bug-28-framed-volunteers.md.
+    // journal/bugs/bug-28-framed-volunteers.md.
     #[arg(long, env = "HEARTHMESH_BACKEND", value_name = "URL")]
     pub backend: Option<String>,
     /// The class: exact, fp32, fp16 or bf16; q8 for a language model; tf32 or fp16-acc16 for the

@@ -36,7 +36,7 @@ pub struct Args {
     /// The gateways will serve HTTPS
     // Keeps tokens and conversations from eavesdroppers; nothing was measured. Off, since it needs
     // a certificate. Turn it on whenever users or volunteers come over a network that you don't
-    // trust. Its one known weakness is in journal/bug-52-tls-hellos.md.
+    // trust. Its one known weakness is in journal/bugs/bug-52-tls-hellos.md.
     #[arg(long)]
     https: bool,
     /// hf.co/ORG/NAME, with :FILE for a GGUF file there. Or a GGUF file, a folder of safetensors, `tiny` for a
@@ -65,7 +65,7 @@ pub struct Args {
     // Leaves no noise bound, inside which an attack swayed 10 answers of 11. Off, since it shuts
     // out `--backend`, and a user can ask for `exact` anyway. Turn it on if no answer may be swayed.
     // The gain for a whole pool was not measured. See
-    // journal/exact-reference.md and journal/bug-14-checked-answers-could-be-swayed.md.
+    // journal/exact-reference.md and journal/bugs/bug-14-checked-answers-could-be-swayed.md.
     #[arg(long)]
     exact: bool,
     /// Count a hit only once two auditors have signed it. With fewer up, answers are unverified

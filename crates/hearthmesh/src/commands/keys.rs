@@ -37,7 +37,7 @@ pub struct RotateArgs {
     /// The old key was not stolen, so what it vouched for stays good. Without this, answers that a
     /// gateway gave under its old key are no longer called `checked`
     // Off, since a thief could have made those checks. Turn it on when a key is replaced only for
-    // its age. See journal/bug-582-a-replaced-key-spoke-through-a-keeper.md.
+    // its age. See journal/bugs/bug-582-a-replaced-key-spoke-through-a-keeper.md.
     #[arg(long)]
     routine: bool,
     #[command(flatten)]

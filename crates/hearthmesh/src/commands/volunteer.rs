@@ -69,7 +69,7 @@ pub struct Args {
     // Saves the self-test and, with `--backend`, the check of each step, which took the built-in
     // `q8` from 1.6 and 1.8 s of CPU to 4.7 and 5.0; a backend's gain was not measured. Off, since
     // an unchecked volunteer is outside promise 1, and one was framed in 13 s. Turn it on only to
-    // test a pool. See journal/bug-28-framed-volunteers.md.
+    // test a pool. See journal/bugs/bug-28-framed-volunteers.md.
     #[arg(long, requires = "class")]
     skip_self_test: bool,
     /// Take hops on this open TCP port [default: none, if the pool has a relay]
@@ -85,7 +85,7 @@ pub struct Args {
     /// Volunteers of this pool share a private network, though its gateways are public
     // Lets neighbours in one home reach each other directly; the gain was not measured. Off, since
     // a peer can then aim probes at private addresses. Turn it on if volunteers share a network and
-    // you trust them with it. See journal/bug-374-probes-to-any-address.md.
+    // you trust them with it. See journal/bugs/bug-374-probes-to-any-address.md.
     #[arg(long, env = "HEARTHMESH_PRIVATE_NETWORK")]
     private_network: bool,
     /// The most memory to take. Caches get what the weights leave, so less means fewer sessions

@@ -1,5 +1,5 @@
 //! Long experiments on the simulator. Each prints its tables as Markdown, and is repeated exactly by
-//! the same arguments. `docs/figures.md` has the results.
+//! the same arguments. `journal/campaign-figures.md` has the results.
 
 mod colluders;
 mod edge;

@@ -1,4 +1,4 @@
-//! A whole pool in virtual time, with no sockets. See `docs/simulation.md`.
+//! A whole pool in virtual time, with no sockets. See `crates/lab/docs/simulation.md`.
 //!
 //! Gateways decide with the production [`Dispatcher`](hearthmesh_dispatch::Dispatcher), and the
 //! ledger with the production [`Judge`](hearthmesh_judge::Judge). What is modelled is the rest:

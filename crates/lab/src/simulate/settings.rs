@@ -33,7 +33,7 @@ pub struct Settings {
     // This and the settings below gain a pool nothing, and nor does `glitch_rate`. They are off so
     // that a scenario runs as written. A campaign or a test turns one on to try that attack, or
     // with `until_caught` to save time, which was not measured. Only `keep_quiet` has a journal
-    // entry: journal/bug-61-volunteers.md.
+    // entry: journal/bugs/bug-61-volunteers.md.
     pub frames: bool,
     /// Ends the traffic at the last cheater's verdict, or with none at the first.
     pub until_caught: bool,

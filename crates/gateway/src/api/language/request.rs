@@ -63,7 +63,7 @@ pub(super) struct Manner {
 pub(super) struct Assurance {
     // Leaves no noise bound, inside which an attack swayed 10 answers of 11. Off without `check`,
     // since it is slower on coarse volunteers and its tokens count twice. Turn it on when a close
-    // choice matters. See journal/bug-14-checked-answers-could-be-swayed.md.
+    // choice matters. See journal/bugs/bug-14-checked-answers-could-be-swayed.md.
     pub exact: Option<bool>,
     /// The end of the response waits for a full check.
     // Has the whole answer recomputed, where audits take a sample; no figure was measured for that
