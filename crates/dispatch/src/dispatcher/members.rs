@@ -1,0 +1,73 @@
+//! Who is on the roster, and what each volunteer says of itself.
+
+use std::{sync::Arc, time::Duration};
+
+use hearthmesh_protocol::{PublicKey, Roster, RosterUpdate, VolunteerId};
+
+use super::Dispatcher;
+use crate::volunteers::Volunteers;
+
+/// A volunteer that claims less is still given work, or its term would never end.
+const EXACT_SPEED_MIN: f32 = 0.01;
+
+impl Dispatcher {
+    /// What is known of them.
+    pub fn volunteers(&self) -> &Volunteers {
+        &self.volunteers
+    }
+
+    /// The roster that this gateway follows.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.volunteers.roster
+    }
+
+    /// Follows the roster. The answer to a report from before this is then of no use.
+    pub fn handle_roster(&mut self, update: RosterUpdate) {
+        self.volunteers.follow(update).into_iter().for_each(|id| self.look_back(id));
+    }
+
+    /// Whether any attempt through `volunteer` may still need it.
+    pub fn is_needed(&self, volunteer: VolunteerId) -> bool {
+        self.volunteers.is_needed(volunteer, self.finished_below())
+    }
+
+    /// Whether this gateway can get work to a member of its roster.
+    pub fn handle_reachable(&mut self, volunteer: VolunteerId, reachable: bool) {
+        self.volunteers.update(&[volunteer], |_, it| {
+            if std::mem::replace(&mut it.reachable, reachable) != reachable {
+                it.changed_ms = self.settlement.asked_at_ms();
+                it.pace.handle_reachable(self.settlement.asked_at_ms(), reachable, it.begun);
+            }
+        });
+    }
+
+    /// The ledger has shown a verdict that blames `volunteer`. The majority may go before any roster does.
+    pub fn handle_flag(&mut self, volunteer: PublicKey) {
+        self.volunteers.bar(volunteer);
+    }
+
+    /// A volunteer has KV caches for so many sessions, of all gateways together.
+    pub fn handle_sessions_max(&mut self, volunteer: VolunteerId, sessions_max: Option<u32>) {
+        let share = sessions_max.map(|all| (all / self.config.gateways as u32).max(1));
+        self.volunteers.update(&[volunteer], |_, it| it.sessions_max = share);
+    }
+
+    /// A volunteer says that its `speed` in `exact` is this share of that in its declared class.
+    pub fn handle_exact_speed(&mut self, volunteer: VolunteerId, speed: f32) {
+        let lag = speed.clamp(EXACT_SPEED_MIN, 1.0).recip() - 1.0;
+        self.volunteers.update(&[volunteer], |_, it| it.exact_lag = lag);
+    }
+
+    /// A volunteer says that its upload takes so long for each row.
+    pub fn handle_uplink(&mut self, volunteer: VolunteerId, row_time: Duration) {
+        let gateways = self.config.gateways;
+        self.volunteers.update(&[volunteer], |_, it| it.uplink.handle_word(row_time, gateways));
+    }
+
+    /// A volunteer says that it is behind, and that each attempt keeps it busy for so long.
+    pub fn handle_behind(&mut self, now_ms: u64, volunteer: VolunteerId, cost_us: u32) {
+        let gateways = self.config.gateways;
+        self.volunteers
+            .update(&[volunteer], |_, it| it.pace.handle_word(now_ms, cost_us, gateways));
+    }
+}

@@ -1,0 +1,121 @@
+//! What a session does about steps that are late: pings, hedges, moves, and at last giving up.
+
+use std::time::Duration;
+
+use super::{ATTEMPTS_OUT_MAX, Action, Attempt, Phase, Session, State};
+use crate::{attempts::Ending, dispatcher::Dispatcher, routing::NoRoute, timeouts::Steps};
+
+/// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
+/// congested after it is overloaded. Serving it unverified would only add to the load.
+const CONGESTION_WAIT_MS: u64 = 6_000;
+/// Long enough for volunteers to dial a gateway that has just started.
+const ROUTE_WAIT_MS: u64 = 5_000;
+
+impl Session {
+    pub(super) fn worry_at_ms(&self, attempt: &Attempt) -> Option<u64> {
+        let wait = match attempt.phase {
+            Phase::Out => self.waits.overdue,
+            // Each hedge waits longer, so that hedging cannot feed an overload.
+            Phase::Overdue => self.waits.hedge * (self.hedges + 1),
+            _ => return None,
+        };
+        let wait = attempt.last_chance.map_or(wait, |slow| slow.min(wait));
+        let wait = if attempt.is_spared { wait } else { wait.min(self.suspicious()) };
+        Some(attempt.since_ms + wait.as_millis() as u64)
+    }
+
+    fn suspicious(&self) -> Duration {
+        self.waits.suspicious * (self.hedges + 1)
+    }
+
+    /// A request that has shown its user nothing is refused sooner than a stream is broken.
+    pub(super) fn deadline_ms(&self) -> Option<u64> {
+        let deadline_ms = self.moved_ms + self.waits.deadline.as_millis() as u64;
+        let deadline_ms = deadline_ms.min(self.refused_ms.unwrap_or(u64::MAX));
+        let may_refuse =
+            self.released == 0 && self.attempts.iter().all(|it| it.phase != Phase::Late);
+        match (self.state, self.unrouted.filter(|_| may_refuse)) {
+            (State::Running, Some((since_ms, NoRoute::Unserved(_)))) => {
+                Some(deadline_ms.min(since_ms + ROUTE_WAIT_MS))
+            }
+            (State::Running, Some((since_ms, _))) if self.steps == Steps::One => {
+                Some(deadline_ms.min(since_ms + CONGESTION_WAIT_MS))
+            }
+            (State::Running, _) => Some(deadline_ms),
+            // Audits always end, and an answer that took many steps is worth the wait for them.
+            (State::Finishing, _) => (self.picked == 1).then_some(deadline_ms),
+            (State::Stopped(_) | State::Done, _) => None,
+        }
+    }
+
+    pub(super) fn worry(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        self.attempts[at].last_chance.take_if(|_| !dispatcher.volunteers().have_choice());
+        if self.worry_at_ms(&self.attempts[at]).is_none_or(|at_ms| at_ms > self.now_ms) {
+            return;
+        }
+        let (suspicious, attempt) = (self.suspicious(), &mut self.attempts[at]);
+        let waited_ms = u128::from(self.now_ms - attempt.since_ms);
+        let is_given_up = attempt.last_chance.is_some_and(|slow| waited_ms >= slow.as_millis());
+        // No retry could come back to a leaver, and the others may have no room.
+        if is_given_up && attempt.departure.has_leaver(dispatcher.volunteers()) {
+            attempt.last_chance = None;
+            self.relieve(dispatcher, at);
+            return self.worry(dispatcher, at);
+        }
+        let is_suspicious =
+            waited_ms >= suspicious.as_millis() && !std::mem::replace(&mut attempt.is_spared, true);
+        // Unless quicker routes are seen to exist, no attempt is closed to make room for a probe.
+        let has_room = self.hedges as usize + 1 < ATTEMPTS_OUT_MAX
+            || dispatcher.probes.quick_ms > attempt.since_ms;
+        let is_probed = is_suspicious
+            && has_room
+            && dispatcher.may_probe(self.now_ms, &attempt.departure.route, attempt.since_ms);
+        if is_suspicious && !is_probed {
+            return self.worry(dispatcher, at);
+        }
+        if attempt.phase == Phase::Out && !is_given_up && !is_probed {
+            attempt.phase = Phase::Overdue;
+            return self.actions.push_back(Action::Ping(attempt.departure.route, self.waits.ping));
+        }
+        let rows = self.steps.next(&attempt.uplinks, attempt.back_rows, attempt.sent_rows);
+        self.actions.push_back(Action::Trace(attempt.departure, rows, self.waits.trace()));
+        if is_given_up {
+            // It is closed, since its one step would be back before any replay.
+            self.moves += 1;
+            self.fail(dispatcher, at, Ending::BrokenOff);
+        } else {
+            self.hedges += 1;
+            self.avoid(at).phase = Phase::Late;
+        }
+    }
+
+    /// The oldest step of an attempt `took` so long.
+    pub(super) fn note_lag(&mut self, dispatcher: &Dispatcher, at: usize, took: Duration) {
+        let (attempt, volunteers) = (&mut self.attempts[at], dispatcher.volunteers());
+        if self.steps == Steps::One || attempt.lag.is_zero() && took <= self.waits.lagging {
+            return;
+        }
+        let is_lagging = attempt.has_given && volunteers.has_laggard(&attempt.departure.route);
+        let slow = if is_lagging { self.waits.lagging } else { self.waits.slow };
+        let timeouts = &dispatcher.timeouts[usize::from(attempt.is_exact())];
+        let most = timeouts.lag_max(self.payload.rows + self.released, self.picked - self.released);
+        let most = most.saturating_mul(1 << self.moves.min(16));
+        // In a burst, a chunk waits for whole prompts of others, on any route.
+        let took = if attempt.has_given { took } else { took.min(slow + most / 4) };
+        attempt.lag = (attempt.lag + took).saturating_sub(slow);
+        attempt.last_chance = (attempt.lag >= most && volunteers.have_choice()).then_some(slow);
+    }
+
+    /// The attempt `at` that place has just moved. One that is behind it, and is late too or has the very
+    /// same volunteers, would only make a busy pool compute a long prompt twice.
+    pub(super) fn close_hopeless_hedges(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        for other in 0..self.attempts.len() {
+            let (moved, hedge) = (&self.attempts[at], &self.attempts[other]);
+            if hedge.back_rows < moved.back_rows
+                && (hedge.phase == Phase::Late || hedge.departure.route == moved.departure.route)
+            {
+                self.close(dispatcher, other, Ending::BrokenOff);
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! When a session begins another attempt, and what it sends.
+
+use std::{collections::VecDeque, time::Duration};
+
+use super::{ATTEMPTS_OUT_MAX, Action, Attempt, Phase, Session, SessionError};
+use crate::{
+    attempts::{Departure, Ending, History, Sent},
+    dispatcher::Dispatcher,
+    timeouts::Steps,
+    uplink::RouteUplinks,
+};
+
+/// Attempts in a row that may fail to get a token to the user, or more of a prompt back than any before.
+const ATTEMPTS_MAX: usize = 12;
+/// Attempts in all, and one more for every so many tokens. Each is a hop begun, so a volunteer that
+/// could fail any number would hide its hits among them.
+const ATTEMPTS_IN_ALL_MAX: u32 = 32;
+const TOKENS_FOR_AN_ATTEMPT: u32 = 64;
+
+impl Session {
+    /// Starts one, if none is waited for.
+    pub(super) fn start_attempt(&mut self, dispatcher: &mut Dispatcher) {
+        if self.attempts.iter().any(|attempt| attempt.phase.is_awaited()) {
+            self.unrouted = None;
+            return;
+        }
+        // Tokens that are still held must not become another attempt's input.
+        let lingering = if self.picked > self.released { 0 } else { ATTEMPTS_OUT_MAX - 1 };
+        self.close_all_but(dispatcher, lingering);
+        if !self.may_try() {
+            if self.attempts.iter().all(|attempt| attempt.phase != Phase::Late) {
+                self.stop(dispatcher, SessionError::Failed);
+            }
+            return;
+        }
+        let since_ms = self.unrouted.map_or(self.now_ms, |(since_ms, _)| since_ms);
+        let (is_moved, waited_ms) = (self.is_moved, self.now_ms - since_ms);
+        let history = History { failed: &self.failed, is_moved, waited_ms };
+        match dispatcher.start_after(self.now_ms, &mut self.payload, history) {
+            Ok(departure) => self.open(dispatcher, departure),
+            Err(why) => self.unrouted = Some((since_ms, why)),
+        }
+    }
+
+    fn may_try(&self) -> bool {
+        self.tries < ATTEMPTS_MAX
+            && self.tries_in_all < ATTEMPTS_IN_ALL_MAX + self.released / TOKENS_FOR_AN_ATTEMPT
+    }
+
+    /// Takes an attempt off a leaver's hands, if another route has room for it now.
+    pub(super) fn relieve(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        let history = History { failed: &self.failed, is_moved: true, waited_ms: 0 };
+        if self.may_try()
+            && let Ok(departure) = dispatcher.start_after(self.now_ms, &mut self.payload, history)
+        {
+            self.close(dispatcher, at, Ending::BrokenOff);
+            self.open(dispatcher, departure);
+        }
+    }
+
+    fn open(&mut self, dispatcher: &Dispatcher, departure: Departure) {
+        if self.steps == Steps::Many && self.tries == 0 {
+            self.moved_ms = self.now_ms;
+        }
+        (self.tries, self.unrouted) = (self.tries + 1, None);
+        self.tries_in_all += 1;
+        self.actions.push_back(Action::Open(departure));
+        let new_rows = self.rows() - departure.reused;
+        let attempt = self.attempts.push_mut(Attempt {
+            departure,
+            phase: Phase::Out,
+            sent_rows: departure.reused,
+            back_rows: departure.reused,
+            uplinks: RouteUplinks::default(),
+            booked_rows: 0,
+            since_ms: self.now_ms,
+            out: VecDeque::new(),
+            has_given: false,
+            lag: Duration::ZERO,
+            last_chance: None,
+            is_spared: false,
+        });
+        let trip = dispatcher.timeouts[usize::from(attempt.is_exact())].usual(1);
+        attempt.uplinks =
+            dispatcher.volunteers().uplinks(&departure.route).for_prompt(new_rows, trip);
+    }
+
+    /// Sends what an attempt lacks of the input, up to a chunk for each stage, so that all work at once.
+    pub(super) fn send(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        let rows = self.rows();
+        let attempt = &mut self.attempts[at];
+        let timeouts = &dispatcher.timeouts[usize::from(attempt.is_exact())];
+        let stages = attempt.departure.route.len() as u32;
+        let window = attempt.uplinks.window_rows(attempt.back_rows, stages, timeouts.usual(1));
+        let window_end = attempt.back_rows + window;
+        while attempt.phase.is_open() && attempt.sent_rows < rows.min(window_end) {
+            let step =
+                attempt.sent_rows..self.steps.next(&attempt.uplinks, attempt.sent_rows, rows);
+            if attempt.sent_rows == attempt.back_rows {
+                attempt.since_ms = self.now_ms;
+                let allowance = attempt.uplinks.allowance(step.len() as u32, attempt.has_given);
+                self.waits = timeouts.waits(step.len() as u32, self.steps).longer_by(allowance);
+            }
+            (attempt.sent_rows, attempt.departure.rows) = (step.end, step.end);
+            let begun = dispatcher.volunteers().begun(&attempt.departure.route);
+            attempt.out.push_back(Sent { at_ms: self.now_ms, begun });
+            self.actions.push_back(Action::Send(attempt.departure.request, step));
+        }
+    }
+
+    /// Keeps later attempts from the route of this one.
+    pub(super) fn avoid(&mut self, at: usize) -> &mut Attempt {
+        let route = self.attempts[at].departure.route;
+        self.failed.drain(..self.failed.len().saturating_sub((ATTEMPTS_MAX - 1) * route.len()));
+        self.failed.extend(route);
+        &mut self.attempts[at]
+    }
+}
