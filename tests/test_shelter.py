@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import requests
 from attacks import dilution, far_inputs
 from attacks.hostile import complete, join, status
-from common import eventually, get, normal
+from common import eventually, normal
 from models.llama import Llama, distance, embeddings
 from pool import Pool
 
@@ -108,13 +108,12 @@ def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_che
 
 
 def test_a_draw_outlives_its_gateway_and_its_auditor_and_costs_nothing_if_that_can_vouch_for_it(tmp_path):
-    """The auditor never gets to the audit, so only the leader is left to tell. With that gone too it is known issue 37."""
+    """The auditor never gets to the audit, and every verifier dies too, so only the log is left to tell."""
     with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
         name, other = join(pool, [(1, "exact", None), (2, "exact", None)])
         gateway = pool.gateways[0]
         is_idle = lambda: "hearthmesh_audits_pending 0" in gateway.call("GET", "/metrics", pool.operator).text
         clean_hops = lambda: eventually(lambda: gateway.get(f"/v1/cases/{name}", pool.operator), "the ledger answers")["clean_hops"]
-        term = lambda: max(get(pool.nodes[it]["url"] + "/v1/replica").get("term") or 0 for it in pool.named("verifier"))
 
         def checked_of_200():
             """The first 200 cannot all settle until every draw of the earlier gateway is decided."""
@@ -133,14 +132,13 @@ def test_a_draw_outlives_its_gateway_and_its_auditor_and_costs_nothing_if_that_c
         assert checked_of_200() < 150
 
         def lose_a_draw():
-            began_in = term()
             pool.signal("auditor:0", signal.SIGSTOP)
             eventually(lambda: [pool.infer(normal(1)) for _ in range(20)][-1][1]["integrity"] == "unverified", "the auditor is missed")
             time.sleep(3)
             was_drawn = not is_idle()
-            pool.kill("gateway:0", "auditor:0")
-            [pool.start(it) for it in ["auditor:0", "gateway:0"]]
+            pool.kill("gateway:0", "auditor:0", *pool.named("verifier"))
+            [pool.start(it) for it in [*pool.named("verifier"), "auditor:0", "gateway:0"]]
             checked = checked_of_200()
-            return [checked] if was_drawn and term() == began_in else None
+            return [checked] if was_drawn else None
 
-        assert eventually(lose_a_draw, "one is drawn, under one leader", 180)[0] >= 190
+        assert eventually(lose_a_draw, "one is drawn", 180)[0] >= 190

@@ -4,12 +4,14 @@
 //! Invariants:
 //! - A mark that is given out is no later than the mark of any gateway that may hold a lease.
 //! - A gateway that asks for no lease holds nobody up.
-//! - The open draws of a gateway that falls silent or starts again hold the marks, until another has them.
-//! - Nothing here is logged. A new leader knows nothing, so it gives out no mark until every
+//! - The open draws of a gateway that falls silent or starts again hold the marks, until the log has them closed.
+//! - Nothing else is logged. A new leader knows no gateway's marks, so it gives out no mark until every
 //!   gateway has reported or has been silent for long enough to have lost its lease.
 
 use hearthmesh_judge::ECHOES_MAX;
-use hearthmesh_protocol::{Marks, OpenDraw, Progress, RosterUpdate, Settled, Stamp, Waiting};
+use hearthmesh_protocol::{
+    LoggedDraws, Marks, OpenDraw, Progress, RosterUpdate, Settled, Stamp, Waiting,
+};
 use rustc_hash::FxHashMap;
 
 use crate::settlement::LEASE_MS;
@@ -30,7 +32,6 @@ pub(crate) const ORPHANS_PER_GATEWAY_MAX: usize = 2_048;
 pub struct Clock {
     now: Stamp,
     gateways: Vec<Heard>,
-    orphans: Vec<OpenDraw>,
 }
 
 #[derive(Clone, Debug)]
@@ -44,7 +45,7 @@ impl Clock {
     pub fn new(term: u64, gateways: usize, now_ms: u64) -> Self {
         let unknown = Progress { pace_ms: u32::MAX, ..Progress::default() };
         let gateways = vec![Heard { at_ms: now_ms, progress: unknown }; gateways];
-        Self { now: Stamp { term, tick: 0 }, gateways, orphans: Vec::new() }
+        Self { now: Stamp { term, tick: 0 }, gateways }
     }
 
     /// The term that it was made for.
@@ -52,49 +53,54 @@ impl Clock {
         self.now.term
     }
 
-    /// Takes a gateway's progress and answers it, with the judge's time and the `roster` changes that it lacks. None if
-    /// the pool has no such gateway.
+    /// Takes a gateway's progress and answers it, with the judge's time and the `roster` changes that it lacks. The
+    /// `draws` are the ledger's. None if the pool has no such gateway.
     pub fn handle(
         &mut self,
         now_ms: u64,
         progress: Progress,
         (judge_ms, roster): (u64, RosterUpdate),
+        draws: &LoggedDraws,
     ) -> Option<Settled> {
-        for (index, heard) in self.gateways.iter_mut().enumerate() {
-            let is_replaced = index == usize::from(progress.gateway)
-                && heard.progress.incarnation != progress.incarnation;
-            if is_replaced || now_ms >= heard.at_ms + GIVE_UP_MS {
-                self.orphans.append(&mut heard.progress.draws);
-            }
-        }
-        self.orphans.truncate(self.gateways.len() * ORPHANS_PER_GATEWAY_MAX);
         let heard = self.gateways.get_mut(usize::from(progress.gateway))?;
         let is_late = heard.progress.incarnation == progress.incarnation
             && heard.progress.number > progress.number;
         let mut early_turns = Vec::new();
         if progress.wants_lease && !is_late {
-            self.orphans.retain(|it| progress.draws.iter().all(|own| own.request != it.request));
             *heard = Heard { at_ms: now_ms, progress: progress.clone() };
             early_turns = self.allow_early_turns(now_ms, progress.gateway.into());
         }
         self.now.tick += 1;
+        let orphans = self.orphans(now_ms, draws);
 
         let live = self.gateways.iter().filter(|heard| now_ms < heard.at_ms + GIVE_UP_MS);
         let live =
             live.map(|heard| &heard.progress).chain((!progress.wants_lease).then_some(&progress));
         Some(Settled {
             stamp: self.now,
-            marks: earliest(live.clone().map(|progress| &progress.marks), &self.orphans)?,
+            marks: earliest(live.clone().map(|progress| &progress.marks), &orphans)?,
             everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
             waiting: live.clone().map(|it| it.waiting).fold(Waiting::Nobody, Waiting::and),
             has_auditor: live.clone().any(|it| it.has_auditor && it.gateway != progress.gateway),
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
-            orphans: self.orphans.clone(),
+            orphans,
             early_turns,
             judge_ms,
             roster,
             signature: None,
         })
+    }
+
+    /// The `draws` of runs that hold no lease.
+    fn orphans(&self, now_ms: u64, draws: &LoggedDraws) -> Vec<OpenDraw> {
+        let of_gateway = |(gateway, heard): (u16, &Heard)| {
+            let is_live = now_ms < heard.at_ms + GIVE_UP_MS;
+            // Until a gateway has reported to a new leader, any of its runs may have a lease. No mark moves meanwhile.
+            let is_awaited = is_live && !heard.progress.wants_lease;
+            let orphans = draws.orphans(gateway, is_live.then_some(heard.progress.incarnation));
+            orphans.take(if is_awaited { 0 } else { ORPHANS_PER_GATEWAY_MAX })
+        };
+        (0..).zip(&self.gateways).flat_map(of_gateway).copied().collect()
     }
 
     /// Deals out what the gateways' even shares leave of each volunteer's [`ECHOES_MAX`]. Gives the serials

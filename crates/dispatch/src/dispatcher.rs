@@ -156,6 +156,11 @@ impl Dispatcher {
         }
     }
 
+    /// The id of the gateway's present run.
+    pub fn incarnation(&self) -> u64 {
+        self.config.incarnation
+    }
+
     /// Has one hop in `exact` make its whole route so. A converted model needs that: its `exact` and its
     /// coarse classes have different references, and an answer that mixed them would be near neither.
     pub fn keep_classes_apart(&mut self) {

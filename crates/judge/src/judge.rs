@@ -130,6 +130,7 @@ impl Judge {
                 | Report::Legend(_)
                 | Report::LegendDigest(_)
                 | Report::Dated(_)
+                | Report::Draws(_)
                 | Report::EndedAfter(_)
                 | Report::Follows(..) => {}
                 Report::Audit(audit) if !audit.is_well_formed() => {}

@@ -9,6 +9,7 @@ mod admission;
 mod audit;
 mod bar;
 pub mod displaced;
+mod draws;
 mod flag;
 mod identity;
 mod invitation;
@@ -30,6 +31,7 @@ pub use audit::{
     Attestation, Audit, Cause, DIVERGENCE_MAX, Finding, Findings, Outcome, Reading, SKETCH_LEN,
 };
 pub use bar::Bar;
+pub use draws::{DrawNews, LoggedDraws};
 pub use flag::Flag;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};

@@ -7,8 +7,8 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Audit, Binding, Holder, Invitation, Legend, LegendDigest, Notice, Outcome, PublicKey,
-    RequestId, RowProof, VolunteerId,
+    Address, Audit, Binding, DrawNews, Holder, Invitation, Legend, LegendDigest, Notice, Outcome,
+    PublicKey, RequestId, RowProof, VolunteerId,
 };
 
 /// Names a batch, so that one sent twice counts once.
@@ -129,6 +129,8 @@ pub enum Report {
     LegendDigest(LegendDigest),
     /// The median of the verifiers' dates, by which the batch's invitations expire. Only the leader adds it.
     Dated(u64),
+    /// Draws that the run has opened or closed. It is the first report of its batch.
+    Draws(DrawNews),
 }
 
 /// Counts of one volunteer's hops.
@@ -299,7 +301,8 @@ impl Report {
             | Self::Bindings(_)
             | Self::Legend(_)
             | Self::LegendDigest(_)
-            | Self::Dated(_) => {}
+            | Self::Dated(_)
+            | Self::Draws(_) => {}
         }
     }
 
@@ -327,7 +330,8 @@ impl Report {
             | Self::Bindings(_)
             | Self::Legend(_)
             | Self::LegendDigest(_)
-            | Self::Dated(_) => {}
+            | Self::Dated(_)
+            | Self::Draws(_) => {}
         }
     }
 

@@ -83,8 +83,6 @@ pub struct Progress {
     pub number: u64,
     /// Whether it can have audits made.
     pub has_auditor: bool,
-    /// All that it answers for.
-    pub draws: Vec<OpenDraw>,
     /// The roster that it has acted on.
     pub roster_version: u64,
     /// How far its own work is finished.

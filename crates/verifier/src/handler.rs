@@ -167,14 +167,13 @@ impl LinkHandler {
         let term = self.leading()?;
         let now_ms = self.started.elapsed().as_millis() as u64;
         let version = progress.roster_version;
-        let roster = self
-            .ledger
-            .peek(|state, _| (state.judge.now_ms(), state.judge.roster_since(version)))
-            .ok()?;
         let mut clock = self.clock.lock();
         clock.take_if(|clock| clock.term() != term);
         let clock = clock.get_or_insert_with(|| Clock::new(term, self.pool.gateways.len(), now_ms));
-        let mut settled = clock.handle(now_ms, progress, roster)?;
+        let settled = self.ledger.peek(|StateMachine { judge, draws, .. }, _| {
+            clock.handle(now_ms, progress, (judge.now_ms(), judge.roster_since(version)), draws)
+        });
+        let mut settled = settled.ok()??;
         settled.sign(&self.signer, version);
         Some(settled)
     }

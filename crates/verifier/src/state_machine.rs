@@ -25,6 +25,8 @@ pub struct StateMachine {
     pub updates: AnswerUpdates,
     /// The date of the first enrolment. No answer is older.
     pub founded_ms: Option<u64>,
+    /// The draws that are open.
+    pub draws: hearthmesh_protocol::LoggedDraws,
     /// Those that verdicts name.
     attachments: BTreeSet<Hash>,
     /// Is told of each change to the register.
@@ -38,7 +40,16 @@ impl StateMachine {
         let (updates, attachments) = Default::default();
         let (version, judge) = (*VERSIONS.start(), Judge::new(budget));
         keyring.follow(&judge.roster().register);
-        Self { version, judge, updates, founded_ms: None, attachments, keyring, signer }
+        Self {
+            version,
+            judge,
+            updates,
+            founded_ms: None,
+            draws: Default::default(),
+            attachments,
+            keyring,
+            signer,
+        }
     }
 
     fn keep_updates(&mut self, batch: &Batch) {
@@ -69,6 +80,11 @@ impl Machine for StateMachine {
             if !self.judge.has_applied(batch.id) && must_wait(self.judge.roster(), &batch) {
                 break;
             }
+            if let Some(Report::Draws(news)) = batch.reports.first()
+                && !self.judge.has_applied(batch.id)
+            {
+                self.draws.apply(batch.id.gateway, batch.id.incarnation, news);
+            }
             self.keep_updates(&batch);
             verdicts.extend(self.judge.resolve(&mut batch));
             vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
@@ -92,7 +108,10 @@ impl Machine for StateMachine {
 
     fn snapshot(&self) -> Vec<u8> {
         let state = (&self.judge, &self.updates, self.founded_ms, &self.attachments);
-        encode(&(self.version, state)).into()
+        match self.version {
+            1 => encode(&(self.version, state)).into(),
+            _ => encode(&(self.version, state, &self.draws)).into(),
+        }
     }
 
     fn attachments(&self) -> Vec<Hash> {
@@ -101,8 +120,14 @@ impl Machine for StateMachine {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>> {
-        (self.version, (self.judge, self.updates, self.founded_ms, self.attachments)) =
-            decode_versioned(snapshot)?;
+        let state;
+        (self.version, (state, self.draws)) = match snapshot.first() {
+            Some(1) => {
+                decode_versioned(snapshot).map(|(it, state)| (it, (state, Default::default())))?
+            }
+            _ => decode_versioned(snapshot)?,
+        };
+        (self.judge, self.updates, self.founded_ms, self.attachments) = state;
         self.keyring.follow(&self.judge.roster().register);
         Ok(())
     }

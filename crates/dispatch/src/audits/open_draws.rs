@@ -2,18 +2,25 @@
 //!
 //! Invariant: such a draw stays open until each of its hops has passed, or every gateway has acted on a
 //! report against that volunteer. Meanwhile nothing that ended after it settles for anybody on its route,
-//! and the leader knows of it, to hand it to another gateway if this one goes.
+//! and the log has it, so that any leader can hand it to another gateway if this one goes.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hearthmesh_protocol::{OpenDraw, Report, RequestId, StageSet};
+use hearthmesh_protocol::{DrawNews, OpenDraw, Report, RequestId, StageSet};
 use rustc_hash::FxHashSet;
 
-use crate::{clock::ORPHANS_PER_GATEWAY_MAX, outbox::Outbox, settlement::Asked};
+use crate::{
+    clock::ORPHANS_PER_GATEWAY_MAX,
+    outbox::Outbox,
+    settlement::{Asked, QUICKEST_PACE_MS},
+};
 
 /// How long the auditors have to vouch for the draw of a gateway that has gone, or to be back for one that
 /// is cut off from them: if requests wait, and if none does.
 const VOUCH_WITHIN_MS: [u64; 2] = [1_000, 10_000];
+/// A decided draw waits this long for a new one to share its entry of the log. If its gateway dies meanwhile, an
+/// auditor has to vouch for it.
+const CLOSE_WITHIN_MS: u64 = 100;
 /// Some seconds of a large pool's audits.
 const PASSES_KEPT: usize = 1 << 16;
 
@@ -22,13 +29,25 @@ pub(crate) struct OpenDraws {
     /// By the serials of their attempts.
     own: BTreeMap<u64, Entry>,
     adopted: Vec<Entry>,
-    /// How many of its own there have been, and how many of those the leader has heard of.
+    /// How many of its own there have been.
     pub(crate) count: u64,
-    pub(crate) listed: u64,
-    /// The attempts that had ended by that report.
-    pub(crate) listed_below: u64,
+    /// How far the log has them, and how far it will once the news that is under way is committed.
+    pub(crate) logged: Logged,
+    under_way: Option<Logged>,
+    /// What the log has yet to be sent, and when that is due.
+    news: DrawNews,
+    news_due_ms: Option<u64>,
+    news_sent_ms: Option<u64>,
     /// Since when this gateway has had no auditor, while by the leader's last word another has one.
     pub(crate) cut_off_ms: Option<u64>,
+}
+
+/// A point up to which the log has a gateway's draws.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Logged {
+    pub(crate) count: u64,
+    /// The attempts below this had ended by then.
+    pub(crate) attempts_below: u64,
 }
 
 #[derive(Debug)]
@@ -37,10 +56,12 @@ struct Entry {
     /// From 1, if it is the gateway's own.
     number: u64,
     since_ms: u64,
-    /// The leader still offers it, and will until it has been listed.
+    /// The leader still offers it, and will until the log has it closed.
     is_offered: bool,
     /// Once its outcome is known, the batch that tells of it; 0 if none need.
     closed_by: Option<u64>,
+    /// Whether its closing is among the news, if it is adopted.
+    is_told: bool,
     takeover: Takeover,
 }
 
@@ -57,7 +78,15 @@ enum Takeover {
 impl Entry {
     fn new(draw: OpenDraw) -> Self {
         let takeover = Takeover::NotBegun;
-        Self { draw, number: 0, since_ms: 0, is_offered: false, closed_by: None, takeover }
+        Self {
+            draw,
+            number: 0,
+            since_ms: 0,
+            is_offered: false,
+            closed_by: None,
+            is_told: false,
+            takeover,
+        }
     }
 
     fn is_unvouched(&self) -> bool {
@@ -71,18 +100,42 @@ impl OpenDraws {
         self.count += 1;
         let number = self.count;
         self.own.insert(serial, Entry { number, ..Entry::new(draw) });
+        self.news.opened.push(draw);
+        self.news_due_ms = Some(0);
         number
     }
 
-    /// The leader has taken this report. Gives the attempts whose draws were news to it.
-    pub(crate) fn handle_listed(&mut self, asked: &Asked) -> Vec<u64> {
-        let news = self.listed + 1..=asked.draws;
-        (self.listed, self.listed_below) = (self.listed.max(asked.draws), asked.cut);
+    /// When the next news is due. Only one is under way at a time.
+    pub(crate) fn next_news_ms(&self) -> Option<u64> {
+        let earliest_ms = self.news_sent_ms.map_or(0, |it| it + u64::from(QUICKEST_PACE_MS));
+        Some(self.news_due_ms.filter(|_| self.under_way.is_none())?.max(earliest_ms))
+    }
+
+    /// What the log lacks, now that the attempts below this number have ended.
+    pub(crate) fn take_news(&mut self, now_ms: u64, attempts_below: u64) -> DrawNews {
+        self.under_way = Some(Logged { count: self.count, attempts_below });
+        (self.news_due_ms, self.news_sent_ms) = (None, Some(now_ms));
+        std::mem::take(&mut self.news)
+    }
+
+    /// That is committed. Gives the attempts whose draws it opened.
+    pub(crate) fn handle_committed(&mut self) -> Vec<u64> {
+        let Some(now) = self.under_way.take() else { return Vec::new() };
+        let news = self.logged.count + 1..=now.count;
+        self.logged =
+            Logged { attempts_below: now.attempts_below.max(self.logged.attempts_below), ..now };
         self.own.iter().filter(|(_, it)| news.contains(&it.number)).map(|(at, _)| *at).collect()
     }
 
-    pub(crate) fn is_unlisted(&self, serial: u64) -> bool {
-        self.own.get(&serial).is_some_and(|it| it.number > self.listed)
+    /// A progress report was answered. Attempts that are not drawn need no entry in the log.
+    pub(crate) fn handle_progress(&mut self, asked: &Asked) {
+        if asked.draws <= self.logged.count {
+            self.logged.attempts_below = self.logged.attempts_below.max(asked.cut);
+        }
+    }
+
+    pub(crate) fn is_unlogged(&self, serial: u64) -> bool {
+        self.own.get(&serial).is_some_and(|it| it.number > self.logged.count)
     }
 
     pub(crate) fn close(&mut self, serial: u64, batch: u64) {
@@ -100,6 +153,8 @@ impl OpenDraws {
         for it in &mut self.adopted {
             it.is_offered = offered.contains(&it.draw.request);
         }
+        // Another gateway has decided these, or their own is back and answers for them.
+        self.adopted.retain(|it| it.is_offered || it.closed_by.is_some());
         let mut known = FxHashSet::from_iter(self.all().map(|it| it.request));
         let room = ORPHANS_PER_GATEWAY_MAX - self.adopted.len();
         for &draw in orphans.iter().filter(|it| known.insert(it.request)).take(room) {
@@ -157,7 +212,16 @@ impl OpenDraws {
             }
         }
         let is_open = |it: &Entry| it.closed_by.is_none_or(|batch| batch > outbox.acted_on());
-        self.own.retain(|_, it| is_open(it));
+        for (_, it) in self.own.extract_if(.., |_, it| !is_open(it)) {
+            self.news.closed.push(it.draw.request);
+            self.news_due_ms.get_or_insert(now_ms + CLOSE_WITHIN_MS);
+        }
+        // These hold every gateway's marks until the log has them closed.
+        for it in self.adopted.iter_mut().filter(|it| !is_open(it) && !it.is_told) {
+            it.is_told = true;
+            self.news.closed.push(it.draw.request);
+            self.news_due_ms = Some(0);
+        }
         self.adopted.retain(|it| is_open(it) || it.is_offered);
     }
 

@@ -1,6 +1,6 @@
 //! Which audits to start: those of draws, of other gateways' draws, and of full checks.
 
-use hearthmesh_protocol::{Cause, OpenDraw, RequestId, StageSet};
+use hearthmesh_protocol::{Cause, DrawNews, OpenDraw, RequestId, StageSet};
 
 use super::Dispatcher;
 use crate::{
@@ -46,10 +46,33 @@ impl Dispatcher {
     }
 
     /// Whether an audit that was started may go to an auditor. No volunteer must learn of a draw that
-    /// counts before the leader has, in a [`progress`](Self::progress) report.
+    /// counts before it [is committed](Self::handle_draws_committed).
     pub fn may_ask(&mut self, now_ms: u64, order: &AuditOrder) -> bool {
-        order.draw.is_none_or(|number| number <= self.draws.listed)
+        order.draw.is_none_or(|number| number <= self.draws.logged.count)
             || !self.is_audited(now_ms, order.serial)
+    }
+
+    /// When [`poll_draws`](Self::poll_draws) is next due, if the log lacks anything and nothing is under way.
+    pub fn next_draws_ms(&self) -> Option<u64> {
+        self.draws.next_news_ms()
+    }
+
+    /// What the log lacks of the draws, whether or not that is due yet. It has to be submitted until it is committed.
+    pub fn poll_draws(&mut self, now_ms: u64) -> Option<DrawNews> {
+        self.next_draws_ms()?;
+        Some(self.draws.take_news(now_ms, self.attempts.serials().end))
+    }
+
+    /// That news is committed, so the audits of its draws may go to the auditors.
+    pub fn handle_draws_committed(&mut self) {
+        for serial in self.draws.handle_committed() {
+            // Nobody has been asked to open it yet, and it may have been pushed out meanwhile.
+            let is_gone = |it: &Ended| it.audited && !it.departure.is_held(&self.volunteers);
+            if self.attempts.get(serial).is_some_and(is_gone) {
+                self.write_off();
+            }
+            self.keep_if_old(serial);
+        }
     }
 
     /// The draws of gateways that have gone, about which the auditors are to be asked.

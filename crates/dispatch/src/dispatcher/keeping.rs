@@ -13,15 +13,15 @@ use crate::{
 
 impl Dispatcher {
     /// The next volunteer to ask to keep hops that others are about to push off its disk. It is told of
-    /// no draw before the leader is: until then all attempts are named alike.
+    /// no draw before the log has it: until then all attempts are named alike.
     pub fn poll_keep(&mut self) -> Option<Keep> {
         while let Some(volunteer) = self.keeps_due.pop_first() {
             let begun = self.volunteers.get(volunteer).map_or(0, |it| it.begun);
             let is_audited = |it: &u64| self.attempts.get(*it).is_some_and(|it| it.audited);
             let asked = self.queue.under_way(Kind::Due).filter(is_audited).chain(self.awaited());
-            let asked = asked.filter(|it| !self.draws.is_unlisted(*it) || !is_audited(it));
-            let unlisted = self.draws.listed_below.max(self.finished_below());
-            let asked = asked.chain((unlisted..self.attempts.serials().end).filter(is_audited));
+            let asked = asked.filter(|it| !self.draws.is_unlogged(*it) || !is_audited(it));
+            let unlogged = self.draws.logged.attempts_below.max(self.finished_below());
+            let asked = asked.chain((unlogged..self.attempts.serials().end).filter(is_audited));
             let asked = asked.filter_map(|serial| Some(&self.attempts.get(serial)?.departure));
             let old = self.out.values().chain(asked).filter_map(|it| {
                 let since = it.kept_since(&self.volunteers, volunteer)?;

@@ -7,7 +7,6 @@ use rustc_hash::FxHashSet;
 
 use super::{Config, Dispatcher};
 use crate::{
-    attempts::Ended,
     audits::Kind,
     settlement::{Asked, Pressure},
 };
@@ -133,7 +132,6 @@ impl Dispatcher {
                 incarnation,
                 number: self.settlement.reports,
                 has_auditor: self.has_auditor,
-                draws,
                 roster_version,
                 marks,
                 pace_ms,
@@ -154,15 +152,7 @@ impl Dispatcher {
             let is_cut_off = !asked.has_auditor && !self.has_auditor && settled.has_auditor;
             self.draws.cut_off_ms = is_cut_off.then(|| self.draws.cut_off_ms.unwrap_or(now_ms));
             if asked.wants_lease {
-                for serial in self.draws.handle_listed(&asked) {
-                    // Nobody has been asked to open it yet, and it may have been pushed out meanwhile.
-                    let is_gone =
-                        |it: &Ended| it.audited && !it.departure.is_held(&self.volunteers);
-                    if self.attempts.get(serial).is_some_and(is_gone) {
-                        self.write_off();
-                    }
-                    self.keep_if_old(serial);
-                }
+                self.draws.handle_progress(&asked);
             }
             if asked.wants_lease && self.has_auditor {
                 self.draws.adopt(now_ms, &settled.orphans);

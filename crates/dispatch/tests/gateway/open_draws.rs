@@ -2,7 +2,7 @@
 
 use hearthmesh_dispatch::{AuditOrder, Clock, Config, Dispatcher};
 use hearthmesh_protocol::{
-    Findings, Outcome, Report, RequestId, RosterUpdate, StageSet, VolunteerId,
+    DrawNews, Findings, OpenDraw, Outcome, Report, RequestId, RosterUpdate, StageSet, VolunteerId,
 };
 
 use crate::pool::{CANARY, Pool, REAL, clean, hit, seat, stage};
@@ -12,7 +12,7 @@ fn asked() -> (Pool, AuditOrder) {
     let mut pool = Pool::new(1, 2, 1);
     pool.attempt(0, CANARY).unwrap();
     let order = pool.gateways[0].poll_audit().unwrap();
-    assert!(!pool.gateways[0].may_ask(0, &order), "the leader has yet to hear of it");
+    assert!(!pool.gateways[0].may_ask(0, &order), "it has yet to be committed");
     pool.sync_all();
     assert!(pool.gateways[0].may_ask(0, &order));
     (pool, order)
@@ -225,7 +225,7 @@ fn nor_does_it_hold_up_the_other_for_good_if_its_lease_keeps_lapsing() {
             (0..2).for_each(|_| pool.sync(0));
         } else if tenth % 5 == 0 {
             let (_, progress) = pool.gateways[0].progress(pool.now_ms);
-            pool.clock.handle(pool.now_ms, progress, (0, RosterUpdate::Changes(Vec::new())));
+            pool.tell_leader(progress, RosterUpdate::Changes(Vec::new()));
         }
     }
     assert!(pool.gateways[1].finished_below() > 0, "nothing has settled");
@@ -242,7 +242,7 @@ fn nor_does_it_leave_the_others_answers_unverified_if_it_asks_for_leases_and_get
         let (asked, progress) = pool.gateways[0].progress(pool.now_ms);
         let is_lost = progress.wants_lease;
         let roster = (pool.now_ms, RosterUpdate::Changes(Vec::new()));
-        let settled = pool.clock.handle(pool.now_ms, progress, roster).unwrap();
+        let settled = pool.clock.handle(pool.now_ms, progress, roster, &pool.draws).unwrap();
         if !is_lost {
             pool.gateways[0].handle_settled(pool.now_ms, asked, settled);
         }
@@ -271,7 +271,7 @@ fn beside_a_gateway_that_hears_seldom(tenths: u64, phase: u64) -> usize {
         let (asked, progress) = pool.gateways[0].progress(pool.now_ms);
         let is_heard = !progress.wants_lease && (pool.now_ms / 100 + phase).is_multiple_of(tenths);
         let roster = (pool.now_ms, RosterUpdate::Whole(pool.roster.clone().into()));
-        let settled = pool.clock.handle(pool.now_ms, progress, roster).unwrap();
+        let settled = pool.clock.handle(pool.now_ms, progress, roster, &pool.draws).unwrap();
         is_heard.then(|| pool.gateways[0].handle_settled(pool.now_ms, asked, settled));
         for _ in 0..100 {
             let Ok(attempt) = pool.attempt(1, REAL) else { break };
@@ -330,7 +330,7 @@ fn a_report_that_comes_late_takes_back_no_draw() {
     pool.attempt(0, CANARY).unwrap();
     pool.gateways[0].poll_audit().unwrap();
     pool.sync_all();
-    pool.clock.handle(0, late, (0, RosterUpdate::Changes(Vec::new())));
+    pool.clock.handle(0, late, (0, RosterUpdate::Changes(Vec::new())), &pool.draws);
     go_on(&mut pool, 1, 30);
     assert_eq!(pool.gateways[1].unvouched().len(), 1, "nobody has the draw");
 }
@@ -340,16 +340,19 @@ fn a_report_that_comes_late_takes_back_no_draw() {
 fn a_stolen_gateway_cannot_fill_another_with_draws() {
     let (mut pool, _) = asked();
     let (_, mut made_up) = pool.gateways[0].progress(0);
-    made_up.draws = vec![made_up.draws[0]; 2_000];
-    for _ in 0..6 {
+    let draw = *pool.draws.orphans(0, None).next().unwrap();
+    for _ in 0..12 {
+        let opened = [draw; 2_000]
+            .into_iter()
+            .map(|draw| OpenDraw { request: RequestId(rand::random()), ..draw });
+        let news = DrawNews { opened: opened.collect(), closed: Vec::new() };
+        pool.draws.apply(0, made_up.incarnation, &news);
         made_up.incarnation += 1;
-        for draw in &mut made_up.draws {
-            draw.request = RequestId(rand::random());
-        }
-        pool.clock.handle(0, made_up.clone(), (0, RosterUpdate::Changes(Vec::new())));
+        pool.tell_leader(made_up.clone(), RosterUpdate::Changes(Vec::new()));
         pool.sync(1);
     }
-    assert!(pool.gateways[1].progress(0).1.draws.len() <= 2_048);
+    assert!((1..=2_048).contains(&pool.gateways[1].unvouched().len()));
+    assert_eq!(pool.draws.count(), 1 << 14, "nor the ledger");
 }
 
 /// They would use up the 2,150 for which a cheater has every hop drawn, though no window of promise 2 holds them.
@@ -364,12 +367,40 @@ fn requests_that_an_outage_writes_off_do_not_count_toward_the_end_of_a_case() {
     assert_eq!(counts[&seat(1, 0)].ended, 0, "they count");
 }
 
-/// Only the auditor is left to tell, if it can end the audit.
 #[test]
-#[should_panic(expected = "nobody has the draw")]
-fn known_issue_37_a_draw_goes_down_with_its_gateway_and_the_leader_together() {
+fn a_draw_outlives_its_gateway_and_the_leader_together() {
     let (mut pool, _) = asked();
     pool.clock = Clock::new(2, 2, 0);
     go_on(&mut pool, 1, 30);
     assert!(!pool.gateways[1].unvouched().is_empty(), "nobody has the draw");
+    go_on(&mut pool, 1, 120);
+    assert_eq!(pool.gateways[1].finished_below(), 0, "later hops have settled");
+    assert_eq!(save(&mut pool, 1), everyone());
+    go_on(&mut pool, 1, 5);
+    assert!(pool.gateways[1].finished_below() > 0 && pool.draws.count() == 0);
+}
+
+#[test]
+fn a_new_leader_hands_out_no_draw_of_a_gateway_that_reports_in_time() {
+    let (mut pool, _) = asked();
+    pool.clock = Clock::new(2, 2, 0);
+    for first in [1, 0] {
+        go_on(&mut pool, first, 10);
+        assert!(pool.gateways[1].unvouched().is_empty() && pool.gateways[1].finished_below() == 0);
+    }
+}
+
+#[test]
+fn the_leaders_answer_to_a_report_lets_no_volunteer_hear_of_a_draw() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.attempt(0, CANARY).unwrap();
+    let gateway = &mut pool.gateways[0];
+    let order = gateway.poll_audit().unwrap();
+    assert_eq!(gateway.poll_draws(0).unwrap().opened.len(), 1);
+    let (asked, progress) = gateway.progress(0);
+    let roster = (0, RosterUpdate::Changes(Vec::new()));
+    gateway.handle_settled(0, asked, pool.clock.handle(0, progress, roster, &pool.draws).unwrap());
+    assert!(!gateway.may_ask(0, &order));
+    gateway.handle_draws_committed();
+    assert!(gateway.may_ask(0, &order));
 }

@@ -62,7 +62,11 @@ fn verdicts_after_an_outage(is_restarted: bool) -> Vec<VerdictKind> {
     let mut dispatcher = gateway(1, judge.roster().clone());
     let (asked, progress) = dispatcher.progress(0);
     let news = (judge.now_ms(), judge.roster_since(progress.roster_version));
-    dispatcher.handle_settled(0, asked, Clock::new(1, 1, 0).handle(0, progress, news).unwrap());
+    dispatcher.handle_settled(
+        0,
+        asked,
+        Clock::new(1, 1, 0).handle(0, progress, news, &Default::default()).unwrap(),
+    );
     if is_restarted {
         dispatcher = gateway(2, dispatcher.roster().as_ref().clone());
     }
@@ -119,7 +123,11 @@ fn requests_between_tries(is_hit: bool, blow: Blow) -> usize {
         if step % 50 == 0 || !dispatcher.has_lease(now_ms) {
             let (asked, progress) = dispatcher.progress(now_ms);
             let news = (judge.now_ms(), judge.roster_since(progress.roster_version));
-            dispatcher.handle_settled(now_ms, asked, clock.handle(now_ms, progress, news).unwrap());
+            dispatcher.handle_settled(
+                now_ms,
+                asked,
+                clock.handle(now_ms, progress, news, &Default::default()).unwrap(),
+            );
         }
         if let Ok(attempt) = dispatcher.start(now_ms, &mut { REAL }, &[]) {
             let (serial, _) = dispatcher.end(now_ms, &attempt, Ending::Complete).unwrap();

@@ -5,9 +5,9 @@ use hearthmesh_dispatch::{
 };
 use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::{
-    Address, Change, Digest, Finding, Findings, Hop, Identity, Member, Name, Orders, Outcome,
-    PublicKey, Reading, RequestId, Roster, RosterUpdate, Route, RowProof, Stage, Standing,
-    VolunteerId,
+    Address, Change, Digest, Finding, Findings, Hop, Identity, LoggedDraws, Member, Name, Orders,
+    Outcome, Progress, PublicKey, Reading, RequestId, Roster, RosterUpdate, Route, RowProof,
+    Settled, Stage, Standing, VolunteerId,
 };
 
 pub const REAL: Payload = Payload {
@@ -30,6 +30,8 @@ pub struct Pool {
     pub now_ms: u64,
     pub roster: Roster,
     pub clock: Clock,
+    /// The ledger's open draws.
+    pub draws: LoggedDraws,
     pub gateways: Vec<Dispatcher>,
 }
 
@@ -114,7 +116,13 @@ impl Pool {
         };
         let (clock, gateways) =
             (Clock::new(1, gateways, 0), (0..gateways).map(dispatcher).collect());
-        let mut pool = Self { now_ms: 0, roster: Roster::default(), clock, gateways };
+        let mut pool = Self {
+            now_ms: 0,
+            roster: Roster::default(),
+            clock,
+            draws: LoggedDraws::default(),
+            gateways,
+        };
         for (pipeline, number) in (0..pipelines).flat_map(|p| (1..=8).map(move |s| (p, s))) {
             pool.enrol(seat(number, pipeline), stage(number));
             pool.roster.apply(Change::Seat(stage(number), pipeline, Some(seat(number, pipeline))));
@@ -145,13 +153,25 @@ impl Pool {
         self.roster.apply(Change::Member(id, member));
     }
 
+    /// Has the leader take a report whose answer may be lost.
+    pub fn tell_leader(&mut self, progress: Progress, update: RosterUpdate) -> Settled {
+        let (index, now_ms) = (progress.gateway, self.now_ms);
+        let gateway = &mut self.gateways[usize::from(index)];
+        if let Some(news) = gateway.poll_draws(now_ms) {
+            self.draws.apply(index, progress.incarnation, &news);
+            gateway.handle_draws_committed();
+        }
+        self.clock.handle(now_ms, progress, (now_ms, update), &self.draws).unwrap()
+    }
+
+    /// Commits a gateway's draws, and has the leader answer its report.
     pub fn sync(&mut self, gateway: usize) {
         let (asked, progress) = self.gateways[gateway].progress(self.now_ms);
         let update = match progress.roster_version == self.roster.version {
             true => RosterUpdate::Changes(Vec::new()),
             false => RosterUpdate::Whole(self.roster.clone().into()),
         };
-        let settled = self.clock.handle(self.now_ms, progress, (self.now_ms, update)).unwrap();
+        let settled = self.tell_leader(progress, update);
         self.gateways[gateway].handle_settled(self.now_ms, asked, settled);
     }
 

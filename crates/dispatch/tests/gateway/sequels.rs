@@ -33,7 +33,8 @@ fn save(pool: &mut Pool) -> Vec<Findings> {
 }
 
 fn open_draws(pool: &mut Pool) -> usize {
-    pool.gateways[0].progress(pool.now_ms).1.draws.len()
+    pool.sync_all();
+    pool.draws.count()
 }
 
 #[test]

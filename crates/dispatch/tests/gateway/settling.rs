@@ -68,7 +68,9 @@ fn a_gateway_whose_reports_arrive_and_whose_answers_do_not_holds_up_nobody() {
     for round in 0..40 {
         pool.now_ms += 500;
         let (_, progress) = pool.gateways[1].progress(pool.now_ms);
-        pool.clock.handle(pool.now_ms, progress, (0, RosterUpdate::Changes(Vec::new()))).unwrap();
+        pool.clock
+            .handle(pool.now_ms, progress, (0, RosterUpdate::Changes(Vec::new())), &pool.draws)
+            .unwrap();
         // A doubt has to be acted on too, though the slow one never gets that roster.
         pool.amend(crate::pool::seat(3, 0), |member| member.orders.hits += 1);
         let batch = pool.gateways[0].report(pool.now_ms, Report::Leave(Default::default()));
@@ -83,7 +85,12 @@ fn a_gateway_whose_reports_arrive_and_whose_answers_do_not_holds_up_nobody() {
         }
     }
     let (_, progress) = pool.gateways[0].progress(pool.now_ms);
-    let settled = pool.clock.handle(pool.now_ms, progress, (0, RosterUpdate::Changes(Vec::new())));
+    let settled = pool.clock.handle(
+        pool.now_ms,
+        progress,
+        (0, RosterUpdate::Changes(Vec::new())),
+        &pool.draws,
+    );
     assert_eq!(settled.unwrap().everyone_has, pool.roster.version);
 
     pool.sync(1);

@@ -41,7 +41,6 @@ impl Core {
                 if self.lock().dispatcher.may_ask(self.now_ms(), &order) {
                     break;
                 }
-                self.progress_due.notify_one();
                 reported.await;
             }
             // Silence means less of one that is away, and only a ping tells that of an idle volunteer.

@@ -12,7 +12,7 @@ use std::{
 use hearthmesh_dispatch::QUICKEST_PACE_MS;
 use hearthmesh_host::{date_ms, operator::Role};
 use hearthmesh_protocol::{
-    PublicKey, Report, Roster, encode,
+    Batch, BatchId, PublicKey, Report, Roster, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
@@ -33,6 +33,8 @@ use super::{
     updates::Updates,
 };
 
+/// Stands for news of draws among the numbers of the dispatcher's batches, which begin at 1.
+const DRAWS: u64 = 0;
 /// Two tries fit in a lease.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(550);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -320,11 +322,11 @@ impl Ledger {
                 _ => {}
             }
             let due = async {
-                let for_a_draw = async {
+                let for_a_turn = async {
                     sleep_until(began + Duration::from_millis(QUICKEST_PACE_MS.into())).await;
                     core.progress_due.notified().await;
                 };
-                tokio::select! { () = self.roster_due.notified() => {}, () = for_a_draw => {} }
+                tokio::select! { () = self.roster_due.notified() => {}, () = for_a_turn => {} }
             };
             match failures {
                 0 => _ = timeout_at(core.instant(next_ms), due).await,
@@ -394,10 +396,22 @@ impl Ledger {
     async fn save_batches(&self) {
         let (core, mut failing_since, mut first_refusal) = (&self.core, None, None);
         loop {
+            if self.spool.len() == 0 {
+                self.spool.extend(|| {
+                    let (dispatcher, now_ms) = (&mut core.lock().dispatcher, core.now_ms());
+                    dispatcher.next_draws_ms().filter(|due_ms| *due_ms <= now_ms)?;
+                    let reports = vec![Report::Draws(dispatcher.poll_draws(now_ms)?)];
+                    let (gateway, incarnation) = (core.index, dispatcher.incarnation());
+                    let id = BatchId { gateway, incarnation, sequence: DRAWS };
+                    Some(Batch { id, time_ms: date_ms(), entropy: [0; 32], reports })
+                });
+            }
             self.gather();
             let pool = core.node.keyring.pool();
             let Some(call) = self.spool.next_call(pool.edition) else {
-                let due_ms = core.lock().dispatcher.next_batch_ms();
+                let draws_ms = core.lock().dispatcher.next_draws_ms();
+                let due_ms =
+                    core.lock().dispatcher.next_batch_ms().into_iter().chain(draws_ms).min();
                 match due_ms {
                     Some(due_ms) => {
                         _ = timeout_at(core.instant(due_ms), core.batch_due.notified()).await
@@ -423,7 +437,10 @@ impl Ledger {
                 continue;
             };
             for id in self.spool.take_saved() {
-                if core.lock().dispatcher.handle_saved(id, version) {
+                if id.sequence == DRAWS {
+                    core.decide(|state, _| state.dispatcher.handle_draws_committed());
+                    core.reported.notify_waiters();
+                } else if core.lock().dispatcher.handle_saved(id, version) {
                     self.saved.send_replace((id.sequence, version));
                 }
             }

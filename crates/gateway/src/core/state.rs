@@ -44,9 +44,9 @@ pub(super) struct Core {
     /// An attempt has freed its KV caches. One that lacks a route is woken: thousands may be waiting.
     pub(super) vacancy: Notify,
     pub(super) batch_due: Notify,
-    /// An audit waits for the leader to hear of its draw.
+    /// A turn waits for the leader's leave.
     pub(super) progress_due: Notify,
-    /// A progress report has been answered, or has failed.
+    /// Draws have been committed, or a progress report has been answered or has failed.
     pub(super) reported: Notify,
     /// The spool's disk has work to do.
     pub(super) write_due: Notify,
@@ -146,6 +146,7 @@ impl Core {
     ) -> (T, Vec<Work>) {
         let (mut state, now_ms, mut audits) = (self.lock(), self.now_ms(), Vec::new());
         let batch_was_due = state.dispatcher.next_batch_ms();
+        let draws_were_due = state.dispatcher.next_draws_ms();
         state.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
         let result = change(&mut state, now_ms);
         let State { dispatcher, records, presences, .. } = &mut *state;
@@ -161,6 +162,9 @@ impl Core {
             records.mark(serial, Trust::Unverified);
         }
         if dispatcher.next_batch_ms() != batch_was_due {
+            self.batch_due.notify_one();
+        }
+        if dispatcher.next_draws_ms() != draws_were_due {
             self.batch_due.notify_one();
         }
         if dispatcher.wants_leave() {

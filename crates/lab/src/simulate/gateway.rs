@@ -254,6 +254,12 @@ impl Gateway {
         let Sessions { dispatcher, ended, calm_from_us, .. } = &mut self.sessions;
         let now_ms = pool.events.now_ms();
         let (asked, progress) = dispatcher.progress(now_ms);
+        if pool.verifiers.leader.is_some()
+            && let Some(news) = dispatcher.poll_draws(now_ms)
+        {
+            pool.verifiers.draws.apply(progress.gateway, progress.incarnation, &news);
+            dispatcher.handle_draws_committed();
+        }
         if let Some(settled) = pool.verifiers.handle_progress(now_ms, progress) {
             dispatcher.handle_settled(now_ms, asked, settled);
         }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
 use hearthmesh_judge::{Judge, Verdict};
-use hearthmesh_protocol::{Batch, Progress, Settled, decode, encode};
+use hearthmesh_protocol::{Batch, LoggedDraws, Progress, Settled, decode, encode};
 
 use super::settings::{Settings, budget_of};
 use crate::scenario::{Harm, PoolPlan};
@@ -18,6 +18,7 @@ const LOG_MAX: usize = 4_096;
 pub struct Verifiers<'a> {
     plan: &'a PoolPlan,
     pub judge: Judge,
+    pub draws: LoggedDraws,
     replicas: Vec<Replica>,
     pub leader: Option<usize>,
     clock: Clock,
@@ -43,6 +44,7 @@ impl<'a> Verifiers<'a> {
         Self {
             plan,
             judge: Judge::new(settings.budget.unwrap_or(budget_of(plan))),
+            draws: LoggedDraws::default(),
             replicas: (0..plan.verifiers).map(|_| Replica::default()).collect(),
             leader: Some(0),
             clock: Clock::new(1, plan.gateways, 0),
@@ -66,7 +68,7 @@ impl<'a> Verifiers<'a> {
             return None;
         }
         let roster = self.judge.roster_since(progress.roster_version);
-        self.clock.handle(now_ms, progress, (self.judge.now_ms(), roster))
+        self.clock.handle(now_ms, progress, (self.judge.now_ms(), roster), &self.draws)
     }
 
     /// Only while there is a leader.

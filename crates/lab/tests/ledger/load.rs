@@ -169,7 +169,6 @@ async fn report_progress(
             incarnation: 0,
             number: 0,
             has_auditor: true,
-            draws: Vec::new(),
             gateway,
             roster_version,
             marks,

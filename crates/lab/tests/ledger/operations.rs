@@ -74,7 +74,6 @@ fn a_gateway_that_reaches_only_a_follower_gets_its_lease_and_saves_verdicts() {
         incarnation: 0,
         number: 0,
         has_auditor: true,
-        draws: Vec::new(),
         gateway: 0,
         roster_version: 0,
         marks: Marks::default(),

@@ -186,7 +186,6 @@ impl Thief {
             incarnation: 0,
             number: 0,
             has_auditor: true,
-            draws: Vec::new(),
             gateway: 1,
             roster_version: 0,
             marks: Marks::default(),
