@@ -1,4 +1,4 @@
-"""Pins the present version of the formats in formats/VERSION, for test_formats.py. docs/upgrading.md says when.
+"""Pins the present version of the formats in formats/VERSION, for test_formats.py. formats/README.md says when.
 
     python tests/formats.py
 

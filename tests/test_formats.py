@@ -1,4 +1,4 @@
-"""No format, and no rule of the judge's, changes unless the version does. docs/upgrading.md says what to do if these fail."""
+"""No format, and no rule of the judge's, changes unless the version does. formats/README.md says what to do if these fail."""
 
 import difflib
 import json

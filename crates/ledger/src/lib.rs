@@ -2,7 +2,7 @@
 //!
 //! Raft (openraft) orders commands; a deterministic [`Machine`] turns them into verdicts; the
 //! verdicts are hash-chained and kept on disk with their evidence. Raft alone trusts every disk.
-//! Here none is trusted after a start: see [`rejoin`], and `docs/ledger.md` for the argument.
+//! Here none is trusted after a start: see [`rejoin`], and `docs/rejoining.md` for the argument.
 //!
 //! Tensors too large for the log are *attachments*: pieces that are kept by their hashes. A replica
 //! syncs them before the command or snapshot that names them, so they are as safe as the log is.

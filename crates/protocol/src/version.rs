@@ -1,7 +1,7 @@
 //! One number for all that nodes must agree on: messages, files, and the judge's rules.
 //!
 //! Links speak only the newest version, and what any version stored can still be read.
-//! `docs/upgrading.md` says how to make a new one.
+//! `formats/README.md` says how to make a new one.
 
 use std::{error::Error, ops::RangeInclusive};
 
