@@ -39,6 +39,12 @@ fn main() {
         "aarch64" => files.push(cpu.join("arch/arm/quants.c")),
         _ => _ = common.define("GGML_CPU_GENERIC", None),
     }
+    if variable("TARGET") == "x86_64-pc-windows-gnu" {
+        // MinGW lacks the newer calls for threads, and its GCC does not align the stack for AVX.
+        common.define("_WIN32_WINNT", "0x0601").flag("-Wa,-muse-unaligned-vector-move");
+        // So that the program needs no library beside it.
+        common.cpp_link_stdlib("static:-bundle=stdc++");
+    }
     if variable("CARGO_ENCODED_RUSTFLAGS").contains("target-cpu=native") {
         common.flag("-march=native");
     }

@@ -4,7 +4,7 @@
 //! kept its free pages would grow with each new peak, to several times what is in use.
 
 /// Where this fails, the heap stays as it was.
-#[cfg(target_env = "gnu")]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 pub fn give_back_free_pages() {
     /// Anything larger is given back as soon as it is freed.
     const BLOCK_BYTES_MAX: i32 = 2 << 20;
@@ -24,5 +24,5 @@ pub fn give_back_free_pages() {
     });
 }
 
-#[cfg(not(target_env = "gnu"))]
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 pub fn give_back_free_pages() {}

@@ -2,6 +2,9 @@
 //!
 //! It is a library so that `hearthmesh-lab` can run the very same nodes.
 
+// Elsewhere there are no trusted nodes, which leaves their share of the options unused.
+#![cfg_attr(not(target_os = "linux"), allow(dead_code, unused_imports))]
+
 /// As `println!`, for a node: an output that is closed, full or not read must not stop it.
 macro_rules! say {
     ($($words:tt)*) => {
@@ -14,6 +17,7 @@ mod heap;
 mod hours;
 mod hub;
 mod logs;
+#[cfg(target_os = "linux")]
 mod model_watch;
 mod network_watch;
 mod output;
@@ -41,9 +45,12 @@ pub fn run(logs: LogArgs, command: impl FnOnce() -> anyhow::Result<Outcome>) -> 
     logs.start();
     // A gateway holds a socket for each volunteer and each client; the usual soft limit is 1,024.
     _ = rlimit::increase_nofile_limit(1 << 20);
+    #[cfg(unix)]
     // A write past a limit on file size should fail as on a full disk, not end the process.
     // SAFETY: ignoring a signal installs no handler.
-    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+    unsafe {
+        libc::signal(libc::SIGXFSZ, libc::SIG_IGN)
+    };
     // The usual hook waits for the output, and the process would then neither work nor end.
     panic::set_hook(Box::new(|what| {
         let trace =

@@ -3,12 +3,12 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_protocol::{VERSION, check_version};
+use hearthmesh_system::files;
 
 /// An empty file's name, which no damage to contents can change.
 const MARK: &str = "format-";
@@ -20,7 +20,8 @@ const UNRELEASED_MARK: &str = "version-1";
 pub fn claim(dir: &Path) -> Result<()> {
     let shown = dir.display();
     let unusable = || format!("cannot make {shown}; give --data-dir a writable folder");
-    let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir)).with_context(unusable)?;
+    let folder =
+        fs::create_dir_all(dir).and_then(|()| files::folder_lock(dir)).with_context(unusable)?;
     // Some file systems have no locks.
     let is_taken = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
     ensure!(!is_taken, "another node is using {shown}; stop it, or give --data-dir another folder");
@@ -41,7 +42,7 @@ pub fn claim(dir: &Path) -> Result<()> {
     );
     if found != Some(VERSION) {
         let mark = File::create(dir.join(format!("{MARK}{VERSION}")));
-        mark.and_then(|_| folder.sync_all())
+        mark.and_then(|_| files::sync_folder(dir))
             .and_then(|()| sync_name(dir))
             .with_context(unusable)?;
     }
@@ -51,18 +52,15 @@ pub fn claim(dir: &Path) -> Result<()> {
 
 /// Shuts others out of `dir`: a trusted node's holds users' conversations.
 pub fn make_private(dir: &Path) {
-    const SHARED_BY_ALL: u32 = 0o1000;
-    let is_own = fs::metadata(dir).is_ok_and(|it| it.permissions().mode() & SHARED_BY_ALL == 0);
-    if !is_own || fs::set_permissions(dir, fs::Permissions::from_mode(0o700)).is_err() {
+    if files::make_private(dir).is_err() {
         tracing::warn!(dir = %dir.display(), "others may be able to read this folder");
     }
 }
 
 /// Syncs the folder that holds `path`. A synced file can vanish in a power cut if its name is not.
 pub fn sync_name(path: &Path) -> io::Result<()> {
-    match std::path::absolute(path)?.parent().map(File::open) {
+    match std::path::absolute(path)?.parent().map(files::sync_folder) {
         Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
-        Some(Ok(folder)) => folder.sync_all(),
         _ => Ok(()),
     }
 }
@@ -89,7 +87,7 @@ pub fn replace_if(
     // It would keep the last of a full disk's room.
     written.and_then(|()| file.sync_data()).inspect_err(|_| _ = fs::remove_file(&partial))?;
     fs::rename(partial, path)?;
-    File::open(dir)?.sync_all()
+    files::sync_folder(&dir)
 }
 
 /// An empty file at `path`, which no other writer touches until it is closed.
@@ -99,7 +97,7 @@ fn take_turn(path: &Path) -> io::Result<File> {
         // Some file systems have no locks.
         let (is_locked, own) = (file.lock().is_ok(), file.metadata()?);
         // Whoever held the lock may have renamed it.
-        if !is_locked || fs::metadata(path).is_ok_and(|it| it.ino() == own.ino()) {
+        if !is_locked || files::is_at(&file, path)? {
             return if own.len() == 0 { Ok(file) } else { file.set_len(0).map(|()| file) };
         }
     }

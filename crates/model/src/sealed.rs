@@ -11,11 +11,11 @@ use std::{
     fs::File,
     io,
     ops::{Deref, Range},
-    os::unix::fs::FileExt,
     sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
+use hearthmesh_system::files;
 use memmap2::MmapMut;
 
 /// The bytes under one checksum.
@@ -78,7 +78,7 @@ fn stop_unless(is_intact: bool) {
 
 /// A copy of some bytes of `file`, aligned to a page.
 pub(crate) fn read(file: &File, range: Range<usize>) -> io::Result<Bytes> {
-    fill(range.len(), |memory| file.read_exact_at(memory, range.start as u64))
+    fill(range.len(), |memory| files::read_exact_at(file, memory, range.start as u64))
 }
 
 /// So many bytes as `write` leaves them, aligned to a page.

@@ -1,16 +1,21 @@
-//! All that a volunteer asks of Linux in particular. It is meant to go without them elsewhere.
+//! All that a volunteer asks of its operating system: Linux, Windows or macOS.
 
+pub mod files;
 mod idle;
-mod process;
+#[cfg(unix)]
+mod unix;
+#[cfg(windows)]
+mod windows;
 
-use std::{env, fs, io, path::PathBuf};
+use std::{env, io, path::PathBuf};
 
 use socket2::SockRef;
 
-pub use self::{
-    idle::IdleProcessors,
-    process::{ask_to_stop, spawn_dependent, start_afresh},
-};
+pub use self::idle::IdleProcessors;
+#[cfg(unix)]
+pub use self::unix::*;
+#[cfg(windows)]
+pub use self::windows::*;
 
 /// Where this user's downloads and conversions are kept. All of it may be deleted.
 pub fn cache_folder() -> Option<PathBuf> {
@@ -18,15 +23,8 @@ pub fn cache_folder() -> Option<PathBuf> {
     Some(named.or_else(|| Some(env::home_dir()?.join(".cache")))?.join("hearthmesh"))
 }
 
-/// Lowers the calling thread's priority. Elsewhere that would lower the whole process's.
-pub fn give_way(niceness: i32) {
-    if cfg!(target_os = "linux") {
-        // SAFETY: it takes no pointer.
-        unsafe { libc::nice(niceness) };
-    }
-}
-
 /// Left alone, TCP would wait about as long after a partition as the partition lasted.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn limit_retransmission(socket: &SockRef) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
@@ -45,24 +43,9 @@ pub fn limit_retransmission(socket: &SockRef) -> io::Result<()> {
 }
 
 /// Lets about so many `bytes` wait in the kernel unsent, and no more.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn limit_unsent(socket: &SockRef, bytes: u32) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_notsent_lowat(bytes)?;
     Ok(())
-}
-
-/// The memory that this process could still take: the machine's, or its control group's if that is less.
-pub fn spare_memory_bytes() -> Option<usize> {
-    let number = |path: &str, name: &str| {
-        let text = fs::read_to_string(path).ok()?;
-        text.split_once(name)?.1.split_whitespace().next()?.parse::<usize>().ok()
-    };
-    let in_group = || {
-        let group = fs::read_to_string("/proc/self/cgroup").ok()?;
-        let group = group.lines().find_map(|line| line.strip_prefix("0::"))?;
-        let limit = number(&format!("/sys/fs/cgroup{group}/memory.max"), "")?;
-        Some(limit.saturating_sub(number("/proc/self/status", "VmRSS:")? << 10))
-    };
-    let in_machine = number("/proc/meminfo", "MemAvailable:")? << 10;
-    Some(in_machine.min(in_group().unwrap_or(usize::MAX)))
 }

@@ -3,15 +3,19 @@
 //! Unlike this process's own memory it outlives a crash, so two neighbours that are killed together
 //! can still show their tensors. Only a loss of power takes it, as that takes any unsynced file.
 
+#[cfg(target_os = "linux")]
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::{
     fs, io,
-    os::unix::fs::{DirBuilderExt, MetadataExt, symlink},
     path::{Path, PathBuf},
 };
 
+#[cfg(target_os = "linux")]
 const SHARED_MEMORY: &str = "/dev/shm";
+#[cfg(target_os = "linux")]
 const PREFIX: &str = "hearthmesh-hops-";
 /// A link in it, back to the folder on disk.
+#[cfg(target_os = "linux")]
 const OWNER: &str = "owner";
 
 /// Holds the folder of hops on disk. When this is dropped, the hops in memory move there.
@@ -20,7 +24,23 @@ pub struct RamFolder(PathBuf);
 impl RamFolder {
     /// Its name in the folder on disk.
     pub(super) const LINK: &str = "ram";
+}
 
+/// Only Linux has such folders.
+#[cfg(not(target_os = "linux"))]
+impl RamFolder {
+    /// Leaves the hops on disk.
+    pub fn open(hops_dir: &Path) -> io::Result<Self> {
+        Ok(Self(hops_dir.into()))
+    }
+
+    pub(super) fn with_room(_hops_dir: &Path) -> Option<PathBuf> {
+        None
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl RamFolder {
     /// Takes up the one that a crash has left to `hops_dir`, or makes one.
     pub fn open(hops_dir: &Path) -> io::Result<Self> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(hops_dir)?;

@@ -1,5 +1,6 @@
-//! The commands. Each builds the runtime that suits it.
+//! The commands. Each builds the runtime that suits it. Those of trusted nodes exist only on Linux.
 
+#[cfg(target_os = "linux")]
 mod backup;
 mod change_model;
 mod device;
@@ -11,15 +12,19 @@ mod invite;
 mod keys;
 mod list;
 mod pause;
+#[cfg(target_os = "linux")]
 mod receipt;
 mod register;
 mod relay;
 mod revoke;
+#[cfg(target_os = "linux")]
 mod run;
 mod self_test;
 mod standing;
 mod token;
+#[cfg(target_os = "linux")]
 mod trusted;
+#[cfg(target_os = "linux")]
 mod usage;
 mod verdicts;
 mod volunteer;
@@ -27,12 +32,10 @@ mod volunteer;
 use std::sync::Arc;
 
 use anyhow::Result;
+#[cfg(target_os = "linux")]
 use hearthmesh_gateway::language::{serve_grammars, serve_templates};
 use hearthmesh_transport::Wire;
-use tokio::{
-    runtime::Builder,
-    signal::unix::{SignalKind, signal},
-};
+use tokio::runtime::Builder;
 
 use crate::settings::{HomeArgs, OperatorArgs, TrustedArgs};
 
@@ -45,6 +48,7 @@ pub enum Command {
     /// Recheck a verdict offline
     Evidence(evidence::Args),
     /// Check offline what a pool has said of an answer
+    #[cfg(target_os = "linux")]
     Receipt(receipt::Args),
 
     // For volunteers.
@@ -63,14 +67,19 @@ pub enum Command {
 
     // For operators.
     /// Make a new pool's keys, model file and pool file
+    #[cfg(target_os = "linux")]
     Init(init::Args),
     /// Run a whole pool on this machine
+    #[cfg(target_os = "linux")]
     Run(run::Args),
     /// Serve users
+    #[cfg(target_os = "linux")]
     Gateway(trusted::GatewayArgs),
     /// Recompute the hops that gateways pick
+    #[cfg(target_os = "linux")]
     Auditor(trusted::AuditorArgs),
     /// Run one replica of the ledger
+    #[cfg(target_os = "linux")]
     Verifier(TrustedArgs),
     /// Run the relay through which volunteers behind NATs find each other
     Relay(relay::Args),
@@ -81,6 +90,7 @@ pub enum Command {
     /// List the tokens and invitations that were made, and what became of them
     List(OperatorArgs),
     /// Show what each user has used
+    #[cfg(target_os = "linux")]
     Usage(usage::Args),
     /// Withdraw a token or an invitation
     Revoke(revoke::Args),
@@ -91,14 +101,18 @@ pub enum Command {
     /// Serve another model, or convert the present one; takes the root key
     ChangeModel(change_model::Args),
     /// Copy the ledger of a running pool to a file
+    #[cfg(target_os = "linux")]
     Backup(backup::BackupArgs),
     /// Put a backup on a verifier's empty disk, after a majority has lost theirs
+    #[cfg(target_os = "linux")]
     Restore(backup::RestoreArgs),
     /// What a gateway starts to follow users' schemas
     #[command(hide = true)]
+    #[cfg(target_os = "linux")]
     Grammars,
     /// What a gateway starts to run its model's chat template
     #[command(hide = true)]
+    #[cfg(target_os = "linux")]
     Templates,
 }
 
@@ -119,6 +133,7 @@ impl Outcome {
 
 impl Command {
     /// If this starts a trusted node, what a test may put between that node and its links.
+    #[cfg(target_os = "linux")]
     pub fn wire(&mut self) -> Option<&mut Option<Arc<dyn Wire>>> {
         match self {
             Self::Gateway(trusted::GatewayArgs { node, .. })
@@ -133,6 +148,7 @@ impl Command {
         match self {
             Self::Verdicts(args) => verdicts::run(args),
             Self::Evidence(args) => evidence::run(args),
+            #[cfg(target_os = "linux")]
             Self::Receipt(args) => receipt::run(args),
             Self::Volunteer(args) => volunteer::run(*args),
             Self::SelfTest(args) => self_test::run(args),
@@ -140,36 +156,41 @@ impl Command {
             Self::Standing(args) => standing::run(args),
             Self::Pause(args) => pause::pause(args),
             Self::Resume(args) => pause::resume(args),
+            #[cfg(target_os = "linux")]
             Self::Init(args) => init::run(args),
+            #[cfg(target_os = "linux")]
             Self::Run(args) => run::run(args),
+            #[cfg(target_os = "linux")]
             Self::Gateway(args) => trusted::gateway(args),
+            #[cfg(target_os = "linux")]
             Self::Auditor(args) => trusted::auditor(args),
+            #[cfg(target_os = "linux")]
             Self::Verifier(args) => trusted::verifier(args),
             Self::Relay(args) => relay::run(args),
             Self::Invite(args) => invite::run(args),
             Self::Token(args) => token::run(args),
             Self::List(args) => list::run(args),
+            #[cfg(target_os = "linux")]
             Self::Usage(args) => usage::run(args),
             Self::Revoke(args) => revoke::run(args),
             Self::Rotate(args) => keys::rotate(args),
             Self::Publish(args) => keys::publish(args),
             Self::ChangeModel(args) => change_model::run(args),
+            #[cfg(target_os = "linux")]
             Self::Backup(args) => backup::backup(args),
+            #[cfg(target_os = "linux")]
             Self::Restore(args) => backup::restore(args),
+            #[cfg(target_os = "linux")]
             Self::Templates => serve_templates().map(|()| Outcome::Fine),
+            #[cfg(target_os = "linux")]
             Self::Grammars => serve_grammars().map(|()| Outcome::Fine),
         }
     }
 }
 
-/// Waits for SIGINT or SIGTERM.
+/// Waits until the process is asked to stop.
 pub async fn stop_signal() -> Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-    }
+    Ok(hearthmesh_system::stop_signal().await?)
 }
 
 /// Runs a node on `threads` threads until it fails, or until SIGINT or SIGTERM.

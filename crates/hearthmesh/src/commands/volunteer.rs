@@ -22,7 +22,7 @@ use hearthmesh_model::{Class, Model, Tensor, language::Compute};
 use hearthmesh_protocol::{
     Address, Identity, Invitation, Pass, Pool, Stage, message::Refusal, placed::JoinLink,
 };
-use hearthmesh_system::{spare_memory_bytes, start_afresh};
+use hearthmesh_system::{prepare_to_start_afresh, spare_memory_bytes, start_afresh};
 use hearthmesh_transport::{Listen, Scope, local_ip_towards};
 use hearthmesh_volunteer::{Config, Giving, Home, Placing, RamFolder, Volunteer, identity};
 use tokio::{runtime::Builder, sync::watch};
@@ -142,6 +142,7 @@ struct Loaded {
 }
 
 pub fn run(mut args: Args) -> Result<Outcome> {
+    prepare_to_start_afresh()?;
     let (home, link) = (args.home.home(), take_invitation(&mut args)?);
     let (stages, uses) = (args.stages.get(), link.terms.link_use().map_or(1, |it| it.link.uses));
     ensure!(

@@ -6,7 +6,6 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -14,6 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use hearthmesh_model::STAGES_MAX;
 use hearthmesh_protocol::{Identity, Name, Pool, Serial, Stage, Terms};
+use hearthmesh_system::files::{self, Stamp, stamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Grant, Rights, read_secret};
@@ -34,13 +34,6 @@ struct Count {
     next: [u32; STAGES_MAX],
     began_ms: u64,
     key_stamp: Stamp,
-}
-
-/// A file's inode, and when that last changed. No copy or backup keeps those.
-type Stamp = (u64, i64, i64);
-
-fn stamp(file: &File) -> io::Result<Stamp> {
-    file.metadata().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
 }
 
 /// The holder of a pool's issuer key.
@@ -140,15 +133,13 @@ impl Issuer {
         let (name, issuer) = (name.into(), format!("{:.16}", self.key.public_key()));
         let line = serde_json::to_string(&Issued { serial, name, terms, expires_s, issuer })?;
         let append = || {
-            let mut file = File::options()
-                .read(true)
-                .append(true)
-                .create(true)
-                .mode(0o600)
-                .open(&self.list)?;
+            let mut file =
+                files::private_file().read(true).append(true).create(true).open(&self.list)?;
             _ = file.lock();
             let mut last = *b"\n";
-            file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+            if let Some(end) = file.metadata()?.len().checked_sub(1) {
+                files::read_exact_at(&file, &mut last, end)?;
+            }
             let ending = if last == *b"\n" { "" } else { "\n" };
             file.write_all(format!("{ending}{line}\n").as_bytes())?;
             file.sync_data()?;

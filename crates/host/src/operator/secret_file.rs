@@ -1,11 +1,6 @@
 //! Keys on disk: a line of 64 hexadecimal digits for each secret, which only the owner can read.
 
-use std::{
-    fs::{self, OpenOptions},
-    io::Write,
-    os::unix::fs::OpenOptionsExt,
-    path::Path,
-};
+use std::{fs, io::Write, path::Path};
 
 use anyhow::{Context, Result};
 
@@ -34,7 +29,7 @@ pub fn write_secret(path: &Path, secrets: &[[u8; 32]]) -> Result<()> {
     let partial = path.with_added_extension(format!("{:08x}.partial", rand::random::<u32>()));
     let write = || {
         let mut file =
-            OpenOptions::new().write(true).create_new(true).mode(0o600).open(&partial)?;
+            hearthmesh_system::files::private_file().write(true).create_new(true).open(&partial)?;
         secrets.iter().try_for_each(|secret| writeln!(file, "{}", hex::encode(secret)))?;
         file.sync_all()?;
         match fs::hard_link(&partial, path) {

@@ -3,10 +3,10 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
+use hearthmesh_system::files;
 use redb::{Builder, Database};
 use tokio::sync::oneshot;
 
@@ -162,15 +162,10 @@ impl Directory {
 
 /// For the owner alone, since hits hold users' conversations.
 fn open_private(path: &Path) -> io::Result<File> {
-    let file = File::options()
-        .read(true)
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .mode(0o600)
-        .open(path)?;
+    let file =
+        files::private_file().read(true).write(true).create(true).truncate(false).open(path)?;
     // It may have been copied here. Some file systems have no modes.
-    _ = file.set_permissions(fs::Permissions::from_mode(0o600));
+    _ = files::make_private(path);
     Ok(file)
 }
 

@@ -159,7 +159,7 @@ impl Language {
         if part.file != name {
             let file = self.float_file(part)?;
             // Volunteers on one machine may share the folder.
-            let turn = File::open(folder)?;
+            let turn = hearthmesh_system::files::folder_lock(folder)?;
             turn.lock()?;
             replace(&path, |to| file.write(to).map(drop))?;
         }
