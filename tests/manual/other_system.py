@@ -45,7 +45,7 @@ def main(other: list[str], folder: Path) -> None:
     with Pool.by_hand(folder, relay=True, options=["--model", "tiny", "--stages", STAGES]) as pool:
         for stage in range(1, STAGES + 1):
             theirs = self_test(other, pool, stage)
-            assert theirs["hash"] == self_test(native, pool, stage)["hash"]
+            assert theirs["sha256"] == self_test(native, pool, stage)["sha256"]
             print(f"stage {stage} has this machine's hash: {theirs}")
 
         machines = join(native, pool, "native")
