@@ -1,9 +1,9 @@
 //! An attempt as the dispatcher knows it: a [`Departure`] while it is out, and then an [`Ended`].
 
+pub use hearthmesh_protocol::CheckError;
 use hearthmesh_protocol::{
     PerStage, RequestId, Route, Stage, StageSet, Stamp, VolunteerId, digest_of,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::volunteers::Volunteers;
 
@@ -200,31 +200,6 @@ pub enum Ending {
         /// The stages that signed for its last step.
         ran: usize,
     },
-}
-
-/// Why an answer cannot be checked in full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum CheckError {
-    /// Its trail is no longer kept, or its volunteers need no longer hold it. That is final.
-    #[error("this answer's tensors are no longer held; ask sooner after an answer")]
-    TooOld,
-    /// There is no auditor, or no room in the queue.
-    #[error("no auditor is free for this check yet; try again shortly")]
-    Unable,
-    /// It is still being given.
-    #[error("this answer has not ended; try again when it has")]
-    NotEnded,
-    /// It has passed, which counts once that is saved.
-    #[error("the gateway cannot save this check's result yet; look the receipt up later")]
-    Unsaved,
-    /// What is missing is held only by volunteers that were gone before it began.
-    #[error("a volunteer that holds part of this answer has gone; try again if it comes back")]
-    Gone,
-    /// A volunteer that had to hold a tensor showed nothing, and nobody else has it.
-    #[error(
-        "a volunteer has not shown its part of this answer, so it cannot be verified; try again later"
-    )]
-    NotShown,
 }
 
 /// How far an attempt is with the full check that its user may ask for.

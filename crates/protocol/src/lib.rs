@@ -6,6 +6,7 @@
 //! each role can be sent.
 
 mod admission;
+mod answers;
 mod audit;
 mod bar;
 pub mod displaced;
@@ -27,6 +28,7 @@ mod settlement;
 mod signed_hop;
 mod version;
 
+pub use answers::{CheckError, Epoch, LedgerTime, SignedAnswers};
 pub use audit::{
     Attestation, Audit, Cause, DIVERGENCE_MAX, Finding, Findings, Outcome, Reading, SKETCH_LEN,
 };
@@ -50,7 +52,9 @@ pub use signed_hop::{
     CheckedHop, Digest, GUESSES_MAX, HOPS_KEPT, Hop, MacKey, MacTicket, REWINDS_MAX, RunningDigest,
     STEP_ROWS_MAX, SignedHop, Ticket, Trail, Waypoint,
 };
-pub use version::{UnknownVersion, VERSION, VERSIONS, check_version, decode_versioned};
+pub use version::{
+    UnknownVersion, VERSION, VERSIONS, check_version, decode_versioned, split_version,
+};
 
 use std::{fmt, marker::PhantomData};
 

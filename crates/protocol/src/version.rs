@@ -29,6 +29,12 @@ pub fn check_version(version: u32) -> Result<u32, UnknownVersion> {
 pub fn decode_versioned<T: DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<(u32, T), Box<dyn Error + Send + Sync>> {
+    let (version, value) = split_version(bytes)?;
+    Ok((version, decode(value)?))
+}
+
+/// The same for a value whose shape depends on the version, and which is left encoded.
+pub fn split_version(bytes: &[u8]) -> Result<(u32, &[u8]), Box<dyn Error + Send + Sync>> {
     let (version, value) = postcard::take_from_bytes(bytes)?;
-    Ok((check_version(version)?, decode(value)?))
+    Ok((check_version(version)?, value))
 }

@@ -1,0 +1,314 @@
+//! A gateway's book of its own run: what it knows of each answer, and what the ledger has yet to hear.
+//!
+//! Invariants:
+//! - An answer ends in the same step as its response gets its label. If that is `unverified`, it is doubted too.
+//! - A response says `checked` only once that is committed.
+//! - An answer that has changed is in every record, whole, until one that was made after the change is committed.
+
+use std::collections::BTreeMap;
+
+use hearthmesh_protocol::{CheckError, Flag, Holder, LedgerTime, Roster};
+use roaring::RoaringTreemap;
+
+use crate::{
+    AnswerId, Answers, BegunIn, Check, Fact, Label, Reading, Receipt, Row, RunId, Voucher,
+    flagged_among, label, rows::Window, stops::Stops,
+};
+
+/// Each record costs every replica a sync, so good news waits so long for company. Until it is committed other
+/// gateways say that the answer has not ended, and a crash leaves it `unverified`.
+const LINGER_MS: u64 = 250;
+/// Keeps a record short enough for a slow link after a long outage.
+const ROWS_IN_A_RECORD_MAX: usize = 16_384;
+
+/// How a book is set up.
+#[derive(Clone, Copy, Debug)]
+pub struct BookOptions {
+    /// Its gateway's index in the pool file.
+    pub gateway: u16,
+    /// A random one, for this process alone.
+    pub run: RunId,
+    /// How long an answer can be looked up.
+    pub retention_ms: u64,
+}
+
+/// What a look-up is to do with a reading. If that takes too long, it refuses.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Next {
+    /// Show its [`label`].
+    Show,
+    /// Sign and commit this record, and read again.
+    Commit(Box<Answers>),
+    /// Read again in a moment. The ledger has lost a flag, which the outbox is giving back.
+    Wait,
+}
+
+/// What one run knows.
+#[derive(Debug)]
+pub struct Book {
+    options: BookOptions,
+    next_number: u64,
+    /// No answer so far expires later.
+    latest_expiry_ms: u64,
+    own: Window,
+    /// Bad news of other runs' answers, which this node holds for the ledger.
+    heard: BTreeMap<RunId, Window>,
+    flags: Vec<Flag>,
+    stops: Stops,
+    roster_version: u64,
+    /// What it last heard from the ledger, and when.
+    ledger: Option<(LedgerTime, u64)>,
+    /// The answers that have changed since the last record was made.
+    changed: RoaringTreemap,
+    /// When the next record is due.
+    due_ms: Option<u64>,
+    /// Those of the last record, until it is committed.
+    sent: RoaringTreemap,
+    /// Those with a taint or a later volunteer that the outbox has not been given.
+    bad_news: RoaringTreemap,
+    committed_checks: RoaringTreemap,
+}
+
+// What happens to answers.
+impl Book {
+    /// An empty one.
+    pub fn new(options: BookOptions) -> Self {
+        Self {
+            options,
+            next_number: 0,
+            latest_expiry_ms: 0,
+            own: Window::default(),
+            heard: BTreeMap::new(),
+            flags: Vec::new(),
+            stops: Stops::default(),
+            roster_version: 0,
+            ledger: None,
+            changed: RoaringTreemap::new(),
+            due_ms: None,
+            sent: RoaringTreemap::new(),
+            bad_news: RoaringTreemap::new(),
+            committed_checks: RoaringTreemap::new(),
+        }
+    }
+
+    /// Enters an answer whose first part is about to be released, with a volunteer for each stage in order, or none
+    /// if trusted machines computed that part. `time_ms` is the date. Every answer has to be
+    /// [handed over](Self::hand_over), or marked as ended.
+    pub fn open(&mut self, now_ms: u64, time_ms: u64, user: u64, route: &[Holder]) -> Receipt {
+        let BookOptions { gateway, run, retention_ms } = self.options;
+        let ledger = self.ledger_time(now_ms);
+        // The ledger's time began at the date, and has run no faster.
+        let expires_ms = ledger.map_or(time_ms, |it| it.horizon_ms).saturating_add(retention_ms);
+        let id = AnswerId { run, number: self.next_number, expires_ms };
+        self.next_number += 1;
+        self.latest_expiry_ms = self.latest_expiry_ms.max(expires_ms);
+        self.own.keep(id.number, expires_ms);
+        Receipt {
+            gateway,
+            id,
+            user,
+            time_ms,
+            begun_in: ledger.map_or(BegunIn::Unknown, |it| BegunIn::Epoch(it.epoch)),
+            roster_version: self.roster_version,
+            first_route: route.iter().map(|it| (it.name.index, it.invitation)).collect(),
+        }
+    }
+
+    /// An open answer goes on through `route`. Call it before anything from there is released. Says whether
+    /// anybody on it is new.
+    pub fn add_route(&mut self, now_ms: u64, receipt: &Receipt, route: &[Holder]) -> bool {
+        let number = receipt.id.number;
+        let (known, mut news) = (receipt.route(&self.own.rows.row(number).later), Row::default());
+        news.later.extend(route.iter().filter(|it| !known.contains(it)));
+        if news.later.is_empty() {
+            return false;
+        }
+        self.own.rows.add(number, &news);
+        self.bad_news.insert(number);
+        self.note_change(number, now_ms);
+        true
+    }
+
+    /// Notes a `fact` about one of its answers.
+    pub fn mark(&mut self, now_ms: u64, number: u64, fact: Fact) {
+        if !self.own.rows.add_fact(number, fact) {
+            return;
+        }
+        let is_urgent = match fact {
+            Fact::Tainted => {
+                self.bad_news.insert(number);
+                true
+            }
+            Fact::Doubted => self.own.rows.with(Fact::Ended).contains(number),
+            _ => false,
+        };
+        self.note_change(number, if is_urgent { now_ms } else { now_ms + LINGER_MS });
+    }
+
+    /// A full check of an answer begins, or has come to nothing with this `failure`.
+    pub fn note_check(&mut self, now_ms: u64, number: u64, failure: Option<CheckError>) {
+        let earlier = self.own.rows.row(number).check.map_or(0, |it| it.earlier + 1);
+        let mut news = Row::default();
+        news.check = Some(Check { earlier, failure });
+        self.own.rows.add(number, &news);
+        self.note_change(number, now_ms + LINGER_MS);
+    }
+
+    fn note_change(&mut self, number: u64, due_ms: u64) {
+        self.changed.insert(number);
+        self.due_ms = Some(self.due_ms.map_or(due_ms, |it| it.min(due_ms)));
+    }
+
+    /// Ends an answer, and gives the label for its response. It `is_auditing` if the gateway has a lease and
+    /// auditors at this very moment.
+    pub fn hand_over(&mut self, now_ms: u64, receipt: &Receipt, is_auditing: bool) -> Label {
+        let number = receipt.id.number;
+        if !is_auditing || self.peek(receipt) == Label::Unverified {
+            self.mark(now_ms, number, Fact::Doubted);
+        }
+        self.mark(now_ms, number, Fact::Ended);
+        self.peek(receipt)
+    }
+}
+
+// What it hears.
+impl Book {
+    /// The leader has told its `time`, or a peer has passed that on. Call [`follow`](Self::follow) next.
+    pub fn handle_ledger_time(&mut self, now_ms: u64, time: LedgerTime) {
+        if self.ledger.replace((time, now_ms)).is_some_and(|(it, _)| it.epoch != time.epoch) {
+            // A restored ledger gives the roster's versions out again.
+            (self.stops, self.roster_version) = (Stops::default(), 0);
+        }
+        self.own.expire(time.horizon_ms);
+        self.heard.retain(|_, window| window.expire(time.horizon_ms));
+        self.committed_checks.remove_range(..self.own.rows.first().unwrap_or(u64::MAX));
+    }
+
+    /// Routes are picked from this `roster` from now on.
+    pub fn follow(&mut self, roster: &Roster) {
+        if std::mem::replace(&mut self.roster_version, roster.version) != roster.version {
+            self.stops.follow(&roster.stops, roster.version);
+        }
+    }
+
+    /// Notes `flags` that came from the ledger, or whose signatures have been checked.
+    pub fn add_flags(&mut self, flags: &[Flag]) {
+        // The roster's flags come again and again, in the same order.
+        let same = self.flags.iter().zip(flags).take_while(|(own, it)| own == it).count();
+        for flag in &flags[same..] {
+            if !self.flags.contains(flag) {
+                self.flags.push(*flag);
+            }
+        }
+    }
+
+    /// Notes the bad news in a `record` of another run, which this node's outbox holds.
+    pub fn hear(&mut self, record: &Answers) {
+        if record.run != self.options.run {
+            let window = self.heard.entry(record.run).or_default();
+            window.merge(&record.rows.bad_news(), record.expires_ms);
+        }
+    }
+}
+
+// What it tells the ledger.
+impl Book {
+    /// When [`poll_record`](Self::poll_record) will next give one.
+    pub fn next_record_ms(&self) -> Option<u64> {
+        if self.sent.is_empty() { self.due_ms } else { Some(0) }
+    }
+
+    /// The record to sign and submit now. If that fails, poll again: the next has all of it too.
+    pub fn poll_record(&mut self, now_ms: u64) -> Option<Answers> {
+        self.next_record_ms().filter(|due_ms| *due_ms <= now_ms)?;
+        self.changed |= &self.sent;
+        self.sent = self.changed.iter().take(ROWS_IN_A_RECORD_MAX).collect();
+        self.changed -= &self.sent;
+        self.due_ms = (!self.changed.is_empty()).then_some(now_ms);
+        Some(self.record_of(&self.sent))
+    }
+
+    /// The last record that [`poll_record`](Self::poll_record) gave is committed. Says whether the ledger now has
+    /// all that was known when that was made.
+    pub fn handle_committed(&mut self, record: &Answers) -> bool {
+        self.committed_checks |= record.rows.with(Fact::Checked);
+        std::mem::take(&mut self.sent).len() < ROWS_IN_A_RECORD_MAX as u64
+    }
+
+    /// A record for the outbox, with what must outlive this process: new taints and later volunteers.
+    pub fn poll_bad_news(&mut self) -> Option<Answers> {
+        let numbers = std::mem::take(&mut self.bad_news);
+        (!numbers.is_empty()).then(|| self.record_of(&numbers))
+    }
+
+    /// Whether there is such a record.
+    pub fn has_bad_news(&self) -> bool {
+        !self.bad_news.is_empty()
+    }
+
+    fn record_of(&self, numbers: &RoaringTreemap) -> Answers {
+        let (run, expires_ms) = (self.options.run, self.latest_expiry_ms);
+        Answers { run, expires_ms, rows: self.own.rows.select(numbers) }
+    }
+
+    /// A look-up has had this `reading` from the ledger. It may show that only if it lacks nothing that is known here.
+    pub fn handle_reading(&mut self, receipt: &Receipt, reading: &Reading) -> Next {
+        let (id, known) = (receipt.id, self.row(receipt.id));
+        if id.run == self.options.run && reading.row.has(Fact::Checked) {
+            self.committed_checks.insert(id.number);
+        }
+        let flagged = flagged_among(&receipt.route(&reading.row.later), &self.flags);
+        if id.expires_ms >= reading.horizon_ms && !reading.row.covers(&known) {
+            Next::Commit(Answers::of_one(id, &known).into())
+        } else if !flagged.is_empty() && label(receipt, reading) != Label::Tainted {
+            Next::Wait
+        } else {
+            Next::Show
+        }
+    }
+}
+
+// What it says from memory.
+impl Book {
+    /// The label that one of its answers would get if it were handed over now, under live sampling. For any answer,
+    /// it is [`Label::Tainted`] if a refused look-up is to warn.
+    pub fn peek(&self, receipt: &Receipt) -> Label {
+        let mut reading = self.recall(receipt);
+        reading.row.set(Fact::Ended, true);
+        label(receipt, &reading)
+    }
+
+    /// What the ledger will say of an answer once it has all that is known here, less an uncommitted check.
+    pub fn recall(&self, receipt: &Receipt) -> Reading {
+        let mut row = self.row(receipt.id);
+        let is_committed = self.committed_checks.contains(receipt.id.number);
+        row.set(Fact::Checked, row.has(Fact::Checked) && is_committed);
+        let (route, epoch) = (receipt.route(&row.later), self.ledger.map(|(it, _)| it.epoch));
+        let (flagged, stopped_at) = (flagged_among(&route, &self.flags), self.stops.latest(&route));
+        Reading { row, voucher: Voucher::Gateway(epoch), flagged, stopped_at, epoch, horizon_ms: 0 }
+    }
+
+    /// All that is known here of any run's answer, committed or not.
+    pub fn row(&self, id: AnswerId) -> Row {
+        let is_own = id.run == self.options.run;
+        let window = if is_own { Some(&self.own) } else { self.heard.get(&id.run) };
+        window.map(|it| it.rows.row(id.number)).unwrap_or_default()
+    }
+
+    /// The numbers of the answers that it knows an audit to have tainted, by run.
+    pub fn taints(&self) -> impl Iterator<Item = (RunId, &RoaringTreemap)> {
+        let runs = self.heard.iter().chain([(&self.options.run, &self.own)]);
+        runs.map(|(run, window)| (*run, window.rows.with(Fact::Tainted)))
+    }
+
+    /// All flags that it knows of.
+    pub fn flags(&self) -> &[Flag] {
+        &self.flags
+    }
+
+    /// The ledger's time, if it has run on since it was last heard.
+    pub fn ledger_time(&self, now_ms: u64) -> Option<LedgerTime> {
+        let (time, heard_ms) = self.ledger?;
+        Some(LedgerTime { horizon_ms: time.horizon_ms.saturating_add(now_ms - heard_ms), ..time })
+    }
+}

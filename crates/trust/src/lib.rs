@@ -1,0 +1,29 @@
+//! How far an answer can be trusted, and how that is kept through any fault. No I/O: time and randomness are
+//! arguments, `handle_*` takes events and `poll_*` gives work.
+//!
+//! One gateway process is a *run*. Its [`Book`] numbers its answers, gives each a [`Receipt`], and notes what becomes
+//! of them, which [`Links`] works out from their attempts. It tells the ledger in signed [`Answers`] records, which
+//! the ledger's [`Table`] merges by union. The [`Leader`] doubts what a lost run has left unsettled. A look-up takes
+//! one [`Reading`] of that table, and [`label`] alone decides what to say.
+
+mod answers;
+mod book;
+mod entry;
+mod label;
+mod leader;
+mod links;
+mod receipt;
+mod rows;
+mod stops;
+mod table;
+
+pub use answers::Answers;
+pub use book::{Book, BookOptions, Next};
+pub use entry::{Entry, Tick};
+pub use label::{Label, Reading, Voucher, flagged_among, label};
+pub use leader::{Leader, LeaderOptions};
+pub use links::{Attempts, Links, Tidying};
+pub use receipt::{AnswerId, BegunIn, Receipt, ReceiptKey, ReceiptV1, RunId};
+pub use roaring::RoaringTreemap as Numbers;
+pub use rows::{Check, Fact, Row, Rows};
+pub use table::{Commit, Table};

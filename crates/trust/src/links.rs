@@ -1,0 +1,133 @@
+//! Which attempts each answer stands on, so that what the dispatcher finds of those reaches the [`Book`].
+//!
+//! Attempts have the dispatcher's serials, and answers the book's numbers.
+//!
+//! Invariants:
+//! - An answer is as bad as its worst attempt, and is checked or settled only when all of them are.
+//! - A mark made before an attempt is linked to its answer is applied when it is.
+//! - Of a canary, the answer that it displaced takes only when it settles.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Book, Fact};
+
+/// One run's.
+#[derive(Debug, Default)]
+pub struct Links {
+    /// The attempts that the dispatcher remembers, and that have a mark or an answer.
+    attempts: BTreeMap<u64, Attempt>,
+    /// The attempts of each answer that is complete, while all of them are remembered.
+    of_answers: BTreeMap<u64, Vec<u64>>,
+    /// Those answers that have none, by the last of the canaries that took their place.
+    displaced: BTreeMap<u64, u64>,
+    /// The answers that are complete and not yet settled, by their last attempts.
+    unsettled: BTreeMap<u64, u64>,
+    forgotten_below: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Attempt {
+    answer: Option<u64>,
+    is_doubted: bool,
+    is_checked: bool,
+    is_tainted: bool,
+}
+
+/// All that went into an answer.
+#[derive(Clone, Debug, Default)]
+pub struct Attempts {
+    /// The attempts that gave some of it.
+    pub own: Vec<u64>,
+    /// Those of the canaries that took the place of some of it.
+    pub canaries: Vec<u64>,
+}
+
+/// How far the dispatcher has got with its attempts.
+pub struct Tidying<'a> {
+    /// Those below this are settled, and their audits have ended.
+    pub finished_below: u64,
+    /// Those below this are forgotten, but for a few.
+    pub forgotten_below: u64,
+    /// Whether one of those is remembered all the same.
+    pub remembers: &'a dyn Fn(u64) -> bool,
+    /// Those whose volunteers are being asked again for a tensor.
+    pub rechecks: Vec<u64>,
+}
+
+impl Links {
+    /// The attempt with this `serial` was written off ([`Fact::Doubted`]), or an audit has made it
+    /// [`Fact::Checked`] or [`Fact::Tainted`].
+    pub fn mark(&mut self, now_ms: u64, book: &mut Book, serial: u64, fact: Fact) {
+        let attempt = self.attempts.entry(serial).or_default();
+        attempt.is_doubted |= fact == Fact::Doubted;
+        attempt.is_checked |= fact == Fact::Checked;
+        attempt.is_tainted |= fact == Fact::Tainted;
+        self.pass_on(now_ms, book, serial);
+    }
+
+    /// Some of `answer` came of the attempt with this `serial`, which has ended and is still remembered.
+    pub fn link(&mut self, now_ms: u64, book: &mut Book, serial: u64, answer: u64) {
+        self.attempts.entry(serial).or_default().answer = Some(answer);
+        self.pass_on(now_ms, book, serial);
+    }
+
+    fn pass_on(&self, now_ms: u64, book: &mut Book, serial: u64) {
+        let attempt = self.attempts[&serial];
+        let Some(answer) = attempt.answer else { return };
+        if attempt.is_doubted {
+            book.mark(now_ms, answer, Fact::Doubted);
+        }
+        if attempt.is_tainted {
+            book.mark(now_ms, answer, Fact::Tainted);
+        }
+        self.mark_if_checked(now_ms, book, answer);
+    }
+
+    fn mark_if_checked(&self, now_ms: u64, book: &mut Book, answer: u64) {
+        let has_passed =
+            |it| self.attempts.get(it).is_some_and(|it| it.is_checked && !it.is_tainted);
+        if self.attempts_of(answer).is_some_and(|serials| serials.iter().all(has_passed)) {
+            book.mark(now_ms, answer, Fact::Checked);
+        }
+    }
+
+    /// All of `answer` has been computed, by these linked `attempts`, and none of it has escaped the draw. Without
+    /// this call it is never settled or checked.
+    pub fn complete(&mut self, now_ms: u64, book: &mut Book, answer: u64, attempts: Attempts) {
+        let Attempts { own, canaries } = attempts;
+        let Some(&last) = own.iter().chain(&canaries).max() else { return };
+        self.unsettled.insert(last, answer);
+        if own.is_empty() {
+            self.displaced.insert(last, answer);
+            self.of_answers.insert(answer, own);
+        } else if own.iter().all(|serial| *serial >= self.forgotten_below) {
+            self.of_answers.insert(answer, own);
+            self.mark_if_checked(now_ms, book, answer);
+        }
+    }
+
+    /// What a full check of `answer` has to recompute. None if that is not complete, or partly forgotten.
+    pub fn attempts_of(&self, answer: u64) -> Option<&[u64]> {
+        self.of_answers.get(&answer).map(Vec::as_slice)
+    }
+
+    /// Settles answers, and lets go of what the dispatcher has forgotten. Call it after each progress report, once
+    /// the attempts that have been written off are marked.
+    pub fn tidy(&mut self, now_ms: u64, book: &mut Book, tidying: Tidying) {
+        let Tidying { finished_below, forgotten_below, remembers, rechecks } = tidying;
+        self.forgotten_below = forgotten_below;
+        for answer in self.attempts.range(..forgotten_below).filter_map(|(_, it)| it.answer) {
+            self.of_answers.remove(&answer);
+        }
+        self.attempts.extract_if(..forgotten_below, |it, _| !remembers(*it)).for_each(drop);
+        for (_, answer) in self.displaced.extract_if(..forgotten_below, |_, _| true) {
+            self.of_answers.remove(&answer);
+        }
+        // A recheck dies with the gateway, and must then leave its answer unverified.
+        let open =
+            BTreeSet::from_iter(rechecks.iter().filter_map(|it| self.attempts.get(it)?.answer));
+        for (_, answer) in self.unsettled.extract_if(..finished_below, |_, it| !open.contains(it)) {
+            book.mark(now_ms, answer, Fact::Settled);
+        }
+    }
+}

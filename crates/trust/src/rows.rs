@@ -1,0 +1,248 @@
+//! What is known of one run's answers. A gateway's book, a record and the ledger's table all hold this.
+//!
+//! Invariant: knowledge only grows. Rows can be [merged](Rows::merge) in any order, any number of times, with the
+//! same result.
+
+use std::collections::BTreeMap;
+
+use hearthmesh_protocol::{CheckError, Holder, Name, Stage};
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+/// Rows are dropped in steps of this much of the ledger's time.
+const EXPIRY_STEP_MS: u64 = 10_000;
+
+/// Something that is true of an answer, and stays true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fact {
+    /// It was handed over, or broke off. Nobody else will serve it.
+    Ended,
+    /// All audits that bear on it have ended, so it stays `audited` if its gateway goes.
+    Settled,
+    /// Sampling was not live, or an audit that it was due can no longer be made.
+    Doubted,
+    /// Every hop was recomputed, and passed.
+    Checked,
+    /// A hop failed, or both holders of a tensor withheld it.
+    Tainted,
+    /// Every hop was in the class `exact`.
+    Exact,
+    /// Trusted machines computed some or all of it.
+    ByGateway,
+}
+
+impl Fact {
+    /// In the order in which they are stored.
+    pub const ALL: [Self; 7] = {
+        use Fact::*;
+        [Ended, Settled, Doubted, Checked, Tainted, Exact, ByGateway]
+    };
+
+    /// Whether it can only lower a label, so that any trusted node may say it of any answer.
+    fn is_bad(self) -> bool {
+        matches!(self, Self::Doubted | Self::Tainted)
+    }
+}
+
+/// How an answer's latest full check stands, unless it has passed or has found a taint. The greater is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Check {
+    /// How many came before it.
+    pub earlier: u32,
+    /// Why it came to nothing. None while it runs.
+    pub failure: Option<CheckError>,
+}
+
+/// What is known of one answer, beside what its receipt holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    facts: [bool; Fact::ALL.len()],
+    /// Who served it beside its first route, in the order in which they joined.
+    pub later: Vec<Holder>,
+    /// Its latest full check.
+    pub check: Option<Check>,
+}
+
+impl Row {
+    /// Whether `fact` is known.
+    pub fn has(&self, fact: Fact) -> bool {
+        self.facts[fact as usize]
+    }
+
+    /// Says whether `fact` is known.
+    pub fn set(&mut self, fact: Fact, is_known: bool) {
+        self.facts[fact as usize] = is_known;
+    }
+
+    /// Whether `later` is whole. An answer is checked only when all of it has been computed.
+    pub fn is_route_complete(&self) -> bool {
+        self.has(Fact::Ended) || self.has(Fact::Checked)
+    }
+
+    /// Whether it has all of `other` that a look-up shows.
+    pub(crate) fn covers(&self, other: &Self) -> bool {
+        let is_decided = self.has(Fact::Checked) || self.has(Fact::Tainted);
+        Fact::ALL.into_iter().all(|it| it == Fact::Settled || self.has(it) || !other.has(it))
+            && other.later.iter().all(|it| self.later.contains(it))
+            && (is_decided || self.check >= other.check)
+    }
+}
+
+/// A [`Holder`] in two thirds of the bytes, since its name is encoded as text.
+type PackedHolder = (Stage, u32, u32);
+
+/// The rows of one run, by number. Each fact is a compressed set, so an answer takes under two bits on average.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rows {
+    facts: [RoaringTreemap; Fact::ALL.len()],
+    later: BTreeMap<u64, Vec<PackedHolder>>,
+    checks: BTreeMap<u64, Check>,
+}
+
+impl Rows {
+    /// The numbers of the answers of which `fact` is known.
+    pub fn with(&self, fact: Fact) -> &RoaringTreemap {
+        &self.facts[fact as usize]
+    }
+
+    /// One answer's. It is blank if nothing is known.
+    pub fn row(&self, number: u64) -> Row {
+        let unpack =
+            |&(stage, index, invitation)| Holder { name: Name { stage, index }, invitation };
+        Row {
+            facts: Fact::ALL.map(|it| self.with(it).contains(number)),
+            later: self.later.get(&number).into_iter().flatten().map(unpack).collect(),
+            check: self.checks.get(&number).copied(),
+        }
+    }
+
+    /// Adds what `row` says of one answer.
+    pub fn add(&mut self, number: u64, row: &Row) {
+        let pack = |it: &Holder| (it.name.stage, it.name.index, it.invitation);
+        self.add_later(number, row.later.iter().map(pack));
+        row.check.into_iter().for_each(|check| self.add_check(number, check));
+        for fact in Fact::ALL.into_iter().filter(|it| row.has(*it)) {
+            self.add_fact(number, fact);
+        }
+    }
+
+    /// Adds one fact, and says whether it is new.
+    pub fn add_fact(&mut self, number: u64, fact: Fact) -> bool {
+        if matches!(fact, Fact::Checked | Fact::Tainted) {
+            self.checks.remove(&number);
+        }
+        self.facts[fact as usize].insert(number)
+    }
+
+    fn add_later(&mut self, number: u64, holders: impl Iterator<Item = PackedHolder>) {
+        for holder in holders {
+            let known = self.later.entry(number).or_default();
+            if !known.contains(&holder) {
+                known.push(holder);
+            }
+        }
+    }
+
+    fn add_check(&mut self, number: u64, check: Check) {
+        if [Fact::Checked, Fact::Tainted].iter().all(|it| !self.with(*it).contains(number)) {
+            let known = self.checks.entry(number).or_insert(check);
+            *known = check.max(*known);
+        }
+    }
+
+    /// Adds all that `other` knows.
+    pub fn merge(&mut self, other: &Self) {
+        self.facts.iter_mut().zip(&other.facts).for_each(|(own, more)| *own |= more);
+        if !self.checks.is_empty() {
+            let decided = other.with(Fact::Checked) | other.with(Fact::Tainted);
+            self.checks.retain(|number, _| !decided.contains(*number));
+        }
+        other.later.iter().for_each(|(number, it)| self.add_later(*number, it.iter().copied()));
+        other.checks.iter().for_each(|(number, check)| self.add_check(*number, *check));
+    }
+
+    /// All that it knows of the answers with these `numbers`.
+    pub fn select(&self, numbers: &RoaringTreemap) -> Self {
+        Self {
+            facts: Fact::ALL.map(|it| numbers & self.with(it)),
+            later: numbers
+                .iter()
+                .filter_map(|it| Some((it, self.later.get(&it)?.clone())))
+                .collect(),
+            checks: numbers.iter().filter_map(|it| Some((it, *self.checks.get(&it)?))).collect(),
+        }
+    }
+
+    /// The part that can only lower a label: taints, doubts and later volunteers.
+    pub fn bad_news(&self) -> Self {
+        let if_bad =
+            |it: Fact| if it.is_bad() { self.with(it).clone() } else { Default::default() };
+        Self { facts: Fact::ALL.map(if_bad), later: self.later.clone(), checks: BTreeMap::new() }
+    }
+
+    /// Whether it has more than that.
+    pub(crate) fn has_good_news(&self) -> bool {
+        Fact::ALL.iter().any(|it| !it.is_bad() && !self.with(*it).is_empty())
+            || !self.checks.is_empty()
+    }
+
+    /// The lowest number of which it knows anything.
+    pub fn first(&self) -> Option<u64> {
+        let others = [self.later.keys().next().copied(), self.checks.keys().next().copied()];
+        self.facts.iter().map(RoaringTreemap::min).chain(others).flatten().min()
+    }
+
+    /// The run has gone, and its audits and checks with it.
+    pub(crate) fn doubt_unsettled(&mut self) {
+        let unsettled = self.with(Fact::Ended) - self.with(Fact::Settled);
+        self.facts[Fact::Doubted as usize] |= unsettled;
+        for check in self.checks.values_mut() {
+            check.failure.get_or_insert(CheckError::TooOld);
+        }
+    }
+
+    fn drop_below(&mut self, number: u64) {
+        for numbers in &mut self.facts {
+            numbers.remove_range(..number);
+            numbers.optimize();
+        }
+        self.later = self.later.split_off(&number);
+        self.checks = self.checks.split_off(&number);
+    }
+}
+
+/// Rows that are kept until they expire.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Window {
+    pub rows: Rows,
+    /// For each time of expiry, the lowest number that has to be kept until then.
+    expiries: BTreeMap<u64, u64>,
+}
+
+impl Window {
+    /// Keeps all rows from `number` on until the horizon has passed `expires_ms`.
+    pub fn keep(&mut self, number: u64, expires_ms: u64) {
+        let step_ms = expires_ms.checked_next_multiple_of(EXPIRY_STEP_MS).unwrap_or(u64::MAX);
+        let lowest = self.expiries.entry(step_ms).or_insert(number);
+        *lowest = number.min(*lowest);
+    }
+
+    /// Gives how many taints among `rows` are new.
+    pub fn merge(&mut self, rows: &Rows, expires_ms: u64) -> u64 {
+        let new_taints = (rows.with(Fact::Tainted) - self.rows.with(Fact::Tainted)).len();
+        if let Some(first) = rows.first() {
+            self.keep(first, expires_ms);
+            self.rows.merge(rows);
+        }
+        new_taints
+    }
+
+    /// Drops the rows that are behind `horizon_ms`, and says whether any are still to be kept.
+    pub fn expire(&mut self, horizon_ms: u64) -> bool {
+        if self.expiries.first_key_value().is_some_and(|(at_ms, _)| *at_ms < horizon_ms) {
+            self.expiries = self.expiries.split_off(&horizon_ms);
+            self.rows.drop_below(self.expiries.values().copied().min().unwrap_or(u64::MAX));
+        }
+        !self.expiries.is_empty()
+    }
+}

@@ -1,0 +1,192 @@
+//! The ledger's table of answers.
+//!
+//! Invariants:
+//! - It is a function of the log, and records may come in any order, any number of times.
+//! - Good news of a run comes from one gateway's key, the first to give any, and only while the pool file lists it.
+//! - Any trusted node may give bad news of any answer, even under a key since replaced as a routine.
+//! - The horizon never goes back, and rows are dropped only behind it.
+
+use std::collections::BTreeMap;
+
+use hearthmesh_protocol::{AnswerUpdate, Epoch, Peer, Pool, PublicKey, Roster, SignedAnswers};
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AnswerId, Answers, Fact, Reading, Receipt, Row, RunId, Tick, Voucher, flagged_among,
+    rows::Window, stops::Stops,
+};
+
+/// What a majority has committed about all answers in the retention window.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    epoch: Option<Epoch>,
+    horizon_ms: u64,
+    runs: BTreeMap<RunId, Run>,
+    stops: Stops,
+    taint_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Run {
+    owner: Option<Owner>,
+    window: Window,
+    /// Whether its gateway has spoken since the leader last gave it up.
+    may_be_unsettled: bool,
+}
+
+/// The gateway that gives a run's good news.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Owner {
+    seat: u16,
+    key: PublicKey,
+    /// The one in which it first did so.
+    epoch: Option<Epoch>,
+}
+
+/// What came of a record that has been applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Commit {
+    /// The table has it.
+    Taken,
+    /// It has, but the leader had doubted some answer that the record settles. Promise 2 must not count that one.
+    Overruled,
+}
+
+// What the log does to it.
+impl Table {
+    /// Merges a record, as far as its signer is believed in the ledger's `pool` file.
+    pub fn handle_answers(&mut self, signed: &SignedAnswers, pool: &Pool) {
+        let Some(record) = Answers::open(signed).filter(|_| is_heard(signed.key, pool)) else {
+            return;
+        };
+        let (run, key) = (self.runs.entry(record.run).or_default(), signed.key);
+        if let Some(seat) = Peer::index_in(&pool.gateways, key)
+            && record.rows.has_good_news()
+            && run.owner.get_or_insert(Owner { seat: seat as u16, key, epoch: self.epoch }).key
+                == key
+        {
+            self.taint_count += run.window.merge(&record.rows, record.expires_ms);
+            run.may_be_unsettled = true;
+        } else {
+            self.add_bad_news(&record);
+        }
+    }
+
+    /// A hit has been found in this answer.
+    pub fn handle_taint(&mut self, answer: AnswerId) {
+        let mut row = Row::default();
+        row.set(Fact::Tainted, true);
+        self.add_bad_news(&Answers::of_one(answer, &row));
+    }
+
+    /// Takes what a log, a snapshot or a waiting batch of format 1 has of answers.
+    pub fn handle_v1_updates<'a>(&mut self, updates: impl IntoIterator<Item = &'a AnswerUpdate>) {
+        Answers::from_v1(updates).iter().for_each(|record| self.add_bad_news(record));
+    }
+
+    fn add_bad_news(&mut self, record: &Answers) {
+        let window = &mut self.runs.entry(record.run).or_default().window;
+        self.taint_count += window.merge(&record.rows.bad_news(), record.expires_ms);
+    }
+
+    /// Takes the leader's word.
+    pub fn handle_tick(&mut self, tick: &Tick) {
+        let epoch = *self.epoch.get_or_insert(tick.epoch);
+        self.horizon_ms = self.horizon_ms.max(tick.horizon_ms);
+        self.runs.retain(|_, run| run.window.expire(self.horizon_ms));
+        for (id, run) in &mut self.runs {
+            if let Some(owner) = &mut run.owner {
+                owner.epoch.get_or_insert(epoch);
+            }
+            if tick.lost_runs.contains(id) {
+                run.window.rows.doubt_unsettled();
+                run.may_be_unsettled = false;
+            }
+        }
+    }
+
+    /// The ledger was restored from a backup. The next tick begins a new epoch.
+    pub fn handle_loss(&mut self) {
+        self.epoch = None;
+    }
+
+    /// Notes the stops on the `roster` after an entry of this `format`.
+    pub fn follow(&mut self, roster: &Roster, format: u32) {
+        // Format 1's receipts hold no version. Its gateways import those that a stop was against as doubted.
+        self.stops.follow(&roster.stops, if format == 1 { 0 } else { roster.version });
+    }
+}
+
+// What it says.
+impl Table {
+    /// None in a new or restored ledger, until the first tick.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epoch
+    }
+
+    /// The ledger's time. Answers that expire before it are gone. 0 before the first tick.
+    pub fn horizon_ms(&self) -> u64 {
+        self.horizon_ms
+    }
+
+    /// All that [`label`](crate::label) needs for this `receipt`, given the ledger's `roster` at the same moment.
+    pub fn read(&self, receipt: &Receipt, roster: &Roster) -> Reading {
+        let run = self.runs.get(&receipt.id.run);
+        let row = run.map(|it| it.window.rows.row(receipt.id.number)).unwrap_or_default();
+        let is_stolen = |key| roster.register.pool.as_ref().is_some_and(|it| it.is_stolen(key));
+        let voucher = match run.and_then(|it| it.owner) {
+            None => Voucher::Nobody,
+            Some(owner) if owner.seat != receipt.gateway || is_stolen(owner.key) => Voucher::Thief,
+            Some(owner) => Voucher::Gateway(owner.epoch),
+        };
+        let route = receipt.route(&row.later);
+        let (flagged, stopped_at) =
+            (flagged_among(&route, &roster.flags), self.stops.latest(&route));
+        Reading {
+            row,
+            voucher,
+            flagged,
+            stopped_at,
+            epoch: self.epoch,
+            horizon_ms: self.horizon_ms,
+        }
+    }
+
+    /// What to tell the gateway that signed a record that has been applied. None if it was refused. It is the same
+    /// however often the record is sent.
+    pub fn commit_of(&self, signed: &SignedAnswers, pool: &Pool) -> Option<Commit> {
+        Peer::index_in(&pool.gateways, signed.key)?;
+        let Answers { run, rows, .. } = Answers::open(signed)?;
+        let vouched_for = rows.with(Fact::Settled) - rows.with(Fact::Doubted);
+        let doubted = self.runs.get(&run).map(|it| it.window.rows.with(Fact::Doubted));
+        let is_overruled = doubted.is_some_and(|it| !it.is_disjoint(&vouched_for));
+        Some(if is_overruled { Commit::Overruled } else { Commit::Taken })
+    }
+
+    /// The numbers of the answers that audits have tainted, for each run that has any.
+    pub fn taints(&self) -> impl Iterator<Item = (RunId, &RoaringTreemap)> {
+        let all = self.runs.iter().map(|(id, run)| (*id, run.window.rows.with(Fact::Tainted)));
+        all.filter(|(_, numbers)| !numbers.is_empty())
+    }
+
+    /// How many there have ever been.
+    pub fn taint_count(&self) -> u64 {
+        self.taint_count
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// The runs that have to hold a lease, or be doubted, each with its gateway's seat.
+    pub(crate) fn unsettled_runs(&self) -> impl Iterator<Item = (u16, RunId)> {
+        let runs = self.runs.iter().filter(|(_, run)| run.may_be_unsettled);
+        runs.filter_map(|(id, run)| Some((run.owner?.seat, *id)))
+    }
+}
+
+fn is_heard(key: PublicKey, pool: &Pool) -> bool {
+    let mut nodes = [&pool.gateways, &pool.auditors, &pool.verifiers].into_iter().flatten();
+    nodes.any(|it| it.key == key) || pool.routine_keys.contains(&key)
+}

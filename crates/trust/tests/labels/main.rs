@@ -1,0 +1,7 @@
+//! Labels, from a gateway's book through the ledger's table to a look-up.
+
+mod ledger;
+mod looking_up;
+mod receipts;
+mod rig;
+mod window;
