@@ -22,7 +22,7 @@ pub const MAJORITY_LEASE_MS: u64 = 700;
 
 /// After this silence a gateway's lease has run out, even one from a deposed leader, and it has
 /// reported its unsettled answers as unverified. The rest is slack for clocks that run unevenly.
-const GIVE_UP_MS: u64 = MAJORITY_LEASE_MS + LEASE_MS + 100;
+pub const GIVE_UP_MS: u64 = MAJORITY_LEASE_MS + LEASE_MS + 100;
 
 /// More than a gateway has open, unless its key is stolen.
 pub(crate) const ORPHANS_PER_GATEWAY_MAX: usize = 2_048;
@@ -86,6 +86,7 @@ impl Clock {
             orphans,
             early_turns,
             judge_ms,
+            ledger: None,
             roster,
             signature: None,
         })

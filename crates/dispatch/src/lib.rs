@@ -24,7 +24,7 @@ mod volunteers;
 pub use attempts::{CheckError, Departure, Ending, Payload};
 pub use audits::{ABSENCE_MAX_MS, Ask, AuditOrder, Conclusion, Gathering, Passes};
 pub use backlog::Backlog;
-pub use clock::{Clock, MAJORITY_LEASE_MS};
+pub use clock::{Clock, GIVE_UP_MS, MAJORITY_LEASE_MS};
 pub use dispatcher::{Config, Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Release, Unmoved};
 pub use log::Log;
 pub use recent::RecentInputs;

@@ -427,6 +427,8 @@ pub enum ToVerifier {
     Agrees(Vec<(BTreeSet<VolunteerId>, LegendDigest)>),
     /// For the leader. Gives the median of the verifiers' dates, a `u64` of milliseconds since 1970.
     Date,
+    /// For the leader. Gives a `trust::Commit` once the record is saved.
+    Answers(crate::SignedAnswers),
 }
 
 /// An answer of a verifier's HTTP API.

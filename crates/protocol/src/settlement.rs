@@ -118,6 +118,8 @@ pub struct Settled {
     pub early_turns: Vec<u64>,
     /// The judge's time.
     pub judge_ms: u64,
+    /// The ledger's epoch and time. None only where a simulation has no table of answers.
+    pub ledger: Option<crate::LedgerTime>,
     /// What the gateway's roster lacks.
     pub roster: RosterUpdate,
     /// The verifiers' signature on that, if it is news.

@@ -8,7 +8,9 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_protocol::{AnswerUpdate, Epoch, Peer, Pool, PublicKey, Roster, SignedAnswers};
+use hearthmesh_protocol::{
+    AnswerUpdate, AnswerUpdates, Epoch, Peer, Pool, PublicKey, Roster, SignedAnswers,
+};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +57,15 @@ pub enum Commit {
 
 // What the log does to it.
 impl Table {
+    /// What a ledger of format 1 begins with, at its first entry of a later one.
+    pub fn from_v1(updates: &AnswerUpdates, roster: &Roster) -> Self {
+        let mut table = Self::default();
+        table.handle_v1_updates(updates.iter());
+        // Format 1's receipts hold no version. Its gateways import those that a stop was against as doubted.
+        table.stops.follow(&roster.stops, 0);
+        table
+    }
+
     /// Merges a record, as far as its signer is believed in the ledger's `pool` file.
     pub fn handle_answers(&mut self, signed: &SignedAnswers, pool: &Pool) {
         let Some(record) = Answers::open(signed).filter(|_| is_heard(signed.key, pool)) else {
@@ -80,7 +91,7 @@ impl Table {
         self.add_bad_news(&Answers::of_one(answer, &row));
     }
 
-    /// Takes what a log, a snapshot or a waiting batch of format 1 has of answers.
+    /// Takes what a waiting batch of format 1 has of answers.
     pub fn handle_v1_updates<'a>(&mut self, updates: impl IntoIterator<Item = &'a AnswerUpdate>) {
         Answers::from_v1(updates).iter().for_each(|record| self.add_bad_news(record));
     }
@@ -111,10 +122,9 @@ impl Table {
         self.epoch = None;
     }
 
-    /// Notes the stops on the `roster` after an entry of this `format`.
-    pub fn follow(&mut self, roster: &Roster, format: u32) {
-        // Format 1's receipts hold no version. Its gateways import those that a stop was against as doubted.
-        self.stops.follow(&roster.stops, if format == 1 { 0 } else { roster.version });
+    /// Notes the stops on the `roster`, after an entry that has changed it.
+    pub fn follow(&mut self, roster: &Roster) {
+        self.stops.follow(&roster.stops, roster.version);
     }
 }
 

@@ -25,6 +25,7 @@ use tower_service::Service;
 
 use super::{
     StateMachine,
+    leading::Leading,
     network::{ToPeer, Verifiers},
     proposer::Proposer,
 };
@@ -45,6 +46,7 @@ pub struct LinkHandler {
     peers: Arc<Verifiers>,
     ledger: Ledger<StateMachine>,
     proposer: Proposer,
+    runs: Arc<Leading>,
     router: Router,
     keeper: Keeper,
     started: Instant,
@@ -52,19 +54,27 @@ pub struct LinkHandler {
     clock: Mutex<Option<Clock>>,
     ledger_calls: Arc<Semaphore>,
     submissions: Arc<Semaphore>,
+    answers: Arc<Semaphore>,
     relays: Arc<Semaphore>,
     reads: Arc<Semaphore>,
     copies: Arc<Semaphore>,
 }
 
 impl LinkHandler {
-    pub fn new(node: &Trusted, proposer: Proposer, router: Router, keeper: Keeper) -> Self {
+    pub fn new(
+        node: &Trusted,
+        proposer: Proposer,
+        runs: Arc<Leading>,
+        router: Router,
+        keeper: Keeper,
+    ) -> Self {
         let room = || Arc::new(Semaphore::new(CALLS_MAX));
-        let Proposer { ledger, keyring, seat, peers } = proposer.clone();
+        let Proposer { ledger, keyring, seat, peers, .. } = proposer.clone();
         Self {
             pool: node.pool.clone(),
             keyring,
             proposer,
+            runs,
             seat,
             signer: node.secret.signer(),
             peers,
@@ -75,6 +85,7 @@ impl LinkHandler {
             clock: Mutex::new(None),
             ledger_calls: room(),
             submissions: room(),
+            answers: room(),
             relays: room(),
             reads: room(),
             copies: room(),
@@ -134,6 +145,14 @@ impl LinkHandler {
                     told(ledger.attach(bytes).await.ok())
                 });
             }
+            (Ok(ToVerifier::Answers(record)), _) => {
+                let proposer = self.proposer.clone();
+                answer_later(
+                    &self.answers,
+                    reply,
+                    async move { told(proposer.commit(record).await) },
+                );
+            }
             (Ok(ToVerifier::Submit(batches)), _)
                 if batches.iter().all(|b| b.id.gateway == gateway) =>
             {
@@ -166,7 +185,7 @@ impl LinkHandler {
     fn settle(&self, progress: Progress) -> Option<Settled> {
         let term = self.leading()?;
         let now_ms = self.started.elapsed().as_millis() as u64;
-        let version = progress.roster_version;
+        let (time, version) = (self.runs.admit(&progress)?, progress.roster_version);
         let mut clock = self.clock.lock();
         clock.take_if(|clock| clock.term() != term);
         let clock = clock.get_or_insert_with(|| Clock::new(term, self.pool.gateways.len(), now_ms));
@@ -174,6 +193,7 @@ impl LinkHandler {
             clock.handle(now_ms, progress, (judge.now_ms(), judge.roster_since(version)), draws)
         });
         let mut settled = settled.ok()??;
+        settled.ledger = Some(time);
         settled.sign(&self.signer, version);
         Some(settled)
     }

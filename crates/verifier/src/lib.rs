@@ -3,9 +3,11 @@
 //! Its links carry the ledger's own calls (`network`) and the gateways' (`handler`). Its HTTP API shows
 //! the verdicts to anyone, and a [`Reader`] checks that they never change.
 
+mod appender;
 mod dates;
 mod handler;
 mod http;
+mod leading;
 mod monitor;
 mod network;
 mod proposer;
@@ -29,7 +31,10 @@ pub use reader::{Alarm, Reader};
 pub use state_machine::StateMachine;
 pub use witness::Sighting;
 
-use self::{handler::LinkHandler, network::Verifiers, proposer::Proposer};
+use self::{
+    appender::Appender, handler::LinkHandler, leading::Leading, network::Verifiers,
+    proposer::Proposer,
+};
 
 /// Short, so that a healed partition is noticed well within promise 4's 5 s.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,7 +59,10 @@ pub async fn run(node: Trusted) -> Result<()> {
         peers.clone(),
         move || StateMachine::new(keyring.clone(), signer.clone(), budget),
     );
-    let proposer = Proposer { ledger: ledger.clone(), keyring: node.keyring.clone(), seat, peers };
+    let appender = Arc::new(Appender::new(ledger.clone()));
+    let proposer =
+        Proposer { ledger: ledger.clone(), appender, keyring: node.keyring.clone(), seat, peers };
+    let leading = Arc::new(Leading::new(proposer.clone()));
     let router = http::router(&node, proposer.clone()).merge(monitor::router(
         &node.keyring,
         ledger.clone(),
@@ -64,10 +72,18 @@ pub async fn run(node: Trusted) -> Result<()> {
     let for_gateways = for_gateways.merge(witness::router(&node, ledger.clone()));
     let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
     let keeper = Keeper::start(&node.data_dir, node.keyring.clone())?;
-    endpoint.serve(Arc::new(LinkHandler::new(&node, proposer.clone(), for_gateways, keeper)));
+    endpoint.serve(Arc::new(LinkHandler::new(
+        &node,
+        proposer.clone(),
+        leading.clone(),
+        for_gateways,
+        keeper,
+    )));
     tokio::select! {
         never = replica => match never {},
         never = proposer.report_revocations() => never,
+        never = proposer.appender.keep() => never,
+        never = leading.keep_ticking() => never,
         never = proposer.follow_pool_file() => never,
         ended = hearthmesh_host::http::serve(&node, router) => ended,
     }

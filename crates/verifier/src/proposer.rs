@@ -6,12 +6,14 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use hearthmesh_host::{Keyring, date_ms};
-use hearthmesh_ledger::{Command, Ledger, Refusal, Seat};
-use hearthmesh_protocol::{Batch, BatchId, Notice, Report, SignedPool, VERSION, decode, encode};
+use hearthmesh_ledger::{Ledger, Refusal, Seat};
+use hearthmesh_protocol::{Batch, BatchId, Notice, Report, SignedAnswers, SignedPool, decode};
+use hearthmesh_trust::{Commit, Entry};
 use tokio::time::sleep;
 
 use super::{
     StateMachine,
+    appender::Appender,
     network::{ToPeer, Verifiers},
 };
 
@@ -20,6 +22,7 @@ const ASK_FOR_POOL_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Proposer {
     pub ledger: Ledger<StateMachine>,
+    pub appender: Arc<Appender>,
     pub keyring: Arc<Keyring>,
     pub seat: Seat,
     pub peers: Arc<Verifiers>,
@@ -69,7 +72,7 @@ impl Proposer {
         if self.date_enrolments(&mut batches).await.is_none() {
             return Ok(None);
         }
-        let (ledger, own) = (&self.ledger, self.keyring.pool());
+        let own = self.keyring.pool();
         if self.keyring.register().pool.as_ref().is_none_or(|saved| own.succeeds(saved)) {
             notices.splice(..0, SignedPool::try_from(own.text.clone()).map(Notice::Pool));
         }
@@ -81,16 +84,35 @@ impl Proposer {
             batches.insert(0, Batch { id, time_ms, entropy: rand::random(), reports });
         }
         let ids = Vec::from_iter(batches.iter().map(|it| it.id));
-        let named =
-            batches.iter_mut().flat_map(Batch::row_proofs_mut).flat_map(|it| &it.attachments);
-        let command = Command {
-            attachments: named.map(|it| it.hash).collect(),
-            bytes: encode(&(VERSION, &batches)),
-        };
         let outcome = |StateMachine { judge, .. }: &StateMachine| {
             ids.iter().all(|id| judge.has_applied(*id)).then(|| judge.roster().version)
         };
-        ledger.propose(command, outcome).await
+        self.propose(Entry { batches, ..Entry::default() }, outcome).await
+    }
+
+    /// On the leader: saves a gateway's `record`. None if that fails, or the record is refused.
+    pub async fn commit(&self, record: SignedAnswers) -> Option<Commit> {
+        if self.keyring.register().pool.as_ref().is_none_or(|it| self.keyring.pool().succeeds(it)) {
+            // The ledger's pool file may not list the record's key yet.
+            self.submit(Vec::new(), Vec::new()).await.ok()?;
+        }
+        let entry = Entry { answers: vec![record.clone()], ..Entry::default() };
+        let outcome = |StateMachine { judge, answers, .. }: &StateMachine| {
+            answers.commit_of(&record, judge.roster().register.pool.as_ref()?)
+        };
+        self.propose(entry, outcome).await.ok()?
+    }
+
+    /// On the leader: once `entry` is committed and applied here, shows the state.
+    pub async fn propose<T>(
+        &self,
+        mut entry: Entry,
+        look: impl FnOnce(&StateMachine) -> T,
+    ) -> Result<T, Refusal> {
+        let proofs = entry.batches.iter_mut().flat_map(Batch::row_proofs_mut);
+        let attachments = proofs.flat_map(|it| &it.attachments).map(|it| it.hash).collect();
+        self.appender.append(entry, attachments).await?;
+        self.ledger.peek(|state, _| look(state))
     }
 
     /// Gives the verifiers' date to each batch in which an invitation is first used, so that no gateway's

@@ -1,4 +1,4 @@
-//! The judge, as the ledger's state machine: a command is some batches, and evidence is signed with
+//! The ledger's state machine: the judge and the table of answers. A command is an [`Entry`]. Evidence is signed with
 //! the verifiers' shared key. Ed25519 is deterministic, so every replica writes the same file.
 //!
 //! Invariant: each command and snapshot begins with a version, and a replica applies none that it
@@ -10,8 +10,9 @@ use hearthmesh_host::Keyring;
 use hearthmesh_judge::{Budget, Judge, Verdict, must_wait, vet};
 use hearthmesh_ledger::{Draft, Hash, Machine};
 use hearthmesh_protocol::{
-    AnswerUpdates, Batch, Identity, Report, VERSIONS, decode_versioned, encode,
+    AnswerUpdates, Batch, Identity, Report, VERSIONS, decode, encode, split_version,
 };
+use hearthmesh_trust::{Entry, Table};
 
 use super::Decision;
 
@@ -21,6 +22,8 @@ pub struct StateMachine {
     pub version: u32,
     /// All that it decides by.
     pub judge: Judge,
+    /// What is known of the answers in the retention window.
+    pub answers: Table,
     /// What gateways may lose with their disks.
     pub updates: AnswerUpdates,
     /// The date of the first enrolment. No answer is older.
@@ -37,12 +40,13 @@ pub struct StateMachine {
 impl StateMachine {
     /// With an empty pool.
     pub fn new(keyring: Arc<Keyring>, signer: Identity, budget: Budget) -> Self {
-        let (updates, attachments) = Default::default();
+        let (answers, updates, attachments) = Default::default();
         let (version, judge) = (*VERSIONS.start(), Judge::new(budget));
         keyring.follow(&judge.roster().register);
         Self {
             version,
             judge,
+            answers,
             updates,
             founded_ms: None,
             draws: Default::default(),
@@ -57,6 +61,9 @@ impl StateMachine {
             match report {
                 Report::Enrol(_) => _ = self.founded_ms.get_or_insert(batch.time_ms),
                 Report::AnswerUpdates(updates, recent_from) => {
+                    if self.version > 1 {
+                        self.answers.handle_v1_updates(updates);
+                    }
                     let mut updates = updates.clone();
                     if let Some(pool) = &self.judge.roster().register.pool {
                         for update in &mut updates {
@@ -73,12 +80,19 @@ impl StateMachine {
 
 impl Machine for StateMachine {
     fn apply(&mut self, command: &[u8]) -> Result<Vec<Draft>, Box<dyn Error + Send + Sync>> {
-        let (version, batches): (_, Vec<Batch>) = decode_versioned(command)?;
+        let (version, Entry { batches, answers, ticks }) = Entry::decode(command)?;
+        if self.version == 1 && version > 1 {
+            self.answers = Table::from_v1(&self.updates, self.judge.roster());
+        }
         self.version = self.version.max(version);
-        let mut verdicts = Vec::new();
+        let (mut verdicts, mut held_up) = (Vec::new(), Vec::new());
+        let roster_version = self.judge.roster().version;
         for mut batch in batches {
             if !self.judge.has_applied(batch.id) && must_wait(self.judge.roster(), &batch) {
-                break;
+                held_up.push(batch.id.gateway);
+            }
+            if held_up.contains(&batch.id.gateway) {
+                continue;
             }
             if let Some(Report::Draws(news)) = batch.reports.first()
                 && !self.judge.has_applied(batch.id)
@@ -91,6 +105,14 @@ impl Machine for StateMachine {
             verdicts.extend(self.judge.apply(&batch));
         }
         self.judge.sign(&verdicts, &self.signer);
+        let roster = self.judge.roster();
+        if roster.version != roster_version {
+            self.answers.follow(roster);
+        }
+        if let Some(pool) = &roster.register.pool {
+            answers.iter().for_each(|record| self.answers.handle_answers(record, pool));
+        }
+        ticks.iter().for_each(|tick| self.answers.handle_tick(tick));
         let draft = |Verdict { kind, name, formerly, time_ms, evidence, .. }| {
             let grounds = evidence.grounds();
             self.attachments.extend(evidence.attachments().iter().map(|it| it.hash));
@@ -107,11 +129,18 @@ impl Machine for StateMachine {
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        let state = (&self.judge, &self.updates, self.founded_ms, &self.attachments);
-        match self.version {
-            1 => encode(&(self.version, state)).into(),
-            _ => encode(&(self.version, state, &self.draws)).into(),
+        if self.version == 1 {
+            return encode(&(
+                self.version,
+                &self.judge,
+                &self.updates,
+                self.founded_ms,
+                &self.attachments,
+            ))
+            .into();
         }
+        let state = (&self.judge, &self.answers, &self.updates, self.founded_ms, &self.attachments);
+        encode(&(self.version, state, &self.draws)).into()
     }
 
     fn attachments(&self) -> Vec<Hash> {
@@ -120,14 +149,20 @@ impl Machine for StateMachine {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>> {
-        let state;
-        (self.version, (state, self.draws)) = match snapshot.first() {
-            Some(1) => {
-                decode_versioned(snapshot).map(|(it, state)| (it, (state, Default::default())))?
+        match split_version(snapshot)? {
+            (1, state) => {
+                (self.judge, self.updates, self.founded_ms, self.attachments) = decode(state)?;
+                (self.version, self.answers, self.draws) =
+                    (1, Table::default(), Default::default());
             }
-            _ => decode_versioned(snapshot)?,
-        };
-        (self.judge, self.updates, self.founded_ms, self.attachments) = state;
+            (version, state) => {
+                self.version = version;
+                (
+                    (self.judge, self.answers, self.updates, self.founded_ms, self.attachments),
+                    self.draws,
+                ) = decode(state)?;
+            }
+        }
         self.keyring.follow(&self.judge.roster().register);
         Ok(())
     }
@@ -146,7 +181,7 @@ mod tests {
             Identity::generate(),
             Budget::default(),
         );
-        let command = |version: u32| encode(&(version, Vec::<Batch>::new()));
+        let command = |version: u32| encode(&(version, Entry::default()));
         assert!(machine.apply(&command(VERSION)).is_ok());
         let refused = machine.apply(&command(VERSION + 1)).unwrap_err();
         assert!(refused.to_string().contains("update the program"), "{refused}");

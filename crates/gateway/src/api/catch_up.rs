@@ -16,6 +16,7 @@ use axum::{
     response::Response,
 };
 use futures::future::join_all;
+use hearthmesh_dispatch::GIVE_UP_MS;
 use hearthmesh_host::http::Problem;
 use hearthmesh_protocol::{
     AnswerUpdate, Report, Roster, SignedUpdate, Standing, decode, message::ToKeeper,
@@ -94,6 +95,10 @@ impl Peers {
             };
             let from_peers = async {
                 sleep(LEDGER_FIRST).await;
+                if self.core.roster().version > 0 {
+                    // The leader answers, and will give a lease once that of the seat's last run has run out.
+                    sleep(Duration::from_millis(GIVE_UP_MS)).await;
+                }
                 join_all(self.others().map(|peer| self.follow_peer(peer))).await;
                 pending().await
             };

@@ -93,7 +93,7 @@ impl Ledger {
 
     pub fn change(&mut self, change: Change) {
         self.roster.apply(change);
-        self.table.follow(&self.roster, 2);
+        self.table.follow(&self.roster);
     }
 
     pub fn replace_key(&mut self, seat: usize, new: &Identity, is_routine: bool) {
