@@ -53,3 +53,18 @@ It now hangs up at a set time, and has not run on 32 cores since.
 3. **Rewinds.** Each run of rows between two is a step of its own, so the audit of an answer with wrong guesses is not one prefill.
 4. An heir reports a hit that it finds only as an erased draw.
 5. The simulator has audits from tokens and sequels. It has no cache and no takeover, and its volunteers still show outputs.
+
+## Why 43 of 63 later turns were audited
+
+A session is always audited if it is four times as long as those of half of the other users. A user's usual length began at its first session and moved by 2% with each. So in chat it stayed at the first turn, which is the shortest.
+
+A model of that rule on 8,000 conversations with the trace's sizes gave 0.655, where 0.67 was measured. These are audited rows for each new row, so they leave out the gateway.
+
+| a user's length is | always audited, at 2.5 turns | cost | with single turns |
+| --- | --- | --- | --- |
+| about its first session | 22% | 0.655 | 0.29 |
+| **its latest session** | 5.5% | 0.494 | 0.29 |
+| that, and the gateway's usual length is its upper quartile | 5.2% | 0.488 | 0.289 |
+
+The second was built. The figures are calculated, and no pool has been timed since. The draw alone costs about 0.42 here, so the goal of 0.45 leaves little room.
+Asking that a session be long for three quarters of the other users would remove most of the rest. It was not taken, since a quarter of the users could then hold up the others.

@@ -19,7 +19,7 @@ const USERS_MAX: usize = 32;
 #[derive(Debug, Default)]
 pub(crate) struct Durations {
     median_rows: Option<f32>,
-    /// The latest users, each with the median of its own sessions.
+    /// The latest users, each with the rows of its latest session. A first turn would say too little.
     users: VecDeque<(u64, f32)>,
     /// For each power of two of rows, the quickest audit of a whole route, in milliseconds for each row.
     quickest: [Option<f32>; u32::BITS as usize],
@@ -27,15 +27,12 @@ pub(crate) struct Durations {
 
 impl Durations {
     pub(crate) fn handle_session(&mut self, rows: u32, user: Option<u64>) {
-        let step = |median: Option<f32>| {
-            let median = median.unwrap_or(rows as f32);
-            median * if rows as f32 > median { MEDIAN_STEP } else { MEDIAN_STEP.recip() }
-        };
-        self.median_rows = Some(step(self.median_rows));
+        let median = self.median_rows.unwrap_or(rows as f32);
+        let step = if rows as f32 > median { MEDIAN_STEP } else { MEDIAN_STEP.recip() };
+        self.median_rows = Some(median * step);
         let Some(user) = user else { return };
-        let place = self.users.iter().position(|it| it.0 == user);
-        let own = place.and_then(|at| self.users.remove(at));
-        self.users.push_front((user, step(own.map(|it| it.1))));
+        self.users.retain(|it| it.0 != user);
+        self.users.push_front((user, rows as f32));
         self.users.truncate(USERS_MAX);
     }
 

@@ -340,6 +340,17 @@ fn a_length_that_most_users_send_is_only_sampled() {
 }
 
 #[test]
+fn so_is_one_that_most_users_reach_in_their_later_turns() {
+    let mut pool = Pool::new(1, 2, 7);
+    let mut converse = |user| {
+        let turn = |rows| Payload { rows, user: Some(user), ..REAL };
+        [100, 300, 500].map(|rows| !pool.smooth_attempt(turn(rows)).1.is_empty())
+    };
+    let drawn = (0..200).filter(|user| converse(*user)[2]).count();
+    assert!(drawn < 60, "{drawn}");
+}
+
+#[test]
 fn afterwards_sessions_of_that_size_are_unverified_before_any_draw_and_hold_nobody_up() {
     let (mut pool, order) = held_up(LONG);
     serve(&mut pool, 6, REAL);
