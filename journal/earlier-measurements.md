@@ -3,7 +3,7 @@
 The page of measurements as it stood at `83aca7f`.
 
 Honest machines round differently, so a volunteer is held to a *noise bound* for its *class* of arithmetic, such as `q8` or `bf16`. To be *flagged* is to be blamed
-by a verdict. `hearthmesh-lab drill FILE` runs a scenario on real processes and checks each promise. [outside-check.md](../docs/outside-check.md) has independent
+by a verdict. `hearthmesh-lab drill FILE` runs a scenario on real processes and checks each promise. [outside-check.md](../tests/README.md) has independent
 checks, from the public interface alone.
 
 The models are SmolLM2 (135M) and Gemma 3 (270M), on processors.

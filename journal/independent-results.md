@@ -1,7 +1,7 @@
 # What the independent check saw
 
 These are the results of [the independent check](independent-check.md), newest first. At 550ddfb and before, commands and paths are as they were then;
-[docs/outside-check.md](../docs/outside-check.md) has today's. "Held" for promise 5 then meant only that no leak was proved. The same figures
+[docs/outside-check.md](../tests/README.md) has today's. "Held" for promise 5 then meant only that no leak was proved. The same figures
 now count as [no evidence](one-harness.md#checks-that-passed-on-nothing).
 
 ## The run of 5 January 2027, commit 7ca3332

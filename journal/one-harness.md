@@ -52,3 +52,20 @@ them), and Python tests 575. Clippy and installing now run beside the two builds
 
 Two further savings were left. Tests could run while other things compile, but many hold a pool to a deadline, and the runs above show what a starved pool
 does. And the tests' build could stand in for the plain one, but then nothing would show that the programs build without the features that tests turn on.
+
+## One checker outside
+
+A second recorder, `tests/promises`, later grew beside this one, and the two read the same promises. It stayed: its faults are drawn from a seed and overlap, it had 116 checks against about 55,
+and it had found most of the bugs since. `tests/checker`, `tests/recorder` and their 29 scenarios were deleted. Each of their checks was compared with those that stay, and 18 were carried over, each with an error to plant.
+
+| carried over | where |
+| --- | --- |
+| Counts from cheaters' own diaries, which see canaries; verdicts earned in an outage; colluders; grounds; new names; the classifier of canaries | `cheater_checks.py` |
+| Open streams; full checks in calm; rival tokens; the hash of evidence; replaced keys; overloads | `answer_checks.py` |
+| Backends that cheat, stall or spy, a user who sends extreme rows, auditors with some of the stages, crowded cores, and the rolling upgrade | options of `record.py` |
+
+**What was lost.** Three attacks on the wire (rotting hops, a twin under a cheater's key, and a siege of the ports), cheaters whose accomplices block the auditors, and runs on separate machines, which the lab's drills have.
+Two checks only showed that a scenario had done what it meant to: that gateways had guessed, and that a withheld tensor had tainted some answer. With drawn faults, the second is now held only to users' own checks.
+Nothing asks any longer that a stopped cheater gets work, which is not promised. On a tiny row the allowance for `tf32` is wider than it was, since it now follows how much later stages enlarge an error in that row.
+
+The old checker was proved in every test run, on a made-up record. The one that stays is now proved there too, on a real record of 477 requests, which has a place for over 120 of its planted errors.

@@ -477,3 +477,333 @@ The recorder's answers are short, and auditors write ahead, so only one run caug
 ## Where the older figures of the limits come from
 
 The 21% of honest hops in quarantine in a small pool, and the shares of gentle choosers that were flagged, are of 2d87b90. The mass failure of 4,000 volunteers is of 640df15; two likely causes were mended afterwards, with no new run. There one gateway thread carried about 6,500 tokens a second, before it checked every signature.
+
+## Latest results
+
+The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each.
+The known issues mostly lie beyond these runs. The sections above explain each break.
+
+- **C5 is broken.** A withholding pair's gateways restarted just after its term began, and no stop was published. The pair stayed in quarantine, and none of its wrong answers stayed vouched for.
+- That of F9, V5 and V6 was real, and is fixed: a volunteer with an invitation for another stage exited when its gateway was catching up.
+- That of F1, F5, F7 and O2 is two long prompts that were refused as an overload, on cores that were never idle. A heavier overload once broke O2, O5, O7 and A13, among others, and has not been repeated.
+
+A27 and U8, and parts of V7 and V9, held in runs of `interruptions.py`, which the journal lists.
+The last table names the tests that hold what no client can see, wholly or in part.
+The recorder's slow links lose packets but add no delay, it cuts only volunteers' power, and it hurts no guest's links.
+
+<!-- table.py writes what follows -->
+
+| run | commit | `python tests/promises/record.py` | requests | faults |
+| --- | --- | --- | --- | --- |
+| 1 | 6dda7c7f | `--seed 4701 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --more errands,customers,guests,canaries` | 1,665 | 112 |
+| 2 | 6dda7c7f | `--seed 4702 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --more errands,customers,canaries,exact,prefixes,roaming` | 1,444 | 120 |
+| 3 | 6dda7c7f | `--seed 4703 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --rarer 3.0 --pace 3.0 --cheaters hiding --more errands,customers,hostile,prefixes,roaming,guesses` | 1,586 | 118 |
+| 4 | 6dda7c7f | `--seed 4704 --duration 200 --model stand-in --faults nodes,disks,keys,machines,power --rate 30.0 --rarer 20.0 --pace 4.0 --more errands,customers,mishaps` | 6,672 | 159 |
+| 5 | 6dda7c7f | `--seed 4705 --duration 200 --faults power,partial,nodes --rate 5.0 --pace 1.5 --cheaters none --more errands,customers,exact,prefixes,roaming,mishaps,oddities` | 1,745 | 75 |
+| 6 | 6dda7c7f | `--seed 4706 --duration 200 --faults nodes,disks,machines --rate 5.0 --pace 1.5 --cheaters hiding --more errands,exact,prefixes,roaming,guesses,canaries` | 1,422 | 53 |
+| 7 | 446a71d9 | `--seed 4707 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --more errands,customers,guests,exact,prefixes,roaming,guesses,drafts,canaries` | 1,605 | 135 |
+| 8 | 446a71d9 | `--seed 4708 --duration 200 --model smol --faults nodes,power,partial --rate 1.0 --pace 2.0 --more errands,exact,roaming` | 372 | 73 |
+| 9 | 446a71d9 | `--seed 4709 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --cheaters hiding --more errands,customers,hostile,prefixes,roaming,guesses,drafts` | 1,723 | 105 |
+| 10 | 446a71d9 | `--seed 4710 --duration 200 --faults nodes,machines,power --rate 4.0 --rarer 4.0 --pace 3.0 --cheaters hiding --more errands,exact,prefixes,roaming` | 1,316 | 124 |
+| 11 | 5defddc1 | `--seed 4741 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --more errands,customers,guests,exact,prefixes,roaming,guesses,drafts,canaries` | 1,672 | 118 |
+| 12 | 5defddc1 | `--seed 4742 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --cheaters hiding --more errands,customers,guests,hostile,prefixes,roaming` | 1,535 | 150 |
+| 13 | 63796f91 | `--seed 4745 --duration 120 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --more errands,customers,exact,prefixes,roaming,canaries` | 980 | 66 |
+
+| promise | latest result | commit | tested in runs | broke in runs |
+| --- | --- | --- | --- | --- |
+| F1 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 6 |
+| F2 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| F3 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| F4 | held, but for known issue 461 | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| F5 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 6 |
+| F6 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| F7 | held, but for known issues 52, 61, 461, 773 | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 6 |
+| F8 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 9, 11, 12, 13 |  |
+| F9 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 | `an_invitation_keeps_its_name_and_a_new_one_gets_a_new_one` in 7 |
+| F10 | held | 5defddc1 | 1, 2, 3, 4, 11, 12 |  |
+| F11 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| F12 | held, but for known issue 1061 | 6dda7c7f | 5 |  |
+| F13 | held, but for known issue 461 | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| F14 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| F15 | held | 6dda7c7f | 5 |  |
+| F16 | see below |  |  |  |
+| F17 | see below |  |  |  |
+| F18 | see below |  |  |  |
+| F19 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| F20 | held | 63796f91 | 1, 2, 3, 4, 5, 7, 8, 10, 11, 12, 13 |  |
+| H1 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| H2 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| H3 | held, but for known issue 61 | 63796f91 | 1, 2, 3, 4, 6, 10, 11, 12, 13 |  |
+| H4 | held, but for known issues 36, 1061 | 6dda7c7f | 5 |  |
+| H5 | held | 5defddc1 | 1, 7, 11, 12 |  |
+| H6 | held | 5defddc1 | 1, 7, 11, 12 |  |
+| H7 | held, but for known issue 971 | 5defddc1 | 1, 7, 11, 12 |  |
+| H8 | held | 5defddc1 | 1, 7, 11, 12 |  |
+| H9 | see below |  |  |  |
+| H10 | held | 5defddc1 | 3, 9, 12 |  |
+| H11 | held | 6dda7c7f | 4 |  |
+| H12 | held | 6dda7c7f | 4, 5 |  |
+| H13 | see below |  |  |  |
+| H14 | see below |  |  |  |
+| H15 | see below |  |  |  |
+| C1 | held, but for known issues 30, 37 | 63796f91 | 1, 2, 4, 7, 8, 9, 10, 11, 12, 13 |  |
+| C2 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| C3 | see below |  |  |  |
+| C4 | held, but for known issue 37 | 5defddc1 | 3, 4, 6, 8, 9, 10, 11, 12 |  |
+| C5 | **broken** | 5defddc1 | 6, 9, 12 | `the_stop_of_a_withholding_pair_is_published` in 12 |
+| C6 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| C7 | held | 5defddc1 | 1, 2, 3, 4, 6, 7, 9, 10, 11, 12 |  |
+| C8 | see below |  |  |  |
+| C9 | held | 5defddc1 | 1, 3, 6, 8, 9, 10, 11, 12 |  |
+| C10 | see below |  |  |  |
+| C11 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| C12 | see below |  |  |  |
+| C13 | see below |  |  |  |
+| C14 | see below |  |  |  |
+| C15 | see below |  |  |  |
+| C16 | not tested |  |  |  |
+| C17 | not tested |  |  |  |
+| L1 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L2 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L3 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L4 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L5 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L6 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L7 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L8 | held | 5defddc1 | 1, 2, 3, 4, 6, 7, 11, 12 |  |
+| L9 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L10 | held | 6dda7c7f | 4, 5 |  |
+| L11 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| L12 | see below |  |  |  |
+| L13 | see below |  |  |  |
+| L14 | see below |  |  |  |
+| L15 | see below |  |  |  |
+| L16 | see below |  |  |  |
+| O1 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| O2 | held, but for known issue 731 | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 6 |
+| O3 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| O4 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| O5 | held, but for known issue 711 | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| O6 | held | 63796f91 | 1, 2, 3, 5, 6, 8, 10, 11, 13 |  |
+| O7 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| O8 | held | 63796f91 | 1, 2, 3, 5, 6, 8, 10, 11, 13 |  |
+| A1 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A2 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A3 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A4 | held | 446a71d9 | 1, 3, 9 |  |
+| A5 | held | 63796f91 | 1, 2, 7, 8, 10, 11, 12, 13 |  |
+| A6 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A7 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A8 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A9 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A10 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A11 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A12 | held | 5defddc1 | 1, 2, 3, 6, 7, 8, 10, 11, 12 |  |
+| A13 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 11, 12, 13 |  |
+| A14 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A15 | see below |  |  |  |
+| A16 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A17 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A18 | held, but for known issue 594 | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A19 | see below |  |  |  |
+| A20 | held | 6dda7c7f | 5 |  |
+| A21 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| A22 | see below |  |  |  |
+| A23 | see below |  |  |  |
+| A24 | held | 63796f91 | 1, 2, 3, 5, 7, 9, 11, 12, 13 |  |
+| A25 | see below |  |  |  |
+| A26 | see below |  |  |  |
+| A27 | held | 6dda7c7f | 2 |  |
+| A28 | not tested |  |  |  |
+| R1 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R2 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R3 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R4 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R5 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R6 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R7 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R8 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R9 | held | 446a71d9 | 1, 2, 3, 8, 10 |  |
+| R10 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R11 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R12 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R13 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R14 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| R15 | see below |  |  |  |
+| R16 | held | 63796f91 | 1, 2, 3, 4, 5, 7, 9, 11, 12, 13 |  |
+| R17 | held | 63796f91 | 1, 2, 3, 4, 7, 9, 11, 12, 13 |  |
+| R18 | see below |  |  |  |
+| R19 | see below |  |  |  |
+| S1 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| S2 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| S3 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| S4 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| S5 | held | 6dda7c7f | 5 |  |
+| S6 | held | 5defddc1 | 1, 4, 5, 7, 11, 12 |  |
+| S7 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| S8 | see below |  |  |  |
+| S9 | see below |  |  |  |
+| S10 | held | 63796f91 | 1, 2, 3, 6, 7, 10, 13 |  |
+| S11 | see below |  |  |  |
+| S12 | not tested |  |  |  |
+| S13 | held | 63796f91 | 1, 2, 3, 4, 5, 7, 9, 11, 12, 13 |  |
+| S14 | held | 63796f91 | 1, 2, 3, 4, 5, 7, 9, 11, 12, 13 |  |
+| T1 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| T2 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| T3 | held | 63796f91 | 1, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| T4 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| T5 | held | 63796f91 | 3, 5, 6, 7, 9, 10, 11, 12, 13 |  |
+| T6 | held | 63796f91 | 1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| T7 | held | 63796f91 | 2, 3, 5, 6, 7, 9, 10, 11, 12, 13 |  |
+| T8 | not tested |  |  |  |
+| G1 | held | 5defddc1 | 3, 6, 7, 9, 11 |  |
+| G2 | held | 446a71d9 | 6, 7 |  |
+| K1 | held | 5defddc1 | 2, 9, 11 |  |
+| K2 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| K3 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| K4 | held | 5defddc1 | 1, 7, 11, 12 |  |
+| K5 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| K6 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| K7 | see below |  |  |  |
+| K8 | see below |  |  |  |
+| K9 | see below |  |  |  |
+| K10 | see below |  |  |  |
+| K11 | see below |  |  |  |
+| K12 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| K13 | see below |  |  |  |
+| K14 | see below |  |  |  |
+| K15 | see below |  |  |  |
+| U1 | see below |  |  |  |
+| U2 | see below |  |  |  |
+| U3 | held | 63796f91 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| U4 | see below |  |  |  |
+| U5 | see below |  |  |  |
+| U6 | not tested |  |  |  |
+| U7 | see below |  |  |  |
+| U8 | see below |  |  |  |
+| U9 | not tested |  |  |  |
+| V1 | held | 5defddc1 | 1, 7, 11, 12 |  |
+| V2 | held | 6dda7c7f | 5 |  |
+| V3 | held | 5defddc1 | 1, 7, 11, 12 |  |
+| V4 | see below |  |  |  |
+| V5 | held | 5defddc1 | 1, 7, 11, 12 | `an_invitation_keeps_its_name_and_a_new_one_gets_a_new_one` in 7 |
+| V6 | held | 5defddc1 | 1, 7, 11, 12 | `an_invitation_keeps_its_name_and_a_new_one_gets_a_new_one` in 7 |
+| V7 | not tested |  |  |  |
+| V8 | not tested |  |  |  |
+| V9 | not tested |  |  |  |
+| E1 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| E2 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
+| E3 | held | 5defddc1 | 1, 7, 11, 12 |  |
+
+| promise | test or command | latest result | commit |
+| --- | --- | --- | --- |
+| F10 | `starts::it_refuses_beside_a_minority_and_a_peer_that_has_just_started_too` | not run |  |
+| F11 | `verifiers_rejoin_from_empty_old_and_corrupt_disks` | not run |  |
+| F11 | `full_disks_say_so_lose_nothing_and_recover` | not run |  |
+| F12 | `hops_in_memory_survive_a_crash_and_reach_the_disk_only_at_a_clean_stop` | not run |  |
+| F12 | `a_pair_is_cleared_before_the_judge_only_if_its_tensors_turn_up_and_pass` | not run |  |
+| F14 | `gateway_disks::what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk` | not run |  |
+| F14 | `outage::hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gateway` | not run |  |
+| F15 | `a_bit_that_flips_in_any_tensor_in_memory_stops_whoever_uses_it` | not run |  |
+| F15 | `damaged_weights::a_bit_that_flips_in_memory_stops_that_node_alone` | not run |  |
+| F16 | `audits_that_do_not_fit_in_memory_together_take_turns` | not run |  |
+| F16 | `hostile_template::a_template_cannot_take_all_of_a_gateways_memory` | not run |  |
+| F17 | `hangs::a_volunteer_whose_disk_hangs_serves_and_leaves` | not run |  |
+| F18 | `a_leader_whose_disk_hangs_is_replaced_says_why_and_comes_back` | not run |  |
+| F18 | `outage::a_hit_waits_for_no_second_opinion_from_an_auditor_that_hangs` | not run |  |
+| F20 | `power_cuts::those_that_lose_their_hops_taint_no_earlier_answer_and_serve_their_terms_in_exact` | not run |  |
+| H4 | `one_user_who_frames_everybody_fills_a_few_places_and_shelters_nobody` | not run |  |
+| H8 | `no_backend_whose_hops_are_checked_can_have_a_hit` | not run |  |
+| H9 | `an_output_that_is_not_finite_is_declined` | not run |  |
+| H9 | `sizes_and_batches_beyond_the_self_test_never_reach_the_backend` | not run |  |
+| H11 | `each_term_is_twice_the_last_until_a_long_clean_record` | not run |  |
+| H12 | `volunteer_limits::ctrl_c_finishes_or_hands_over_a_stream_and_a_second_one_stops_at_once` | not run |  |
+| H13 | `all_shares_together_stay_inside_the_budget` | not run |  |
+| H13 | `coverage_keeps_the_promise_and_no_less_would` | not run |  |
+| H14 | `on_ordinary_rows_a_volunteer_signs_its_own_noise` | not run |  |
+| H15 | `volunteer::a_leaver_is_done_though_a_gateway_dies_meanwhile_and_says_so` | not run |  |
+| C3 | `a_lone_rows_bound_is_at_most_eight_times_the_built_in_engines_median_error` | not run |  |
+| C3 | `real_kernels_are_inside_the_bound_and_it_is_as_tight_as_the_design_asks` | not run |  |
+| C8 | `canaries_hold_up_in_hard_traffic` | not run |  |
+| C8 | `prompts_have_the_length_asked_for_and_never_repeat_even_from_a_corpus_of_one_line` | not run |  |
+| C10 | `an_audit_finds_a_hit_exactly_when_the_bound_does` | not run |  |
+| C10 | `in_exact_any_changed_bit_is_a_hit` | not run |  |
+| C11 | `a_stolen_auditor_key_flags_nobody_mints_nothing_and_shields_no_cheater_from_the_other` | not run |  |
+| C12 | `a_bad_signature_under_a_good_mac_fails_at_its_own_stage` | not run |  |
+| C13 | `nothing_settles_behind_the_draw_of_a_gateway_that_has_gone_until_it_has_passed_or_is_reported` | not run |  |
+| C14 | `tickets_that_were_held_back_push_no_later_hop_off_the_disk` | not run |  |
+| C14 | `afterwards_sessions_of_that_size_are_unverified_before_any_draw_and_hold_nobody_up` | not run |  |
+| C15 | `cheaters_who_are_told_which_requests_are_canaries_are_flagged_within_2000` | not run |  |
+| L5 | `a_wiped_majority_stops_and_founds_no_second_history` | not run |  |
+| L5 | `verifiers_that_all_go_back_together_refuse_to_show_fewer_verdicts` | not run |  |
+| L9 | `tensors_that_no_verdict_can_need_are_deleted_and_the_others_are_not` | not run |  |
+| L10 | `a_backup_replaces_no_file_but_one_whose_verdicts_it_holds_too` | not run |  |
+| L12 | `a_batch_that_is_sent_again_counts_once` | not run |  |
+| L12 | `a_verdicts_run_holds_all_hops_between_its_hits_whatever_batches_come_late_twice_or_never` | not run |  |
+| L13 | `what_a_majority_has_pinned_outlives_any_loss_of_disks` | not run |  |
+| L14 | `a_read_does_not_wait_for_a_leader_that_has_been_replaced` | not run |  |
+| L15 | `starts::verifiers_that_all_went_back_whole_stop_on_a_gateways_word_until_they_are_restored` | not run |  |
+| L16 | `restore::hits_that_waited_count_after_a_second_restore_of_one_backup` | not run |  |
+| O8 | `auditors_that_share_the_stages_flag_a_cheater_and_answers_are_unverified_while_a_stage_has_none` | not run |  |
+| A15 | `large_files::any_part_of_a_split_file_gives_the_model_of_the_whole_one` | not run |  |
+| A15 | `large_files::a_part_that_is_missing_cut_off_or_foreign_is_named` | not run |  |
+| A15 | `a_file_that_cannot_be_served_is_refused_with_the_reason` | not run |  |
+| A18 | `right_answers::a_prompt_with_the_date_is_compared_as_of_its_own_time_or_not_at_all` | not run |  |
+| A18 | `right_answers::a_chat_has_one_start_token_whether_or_not_its_template_spells_it` | not run |  |
+| A19 | `exact::an_exact_pool_turns_a_coarse_volunteer_away` | not run |  |
+| A22 | `users_who_hold_all_the_caches_leave_another_several_short_requests_at_once` | not run |  |
+| A23 | `a_key_or_tensor_that_is_not_understood_is_refused_by_name` | not run |  |
+| A25 | `apis::an_echoed_prompt_has_the_scores_that_its_tokens_had_as_an_answer` | not run |  |
+| A26 | `apis::an_earlier_response_can_be_referred_to_by_its_own_user_if_it_was_stored` | not run |  |
+| A27 | `displaced::an_answer_is_the_same_if_its_auditor_fails_in_the_middle` | not run |  |
+| R15 | `a_start_vouches_without_any_one_node_and_what_it_gives_up_without_more_stays_so` | not run |  |
+| R18 | `power_cuts::the_check_of_an_exact_answer_needs_no_volunteer` | not run |  |
+| R19 | `pages::a_chat_and_its_draft_survive_a_reload_until_it_is_cleared` | not run |  |
+| S5 | `stage::a_link_that_keeps_breaking_carries_each_byte_once_and_only_of_that_stage` | not run |  |
+| S5 | `stage::a_changed_stage_or_calibration_is_refused` | not run |  |
+| S6 | `only_an_auditor_gets_an_opening` | not run |  |
+| S6 | `the_relay_serves_each_invitation_once_and_must_prove_its_key` | not run |  |
+| S7 | `a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm` | not run |  |
+| S7 | `a_bad_scenario_exits_with_2_and_names_the_line` | not run |  |
+| S8 | `a_promise_that_is_not_put_to_the_test_is_not_reported_as_kept` | not run |  |
+| S8 | `two_seeds_repeat_a_run_whatever_the_stock_has_served_before` | not run |  |
+| S9 | `the_demo_shows_its_dashboard_and_the_cheater_caught` | not run |  |
+| S9 | `a_comeback_a_crash_and_a_leftover_audit_are_caught` | not run |  |
+| S11 | `scripts/test` | not run | |
+| T5 | `parked_tensors_are_limited_in_bytes_and_whoever_has_most_gives_way` | not run |  |
+| T5 | `one_user_may_park_as_many_conversations_as_the_volunteers_have_room_for` | not run |  |
+| G2 | `a_rewound_session_signs_for_its_rewinds_and_for_the_rows_that_it_forgot` | not run |  |
+| G2 | `guesses::a_volunteer_that_spoils_only_guessed_rows_is_flagged_on_evidence_that_stands_alone` | not run |  |
+| K5 | `keys::a_new_issuer_voids_tokens_and_unused_invitations_and_puts_no_volunteer_out` | not run |  |
+| K6 | `no_nodes_key_invites_revokes_or_replaces_the_pool_file` | not run |  |
+| K6 | `only_the_root_makes_a_later_edition` | not run |  |
+| K7 | `a_stolen_gateway_key_flags_nobody_mints_nothing_and_can_be_revoked` | not run |  |
+| K8 | `a_stolen_auditor_key_flags_nobody_mints_nothing_and_shields_no_cheater_from_the_other` | not run |  |
+| K8 | `a_hit_counts_only_with_the_signatures_of_enough_present_auditors` | not run |  |
+| K9 | `an_honest_hop_dressed_up_as_a_hit_is_refused` | not run |  |
+| K9 | `true_evidence_holds_and_any_changed_byte_breaks_it` | not run |  |
+| K10 | `a_node_cannot_answer_for_another_key` | not run |  |
+| K10 | `only_the_root_makes_a_later_edition` | not run |  |
+| K11 | `no_batch_stops_the_judge_or_flags_anybody_without_signatures` | not run |  |
+| K11 | `no_nodes_key_invites_revokes_or_replaces_the_pool_file` | not run |  |
+| K13 | `saved::a_copy_of_the_issuers_key_gives_out_none_of_the_same_names` | not run |  |
+| K14 | `a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_an_outage` | not run |  |
+| K15 | `outage::nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_sealed` | not run |  |
+| U1 | `both_ends_of_a_link_use_the_highest_version_that_they_share` | not run |  |
+| U1 | `a_dialler_that_shares_none_learns_who_is_behind_and_only_from_the_right_key` | not run |  |
+| U1 | `scripts/roll-upgrade` | not run | |
+| U2 | `scripts/roll-upgrade` | not run | |
+| U3 | `a_folder_is_refused_untouched_if_it_is_in_use_or_of_an_unknown_version` | not run |  |
+| U3 | `nothing_of_a_later_version_is_applied_even_if_it_would_parse` | not run |  |
+| U4 | `formats::the_log_of_each_known_version_gives_the_same_verdicts_and_state_and_its_evidence_holds` | not run |  |
+| U4 | `scripts/roll-upgrade` | not run | |
+| U5 | `scripts/try-release` | not run | |
+| U7 | `upgrade::every_receipt_reads_the_same` | not run |  |
+| U7 | `upgrade::saved_verdicts_stay_and_the_hits_that_waited_give_the_same_one` | not run |  |
+| U8 | `change_model::a_running_pool_takes_a_new_model_and_volunteers_fetch_it` | not run |  |
+| U8 | `change_model::a_pool_of_format_1_is_converted_and_loses_nothing` | not run |  |
+| V2 | `volunteer_limits::upload_is_capped_without_failing_a_request_and_the_status_says_so` | not run |  |
+| V4 | `this_machine_is_dialled_under_no_name_unless_the_pool_is_on_it` | not run |  |
+| V4 | `nat::a_volunteer_dials_no_address_that_is_more_private_than_its_pool` | not run |  |
+| V5 | `hops_in_memory_survive_a_crash_and_reach_the_disk_only_at_a_clean_stop` | not run |  |
+| E1 | `evidence::an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict` | not run |  |

@@ -18,16 +18,11 @@ ROOT = Path(__file__).resolve().parent.parent
 PROGRAMS = Path(os.environ.get("HEARTHMESH_PROGRAMS") or ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release")
 BINARY = PROGRAMS / "hearthmesh"
 LAB = BINARY.with_name("hearthmesh-lab")
-# In a test of upgrades `up` starts these programs, and a node that is started again runs the others.
-# Unset by default, since it needs a second build; scripts/roll-upgrade sets it. No measured gain. See
-# journal/versions.md.
-OLDER = os.environ.get("HEARTHMESH_OLDER") and Path(os.environ["HEARTHMESH_OLDER"])
 LIBC = ctypes.CDLL(None, use_errno=True)
 PR_SET_PDEATHSIG = 1
 JSON_LENGTH = "Inference-Header-Content-Length"
 WIDTH = 256
 COMMAND_TIMEOUT_S = 120
-CLOCK_START = time.time() - time.monotonic()
 NO_PROXY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -52,11 +47,6 @@ def eventually(look, what, within_s=30):
         assert time.monotonic() < deadline, f"not within {within_s} s: {what}"
         time.sleep(0.1)
     return value
-
-
-def now():
-    """Seconds since 1970, by a clock that does not follow the machine's when that is stepped."""
-    return CLOCK_START + time.monotonic()
 
 
 def fetch(url, timeout_s=1):

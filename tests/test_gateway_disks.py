@@ -13,7 +13,6 @@ from urllib.parse import urlsplit
 import pytest
 from common import ROOT, eventually, fetch
 from pool import Pool
-from pool.faults import Faults
 from pool.gateway import Gateway, from_volunteers
 from pool.wrong_answer import undrawn_wrong_answer
 
@@ -28,7 +27,7 @@ def pin_of(pool):
 def copy_disk(pool):
     # The pin first, so that the two look sound together.
     shutil.copy(pin_of(pool), f"{pin_of(pool)}.old")
-    Faults(pool, [], 0).copy_disk(OWNER)
+    pool.copy_disk(OWNER)
 
 
 def come_back(pool, how, name=OWNER):

@@ -1,7 +1,7 @@
 # Bug 171: a date that is ahead deletes a gateway's answer book
 
 **How it showed.** In a record, a gateway's date was two days ahead for 6 s. Receipts that were seconds old said `expired` meanwhile. After its next restart, every earlier answer
-that no verdict tainted was `unverified`, `checked` ones too. That breaks R10 and F3 of [the list](../../docs/promise-list.md).
+that no verdict tainted was `unverified`, `checked` ones too. That breaks R10 and F3 of [the list](../../tests/promises/README.md).
 
 **Cause.** `AnswerBook::window_start_ms` takes the retention window from the date alone, and `tidy` deletes what is older every 10 s. Any step of over an hour will do.
 

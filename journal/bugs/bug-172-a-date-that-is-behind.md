@@ -1,7 +1,7 @@
 # Bug 172: tainted answers of a time when the date was behind are in no list
 
 **How it showed.** In a record, a gateway's date was two days behind for 4 s. Of the answers that ended meanwhile, 21 later said `tainted`, and were missing from `/v1/tainted`,
-which claimed to be complete for their time. That breaks R9 and R12 of [the list](../../docs/promise-list.md).
+which claimed to be complete for their time. That breaks R9 and R12 of [the list](../../tests/promises/README.md).
 
 **Cause,** by reading. An answer's `ended_ms` is the date, so it seems to lie before the retention window, and `AnswerBook::tainted` leaves it out. Its serial, which never goes back, is not consulted there.
 

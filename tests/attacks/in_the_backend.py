@@ -99,10 +99,6 @@ def in_the_dark(table):
     return lambda x, y: None if status["auditing"] else nudged(y, 0.3)
 
 
-def honest(_table):
-    return lambda x, y: None
-
-
 def hanging(table):
     """Honest, but some hops take a minute, and hold up whatever waits for them."""
     return on_share(table, lambda _y: time.sleep(60))

@@ -1,4 +1,4 @@
-"""A pool of real processes, as its `cluster.json` describes it. Every test, attack and outside check starts one here.
+"""A pool of real processes, as its `cluster.json` describes it. Every test and attack starts one here.
 
     with Pool.up(folder, scenario) as pool:    # a scenario's nodes, cheaters included, from `hearthmesh-lab up`
     with Pool.by_hand(folder) as pool:         # the trusted nodes, as docs/operating.md starts them; then `pool.volunteer`
@@ -11,14 +11,16 @@ import json
 import os
 import random
 import select
+import shutil
 import signal
+import time
 import tomllib
 import urllib.request
 from pathlib import Path
 
 import numpy as np
 from backend import Backend
-from common import BINARY, JSON_LENGTH, LAB, NO_PROXY, OLDER, PROGRAMS, Process, eventually, fetch, get, hearthmesh, normal
+from common import BINARY, JSON_LENGTH, LAB, NO_PROXY, Process, eventually, fetch, get, hearthmesh, normal
 from models import stand_in
 
 from pool.gateway import INFER, Gateway
@@ -81,10 +83,6 @@ class Pool(contextlib.ExitStack):
         self.nodes = {node["name"]: node for node in self.cluster["processes"]}
         self.gateways = [Gateway(self.nodes[name]["url"], self.token) for name in self.named("gateway")]
         self.url = self.gateways[0].url
-        # Set where each node has a network namespace of its own.
-        self.network = None
-        # Set while the issuer is being replaced.
-        self.old_token = None
         self.handles = {}
         for name, node in self.nodes.items():
             if "pid" in node:
@@ -95,7 +93,7 @@ class Pool(contextlib.ExitStack):
     def up(cls, folder, scenario):
         folder.mkdir(exist_ok=True)
         (folder / "scenario.toml").write_text(scenario)
-        up = Process(folder, OLDER / LAB.name if OLDER else LAB, "up", "scenario.toml", "--dir", folder / "pool")
+        up = Process(folder, LAB, "up", "scenario.toml", "--dir", folder / "pool")
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(up.stop, signal.SIGTERM)
             up.says("The pool is up", START_TIMEOUT_S)
@@ -132,10 +130,7 @@ class Pool(contextlib.ExitStack):
 
     def start(self, name):
         node = self.nodes[name]
-        if OLDER:
-            node["command"][0] = PROGRAMS / Path(node["command"][0]).name
-        entry = self.network.entry(node["host"]) if self.network else []
-        process = Process(self.files, *entry, *node["command"], log=self.log(name))
+        process = Process(self.files, *node["command"], log=self.log(name))
         self.callback(process.stop)
         node["pid"] = process.child.pid
         self.take_handle(name)
@@ -169,6 +164,14 @@ class Pool(contextlib.ExitStack):
             for thread in Path(f"/proc/{self.nodes[name]['pid']}/task").iterdir():
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setaffinity(int(thread.name), cores)
+
+    def copy_disk(self, name):
+        """Keeps a trusted node's disk as it is at this moment, in a folder beside it whose name ends in `.old`."""
+        self.signal(name, signal.SIGSTOP)
+        # A signal takes a moment to stop every thread.
+        time.sleep(0.02)
+        shutil.copytree(disk := self.nodes[name]["data_dir"], f"{disk}.old")
+        self.signal(name, signal.SIGCONT)
 
     def leader(self):
         """The verifier that leads in the highest term, or the first if none does."""

@@ -1,4 +1,4 @@
-"""Holds a record to each promise that a client can see. Ids such as R4 are those of docs/promise-list.md."""
+"""Holds a record to each promise that a client can see. Ids such as R4 are those of README.md, beside this file."""
 import bisect, json, math, os
 from collections import Counter, defaultdict
 from itertools import product
@@ -38,7 +38,7 @@ class History:
     """A record, with what follows from it."""
 
     def __init__(self, record):
-        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", "roster", "sights", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)} | {"diaries": {}} | record
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
         for at, name in self.crashes:
@@ -109,8 +109,9 @@ class History:
         def cut(a, b): return any(it["do"] == "cut" and a in it["targets"] and (not it["apart"] or b in it["apart"]) for it in faults)
         def talk(a, b): return not {a, b} & down and (a == b or not cut(a, b) and not cut(b, a))
         leaders = [a for a in VERIFIERS if sum(talk(a, b) for b in VERIFIERS) >= 3]
+        enough = all if "parts" in self.more else any
         served = [a for a in VERIFIERS if any(talk(a, leader) for leader in leaders)]
-        return {"majority": {*served, *(a for a, b in product(GATEWAYS, served) if talk(a, b))}, "auditor": {a for a, b in product(GATEWAYS, AUDITORS) if talk(a, b)}}
+        return {"majority": {*served, *(a for a, b in product(GATEWAYS, served) if talk(a, b))}, "auditor": {a for a in GATEWAYS if enough(talk(a, b) for b in AUDITORS)}}
 
     def surely_lacks(self, node, what, began, ended):
         return not any(node in it[what] for it in self.reachable[max(0, int(began / TICK)):int(ended / TICK) + 1])
@@ -153,7 +154,7 @@ class History:
 
     def operators_rows(self, request):
         """The whole pages of the operator's prefix with which its prompt begins. In a chat the template's head comes first."""
-        prompt, shared = self.catalogue[request["entry"]]["prompt_ids"], self.shared_prefix
+        prompt, shared = self.catalogue[request["entry"]]["prompt_ids"] or [], self.shared_prefix
         return next(((at + len(shared)) // PAGE_ROWS * PAGE_ROWS for at in range(HEAD_TOKENS_MAX) if prompt[at:at + len(shared)] == shared), 0)
 
     def may_refuse(self, gateway, began, ended):
@@ -233,7 +234,8 @@ def failures(h, requests):
         # An answer that a cheater or a rounding has led to break a hard schema has to end in an error.
         is_astray = is_hard(h.catalogue[it["entry"]]["body"]) and it["status"] not in (429, 503)
         if not own and not is_astray and not any(all(h.hurt([name], began, ended) for name in stage) for stage in stages):
-            yield it["end"] in ("refused", "broke") and not h.may_refuse(it["gateway"], began, ended) and f"{h.tell(it)}: {it['error']}"
+            is_shed = it["end"] == "refused" and h.hurt(h.everybody, it["began"] - 5, it["began"], ("crowd",))
+            yield it["end"] in ("refused", "broke") and not is_shed and not h.may_refuse(it["gateway"], began, ended) and f"{h.tell(it)}: {it['error']}"
 
 
 @check("F1 F5 F7 O2")
@@ -715,7 +717,7 @@ def answers_stay_audited_with_one_node_of_a_role_away(h):
         began, ended = it["began"] - 5, it["ended"]
         verifiers, auditors = h.hurt(VERIFIERS, began, ended), h.hurt(AUDITORS, began, ended)
         return (began > h.start and not h.is_calm(began, ended) and h.is_calm(began, ended, [it["gateway"]]) and all(f["began"] < began for f in verifiers)
-                and all(len({name for f in faults for name in f["targets"]}) <= 1 for faults in (verifiers, auditors)))
+                and all(len({name for f in faults for name in f["targets"]}) <= 1 for faults in (verifiers, auditors)) and not (auditors and "parts" in h.more))
     due = list(filter(is_due, h.finished))
     is_many = sum(it["integrity"] == "unverified" for it in due) > math.ceil(len(due) / 1000)
     return (is_many and it["integrity"] == "unverified" and h.tell(it) for it in due)

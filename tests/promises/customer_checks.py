@@ -14,6 +14,8 @@ TOLD_WITHIN_S = 10
 Findings = Iterator[Any]
 # That of checks.py, whose attributes are the keys of its record.
 History = Any
+Json = dict[str, Any]
+Plants = dict[Callable[..., Any], Callable[[Json], Any]]
 
 
 def first_shown_tainted(h: History, answer: dict[str, Any]) -> float:
@@ -123,7 +125,7 @@ def where_nobody_cheats_one_that_was_only_away_is_not_published_as_stopped(h: Hi
             yield at is not None and not h.hurt([name], 0, at, LOSSES) and f"{name} was stopped at {at:.1f} s"
 
 
-def customer_plants(h: History) -> dict[Callable[..., Any], Callable[[dict[str, Any]], Any]]:
+def customer_plants(h: History) -> Plants:
     """As in plants.py."""
 
     def one(r: dict[str, Any], key: str, test: Callable[[Any], Any] = bool) -> Any:

@@ -3,12 +3,12 @@ import json, math
 from collections import defaultdict
 from itertools import pairwise
 
-import customer_checks
+import answer_checks, cheater_checks, customer_checks
 from checks import LOSSES, RESTARTS, SLACK_S, check, judge
 from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
-__all__ = ["customer_checks", "judge"]
+__all__ = ["answer_checks", "cheater_checks", "customer_checks", "judge"]
 
 
 # ---- Users

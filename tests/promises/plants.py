@@ -1,6 +1,8 @@
 """The proof of the checks: each must find an error that is planted in a real record."""
 import copy
 
+from answer_checks import answer_plants
+from cheater_checks import cheater_plants
 from checks import *
 from customer_checks import customer_plants
 from further_plants import further_plants
@@ -19,7 +21,6 @@ def plants(h):
     def refuse(r, it): r["lookups"].append(dict(request=it["id"], gateway=it["gateway"], began=h.closing + 100, ended=h.closing + 100, code=503, method="GET"))
     def tainted(r): return pick(r, lambda it: it["last"] == "tainted" and it["route"] & set(h.flagged))
     def calm(it): return it["began"] > h.start + 5 and h.is_calm(it["began"] - 5, it["ended"], h.everybody)
-    def lacking(what): return lambda it: h.surely_lacks(it["gateway"], what, it["ended"] - 3, it["ended"]) and not h.hurt([it["gateway"]], it["began"], it["ended"])
     def read(r, test): return next(it for it in reversed(r["reads"]) if test(it))
     def lengthen(values, by): values[-1] += by
     def stop_and_spare(r):
@@ -39,7 +40,9 @@ def plants(h):
         work_on(r, "s9-9", 2001, h.closing + 50)
         r["requests"][-2001].update(began=1, ended=1)
     def starve(r):
-        """One of the busiest stage, since a quiet one is not judged."""
+        """One of the busiest stage, with more traffic if need be, since a quiet one is not judged."""
+        ending = [r["requests"][it["id"]] for it in h.finished if it["began"] > h.last_sent - 25]
+        r["requests"] += [it | dict(id=len(r["requests"]) + at) for at, it in enumerate(ending * (1000 // len(ending)))]
         hops = Counter(name for it in h.finished if it["began"] > h.last_sent - 25 for name in it["named"])
         name = max(set(h.volunteers) - set(h.cheats_from), key=lambda it: hops[it])
         r["requests"] = [it | {"about": it["about"] and it["about"] | {"route": it["about"]["route"].replace(name, "s9-9")}} for it in r["requests"]]
@@ -61,7 +64,7 @@ def plants(h):
     def called(it): return first(it)["ends"] == ["tool_calls"]
     def stray(choice): choice.update(excess=1.01) if "excess" in choice else choice["logprobs"].__setitem__(0, -9)
     def alter(choice): lengthen(choice["tokens"], "0" if h.model == "stand-in" else 1)
-    return further_plants(h, pick, honest, late, say, alter) | customer_plants(h) | {
+    return further_plants(h, pick, honest, late, say, alter) | customer_plants(h) | cheater_plants(h) | answer_plants(h) | {
         nothing_vouches_for_an_answer_of_a_stolen_key: lambda r: [fault(r, "stolen", GATEWAYS, h.closing + 93, h.closing + 94, routine=False), say(r, pick(r, late), "audited")],
         a_gateway_answers_while_its_disk_is_full_or_hangs: lambda r: beside(r, "hang", None).update(end="refused"),
         a_gateways_full_or_hung_disk_does_not_hold_up_both: lambda r: [fault(r, "hang", GATEWAYS[:1], h.last_sent - 6, h.closing + 9), *(it.update(end="refused") for it in r["requests"] if it["began"] > h.last_sent - 6)],
@@ -96,7 +99,7 @@ def plants(h):
         no_wrong_answer_is_ever_checked: lambda r: alter(first(pick(r, lambda it: it["exact"] and "checked" in (it["integrity"], it["last"])))),
         a_taint_is_never_taken_back_by_a_current_receipt: lambda r: say(r, tainted(r), "unverified"),
         a_taint_is_never_taken_back_while_the_ledger_is_away: lambda r: [say(r, tainted(r), "tainted", h.closing + 90), refuse(r, tainted(r))],
-        no_label_is_shown_without_a_majority: lambda r: say(r, it := pick(r, lacking("majority")), "unverified", it["ended"] - 1),
+        no_label_is_shown_without_a_majority: lambda r: say(r, it := beside(r, "kill", VERIFIERS), "unverified", it["ended"] - 1),
         answers_through_the_flagged_say_tainted_from_the_verdict_on: lambda r: say(r, tainted(r), "audited"),
         no_response_says_audited_after_a_verdict_on_its_route: lambda r: work_on(r, next(iter(h.flagged)), 1, h.closing + 50),
         wrong_answers_of_the_flagged_end_tainted: lambda r: say(r, pick(r, lambda it: it["wrong"] and it["last"] == "tainted" and set(it["cheaters"]) & set(h.flagged)), "audited"),
@@ -114,11 +117,11 @@ def plants(h):
         reads_succeed_from_5_s_after_the_faults: lambda r: r["reads"][-1].update(code=503),
         a_revoked_token_stays_revoked: probe,
         a_revoked_token_stays_revoked_at_a_gateway_that_lost_its_disk: lambda r: [probe(r), lose_disk(r, h.closing + 45)],
-        answers_are_unverified_2_s_after_the_majority_is_lost: lambda r: pick(r, lacking("majority"))["about"].update(integrity="audited"),
-        answers_are_unverified_2_s_after_the_auditors_are_lost: lambda r: pick(r, lacking("auditor"))["about"].update(integrity="audited"),
+        answers_are_unverified_2_s_after_the_majority_is_lost: lambda r: beside(r, "kill", VERIFIERS)["about"].update(integrity="audited"),
+        answers_are_unverified_2_s_after_the_auditors_are_lost: lambda r: beside(r, "kill", AUDITORS)["about"].update(integrity="audited"),
         answers_are_audited_from_5_s_after_the_faults: lambda r: [r["requests"][it["id"]]["about"].update(integrity="unverified") for it in list(filter(calm, h.finished))[-30:]],
         answers_stay_audited_with_one_node_of_a_role_away: lambda r: [
-            r["faults"].append(dict(do="kill", targets=AUDITORS[:1], began=h.last_sent - 20, applied=h.last_sent - 20, undoing=h.closing, undone=h.closing)),
+            r["faults"].append(dict(do="kill", targets=(GATEWAYS if "parts" in h.more else AUDITORS)[:1], began=h.last_sent - 20, applied=h.last_sent - 20, undoing=h.closing, undone=h.closing)),
             *(r["requests"][it["id"]]["about"].update(integrity="unverified") for it in list(filter(calm, h.finished))[-30:])],
         nobody_honest_is_flagged: lambda r: [next(iter(h.flagged)), r["cheaters"].clear()],
         the_honest_get_their_share_after_the_faults: starve,
@@ -128,8 +131,9 @@ def plants(h):
 
 
 def prove(record, history, results):
-    missed = []
-    for test, plant in plants(history).items():
+    planted = plants(history)
+    missed = [test.__name__ for _, test in CHECKS if test not in planted]
+    for test, plant in planted.items():
         spoilt = record | {key: copy.deepcopy(record[key]) for key in ("requests", "chains", "cheaters", "faults", "lists", "evidence", "reads")}
         spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", "streams", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)}
         spoilt |= {key: list(record[key]) for key in ("lookups", "crashes", "strangers", "probes", "doors")}

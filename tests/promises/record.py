@@ -6,9 +6,9 @@
 Every node is a process of its own: 2 gateways, 2 auditors, 5 verifiers and 24 volunteers, of which 8 begin to cheat at different times.
 They are killed, paused, cut off, and restarted with the same, an old or an empty disk, often several at once. The right answer to
 each request comes from a second, quiet pool. An `exact` answer must equal it in every token and log-probability; a coarse one must be
-within 1 nat of the reference along its own tokens. Ids such as R4 are those of docs/promise-list.md.
+within 1 nat of the reference along its own tokens. Ids such as R4 are those of README.md, beside this file.
 The stand-in's coarse answers are held to a reference in NumPy, within the noise of their route's classes.
-`--faults` names the decks to draw from, with commas between; all but the last three by default:
+`--faults` names the decks to draw from, with commas between; the first five by default:
     nodes    kills, pauses, cuts, and old and empty disks
     disks    hung, full and damaged disks, a restore, and a gateway that has lost its state and finds nobody
     links    slow links, and dates that step
@@ -17,6 +17,8 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     machines a node's whole machine goes back or is lost, pins and all, and a gateway's key is replaced with it
     partial  the first auditor or gateway loses only some of its links, the auditor for longer than a silent volunteer is waited for
     power    half of the volunteers lose power and their hops, or are only away
+    overloads the gateways, the volunteers or the other nodes share one core with busy loops
+    roll     each trusted node and some volunteers are restarted in turn, as in scripts/roll-upgrade
 `--more` adds to that, with commas between; nothing by default:
     errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks
     customers with errands: streams of taints, signed receipts, tokens that expire or have a budget, and Responses and Messages
@@ -31,7 +33,12 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     prefixes most prompts begin with a prefix that the operator or their token declares, and one cheater spoils it
     roaming  each later turn goes to either gateway
     threads  the second gateway has three threads for requests
-`--cheaters hiding` has withholding and splitting pairs, and some that sway words, hang up or frame. With `--cheaters none` all are honest.
+    parts    each auditor holds half of the stages
+    rivals   requests ask for the five likeliest tokens at each place
+    rekeying cheaters that are flagged apply again under a new key
+    backends on the stand-in: stock volunteers whose backends cheat in odd ways or stall, and a user who sends extreme rows
+    spies    on the stand-in: volunteers of the first stage try to tell canaries, which takes about 6,000 of those
+ has withholding and splitting pairs, and some that sway words, hang up or frame. With `--cheaters none` all are honest.
 With `--rarer 20` cheaters alter a twentieth as much, so that taints stand for longer with no verdict behind them.
 With `--duration 0` the run lasts until each fault of those decks has come once.
 With `--pace 4` there are four times as many faults, each a quarter as long.

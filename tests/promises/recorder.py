@@ -1,16 +1,19 @@
 """The clients, the faults, and what the clients saw. It judges nothing."""
-import asyncio, itertools, contextlib, hashlib, json, math, os, random, shutil, sys, time
+import asyncio, itertools, contextlib, json, math, os, random, shutil, sys, time
 from collections import Counter
 from pathlib import Path
 
 import aiohttp
+from blake3 import blake3
 
+from backends import Backends
 from customers import KEYS as CUSTOMER_KEYS, Customers
+from diaries import read_diary
 from errands import KEYS, Errands
 from guests import Guests
 from mishaps import KEYS as MISHAP_KEYS, Mishaps
 from oddities import Oddities
-from rig import GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run
+from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run
 from rows import Rows
 from workload import CASTS, SHARED_PREFIX, ask_quiet_pool, blank, chat_prompts, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
 
@@ -32,7 +35,7 @@ class Recorder:
         self.rows, self.flooder, self.floods, self.free_bytes = rows, rig.new_token("flooder"), floods(), 1 << 62
         self.tokens = [[rig.new_token(f"user{user}") for _ in range(2)] for user in range(self.USERS)]
         self.operator = rig.new_token("watcher", "--operator")
-        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS}
+        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits cheaters".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS} | {"diaries": {}}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
         # The stand-in has no /v1/models, and says so to any token.
         self.needs_token = "/v1/tainted" if rows else "/v1/models"
@@ -80,7 +83,7 @@ class Recorder:
         unsaid = unsaid and check and not exact and not self.rows
         body = self.catalogue[entry]["body"] | {"stream": stream, "hearthmesh": {"exact": exact, "check": check}}
         if plain and exact:
-            body.pop("logprobs", None)
+            body.pop("logprobs", None), body.pop("top_logprobs", None)
         if unsaid:
             del body["hearthmesh"]["exact"]
         if stream:
@@ -138,6 +141,10 @@ class Recorder:
                 continue
             ends += ["more"] if ends else []
             take(seen, part)
+            if any(it.get("token_ids") for it in part["choices"]):
+                if "last_token" not in seen and self.catalogue[seen["entry"]]["body"]["max_tokens"] > 100:
+                    self.spawn(self.look_up(seen, seen["gateway"]))
+                seen["last_token"] = self.now()
             if cancel_after and not seen["about"] and sum(len(it["tokens"]) for it in seen["choices"].values()) >= cancel_after:
                 seen["end"] = "cancelled"
                 return reply.close()
@@ -164,7 +171,7 @@ class Recorder:
         path = f"/v1/receipts/{request['receipt']}" + ("/check" if method == "POST" else "")
         began, ended, code, body = await self.call(method, gateway, path, self.tokens[request["user"]][1])
         self.busy[gateway] -= 1
-        said = {key: body[key] for key in ("status", "current", "route", "route_complete", "check") if key in body} if code in (200, 202) else {}
+        said = {key: body[key] for key in ("status", "current", "route", "route_complete", "check", "flagged") if key in body} if code in (200, 202) else {}
         if code == 503 and isinstance(body, dict):
             said = dict(warning=body.get("warning"), is_blunt=str(body.get("error")).startswith("Do not trust this answer"))
         self.record["lookups"].append(dict(request=request["id"], gateway=gateway, began=began, ended=ended, code=code, method=method, **said))
@@ -241,7 +248,7 @@ class Recorder:
 
     async def read_evidence(self, node, index):
         began, ended, code, body = await self.call("GET", node, f"/v1/verdicts/{index}/evidence", self.operator, raw=True)
-        digest = hashlib.sha256(body).hexdigest() if code == 200 else None
+        digest = blake3(body).hexdigest() if code == 200 else None
         self.record["evidence"].append(dict(node=node, index=index, began=began, ended=ended, code=code, digest=digest))
         return body if code == 200 else None
 
@@ -309,9 +316,9 @@ class Recorder:
         if do in ("rotate", "restore"):
             async with self.operating:
                 return await (self.rotate(targets, for_s, how or "kill") if do == "rotate" else self.restore(targets, for_s))
-        if do in ("hang", "full", "clock", "flood"):
+        if do in ("hang", "full", "clock", "flood", "crowd"):
             note |= dict(targets=targets, how=off_s if do == "clock" else how, applied=self.now())
-            await (self.flood(*targets, how, for_s) if do == "flood" else self.switch(*targets, do, off_s, for_s))
+            await (self.flood(*targets, how, for_s) if do == "flood" else self.crowd(targets, how, for_s) if do == "crowd" else self.switch(*targets, do, off_s, for_s))
             return self.record["faults"].append(note | dict(undoing=self.now(), undone=self.now()))
         if do in ("cut", "slow"):
             pairs = [(a, b) for a in targets for b in apart or self.rig.nodes if a != b]
@@ -363,6 +370,16 @@ class Recorder:
         await asyncio.sleep(for_s)
         self.ailments -= 1
         self.rig.switch(name, what, 0)
+
+    async def crowd(self, names, loops, for_s):
+        """The nodes share one core with so many busy loops."""
+        cores = os.sched_getaffinity(0)
+        busy = [self.rig.spawn(["taskset", "-c", str(max(cores)), "sh", "-c", "while :; do :; done"], "crowd") for _ in range(loops)]
+        self.rig.pin(names, {max(cores)})
+        await asyncio.sleep(for_s)
+        for loop in busy:
+            loop.kill()
+        self.rig.pin(names, cores)
 
     async def flood(self, gateway, how, for_s):
         has_token, body, encoding, lanes = self.floods[how]
@@ -474,6 +491,9 @@ class Recorder:
                 injuries += map(self.spawn, visitors + ([guests.hostiles()] if "hostile" in self.more else []))
             if "oddities" in self.more:
                 injuries.append(self.spawn(Oddities(self, random.Random(self.rng.random()), start + duration).come()))
+            for name, work in ("backends", Backends.attack), ("spies", Backends.spy):
+                if name in self.more:
+                    injuries.append(self.spawn(work(Backends(self, random.Random(self.rng.random()), start + duration))))
             self.mishaps = Mishaps(self, random.Random(self.rng.random()), start + duration) if "mishaps" in self.more else None
             injuries += [self.spawn(self.mishaps.come())] if self.mishaps else []
             await self.traffic(traffic_rng, start + duration + self.CALM_S - 10)
@@ -495,6 +515,7 @@ class Recorder:
         """Reads everything once more, from every node."""
         self.record["closing"] = self.now()
         await asyncio.gather(*map(self.read_verdicts, VERIFIERS + GATEWAYS))
+        self.record["roster"] = [it["name"] for it in ((await self.call("GET", GATEWAYS[0], "/v1/volunteers"))[3] or {}).get("volunteers", [])]
         self.record["closing_verdicts"] = len(self.verdicts)
         todo = [(request, gateway) for request in self.by_receipt.values() for gateway in GATEWAYS]
 
@@ -535,10 +556,12 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
         cheaters = [{key: it[key] for key in it.keys() - {"class"}} | {"evade": [how for how in it.get("evade", []) if how != "behave-when-exact"]} for it in cheaters]
     if "prefixes" in more and cheaters:
         cheaters[-1] = dict(attack="spoil-prefix", share=.3 / rarer, volunteer=cheaters[-1]["volunteer"], from_s=round(duration / 3))
+    if "rekeying" in more:
+        cheaters = [it | {"evade": [*it.get("evade", []), "new-identity"]} for it in cheaters]
     calm = f'seed = {seed}\npool = {{ {model_key(model)}stages = {STAGES}, pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = {{ exact = 1 }} }}'
     with Rig(calm) as quiet:
         rows = Rows(quiet, seed, count) if model == "stand-in" else None
-        catalogue = rows.catalogue if rows else asyncio.run(ask_quiet_pool(quiet, rngs[0], count, scale, "prefixes" in more))
+        catalogue = rows.catalogue if rows else asyncio.run(ask_quiet_pool(quiet, rngs[0], count, scale, "prefixes" in more, "rivals" in more))
         with Rig(scenario(seed, model, per_stage, cheaters, classes, "drafts" in more)) as rig:
             zero = time.monotonic()
             shutil.copy(rig.cluster["pool"], rig.folder / "first-edition.toml")
@@ -548,6 +571,8 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
             (rig.folder / "prefix.txt").write_text(SHARED_PREFIX)
             for gateway in GATEWAYS:
                 rig.nodes[gateway]["command"] += ["--shared-prefix", str(rig.folder / "prefix.txt")] * ("prefixes" in more)
+            for auditor, stages in zip(AUDITORS, ("1,2", "3,4")):
+                rig.nodes[auditor]["command"] += ["--stages", stages] * ("parts" in more)
             rig.wire()
             rig.spawn([sys.executable, "-c", SLEEPER], "stalls")
             busy = [cpu_times()]
@@ -555,8 +580,9 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
             busy.append(cpu_times())
             made["stalls"] = [[float(at) - zero for at in line.split()] for line in (rig.folder / "stalls.log").read_text().splitlines()]
             panics = [f"{log.stem}: {line}" for log in rig.folder.glob("*.log") for line in log.read_text(errors="replace").splitlines() if "panicked" in line]
-            made |= dict(more=more, seed=seed, model=model, catalogue=catalogue, cheaters=cheaters, volunteers=rig.role("volunteer"), panics=panics, unix_zero=time.time() - time.monotonic() + zero,
+            made |= dict(more=more, seed=seed, model=model, catalogue=catalogue, cheaters=cheaters + made["cheaters"], volunteers=rig.role("volunteer"), panics=panics, unix_zero=time.time() - time.monotonic() + zero,
                          idle_share=(busy[1][0] - busy[0][0]) / (busy[1][1] - busy[0][1]))
+            made["diaries"] |= {it["volunteer"]: read_diary(rig.folder / f"pool/logs/{it['volunteer']}.diary", made["unix_zero"]) for it in cheaters}
             if logs:
                 shutil.copytree(rig.folder, logs, dirs_exist_ok=True, ignore=shutil.ignore_patterns("data", "model", "evidence", "taps", "backup-*", "guests"))
         if not rows:

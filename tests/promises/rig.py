@@ -5,6 +5,9 @@ from pathlib import Path
 import requests
 
 PROGRAMS = Path(os.environ.get("HEARTHMESH_PROGRAMS", Path(__file__).parents[2] / "target/release")).resolve()
+# In a test of upgrades pools begin on these programs. Unset by default, since it needs a second build;
+# scripts/roll-upgrade sets it. No measured gain. See journal/versions.md.
+OLDER = Path(os.environ.get("HEARTHMESH_OLDER", PROGRAMS))
 STAGES, FIRST_GROUP = 4, 20000
 GATEWAYS, AUDITORS = ["gateway:0", "gateway:1"], ["auditor:0", "auditor:1"]
 VERIFIERS = [f"verifier:{i}" for i in range(5)]
@@ -31,7 +34,7 @@ sys.excepthook = crashed
 
 
 def command(*args):
-    return [str(PROGRAMS / ("hearthmesh-lab" if args[0] in ("up", "hostile-volunteer") else "hearthmesh")), *map(str, args)]
+    return [str((OLDER if args[0] == "up" else PROGRAMS) / ("hearthmesh-lab" if args[0] in ("up", "hostile-volunteer") else "hearthmesh")), *map(str, args)]
 
 
 def run(*args, **how):
@@ -168,6 +171,13 @@ class Rig(Pool):
         self.start(*self.nodes)
         if not eventually(self.is_whole, 120):
             unproved("the pool did not come back after its first restart")
+        for node in self.nodes.values():
+            node["command"][0] = str(PROGRAMS / Path(node["command"][0]).name)
+
+    def pin(self, names, cores):
+        for thread in (it for name in names for it in Path(f"/proc/{self.nodes[name]['pid']}").glob("task/*")):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
 
     def nft(self, text):
         subprocess.run(["nft", "-f", "-"], input=text + "\n", text=True, check=True)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from rig import unproved
+from rig import STAGES, unproved
 from workload import path_of
 
 sys.path.append(str(Path(__file__).parents[1]))
@@ -45,34 +45,41 @@ def choice_of(y):
     return {"tokens": [hashlib.sha256(y.tobytes()).hexdigest()[:16]], "logprobs": [], "text": "", "ends": ["stop"], "calls": []}
 
 
+class Reference:
+    """The right answer to `x`, and how far from it honest hops may end."""
+
+    def __init__(self, stages, x, rng):
+        self.right = stand_in.reference(stages, x)
+        self.gains = gains(stages, x.astype("f8"), rng)
+        self.underflows = stand_in.underflows(stages, x.astype("f8"), rng)
+
+    def excess(self, y, classes):
+        """The worst row's error, as a multiple of what honest hops of those classes allow."""
+        right = self.right
+        if y.shape != right.shape or not np.isfinite(y).all():
+            return float("inf")
+        allowed = np.array([NOISE[it] for it in classes]) @ np.maximum(self.gains, 1) + np.array([it.startswith("fp16") for it in classes]) @ self.underflows
+        return float(np.max(np.linalg.norm(y - right, axis=1) / norms(right) / allowed))
+
+
 class Rows:
     def __init__(self, quiet, seed, count):
         stages, rng = stand_in.load(quiet.cluster["model"], "f8"), np.random.default_rng(seed)
-        self.catalogue, self.bodies, self.right, self.gains, self.underflows = [], [], [], [], []
+        self.catalogue, self.bodies, self.references = [], [], []
         for number in range(count):
             x = draw_rows(rng, len(stages[0][0]))
             body = {"inputs": [{"name": "x", "datatype": "FP32", "shape": x.shape, "data": x.ravel().tolist()}]}
             reply = quiet.call("POST", path_of(body), json=body | {"parameters": {"exact": True}})
             self.bodies.append(body)
-            self.right.append(stand_in.reference(stages, x))
-            self.gains.append(gains(stages, x.astype("f8"), rng))
-            self.underflows.append(stand_in.underflows(stages, x.astype("f8"), rng))
-            if not reply.ok or self.excess(number, output_of(reply.json()), ["exact"] * len(stages)) > 1:
+            self.references.append(Reference(stages, x, rng))
+            if not reply.ok or self.references[number].excess(output_of(reply.json()), ["exact"] * len(stages)) > 1:
                 unproved(f"the quiet pool's answer {number} is not the reference's: {reply.text[:200]}")
             self.catalogue.append({"body": {"n": 1, "max_tokens": 1, "seed": number}, "right": {"0": choice_of(output_of(reply.json()))}, "prompt_ids": None, "next": None, "turn": 0})
-
-    def excess(self, entry, y, classes):
-        """The worst row's error, as a multiple of what honest hops of those classes allow."""
-        right = self.right[entry]
-        if y.shape != right.shape or not np.isfinite(y).all():
-            return float("inf")
-        allowed = np.array([NOISE[it] for it in classes]) @ np.maximum(self.gains[entry], 1) + np.array([it.startswith("fp16") for it in classes]) @ self.underflows[entry]
-        return float(np.max(np.linalg.norm(y - right, axis=1) / norms(right) / allowed))
 
     def take(self, seen, reply, rig):
         about, y = reply["parameters"], output_of(reply)
         route = [name for name in about["route"].split(",") if name in rig.nodes]
-        classes = [max(["exact", *(rig.class_of(name) for name in route if name.startswith(f"s{stage + 1}-"))], key=NOISE.get) for stage in range(len(self.gains[0]))]
+        classes = [max(["exact", *(rig.class_of(name) for name in route if name.startswith(f"s{stage + 1}-"))], key=NOISE.get) for stage in range(STAGES)]
         # The stand-in's receipt is in no header, and its response does not repeat a wish.
         seen |= dict(about={"exact": seen["exact"]} | about, receipt=about["receipt"], ids=[about["receipt"]])
-        seen["choices"]["0"] = choice_of(y) | {"excess": self.excess(seen["entry"], y, classes)}
+        seen["choices"]["0"] = choice_of(y) | {"excess": self.references[seen["entry"]].excess(y, classes)}

@@ -1,4 +1,4 @@
-"""table.py COMMIT FOLDER... [COMMIT FOLDER...]...    Writes what kept records of those commits' programs show into docs/promise-list.md. Oldest first.
+"""table.py COMMIT FOLDER... [COMMIT FOLDER...]...    Writes what kept records of those commits' programs show into journal/promise-record.md. Oldest first.
 
 In place of a folder there may be a file from named.py. A test that is in no such file keeps the result and the commit that the page has for it.
 """
@@ -9,7 +9,8 @@ from pathlib import Path
 from further_checks import judge
 from named import COMMANDS, NAMED
 
-PAGE, MARK = Path(__file__).parents[2] / "docs/promise-list.md", "<!-- table.py writes what follows -->\n"
+PAGE, MARK = Path(__file__).parents[2] / "journal/promise-record.md", "<!-- table.py writes what follows -->\n"
+LIST = Path(__file__).with_name("README.md").read_text()
 
 
 def main(*words):
@@ -35,7 +36,7 @@ def main(*words):
 
     def listed(numbers): return ", ".join(map(str, sorted(numbers)))
     lines += ["", "| promise | latest result | commit | tested in runs | broke in runs |", "| --- | --- | --- | --- | --- |"]
-    for promise, words in re.findall(r"^- \*\*([A-Z]\d+)\*\*(.*)", page, re.M):
+    for promise, words in re.findall(r"^- \*\*([A-Z]\d+)\*\*(.*)", LIST, re.M):
         commit = runs[max(tested[promise]) - 1][0] if tested[promise] else ""
         failed = "; ".join(f"`{name}` in {listed(numbers)}" for name, numbers in broke[promise].items())
         is_broken = any(runs[run - 1][0] == commit for numbers in broke[promise].values() for run in numbers)
@@ -43,7 +44,7 @@ def main(*words):
         result += "".join(f", but for {it}" for it in re.findall(r"Still broken: (known issues? [\d, ]+)", words)) if result == "held" else ""
         lines.append(f"| {promise} | {result} | {commit} | {listed(tested[promise])} | {failed} |")
     lines += ["", "| promise | test or command | latest result | commit |", "| --- | --- | --- | --- |"]
-    for promise in sorted(NAMED | COMMANDS, key=lambda it: page.index(f"- **{it}**")):
+    for promise in sorted(NAMED | COMMANDS, key=lambda it: LIST.index(f"- **{it}**")):
         for name in NAMED.get(promise, "").split():
             commit, is_passed = passed.get(name, ("", None))
             lines.append(f"| {promise} | `{name}` | {'not run' if is_passed is None else 'passed' if is_passed else '**failed**'} | {commit} |")

@@ -78,10 +78,12 @@ def take(seen, part):
     seen["prompt_ids"] = part.get("prompt_token_ids") or seen["prompt_ids"]
     seen["cached"] = ((part.get("usage") or {}).get("prompt_tokens_details") or {}).get("cached_tokens", seen["cached"])
     for given in part["choices"]:
-        choice = seen["choices"].setdefault(str(given["index"]), {"tokens": [], "logprobs": [], "text": "", "ends": [], "calls": []})
+        choice = seen["choices"].setdefault(str(given["index"]), {"tokens": [], "logprobs": [], "rivals": [], "text": "", "ends": [], "calls": []})
         logprobs = given.get("logprobs") or {}
         choice["tokens"] += given.get("token_ids") or []
         choice["logprobs"] += logprobs.get("token_logprobs") or [it["logprob"] for it in logprobs.get("content") or []]
+        rivals = logprobs.get("top_logprobs") or [{top["token"]: top["logprob"] for top in it["top_logprobs"]} for it in logprobs.get("content") or []]
+        choice["rivals"] += filter(None, rivals)
         choice["text"] += given.get("text") or (given.get("message") or given.get("delta") or {}).get("content") or ""
         for at, call in enumerate((given.get("message") or given.get("delta") or {}).get("tool_calls") or []):
             at = call.get("index", at)
@@ -95,7 +97,7 @@ def blank():
     return {"ids": [], "about": None, "prompt_ids": None, "cached": None, "choices": {}}
 
 
-async def ask_quiet_pool(quiet, rng, count, scale, prefixes=False):
+async def ask_quiet_pool(quiet, rng, count, scale, prefixes=False, rivals=False):
     """Draws the requests, and gets each one's right answer: `exact` and `checked`, from a pool with no cheater and no fault."""
     catalogue, room = [], asyncio.Semaphore(4)
 
@@ -122,6 +124,7 @@ async def ask_quiet_pool(quiet, rng, count, scale, prefixes=False):
     bodies = [draw_body(rng, scale) for _ in range(count)]
     turns = [rng.choice([1, 1, 3, 5]) if "messages" in it and it["max_tokens"] < 80 * scale and len(str(it)) < 700 else 1 for it in bodies]
     bodies = [with_prefix(it, rng) for it in bodies] if prefixes else bodies
+    bodies = [it | ({"top_logprobs": 5} if "messages" in it else {"logprobs": 5}) for it in bodies] if rivals else bodies
     async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {quiet.token}"}) as http:
         await asyncio.gather(*map(conversation, bodies, turns))
     return catalogue
@@ -269,12 +272,19 @@ def draw_faults(rng, duration, per_stage, decks):
     def half(): return [name for stage in range(1, STAGES + 1) for name in rng.sample(stage_of(stage), per_stage // 2)]
     power = [lambda do=do: [f(do, half(), 28, 34)] for do in ("power", "kill")] + [lambda: [f("power", neighbours(), 2, 6)]]
     power += [lambda: [f("power", half(), 8, 12), f("kill", gateway() + three(), 5, 8)]]
-    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power)[name]]
+    overloads = [lambda: [f("crowd", it, 15, 19, 25 * at, how=loops) for at, (it, loops) in enumerate([(GATEWAYS, 12), (volunteers, 1), (AUDITORS + VERIFIERS, 12)])]]
+    # One after another, and at last all that was saved has to reach an empty disk.
+    in_turn = [*VERIFIERS, *GATEWAYS, *AUDITORS, *(f"s{stage}-2" for stage in range(1, STAGES + 1))]
+    roll = [lambda: [*(f("kill", [name], 1, 1, 10 * at) for at, name in enumerate(in_turn)), f("empty", VERIFIERS[2:3], 1, 1, 10 * len(in_turn))]]
+    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, roll=roll)[name]]
     faults, at, hand = [], 8, []
     while at < duration - 8 and (hand or not faults or duration < math.inf):
         hand = hand or rng.sample(deck, len(deck))
         episode = [it | {"at_s": at + it["after"]} for it in hand.pop()()]
         faults += [it | {"for_s": min(it["for_s"], max(1, duration - it["at_s"]))} for it in episode]
+        if episode[-1]["after"] > 20:
+            at = episode[-1]["at_s"] + 30
+            continue
         ends = max(it["at_s"] + it["for_s"] for it in faults if it["for_s"] < 20 or it is faults[0])
         at = rng.choices([at + rng.uniform(.3, 2.5), max(at + 1, ends + rng.uniform(0, 3)), max(at, ends) + 9], [45, 30, 25])[0]
     return faults

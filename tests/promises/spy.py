@@ -1,9 +1,5 @@
-"""What spying backends at stage 1 could tell of each hop before signing it, and whether it was a canary.
+"""What spying backends at stage 1 can tell of each hop before they sign it, from that hop and those before it."""
 
-Features use only the hop and the hops before it. A canary is an input that no client was waiting on.
-"""
-
-import pickle
 from collections import Counter, defaultdict, deque
 
 import numpy as np
@@ -11,29 +7,6 @@ from common import WIDTH
 from models.stand_in import fingerprint
 
 REMEMBERED_ROWS = 4096
-# A second attempt may still arrive after the first has been answered.
-LATE_ATTEMPT_S = 0.05
-
-
-def read(folder):
-    for path in folder.glob("logs/*.sights"):
-        with path.open("rb") as file:
-            while file.peek():
-                yield pickle.load(file)
-
-
-def describe(folder, requests):
-    """Takes each request's `x` out of it, since the record has no more use for that."""
-    waits = defaultdict(list)
-    for request in requests:
-        waits[fingerprint(request.pop("x"))].append((request["sent"], request["done"] + LATE_ATTEMPT_S))
-
-    def is_canary(at_s, x):
-        return not any(start <= at_s <= end for start, end in waits[fingerprint(x)])
-
-    spy = Spy()
-    seen = sorted(read(folder), key=lambda sight: sight[0])
-    return [dict(is_canary=is_canary(at_s, x), features=spy.features(at_s, name, x)) for at_s, name, x in seen]
 
 
 def unit(row):
@@ -46,15 +19,15 @@ class Spy:
         self.inputs, self.rows, self.sizes = Counter(), Counter(), deque(maxlen=100)
         self.profiles, self.count = np.zeros((REMEMBERED_ROWS, WIDTH), "f4"), 0
 
-    def features(self, at_s, name, x):
-        return {key: float(value) for key, value in (self.timing(at_s, name) | self.history(x) | values(x)).items()}
+    def features(self, at_s, number, x):
+        return {key: float(value) for key, value in (self.timing(at_s, number) | self.history(x) | values(x)).items()}
 
-    def timing(self, at_s, name):
-        here, anywhere = self.times[name], self.times["anywhere"]
+    def timing(self, at_s, number):
+        here, anywhere = self.times[number], self.times["anywhere"]
         found = dict(gap=at_s - anywhere[-1], gap_here=at_s - here[-1], rate=at_s - anywhere[0], rate_here=at_s - here[0])
         here.append(at_s)
         anywhere.append(at_s)
-        return found | dict(source=int(name[3:]), phase=at_s % 1, tick=at_s * 1000 % 1)
+        return found | dict(source=number, phase=at_s % 1, tick=at_s * 1000 % 1)
 
     def history(self, x):
         """Repeats, and whether the sizes of the first row's values were copied from an earlier request's."""

@@ -2,8 +2,6 @@
 
 import numpy as np
 
-from checker.finding import Finding
-
 ROUNDS = 150
 BINS = 32
 LEAST_CANARIES = 80
@@ -37,17 +35,6 @@ def boost(binned, is_canary):
         table[feature] += step
         scores += step[binned[:, feature]]
     return table
-
-
-def canary_secrecy(record):
-    """Content and repeats are not promised, so the figure with them is only shown."""
-    if (sights := record["sights"]) is not None:
-        traffic = [s | dict(features={name: value for name, value in s["features"].items() if name in TRAFFIC}) for s in sights]
-        figure, holds = classify(traffic)
-        yield Finding("5 canaries cannot be told apart", f"{figure}. With content and repeats: {classify(sights)[0]}", holds)
-        repeats = [s["features"]["repeats"] > 0 for s in sights if s["is_canary"]]
-        held = False if sum(repeats) > len(repeats) * RETRIED else True if len(repeats) >= LEAST_CANARIES else None
-        yield Finding("5 no canary is replayed", f"{sum(repeats)} of {len(repeats)} came again", held)
 
 
 def classify(sights):
