@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 import requests
+from attacks import hostile
 from common import BINARY, ROOT, eventually, fetch, normal
 from pool import Pool, ailments
 from pool.gateway import Gateway
@@ -59,11 +60,13 @@ def complete(pool, prompt="hello", timeout_s=40):
     return reply.json()["hearthmesh"] if reply else {}
 
 
+@pytest.mark.long
 def test_a_gateway_answers_through_900_abandoned_look_ups_on_a_hung_disk_and_says_what_is_wrong(tmp_path):
     cheater = '[[cheater]]\nvolunteer = "s1-0"\nshare = 1.0\nstrength = 50\n'
     with Pool.up(tmp_path, TINY + "pipelines = 2\nspares = 1\nverifiers = 3\n" + cheater) as pool:
         disk, answers = Disk(pool).give_to("gateway:0"), []
-        eventually(lambda: answers.append(complete(pool, f"hello {len(answers)}")) or pool.blamed(), "the cheater is flagged", 60)
+        # Streams, since any other answer would be made again once a canary has brought the cheater into quarantine.
+        eventually(lambda: answers.append(hostile.complete(pool, f"hello {len(answers)}") or {}) or pool.blamed(), "the cheater is flagged", 60)
         receipt = next(it["receipt"] for it in answers if "s1-0" in it.get("route", ""))
         time.sleep(3)
         disk.hang()

@@ -114,6 +114,7 @@ def test_a_volunteer_that_restarts_costs_replays_until_it_has_learnt_the_prefix_
     eventually(serves_it, "it holds the prefix again", 60)
 
 
+@pytest.mark.no_canaries("after a spoilt canary the cheater is in quarantine, where no wrong answer gets out")
 def test_whoever_spoils_its_cache_of_a_prefix_is_flagged_and_its_wrong_answers_are_tainted(tmp_path: Any) -> None:
     with Pool.up(tmp_path, SCENARIO + CHEATER) as pool:
         right = chat(pool, operators(pool), question="Who?", hearthmesh={"check": True})

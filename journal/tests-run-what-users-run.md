@@ -1,0 +1,31 @@
+# Tests run what users run
+
+## The problem
+
+All but eleven Python files turned canaries off. So most faults never met the pace, a displaced answer or a canary's audit, which every real pool has.
+
+## What was done
+
+Pools now have the default settings. One answer in fifty then has no route, and a test that overlooks this fails too seldom to be found by running it once.
+So each test was read for four things, and then run with 30% of canaries. Those that ask only once were also run with 90%.
+
+| what a canary changes | remedy |
+| --- | --- |
+| The answer has no route, is `exact`, has no cached tokens, and no verdict taints it. | `from_volunteers` or `with_routes` |
+| A long prompt that is sent again is a later turn, and stays displaced for 16 turns. | The retry allows for that. Tests of cache keys begin again with a new prompt. |
+| A cheater's first bad hop may be a canary's. It is then in quarantine, where an unstreamed answer is made again, and no wrong answer gets out. | Streams, a backend that errs once, or no canaries |
+| The pace limits how fast volunteers work. | No canaries where a volunteer's own cap is measured |
+
+**Reading missed the third kind twice.** In `test_hangs.py` the cheater seemed to need three canaries in a row to spoil the test, but one would do.
+The run at 30% passed, and that at 90% showed it. `test_prefixes.py` had the same flaw, which was then found by reading again.
+
+At 30%, 277 tests passed and one failed. That one measures the share of reused tokens, which displaced answers lower, and has always run at the default share.
+No fault of the product showed.
+
+## The test command's time
+
+It took 1,198 s on 32 cores: 323 for two builds in turn, 222 for Rust's tests, and 640 for Python's.
+
+- **One build.** Tests unwind and the programs abort, so each crate is compiled twice. `cargo test --no-run` does both side by side. A second run of clippy, without the tests' features, shows what the plain build showed.
+- **Tests are dealt out singly,** unless they share a pool. Before, a file stayed with one worker and files were taken by their number of tests. So one of 285 s could begin late.
+- **Ten workers and not eight.** Four workers used 2.8 cores between them over 88 s, so ten leave most of the machine idle.
