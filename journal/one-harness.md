@@ -66,6 +66,6 @@ and it had found most of the bugs since. `tests/checker`, `tests/recorder` and t
 
 **What was lost.** Three attacks on the wire (rotting hops, a twin under a cheater's key, and a siege of the ports), cheaters whose accomplices block the auditors, and runs on separate machines, which the lab's drills have.
 Two checks only showed that a scenario had done what it meant to: that gateways had guessed, and that a withheld tensor had tainted some answer. With drawn faults, the second is now held only to users' own checks.
-Nothing asks any longer that a stopped cheater gets work, which is not promised. On a tiny row the allowance for `tf32` is wider than it was, since it now follows how much later stages enlarge an error in that row.
+Nothing asks any longer that a stopped cheater gets work, which is not promised. On a row of denormals the allowance is wider than it was, since it follows how much later stages enlarge an error in that row: with some weights it excuses an error of half of the row. So that test now has fixed weights.
 
 The old checker was proved in every test run, on a made-up record. The one that stays is now proved there too, on a real record of 477 requests, which has a place for over 120 of its planted errors.

@@ -2,12 +2,12 @@
 
 import subprocess
 import sys
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
-from common import ROOT, WIDTH, hearthmesh
+from common import ROOT, WIDTH
+from faithful.files import draw_weights
 from models import stand_in
 
 CHECKER = ROOT / "tests/promises"
@@ -53,9 +53,10 @@ def test_a_faint_sign_of_canaries_is_found_among_enough_of_them() -> None:
     assert classify(seen)[1] is False
 
 
-def test_underflow_is_excused_only_in_fp16_and_only_on_the_tiny_row(tmp_path: Path) -> None:
-    hearthmesh("init", tmp_path)
-    stages = stand_in.load(tmp_path / "model.safetensors", "f8")
+def test_underflow_is_excused_only_in_fp16_and_only_on_the_tiny_row() -> None:
+    """The weights are fixed, since they decide how much an error in that row grows."""
+    rng = np.random.default_rng(1)
+    stages = [[it.astype("f8") for it in draw_weights(rng, WIDTH).values()] for _ in range(8)]
     x = np.stack([np.ones(WIDTH, "f4"), np.eye(WIDTH, dtype="f4")[223] * np.float32(-3.56e-5)])
     honest = x
     for stage in stages:
@@ -64,7 +65,7 @@ def test_underflow_is_excused_only_in_fp16_and_only_on_the_tiny_row(tmp_path: Pa
     n = (x[1:] / np.sqrt(np.mean(x[1:] ** 2) + 1e-6)).astype("f2")
     g = n @ gate
     honest[1:] = stand_in.reference(stages[1:], x[1:].astype("f2") + (g / (1 + np.exp(-g)) * (n @ up)) @ down)
-    reference = Reference(stages, x, np.random.default_rng(1))
+    reference = Reference(stages, x, rng)
 
     def passes(y: Any, declared: str) -> bool:
         return reference.excess(y, [declared] * len(stages)) <= 1
