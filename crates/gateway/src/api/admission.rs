@@ -22,7 +22,7 @@ use axum::http::StatusCode;
 use hearthmesh_dispatch::SessionError::Overloaded;
 use hearthmesh_engine::{Booking, PLANNED_ROWS};
 use hearthmesh_host::{
-    http::{KEPT_OPEN_MAX, Problem, keep_open},
+    http::{Problem, keep_open, kept_open_max},
     operator::{Grant, UserId},
 };
 use hearthmesh_protocol::STEP_ROWS_MAX;
@@ -147,11 +147,13 @@ impl Room {
         const ANY: usize = usize::MAX;
         let cache_rows = self.sessions.saturating_mul(self.booking.planned_rows());
         let memory = |all: usize| (all / USERS_IN_MEMORY, all);
+        // Room for a stall of a few seconds, and for each pipeline's long links.
+        let sessions_min = 2_048 + 32 * self.pipelines;
         match what {
-            Resource::Requests => (2_048, KEPT_OPEN_MAX),
+            Resource::Requests => (2_048, kept_open_max()),
             Resource::BodyBytes => (64 << 20, 512 << 20),
-            // Room for a stall of a few seconds, and for each pipeline's long links.
-            Resource::Sessions => (ANY, 2_048 + 32 * self.pipelines),
+            Resource::Sessions if has_sessions => (ANY, sessions_min.max(self.sessions)),
+            Resource::Sessions => (ANY, sessions_min),
             Resource::InputBytes => memory((REQUESTS_IN_MEMORY * self.input_bytes).max(2 << 30)),
             Resource::AnswerBytes => memory(2 << 30),
             // Few grammars come near their limits.
@@ -678,7 +680,7 @@ mod tests {
         let admission = admission();
         let grab = |user| Vec::from_iter(from_fn(|| open(&admission, user, 0).ok()));
         let (first, second) = (grab(1), grab(2));
-        assert!(first.len() == 2_048 && first.len() + second.len() <= KEPT_OPEN_MAX - 1_024);
+        assert!(first.len() == 2_048 && first.len() + second.len() <= kept_open_max() - 1_024);
         assert_eq!(open(&admission, 1, 0).err().unwrap().status, 429);
         assert!(open(&admission, 3, 0).is_ok());
         drop((first, second));
@@ -894,6 +896,16 @@ mod tests {
             let ended = futures::future::join_all((0..3_000).map(request)).await;
             assert_eq!(ended.into_iter().flatten().count(), served);
         }
+    }
+
+    #[tokio::test]
+    async fn a_gateway_runs_as_many_sessions_as_its_volunteers_have_caches_for() {
+        let admission = Admission::new(true, || Room { sessions: 10_000, ..ROOM });
+        let mut running = Vec::new();
+        for user in 0..6_000 {
+            running.push(ask(&admission, user, (1, 1, 300)).await.unwrap());
+        }
+        assert_eq!(used(&admission, Resource::Sessions), 6_000);
     }
 
     #[tokio::test]

@@ -13,6 +13,7 @@
 //! - No one user makes the others' clocks more than half as slow again.
 //! - Only a crowd is an [overload](Pace::is_overloaded). A busy machine and long prompts cost time alone.
 
+mod displacement;
 mod floor;
 
 use std::{
@@ -27,6 +28,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::displacement::Displacement;
 pub(super) use self::floor::Floor;
 
 /// The chance that more answers are displaced at once than the number of sessions allows for.
@@ -70,7 +72,6 @@ const NOTHING: f64 = 1e-6;
 
 /// One gateway's. Work is counted in the seconds that it takes the reference on an idle core.
 pub(super) struct Pace {
-    share: f64,
     clock: Mutex<Clock>,
 }
 
@@ -90,6 +91,7 @@ struct Clock {
     probed: f64,
     usual: f64,
     users: HashMap<u64, OwnClock>,
+    displacement: Displacement,
     /// When each user was last [noted](Place::note_choosing).
     choosers: HashMap<u64, Instant>,
 }
@@ -150,10 +152,11 @@ impl Pace {
             probed,
             usual,
             users,
+            displacement: Displacement::new(share),
             choosers,
         }
         .into();
-        Arc::new(Self { share, clock })
+        Arc::new(Self { clock })
     }
 
     /// Takes effect when a session next begins or ends.
@@ -248,42 +251,18 @@ impl Pace {
         };
         let own = clock.users.entry(user).or_insert(new);
         let (reading, sessions) = (own.at(now), own.sessions + more);
-        let crowd = (self.most_displaced(sessions) / own_at_once).max(1.0);
+        let weight_before = own.sessions / own.crowd;
+        let crowd = (clock.displacement.most_among(sessions) / own_at_once).max(1.0);
         let overloaded = (crowd > OVERLOADED).then_some(instant).or(own.overloaded);
         let is_choosing = is_choosing || own.is_choosing;
         *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, is_choosing, ..*own };
         if sessions == 0.0 && own.uncounted == 0 {
             clock.users.remove(&user);
         }
-        // Any number of the heaviest users may be taken to ask for all that they can.
-        let mut weights = Vec::from_iter(clock.users.values().map(|it| it.sessions / it.crowd));
-        weights.sort_unstable_by(|a, b| b.total_cmp(a));
-        let (mut heaviest, mut rest, mut most) = (0.0, weights.iter().sum::<f64>(), f64::MAX);
-        for weight in weights {
-            if heaviest >= most {
-                break;
-            }
-            most = most.min(heaviest + self.most_displaced(rest));
-            (heaviest, rest) = (heaviest + weight.min(own_at_once), rest - weight);
-        }
-        clock.crowd = (most.min(heaviest) / clock.at_once as f64).max(1.0);
+        clock.displacement.reweigh(weight_before, sessions / crowd);
+        clock.crowd = (clock.displacement.most_in_all(own_at_once) / clock.at_once as f64).max(1.0);
         clock.overloaded = (clock.crowd > OVERLOADED).then_some(instant).or(clock.overloaded);
         reading
-    }
-
-    /// If one of so many `sessions` is displaced: how many of them are at most, but for the [`RISK`].
-    fn most_displaced(&self, sessions: f64) -> f64 {
-        let others = (sessions - 1.0 - 1e-6).ceil().max(0.0);
-        let (mut count, mut ln_chance, mut below) = (0.0, others * (1.0 - self.share).ln(), 0.0);
-        while self.share < 1.0 && count < others {
-            below += ln_chance.exp();
-            if below >= 1.0 - RISK {
-                return count + 1.0;
-            }
-            ln_chance += ((others - count) / (count + 1.0) * self.share / (1.0 - self.share)).ln();
-            count += 1.0;
-        }
-        sessions.max(1.0)
     }
 }
 

@@ -1,6 +1,6 @@
 //! `hearthmesh gateway`, `auditor` and `verifier`: the trusted roles.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, thread::available_parallelism, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::Guard;
@@ -50,9 +50,9 @@ pub struct GatewayArgs {
     /// Leave the pool's draft model unused
     #[arg(long, env = "HEARTHMESH_NO_DRAFTS", value_parser = clap::builder::BoolishValueParser::new())]
     no_drafts: bool,
-    /// Threads for requests; one costs the least for each
-    #[arg(long, default_value_t = 1)]
-    threads: usize,
+    /// Threads for requests [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
     #[command(flatten)]
     device: DeviceArgs,
 }
@@ -95,7 +95,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         "--shared-prefix needs a pool in integers that has auditors"
     );
     run_with_model(
-        args.threads,
+        args.threads.unwrap_or_else(|| available_parallelism().map_or(1, usize::from)),
         (node.clone(), &args.node),
         hearthmesh_gateway::run(
             (node, port),

@@ -42,13 +42,11 @@ use tower_service::Service;
 
 use super::{
     Certificate, Problem, bearer,
+    capacity::connections_max,
     timer::{Wakeful, wait_until},
 };
 use crate::{Keyring, Trusted};
 
-const CONNECTIONS_MAX: usize = 8192;
-/// How many may wait in [`keep_open`] at once, so that others are left to be closed.
-pub const KEPT_OPEN_MAX: usize = CONNECTIONS_MAX / 4 * 3;
 /// For a handshake, and for a request's head; so also how long an idle connection is kept.
 const MAX_HEAD_WAIT: Duration = Duration::from_secs(30);
 /// Some proxies add long heads. Anybody can make every connection hold this much, so no more is read
@@ -105,7 +103,8 @@ pub fn reserve(address: SocketAddr) -> Result<std::net::TcpListener> {
 
 /// As [`serve`], on a port that is already taken.
 pub async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> Result<()> {
-    tracing::info!(address = %node.http, tls = node.certificate.is_some(), "serving HTTP");
+    let (tls, connections) = (node.certificate.is_some(), connections_max());
+    tracing::info!(address = %node.http, tls, connections, "serving HTTP");
 
     // Giving the state now builds each route once, not for each request.
     let router = router.fallback(no_such_path).method_not_allowed_fallback(no_such_method);
@@ -117,7 +116,7 @@ pub async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> 
     let site = Arc::new(Site { router, certificate, keyring, public, requests, answers });
     let arrivals = stream::poll_fn(|cx| listener.poll_accept(cx).map(Some));
     let arrivals = arrivals.map_ok(|arrival| (Some(party_at(arrival.1.ip())), arrival));
-    admit((CONNECTIONS_MAX, new), arrivals, |(stream, from), seat| {
+    admit((connections, new), arrivals, |(stream, from), seat| {
         let connection = Connection { site: site.clone(), seat, address: party_at(from.ip()) };
         CONNECTION.scope(connection.clone(), connection.greet(stream))
     })
