@@ -14,7 +14,7 @@ from urllib.parse import urlparse
 import numpy as np
 import pytest
 import tritonclient.http as triton
-from common import JSON_LENGTH, WIDTH, eventually, hearthmesh, normal
+from common import JSON_LENGTH, WIDTH, eventually, get, hearthmesh, normal
 from pool import HONEST, Pool
 from pool.gateway import INFER, Gateway, request_for
 from tritonclient.utils import InferenceServerException
@@ -176,14 +176,25 @@ def connections(gateway, count):
         yield [stack.enter_context(socket.create_connection((url.hostname, url.port), 5)) for _ in range(count)]
 
 
+def leave_room_for_8192_connections(pool, gateway):
+    """How many a gateway takes follows its limit on open files."""
+    pool.kill(gateway)
+    pool.nodes[gateway]["command"][:0] = ["prlimit", "--nofile=9300"]
+    pool.restart(gateway)
+    eventually(lambda: get(pool.nodes[gateway]["url"] + "/v1/status").get("auditing"), "it audits again")
+
+
 def test_idle_connections_cannot_keep_a_client_out(pool):
+    leave_room_for_8192_connections(pool, "gateway:1")
     with connections(pool.gateways[1], 9000) as (first, *_):
         Gateway(pool.gateways[1].url, pool.cluster["token"]).answer()
         assert first.recv(1) == b"", "the idlest made room"
 
 
 def test_a_request_that_waits_for_the_pool_is_not_closed_to_make_room(tmp_path):
-    with Pool.up(tmp_path, HONEST) as pool, connections(pool.gateways[0], 1) as (waiting,):
+    with Pool.up(tmp_path, HONEST) as pool:
+        leave_room_for_8192_connections(pool, "gateway:0")
+        (waiting,) = pool.enter_context(connections(pool.gateways[0], 1))
         body = json.dumps(request_for(normal(1)))
         head = f"POST {INFER} HTTP/1.0\r\nAuthorization: Bearer {pool.cluster['token']}\r\nContent-Length: {len(body)}"
         first_stage = [node["pid"] for name, node in pool.nodes.items() if name.startswith("s1-")]
