@@ -2,8 +2,6 @@
 
 use std::sync::LazyLock;
 
-use rlimit::Resource;
-
 const CONNECTIONS_MIN: usize = 8_192;
 const CONNECTIONS_MAX: usize = 32_768;
 /// About three times what a hostile client can make its connection hold.
@@ -16,7 +14,7 @@ const CLOSABLE_PART: usize = 8;
 /// By the memory that was spare at the start, and the limit on open files.
 pub(super) fn connections_max() -> usize {
     static MOST: LazyLock<usize> = LazyLock::new(|| {
-        let files = Resource::NOFILE.get_soft().unwrap_or(0) as usize;
+        let files = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX as u64).unwrap_or(0) as usize;
         let by_memory = hearthmesh_system::spare_memory_bytes().unwrap_or(0) / SPARE_BYTES_FOR_EACH;
         by_memory.min(files - files / OTHER_FILES_PART).clamp(CONNECTIONS_MIN, CONNECTIONS_MAX)
     });
