@@ -7,7 +7,10 @@ use hearthmesh_host::date_ms;
 use hearthmesh_protocol::{Epoch, LedgerTime, Progress};
 use hearthmesh_trust::{Entry, Leader, LeaderOptions, RunId, Table};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 use crate::proposer::Proposer;
 
@@ -19,15 +22,22 @@ pub struct Leading {
     started: Instant,
     /// That of the latest term in which this replica led.
     leader: Mutex<Option<(u64, Leader)>>,
+    reported: Notify,
 }
 
 impl Leading {
     pub fn new(proposer: Proposer) -> Self {
-        Self { proposer, started: Instant::now(), leader: Mutex::default() }
+        Self {
+            proposer,
+            started: Instant::now(),
+            leader: Mutex::default(),
+            reported: Notify::new(),
+        }
     }
 
     /// The time to answer `progress` with, unless it wants a lease that it cannot have.
     pub fn admit(&self, progress: &Progress) -> Option<LedgerTime> {
+        self.reported.notify_one();
         self.with_leader(|leader, now_ms, table| {
             let (time, run) = (leader.time(now_ms, table)?, RunId(progress.incarnation));
             (!progress.wants_lease || leader.grant_lease(now_ms, progress.gateway, run))
@@ -37,6 +47,8 @@ impl Leading {
 
     /// Appends the ticks that are due, for ever.
     pub async fn keep_ticking(&self) -> ! {
+        // Until a gateway comes no label is asked for, and a ledger of format 1 stays as it is.
+        self.reported.notified().await;
         loop {
             if let Some(tick) =
                 self.with_leader(|leader, now_ms, table| leader.poll_tick(now_ms, table))
