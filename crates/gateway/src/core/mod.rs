@@ -19,6 +19,7 @@ mod held;
 mod leader;
 mod ledger;
 mod liveness;
+mod moved_taints;
 mod moves;
 mod prefix;
 mod prefixes;

@@ -13,7 +13,7 @@
 use std::{
     collections::HashMap,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -36,6 +36,7 @@ use tokio::{
 use super::{
     client::Client,
     exchange::Exchange,
+    moved_taints::MovedTaints,
     state::{Core, State},
     turns::{Fingerprint, Owner, Parked, fingerprint_index, rows_to_match},
 };
@@ -83,8 +84,7 @@ pub(super) struct Moves {
     peers: Vec<Peer>,
     /// Which gateway last told of each fingerprint: the newer ones, and then the older.
     holders: Mutex<[HashMap<Fingerprint, Holder>; 2]>,
-    /// The taints of the turns that came from others.
-    adopted: Mutex<HashMap<RequestId, Weak<AtomicBool>>>,
+    taints: Mutex<MovedTaints>,
 }
 
 #[derive(Clone, Copy)]
@@ -119,7 +119,7 @@ impl Moves {
             canary_share,
             peers,
             holders: Mutex::default(),
-            adopted: Mutex::default(),
+            taints: Mutex::default(),
         })
     }
 
@@ -169,8 +169,8 @@ impl Moves {
                 let silences = peer.outbox.lock().silences;
                 self.note(Holder { gateway: gateway as u16, silences }, fingerprints);
                 for turn in tainted {
-                    let taint = self.adopted.lock().remove(&turn).and_then(|it| it.upgrade());
-                    taint.inspect(|taint| self.core.lock().records.taint_caches(taint, 0));
+                    let taint = self.taints.lock().of(turn);
+                    self.core.lock().records.taint_caches(&taint, 0);
                 }
                 Some(Bytes::new())
             }
@@ -182,7 +182,7 @@ impl Moves {
         let forget = async {
             loop {
                 sleep(TAINTS_EVERY).await;
-                self.adopted.lock().retain(|_, taint| taint.strong_count() > 0);
+                self.taints.lock().tidy();
             }
         };
         tokio::join!(join_all(self.others().map(Peer::keep_telling)), forget);
@@ -238,14 +238,13 @@ impl Moves {
         let fits = |it: &Tensor| it.width() == pool.width && it.rows() > 0;
         let is_whole = made_up.as_ref().is_none_or(|(all, first)| all.len() >= rows && fits(first));
         (fits(&output) && is_whole && dithers.len() == pool.stages).then_some(())?;
-        let exchange = {
+        let mut exchange = {
             let State { dispatcher, presences, .. } = &mut *self.core.lock();
             let (number, departure) = dispatcher.adopt_turn(self.core.now_ms(), turn)?;
             let contacts = presences.contacts(dispatcher.roster(), &departure);
             Box::new(Exchange::new(departure, contacts).adopted(number, output, dithers))
         };
-        let taint = Arc::downgrade(&exchange.transcript.taint);
-        self.adopted.lock().insert(exchange.departure.request, taint);
+        exchange.transcript.taint = self.taints.lock().of(exchange.departure.request);
         self.core.turns.lock().park(Parked {
             user: owner,
             tokens,
