@@ -22,9 +22,9 @@ pub(crate) struct Carrier {
 /// The bytes that come in, decrypted.
 pub(crate) type Source = BoxStream<'static, Result<Bytes, Closed>>;
 
-/// Takes a frame from its sender, without waking the link's task. False if some of it is left for
+/// Takes frames from their sender, without waking the link's task. False if some part is left for
 /// the [`Sink`] to write.
-pub(crate) type Shortcut = Box<dyn Fn(&Frame) -> bool + Send>;
+pub(crate) type Shortcut = Box<dyn Fn(&[Frame]) -> bool + Send>;
 
 #[async_trait]
 pub(crate) trait Sink: Send {

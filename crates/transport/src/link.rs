@@ -9,7 +9,7 @@
 
 use std::{
     collections::VecDeque,
-    fmt,
+    fmt, slice,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
@@ -21,12 +21,16 @@ use bytes::Bytes;
 use hearthmesh_protocol::PublicKey;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::{
+    sync::{Notify, SetOnce, oneshot},
+    time::Instant,
+};
 
 use crate::{
     Closed, Direction, LinkError, PeerMisbehaved,
     carrier::Shortcut,
     frame::{Frame, Kind},
+    uplink::TURN_BYTES,
     wire::{Hold, Path},
 };
 
@@ -87,7 +91,7 @@ impl Drop for Cork {
     fn drop(&mut self) {
         let mut outbox = self.0.0.outbox.lock();
         outbox.corks -= 1;
-        if !outbox.frames.is_empty() {
+        if !outbox.frames.is_empty() && !self.0.write_queued_now(&mut outbox) {
             self.0.start_writing(&mut outbox);
         }
     }
@@ -214,7 +218,7 @@ impl Link {
         let is_corked = outbox.corks > 0;
         match &outbox.shortcut {
             Some(write_now) if may_leave_now && !is_corked && !outbox.task_is_writing => {
-                if write_now(&frame) {
+                if write_now(slice::from_ref(&frame)) {
                     return Ok(());
                 }
             }
@@ -228,6 +232,19 @@ impl Link {
             self.start_writing(&mut outbox);
         }
         Ok(())
+    }
+
+    /// Writes what a cork has held back, if that needs no wait. False if anything is left for the link's task.
+    fn write_queued_now(&self, outbox: &mut Outbox) -> bool {
+        let Some(write_now) = &outbox.shortcut else { return false };
+        let has_to_wait = outbox.task_is_writing
+            || outbox.frames.iter().any(|(_, hold)| hold.is_some())
+            || !self.0.path.passes(Direction::Outbound);
+        if has_to_wait || outbox.bytes > TOGETHER_BYTES_MAX {
+            return false;
+        }
+        (outbox.bytes, outbox.replies) = (0, 0);
+        write_now(&Vec::from_iter(outbox.frames.drain(..).map(|(frame, _)| frame)))
     }
 
     fn start_writing(&self, outbox: &mut Outbox) {
@@ -336,17 +353,22 @@ impl Link {
         next
     }
 
-    /// `first`, and the queued frames behind it that may leave now.
-    pub(crate) fn with_those_due(&self, first: Frame) -> Vec<Frame> {
-        let mut outbox = self.0.outbox.lock();
-        let (mut bytes, mut frames) = (first.size_bytes(), vec![first]);
-        while let Some((frame, _)) = outbox.frames.pop_front_if(|(it, hold)| {
-            hold.as_ref().is_none_or(Hold::is_over) && bytes + it.size_bytes() <= TOGETHER_BYTES_MAX
+    /// `first`, and the queued frames behind it that may leave with it. Gives what they take of the uplink too.
+    pub(crate) fn with_those_due(&self, first: Frame, hold: Option<Hold>) -> (Vec<Frame>, usize) {
+        let weight = |hold: Option<Hold>| hold.map_or(0, |it| it.uplink_bytes);
+        let (mut outbox, now) = (self.0.outbox.lock(), Instant::now());
+        let (mut bytes, mut uplink_bytes) = (first.size_bytes(), weight(hold));
+        let mut frames = vec![first];
+        while let Some((frame, hold)) = outbox.frames.pop_front_if(|(frame, hold)| {
+            hold.is_none_or(|it| it.due <= now)
+                && bytes + frame.size_bytes() <= TOGETHER_BYTES_MAX
+                && uplink_bytes + weight(*hold) <= TURN_BYTES
         }) {
             outbox.note_taken(&frame);
             bytes += frames.push_mut(frame).size_bytes();
+            uplink_bytes += weight(hold);
         }
-        frames
+        (frames, uplink_bytes)
     }
 
     pub(crate) fn close_for(&self, why: Closed) {

@@ -76,7 +76,10 @@ impl Pacer {
             line_bytes += added_bytes;
         }
         schedule.push(Message { link: link.clone(), body, line_bytes }, line_bytes, flow, priority);
-        self.filled.notify_one();
+        // A token is mostly due at once. Posted here, it leaves with the rest of its batch and wakes no task.
+        if self.send_due(schedule).is_some() {
+            self.filled.notify_one();
+        }
         Ok(())
     }
 
@@ -88,7 +91,8 @@ impl Pacer {
     /// Lets messages out as they fall due. Never ends.
     pub async fn run(self: Arc<Self>) {
         loop {
-            match self.send_due() {
+            let next = self.send_due(&mut self.state.lock().schedule);
+            match next {
                 Some(due) => _ = timeout_at(due, self.filled.notified()).await,
                 None => self.filled.notified().await,
             }
@@ -96,10 +100,9 @@ impl Pacer {
     }
 
     /// Says when more will be due. It posts under the lock, so that no message can overtake.
-    fn send_due(&self) -> Option<Instant> {
-        let mut state = self.state.lock();
+    fn send_due(&self, schedule: &mut Schedule<Message>) -> Option<Instant> {
         loop {
-            match state.schedule.poll(self.started.elapsed()) {
+            match schedule.poll(self.started.elapsed()) {
                 Next::Send(message, part) => message.post(part),
                 Next::WaitUntil(due) => return Some(self.started + due),
                 Next::Idle => return None,

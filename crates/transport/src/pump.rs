@@ -18,6 +18,7 @@ use crate::{
     Closed, Direction, Handler, Link, PeerMisbehaved,
     carrier::{Sink, Source},
     frame::{Deframer, Frame},
+    wire::Hold,
 };
 
 /// A frame must arrive within this time, plus what its bytes so far would take at the rate below.
@@ -68,8 +69,10 @@ async fn write_out(link: &Link, sink: &mut dyn Sink) -> io::Result<()> {
         let closing = link.is_closed();
         sink.write(&[]).await?;
         while let Some((frame, hold)) = link.next_queued() {
-            link.path().carry_out(hold, &mut uploaded).await;
-            sink.write(&link.with_those_due(frame)).await?;
+            link.path().carry(hold.map(|it| it.due), Direction::Outbound).await;
+            let (frames, uplink_bytes) = link.with_those_due(frame, hold);
+            link.path().upload(hold.map(|it| Hold { uplink_bytes, ..it }), &mut uploaded).await;
+            sink.write(&frames).await?;
         }
         if closing {
             sink.finish().await;

@@ -8,7 +8,6 @@ use std::{
     io::{self, BufRead, ErrorKind, IoSlice, Read, Write},
     net::SocketAddr,
     pin::Pin,
-    slice,
     sync::Arc,
     task::{Poll, ready},
     time::Duration,
@@ -114,19 +113,19 @@ fn carrier(socket: TcpStream, mut tls: Connection) -> io::Result<Carrier> {
             Poll::Ready((!buffer.filled().is_empty()).then(|| stream.decrypt(buffer.filled())))
         })
     }));
-    let shortcut =
-        Box::new(move |frame: &Frame| sender.encrypt_and_flush(slice::from_ref(frame)).is_ok());
+    let shortcut = Box::new(move |frames: &[Frame]| sender.encrypt_and_flush(frames).is_ok());
     Ok(Carrier { peer, version, source: source.boxed(), sink, shortcut: Some(shortcut) })
 }
 
 impl Stream {
+    /// The `frames` share TLS records, since a record costs more than a token's bytes do.
     fn encrypt_and_flush(&self, frames: &[Frame]) -> io::Result<()> {
+        let heads = Vec::from_iter(frames.iter().map(Frame::head));
+        let pieces = heads.iter().zip(frames).flat_map(|(head, frame)| [head, &*frame.body]);
+        let pieces = Vec::from_iter(pieces.map(IoSlice::new));
         let mut tls = self.tls.lock();
-        for frame in frames {
-            let head = frame.head();
-            let taken = tls.writer().write_vectored(&[&head, &*frame.body].map(IoSlice::new))?;
-            debug_assert_eq!(taken, frame.size_bytes());
-        }
+        let taken = tls.writer().write_vectored(&pieces)?;
+        debug_assert_eq!(taken, frames.iter().map(Frame::size_bytes).sum::<usize>());
         while tls.wants_write() {
             tls.write_tls(&mut Raw(&self.socket))?;
         }

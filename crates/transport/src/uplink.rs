@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// What a link sends in one turn.
-const TURN_BYTES: usize = 16 << 10;
+pub(crate) const TURN_BYTES: usize = 16 << 10;
 /// Timers fire late. A link makes up for so much of that, or the line would be slower than it is said to be.
 const CATCH_UP: Duration = Duration::from_millis(20);
 

@@ -57,15 +57,9 @@ pub trait Wire: Send + Sync + 'static {
 #[derive(Clone, Copy)]
 pub(crate) struct Hold {
     /// When its delay is over.
-    due: Instant,
+    pub due: Instant,
     /// What it then takes of the uplink; zero if that has no limit.
-    uplink_bytes: usize,
-}
-
-impl Hold {
-    pub fn is_over(&self) -> bool {
-        self.uplink_bytes == 0 && self.due <= Instant::now()
-    }
+    pub uplink_bytes: usize,
 }
 
 /// The wire, if any, as it applies to one peer.
@@ -102,9 +96,8 @@ impl Path {
             .then(|| Hold { due: Instant::now() + delay, uplink_bytes })
     }
 
-    /// Waits until a frame may be written. `uploaded` is when the uplink had taken the link's last one.
-    pub async fn carry_out(&self, hold: Option<Hold>, uploaded: &mut Option<Instant>) {
-        self.carry(hold.map(|hold| hold.due), Direction::Outbound).await;
+    /// Waits until the uplink has taken frames that are due. `uploaded` is when it had taken the link's last.
+    pub async fn upload(&self, hold: Option<Hold>, uploaded: &mut Option<Instant>) {
         if let Some((hold, uplink)) = hold.zip(self.wire.as_ref().and_then(|wire| wire.uplink())) {
             let ready = uploaded.map_or(hold.due, |uploaded| uploaded.max(hold.due));
             *uploaded = Some(Box::pin(uplink.carry(hold.uplink_bytes, ready)).await);

@@ -41,3 +41,24 @@ async fn pieces_that_add_up_to_more_than_the_limit_end_the_link() {
     let (other_end, _) = receiver.hear().await;
     assert_eq!(other_end.closed().await, Closed::Misbehaved(PeerMisbehaved::FrameTooLarge));
 }
+
+#[tokio::test]
+async fn tokens_leave_as_their_cork_is_dropped_and_need_no_task_of_the_pacer() {
+    for config in [tcp, quic] {
+        let (sender, mut receiver) =
+            (Node::start(config(), MEMBER).await, Node::start(config(), MEMBER).await);
+        let (link, pacer) = (sender.dial(&receiver).await, Pacer::new(1 << 20));
+        pacer.set_speed(1e8);
+        // The longer batch is left to the link's task, and the one after it must not overtake it.
+        let batches = [10, 200, 10].map(|count| (0..count).map(|it| Bytes::from(vec![it; 500])));
+        for batch in batches.clone() {
+            let _cork = link.clone().cork();
+            for token in batch {
+                pacer.send(&link, token, [0; _], Priority::Urgent).unwrap();
+            }
+        }
+        for token in batches.into_iter().flatten() {
+            assert_eq!(receiver.hear().await.1, token);
+        }
+    }
+}
