@@ -56,8 +56,8 @@ pub struct Session {
     pub signed: Mutex<Option<(u32, [Digest; 2])>>,
     /// That of its latest step, from which the next one's is restored.
     pub ticket: Mutex<Option<Ticket>>,
-    /// The input and the output that no audit needs, step by step, for a later turn to sign for again.
-    aside: Mutex<[Vec<Tensor>; 2]>,
+    /// The input and the output that no audit needs, for a later turn to sign for again.
+    aside: Mutex<[Aside; 2]>,
     /// The latest step that had to wait for a dial. Later ones stay behind it.
     pub dialling: Mutex<Option<JoinHandle<()>>>,
     is_closed: AtomicBool,
@@ -105,9 +105,9 @@ impl Session {
             return Some(step);
         };
         let [inputs, outputs] = &mut *self.aside.lock();
-        outputs.push(output);
+        outputs.push(&output);
         if stage == Stage::FIRST {
-            inputs.push(step.input);
+            inputs.push(&step.input);
             return None;
         }
         Some(step)
@@ -115,8 +115,7 @@ impl Session {
 
     /// Its first `rows`, of what it has set aside and what was `found` in the store.
     pub fn tensors(&self, found: Option<Found>, rows: u32) -> Option<Tensors> {
-        let [input, output] =
-            self.aside.lock().each_ref().map(|steps| Tensor::join(steps, 0..rows as usize));
+        let [input, output] = self.aside.lock().each_ref().map(|aside| aside.first(rows as usize));
         let (stored_input, stored_output) = found.unzip();
         Some([input.or(stored_input)?, output.or(stored_output.flatten())?])
     }
@@ -128,6 +127,27 @@ impl Session {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Relaxed)
+    }
+}
+
+/// A session's rows in one buffer. A tensor for each token would take twice the memory, on a small model.
+#[derive(Default)]
+struct Aside {
+    /// The element and the width. One hash runs over all steps, so they are alike.
+    shape: Option<(Element, usize)>,
+    bytes: Vec<u8>,
+}
+
+impl Aside {
+    fn push(&mut self, step: &Tensor) {
+        self.shape = Some((step.element(), step.width()));
+        self.bytes.extend_from_slice(step.bytes());
+    }
+
+    fn first(&self, rows: usize) -> Option<Tensor> {
+        let (element, width) = self.shape?;
+        let bytes = self.bytes.get(..rows * element.row_bytes(width))?;
+        Tensor::new(element, width, bytes.to_vec().into()).ok()
     }
 }
 

@@ -1,8 +1,8 @@
 //! A volunteer's recent hops, step by step: the very latest in memory, a few hundred on disk.
 //!
 //! Invariants:
-//! - A step can be found from the moment `keep` returns: it is in memory, and in the disk thread's
-//!   queue ahead of any later search.
+//! - A step can be found from the moment the next `write_kept` returns: it is in memory, and in the disk
+//!   thread's queue ahead of any later search.
 //! - Each gateway's hops age by that gateway's own count of attempts alone, so it can tell which must be held.
 //! - No caller waits for the disk. A disk that is full, gone or too slow loses hops and nothing
 //!   else; each tensor has a second holder, or can be recomputed.
@@ -29,6 +29,8 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Store {
     recent: Mutex<Recent>,
+    /// What the disk thread has not been told of yet.
+    unwritten: Mutex<Vec<Unwritten>>,
     disk: Option<mpsc::Sender<(DiskWork, Option<OwnedSemaphorePermit>)>>,
     disk_queue: Arc<Semaphore>,
     /// As much again for copies, so that they crowd out no write, and delay an opening by little.
@@ -44,10 +46,17 @@ struct Recent {
     limit_hops: usize,
 }
 
+struct Unwritten {
+    gateway: u16,
+    times: Times,
+    step: Arc<KeptStep>,
+}
+
 type Copier = Box<dyn FnOnce(Option<Found>) -> Option<KeptStep> + Send>;
 
 enum DiskWork {
-    Write(u16, Times, Arc<KeptStep>),
+    /// Sorted by gateway.
+    Write(Vec<Unwritten>),
     Find(RequestId, u32, Box<dyn FnOnce(Option<Found>) + Send>),
     Copy((u16, u64), RequestId, u32, Copier),
     First((u16, u64), Box<dyn FnOnce() -> Option<KeptStep> + Send>),
@@ -64,23 +73,32 @@ impl Store {
         let limit_hops = HOPS_MAX * gateways;
         let recent = Recent { steps: VecDeque::new(), hops: 0, bytes: 0, limit_bytes, limit_hops };
         let [disk_queue, copies] = [(); 2].map(|()| Semaphore::new(DISK_QUEUE_KIB).into());
-        Ok(Self { recent: recent.into(), disk, disk_queue, copies })
+        Ok(Self { recent: recent.into(), unwritten: Mutex::default(), disk, disk_queue, copies })
     }
 
+    /// Must be followed by [`Self::write_kept`].
     pub fn keep(&self, (gateway, times): (u16, Times), step: KeptStep) {
         let (step, recent) = (Arc::new(step), &mut *self.recent.lock());
-        while (recent.bytes + step.size_bytes() > recent.limit_bytes
+        while (recent.bytes + memory_bytes(&step) > recent.limit_bytes
             || recent.hops >= recent.limit_hops)
             && let Some(oldest) = recent.steps.pop_front()
         {
-            recent.bytes -= oldest.size_bytes();
+            recent.bytes -= memory_bytes(&oldest);
             recent.hops -= usize::from(oldest.position == 0);
         }
-        recent.bytes += step.size_bytes();
+        recent.bytes += memory_bytes(&step);
         recent.hops += usize::from(step.position == 0);
         recent.steps.push_back(step.clone());
-        if let Some((disk, room)) = self.disk.as_ref().zip(self.room(step.size_bytes())) {
-            _ = disk.send((DiskWork::Write(gateway, times, step), Some(room)));
+        self.unwritten.lock().push(Unwritten { gateway, times, step });
+    }
+
+    /// Hands the disk thread all that was kept since the last call, so that a batch wakes it once.
+    pub fn write_kept(&self) {
+        let mut steps = Vec::from_iter(self.unwritten.lock().drain(..));
+        let Some(disk) = self.disk.as_ref().filter(|_| !steps.is_empty()) else { return };
+        steps.sort_by_key(|it| it.gateway);
+        if let Some(room) = self.room(steps.iter().map(|it| memory_bytes(&it.step)).sum()) {
+            _ = disk.send((DiskWork::Write(steps), Some(room)));
         }
     }
 
@@ -152,6 +170,11 @@ impl Store {
     }
 }
 
+/// A small model's row is the lesser part of its step.
+fn memory_bytes(step: &KeptStep) -> u64 {
+    step.size_bytes() + size_of::<KeptStep>() as u64
+}
+
 fn spawn_disk<Room: Send + 'static>(
     dir: PathBuf,
     kept_bytes: u64,
@@ -164,8 +187,13 @@ fn spawn_disk<Room: Send + 'static>(
         let mut failing = false;
         for (work, _room) in queue {
             match work {
-                DiskWork::Write(gateway, times, step) => {
-                    let written = all[usize::from(gateway) % gateways].append(&step, times);
+                DiskWork::Write(steps) => {
+                    let mut written = Ok(());
+                    for own in steps.chunk_by(|a, b| a.gateway == b.gateway) {
+                        let segments = &mut all[usize::from(own[0].gateway) % gateways];
+                        written = written
+                            .and(segments.append(own.iter().map(|it| (&*it.step, it.times))));
+                    }
                     if let (Err(error), false) = (&written, failing) {
                         tracing::warn!(
                             "cannot keep hops on disk, so audits may slow work: {error}"
@@ -180,11 +208,11 @@ fn spawn_disk<Room: Send + 'static>(
                     // Its conversation may have moved from another gateway.
                     let found = all.iter().find_map(|it| it.find(request, rows));
                     let own = &mut all[usize::from(gateway) % gateways];
-                    _ = copy(found).map(|step| own.append(&step, Times::without_ticket(begun)));
+                    _ = copy(found).map(|step| own.append([(&step, Times::without_ticket(begun))]));
                 }
                 DiskWork::First((gateway, begun), make) => {
                     let own = &mut all[usize::from(gateway) % gateways];
-                    _ = make().map(|step| own.append(&step, Times::without_ticket(begun)));
+                    _ = make().map(|step| own.append([(&step, Times::without_ticket(begun))]));
                 }
                 DiskWork::Renew((gateway, begun), requests) => {
                     let own = &mut all[usize::from(gateway) % gateways];

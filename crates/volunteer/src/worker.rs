@@ -282,6 +282,7 @@ impl Worker<'_> {
                 self.node.config.conduct.closed(session.request);
             }
         }
+        self.node.store.write_kept();
         // What was computed together arrives together, and so is one batch at the next stage too.
         let links = signed.iter().filter(|_| signed.len() > 1).flat_map(|it| self.next_link(&it.0));
         let _corks = links.map(Link::cork).collect_vec();
