@@ -250,11 +250,10 @@ impl Report {
 impl Latency {
     /// The percentiles of `samples_ms`, in which none stands for a failed request.
     pub fn of(samples_ms: impl IntoIterator<Item = Option<f64>>) -> Self {
-        let mut sorted: Vec<_> = samples_ms.into_iter().map(|ms| ms.unwrap_or(f64::MAX)).collect();
-        sorted.sort_unstable_by(f64::total_cmp);
-        let percentile = |percent: usize| {
-            let rank = (sorted.len() * percent).div_ceil(100);
-            sorted.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+        let mut all: Vec<_> = samples_ms.into_iter().map(|ms| ms.unwrap_or(f64::MAX)).collect();
+        let mut percentile = |percent: usize| match (all.len() * percent).div_ceil(100) {
+            0 => 0.0,
+            rank => *all.select_nth_unstable_by(rank - 1, f64::total_cmp).1,
         };
         Self { p50: percentile(50), p99: percentile(99) }
     }

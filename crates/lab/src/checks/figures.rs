@@ -2,7 +2,7 @@
 
 use super::{answers, history::History, service};
 use crate::{
-    record::{AppliedFault, Exchange},
+    record::{Answer, AppliedFault, Exchange, ReceiptStatus},
     report::{FaultReport, Latency, Pauses, Report, Requests, Second, Streams, Tokens},
 };
 
@@ -35,6 +35,7 @@ pub fn report(history: &History) -> Report {
         figures: [
             ("send_delay_ms_p99".into(), Latency::of(send_delays_ms).p99),
             ("failed_by_healthy_gateways".into(), failed.count() as f64),
+            ("turned_unverified".into(), turned_unverified(history)),
         ]
         .into(),
         ..Report::default()
@@ -43,6 +44,18 @@ pub fn report(history: &History) -> Report {
         enter_streams(history, &mut report);
     }
     report
+}
+
+/// The answers that came as audited, and whose receipts say otherwise. A long run looks up all that suspects
+/// served, but only a sample of the others. So it is that sample which stands for those not looked up.
+fn turned_unverified(history: &History) -> f64 {
+    let audited = history.record.answers().map(|it| it.1).filter(|it| it.audited);
+    let turned = audited.clone().filter(|it| it.later == Some(ReceiptStatus::Unverified));
+    let is_sampled =
+        |it: &&Answer| it.later.is_some() && history.scenario.is_honest(&it.route, f64::INFINITY);
+    let share = turned.clone().filter(is_sampled).count() as f64
+        / audited.clone().filter(is_sampled).count().max(1) as f64;
+    turned.count() as f64 + (share * audited.filter(|it| it.later.is_none()).count() as f64).round()
 }
 
 /// A failed request never gets its first token, and its next is infinitely late.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearthmesh_protocol::{Name, Stage};
+use hearthmesh_protocol::Name;
 
 use super::{health::Spans, history::History};
 use crate::{
@@ -153,11 +153,13 @@ fn has_rest(history: &History, exchange: &Exchange) -> bool {
         _ => None,
     });
     let cheaters = history.scenario.cheaters.iter().filter(|it| it.from_s <= exchange.done_s);
-    let lost: BTreeSet<Name> = hurt.chain(cheaters.map(|it| it.volunteer)).collect();
-    let left =
-        |stage| lost.iter().filter(|it| it.stage == stage).count() < pool.per_stage() as usize;
+    let mut lost = vec![Vec::new(); pool.stages];
+    hurt.chain(cheaters.map(|it| it.volunteer)).for_each(|it| lost[it.stage.position()].push(it));
+    let all = pool.per_stage() as usize;
+    // Some may be listed twice. Finding those for each request would take a large run minutes.
+    let left = |lost: Vec<Name>| lost.len() < all || BTreeSet::from_iter(lost).len() < all;
     (0..pool.gateways).any(|gateway| is_well(history, gateway, exchange))
-        && Stage::all(pool.stages).all(left)
+        && lost.into_iter().all(left)
 }
 
 fn faults_around<'a>(

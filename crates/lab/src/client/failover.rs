@@ -20,6 +20,7 @@ use tokio::time::sleep;
 use super::{
     api::Client,
     question::{Kind, Question},
+    tally::Tally,
 };
 use crate::{clock::Clock, lines::Lines, record::Exchange, rules::GIVE_UP_S, scenario::Scenario};
 
@@ -31,7 +32,8 @@ const STREAM_PAUSE_S: f64 = 4.0;
 const PROMPT_TOKEN_S: f64 = 0.01;
 /// A gateway that failed gets one request in this time, until it answers again.
 const SHUN_S: f64 = 1.0;
-const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
+/// The least time between two looks at whether a request's gateway has gone silent.
+const LOOK_PAUSE_MIN_S: f64 = 0.1;
 
 /// What all users know of the gateways, as a load balancer would.
 pub struct Failover {
@@ -43,6 +45,7 @@ pub struct Failover {
     gateways: Vec<Mutex<Standing>>,
     /// For each gateway, if they are balanced. Each open request holds a copy.
     open: Vec<Arc<()>>,
+    tally: Arc<Tally>,
 }
 
 #[derive(Default)]
@@ -52,7 +55,13 @@ struct Standing {
 }
 
 impl Failover {
-    pub fn new(client: Client, scenario: &Scenario, width: usize, clock: Clock) -> Self {
+    pub fn new(
+        client: Client,
+        scenario: &Scenario,
+        width: usize,
+        clock: Clock,
+        tally: Arc<Tally>,
+    ) -> Self {
         let (pool, stages) = (&scenario.pool, scenario.pool.stages as f64);
         // An attempt crosses each volunteer's line twice.
         let delay_ms = 2.0 * stages * pool.link_delay_ms[1] + (stages + 1.0) * pool.region_delay_ms;
@@ -66,7 +75,7 @@ impl Failover {
             .filter(|_| scenario.traffic.balanced)
             .map(|_| Arc::default())
             .collect();
-        Self { client, clock, silence_s, row_s, gateways, open }
+        Self { client, clock, silence_s, row_s, gateways, open, tally }
     }
 
     /// Fills in `exchange`, and gives the values that went into the stand-in and came out.
@@ -77,12 +86,14 @@ impl Failover {
             let now_s = self.clock.now_s();
             self.gateways[gateway].lock().answered_s = now_s;
             heard_ms.store((now_s * 1e3) as u64, Relaxed);
+            self.tally.tokens.fetch_add(1, Relaxed);
             now_s
         };
         let mut silence_s = self.silence_s + self.row_s * exchange.rows as f64;
         if let Kind::Text { prompt, .. } = &question.kind {
             silence_s += STREAM_PAUSE_S + PROMPT_TOKEN_S * prompt.len() as f64;
         }
+        let gives_up_s = || heard_ms.load(Relaxed) as f64 / 1e3 + GIVE_UP_S;
         let mut waiting = FuturesUnordered::new();
         let mut moves_on = true;
         loop {
@@ -96,9 +107,12 @@ impl Failover {
                     (gateway, sent_s, reply.await)
                 });
             }
+            // Neither time ever moves closer, so there is nothing to see before then.
+            let look_s = gives_up_s().min(self.last_word_s(exchange) + silence_s);
+            let pause_s = LOOK_PAUSE_MIN_S.max(look_s - self.clock.now_s());
             let reply = tokio::select! {
                 reply = waiting.next() => Some(reply?),
-                () = sleep(LOOK_UP_EVERY) => None,
+                () = sleep(Duration::from_secs_f64(pause_s)) => None,
             };
             exchange.done_s = self.clock.now_s();
             moves_on = match reply {
@@ -111,13 +125,14 @@ impl Failover {
                 }
                 Some((gateway, sent_s, Err(why))) => {
                     let why = format!("{why:#}");
+                    self.tally.refusals.fetch_add(1, Relaxed);
                     exchange.refusals.push((gateway, why.clone()));
                     (exchange.gateway, exchange.sent_s, exchange.outcome) =
                         (gateway, sent_s, Err(why));
                     self.gateways[gateway].lock().shunned_until_s = Some(exchange.done_s + SHUN_S);
                     true
                 }
-                None if exchange.done_s > heard_ms.load(Relaxed) as f64 / 1e3 + GIVE_UP_S => {
+                None if exchange.done_s > gives_up_s() => {
                     exchange.outcome = Err(format!("{} in {GIVE_UP_S} s", Exchange::NO_WORD));
                     return None;
                 }
@@ -126,11 +141,15 @@ impl Failover {
         }
     }
 
+    /// When its gateway last answered anybody, or when it was sent if that is later.
+    fn last_word_s(&self, exchange: &Exchange) -> f64 {
+        exchange.sent_s.max(self.gateways[exchange.gateway].lock().answered_s)
+    }
+
     fn has_gone_silent(&self, exchange: &Exchange, silence_s: f64) -> bool {
-        let mut standing = self.gateways[exchange.gateway].lock();
-        let silent = exchange.done_s > exchange.sent_s.max(standing.answered_s) + silence_s;
+        let silent = exchange.done_s > self.last_word_s(exchange) + silence_s;
         if silent {
-            standing.shunned_until_s = Some(exchange.done_s + SHUN_S);
+            self.gateways[exchange.gateway].lock().shunned_until_s = Some(exchange.done_s + SHUN_S);
         }
         silent
     }

@@ -29,6 +29,7 @@ use super::{
     checker::{Checker, Ending},
     failover::Failover,
     question::{Kind, Question},
+    tally::Tally,
     tokens,
 };
 use crate::{
@@ -46,7 +47,7 @@ use crate::{
 const MADE_AHEAD: usize = 4096;
 const BATCH: usize = 64;
 /// Each takes a socket. A request that finds no room has failed.
-const MOST_IN_FLIGHT: usize = 8192;
+const MOST_IN_FLIGHT: usize = 32_768;
 const WARM_UP_AT_ONCE: usize = 64;
 /// Longer prompts would only delay the start on a small machine.
 const WARM_UP_TOKENS: usize = 12;
@@ -65,7 +66,9 @@ pub struct Load {
     client: Client,
     model: Model,
     inputs: Inputs,
-    truth: Truth,
+    truth: Option<Truth>,
+    /// How it is going.
+    pub(crate) tally: Arc<Tally>,
     /// The rows of the system prompt that volunteers hold.
     shared_rows: usize,
     stopped: AtomicBool,
@@ -92,15 +95,16 @@ struct Said {
 }
 
 impl Load {
-    /// Every input is noted in `tap_dir` before it is sent.
+    /// Every input is noted in `tap_dir`, if there is one, before it is sent. None of `model` may be loaded yet.
     pub fn new(
         scenario: Arc<Scenario>,
         client: Client,
         model: Model,
-        tap_dir: &Path,
+        tap_dir: Option<&Path>,
     ) -> Result<Arc<Self>> {
-        let (inputs, truth) =
-            (Inputs::for_traffic(&model, &scenario.traffic)?, Truth::open(tap_dir)?);
+        tokens::use_all_cores(&model)?;
+        let inputs = Inputs::for_traffic(&model, &scenario.traffic)?;
+        let truth = tap_dir.map(Truth::open).transpose()?;
         let shared = inputs.prompts().filter(|_| model.is_converted());
         let shared_rows = shared.map_or(0, |prompts| prompts.shared_rows());
         Ok(Arc::new(Self {
@@ -109,6 +113,7 @@ impl Load {
             model,
             inputs,
             truth,
+            tally: Arc::default(),
             shared_rows,
             stopped: false.into(),
         }))
@@ -175,7 +180,11 @@ impl Load {
         }
         tokens::check(&self.scenario, &self.model, exchanges);
         for answer in exchanges.iter_mut().filter_map(|exchange| exchange.outcome.as_mut().ok()) {
-            let Some(stream) = answer.stream.as_mut().filter(|_| !answer.by_gateway) else {
+            // Only taps and cheaters' logs are matched with what a session may have begun with.
+            let is_watched =
+                self.truth.is_some() || !self.scenario.is_honest(&answer.route, f64::INFINITY);
+            let Some(stream) = answer.stream.as_mut().filter(|_| is_watched && !answer.by_gateway)
+            else {
                 continue;
             };
             let has_paused = stream.times_s.windows(2).any(|it| it[1] - it[0] >= REPLAY_PAUSE_S);
@@ -204,13 +213,19 @@ impl Load {
     /// A session may have begun again, with its `prompt` and the `tokens` so far. Unless those inputs are noted,
     /// such attempts pass for canaries. Gives their fingerprints.
     fn note_replays(&self, prompt: &[u32], tokens: &[u32]) -> Result<Vec<u64>> {
-        let language = self.model.language().context("the stand-in has no sessions")?;
         let all = [prompt, tokens].concat();
         let note = |rows: usize| {
-            self.truth.record(&language.embed(&all[..rows]))?;
+            self.note_real(&all[..rows])?;
             Ok(self.fingerprint(&all[..rows]))
         };
         (prompt.len() + 1..=all.len().min(STEP_ROWS_MAX as usize)).map(note).collect()
+    }
+
+    /// Notes that a session which begins with `tokens` is no canary, if anybody reads that.
+    fn note_real(&self, tokens: &[u32]) -> Result<()> {
+        let Some(truth) = &self.truth else { return Ok(()) };
+        let language = self.model.language().context("the stand-in has no sessions")?;
+        Ok(truth.record(&language.embed(tokens))?)
     }
 
     fn fingerprint(&self, tokens: &[u32]) -> u64 {
@@ -232,7 +247,9 @@ impl Load {
 
     /// Notes replays for the streams of a request that came to nothing, since the record does not keep those.
     fn note_broken_streams(&self, exchange: &Exchange, question: &Question) -> Result<()> {
-        let Kind::Text { prompt, .. } = &question.kind else { return Ok(()) };
+        let (Kind::Text { prompt, .. }, Some(_)) = (&question.kind, &self.truth) else {
+            return Ok(());
+        };
         let shown = question.shown.lock();
         let mut broken =
             shown.iter().filter(|it| exchange.outcome.is_err() || *it.0 != exchange.gateway);
@@ -275,8 +292,13 @@ impl Load {
         runtime: &Handle,
         ended: mpsc::Sender<Result<Ending>>,
     ) -> Result<()> {
-        let failover =
-            Failover::new(self.client.clone(), &self.scenario, self.model.width(), clock);
+        let failover = Failover::new(
+            self.client.clone(),
+            &self.scenario,
+            self.model.width(),
+            clock,
+            self.tally.clone(),
+        );
         let (failover, room) = (Arc::new(failover), Arc::new(Semaphore::new(MOST_IN_FLIGHT)));
         let mut conversations = FxHashMap::<usize, oneshot::Receiver<Said>>::default();
         for drafted in supply.0 {
@@ -297,9 +319,11 @@ impl Load {
                     Ok(prepared) => prepared,
                     Err(error) => return drop(ended.send(Err(error)).await),
                 };
+                load.tally.sent.fetch_add(1, Relaxed);
                 let seat = room.try_acquire();
                 let values =
                     if seat.is_ok() { failover.ask(&mut exchange, &question).await } else { None };
+                load.tally.ended.fetch_add(1, Relaxed);
                 let noted = load.note_broken_streams(&exchange, &question);
                 next_turn.map(|tell| tell.send(Said::of(&exchange, question)));
                 ended.send(noted.map(|()| (exchange, values))).await.ok();
@@ -375,14 +399,15 @@ impl Load {
         let max_tokens = arrival.input.output.min(context / 2);
         let prompt = prompt(context - max_tokens);
         for chunk in self.short_chunks(&prompt.tokens) {
-            self.truth.record(&language.embed(chunk))?;
+            self.note_real(chunk)?;
         }
-        let up_to = |end: usize| language.embed(&prompt.tokens[..end.min(prompt.tokens.len())]);
+        let up_to = |end: usize| &prompt.tokens[..end.min(prompt.tokens.len())];
         // It is known by its first step after a shared prefix, but may be sent whole.
         if self.shared_rows > 0 {
-            self.truth.record(&up_to(STEP_ROWS_MAX as usize))?;
+            self.note_real(up_to(STEP_ROWS_MAX as usize))?;
         }
-        let x = up_to(self.shared_rows + usual_chunk_rows(self.shared_rows as u32) as usize);
+        let x = language
+            .embed(up_to(self.shared_rows + usual_chunk_rows(self.shared_rows as u32) as usize));
         let exchange = self.note(
             arrival,
             prompt.tokens.len(),
@@ -401,7 +426,7 @@ impl Load {
 
     /// Notes that a user sends so many `rows`, of which the first step is `x`, or `sent` on the wire.
     fn note(&self, arrival: Arrival, rows: usize, x: &Matrix, sent: &Tensor) -> Result<Exchange> {
-        self.truth.record(x)?;
+        self.truth.iter().try_for_each(|truth| truth.record(x))?;
         Ok(Exchange {
             due_s: arrival.at_s,
             sent_s: arrival.at_s,

@@ -6,6 +6,7 @@ mod failover;
 pub mod load;
 mod question;
 pub(crate) mod readers;
+mod tally;
 pub mod tokens;
 
 pub use api::Client;

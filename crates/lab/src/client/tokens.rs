@@ -8,9 +8,15 @@
 //!
 //! Invariant: nothing here uses the noise bound, so a loose bound hides no wrong answer.
 
+use std::sync::Arc;
+
 use hearthmesh_audit::{Calibrated, Expected};
 use hearthmesh_emulator::{Arithmetic, Emulate};
-use hearthmesh_model::{Class, Matrix, Model};
+use hearthmesh_exact::{
+    DeviceError,
+    cpu::{Cpu, CpuOptions},
+};
+use hearthmesh_model::{Class, Matrix, Model, language::Compute};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -33,6 +39,18 @@ const LIKELY: usize = 16;
 /// The search for a run that picks a doubted token computes about so many rows, in this range of runs.
 const SEARCH_ROWS: usize = 8_192;
 const SEARCH_DRAWS: (usize, usize) = (32, 1_024);
+
+/// Left to itself, a converted model computes on one thread, however many call it.
+pub fn use_all_cores(model: &Model) -> Result<(), DeviceError> {
+    if let Some(language) = model.language().filter(|_| model.is_converted()) {
+        model.compute_on(Compute {
+            device: Arc::new(Cpu::new(CpuOptions::default())?),
+            cache_bytes: Compute::CACHE_BYTES,
+            cache_rows_min: language.manifest().context_length,
+        });
+    }
+    Ok(())
+}
 
 /// Checks the answers of honest routes, and all that the pool calls `checked`.
 pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange]) {

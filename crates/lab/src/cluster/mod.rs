@@ -68,7 +68,7 @@ impl Cluster {
     pub async fn start(site: Site) -> Result<Arc<Self>> {
         let client = Client::new(site.pool.clone(), &site.issuer.key);
         let model = Model::open(site.dir.model_file())?;
-        let load = Load::new(site.scenario.clone(), client.clone(), model, &site.tap_dir())?;
+        let load = Load::new(site.scenario.clone(), client.clone(), model, Some(&site.tap_dir()))?;
         let (processes, crashes) = Default::default();
         let cluster =
             Arc::new(Self { site, client, began: Instant::now(), load, processes, crashes });

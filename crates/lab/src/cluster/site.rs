@@ -151,13 +151,14 @@ impl Site {
     }
 
     /// Where nodes read of each other's lines, if there is anything to those.
-    fn map_file(&self) -> Option<PathBuf> {
+    pub fn map_file(&self) -> Option<PathBuf> {
         let pool = &self.scenario.pool;
         let is_far = pool.regions > 1 && pool.region_delay_ms > 0.0;
         (is_far || pool.wire_width > self.pool.width).then(|| self.dir.0.join("map.json"))
     }
 
-    fn write_map(&self) -> Result<()> {
+    /// Writes the [map](Self::map_file), if there is to be one.
+    pub fn write_map(&self) -> Result<()> {
         let (Some(path), scenario) = (self.map_file(), &self.scenario) else { return Ok(()) };
         let newcomers = machines::departures(scenario).map(|it| it.newcomer);
         let volunteers = machines::founders(scenario).into_iter().chain(newcomers);

@@ -17,13 +17,14 @@ use crate::{
     cluster::Site,
     drill::{self, READ_PAUSE_UNDER_FAULTS, Session},
     machines,
-    progress::say,
+    progress::{announce, say},
     record::{self, AppliedFault, Record},
     report::Report,
-    scenario::{Fault, Harm, Node, Scenario},
+    scenario::{Evasion, Fault, Harm, Node, Scenario, Target},
 };
 use anyhow::{Context, Result, ensure};
 use hearthmesh_model::Model;
+use rayon::prelude::*;
 
 use super::Outcome;
 use super::reports::conclude;
@@ -31,14 +32,16 @@ use super::reports::conclude;
 const FIRST_VOLUNTEER_PORT: u16 = 12_000;
 /// All generators but the first read only to learn whose receipts to look up.
 const SELDOM: Duration = Duration::from_secs(1);
+const TELL_EVERY_S: u64 = 5;
 
-/// A fault that somebody else caused. A power cut is a `kill`, and a partition a `cut-off` of the
-/// side without the clients' gateways.
+/// A fault that somebody else caused. A partition is a `cut-off` of the side without the clients' gateways.
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 struct OutsideFault {
     #[serde(rename = "do")]
     harm: Harm,
+    /// What the scenario calls them.
+    target: Option<Target>,
     nodes: Vec<Node>,
     from_unix_s: f64,
     until_unix_s: Option<f64>,
@@ -129,7 +132,9 @@ fn part(text: &str) -> Result<(usize, usize), &'static str> {
 async fn load(site: &Site, part: (usize, usize), zero_unix_s: Option<f64>) -> Result<Report> {
     let (scenario, client) = (&site.scenario, Client::new(site.pool.clone(), &site.issuer.key));
     let model = Model::open(site.dir.model_file())?;
-    let load = Load::new(scenario.clone(), client.clone(), model, &site.tap_dir())?;
+    let is_told = scenario.cheaters.iter().any(|it| it.evades(Evasion::ToldCanaries));
+    let tap_dir = is_told.then(|| site.tap_dir());
+    let load = Load::new(scenario.clone(), client.clone(), model, tap_dir.as_deref())?;
     say("Waiting for requests to come back audited");
     load.warm_up(part.1).await?;
     let supply = load.supply(part).await;
@@ -142,7 +147,12 @@ async fn load(site: &Site, part: (usize, usize), zero_unix_s: Option<f64>) -> Re
     clock.reach(0.0).await;
 
     let (session, mut drained_s) = (Session::new(client, clock), 0.0);
-    let traffic = async { Ok((load.run(supply, clock).await?, Record::default())) };
+    let traffic = async {
+        tokio::select! {
+            checker = load.run(supply, clock) => Ok((checker?, Record::default())),
+            never = keep_telling(&load, clock) => never,
+        }
+    };
     let pause = if part.0 == 0 { READ_PAUSE_UNDER_FAULTS } else { SELDOM };
     let mut record = session.record(site, pause, traffic, || drained_s = clock.now_s()).await?;
     tokio::task::block_in_place(|| load.check_streams(&mut record.exchanges))?;
@@ -153,12 +163,20 @@ async fn load(site: &Site, part: (usize, usize), zero_unix_s: Option<f64>) -> Re
     Ok(report)
 }
 
+/// Says now and then how `load` is going.
+async fn keep_telling(load: &Load, clock: Clock) -> ! {
+    let mut lines = load.tally.lines(TELL_EVERY_S);
+    loop {
+        tokio::time::sleep(Duration::from_secs(TELL_EVERY_S)).await;
+        announce(clock.now_s(), lines.next().unwrap_or_default());
+    }
+}
+
 fn judge(site: &Site, parts: &[PathBuf], faults: Vec<OutsideFault>) -> Result<Report> {
     let mut record: Record = read_json(&site.dir.0.join(record::FILE_NAME))?;
     // The other parts' reads are left out: two machines' clocks do not agree well enough to say which
     // of two reads came first.
-    for path in parts {
-        let part: Record = read_json(path)?;
+    for part in parts.par_iter().map(|path| read_json(path)).collect::<Result<Vec<Record>>>()? {
         ensure!(record.zero_unix_s == part.zero_unix_s, "the parts did not start together");
         record.exchanges.extend(part.exchanges);
         record.refused_receipts.extend(part.refused_receipts);
@@ -169,8 +187,8 @@ fn judge(site: &Site, parts: &[PathBuf], faults: Vec<OutsideFault>) -> Result<Re
         machines::departures(&site.scenario).map(|it| (it.leaver, it.at_s)).collect();
     drill::read_cheaters_logs(site, &mut record)
         .context("copy each cheater's log from its machine")?;
-    for OutsideFault { harm, nodes, from_unix_s, until_unix_s } in faults {
-        let target = (*nodes.first().context("a fault hit no node")?).into();
+    for OutsideFault { harm, target, nodes, from_unix_s, until_unix_s } in faults {
+        let target = target.unwrap_or((*nodes.first().context("a fault hit no node")?).into());
         let (at_s, for_s) =
             (from_unix_s - record.zero_unix_s, until_unix_s.map(|it| it - from_unix_s));
         let fault = Fault { at_s, for_s, harm, target, age_s: 0.0, one_way: None };
@@ -186,6 +204,7 @@ fn judge(site: &Site, parts: &[PathBuf], faults: Vec<OutsideFault>) -> Result<Re
 /// Each host gets some of every stage. A newcomer has the host of the volunteer that it replaces.
 fn write_scripts(site: &Site, hosts: &[IpAddr], whole_pipelines: bool) -> Result<Outcome> {
     let (dir, pool) = (site.dir.0.display(), site.dir.pool_file());
+    site.write_map()?;
     let (mut ports, mut places) = (vec![FIRST_VOLUNTEER_PORT; hosts.len()], BTreeMap::new());
     let founders = machines::founders(&site.scenario).into_iter().map(|it| (it, None));
     let newcomers = machines::departures(&site.scenario).map(|it| (it.newcomer, Some(it)));
@@ -198,9 +217,14 @@ fn write_scripts(site: &Site, hosts: &[IpAddr], whole_pipelines: bool) -> Result
         let script = site.write_script(machine, SocketAddr::new(hosts[place], ports[place]))?;
         ports[place] += 1;
         let (host, pool, script) = (hosts[place], pool.display(), script.display());
+        let region = site.scenario.pool.region_of(Node::Volunteer(name));
+        let map =
+            site.map_file().map(|it| format!(" --lab-map {} --lab-region {region}", it.display()));
+        let map = map.unwrap_or_default();
         let when = departure.map(|it| format!(" # {} {}", it.at_s, it.leaver)).unwrap_or_default();
         say(format!(
-            "{host} scripted-volunteer --pool {pool} --script {script} --data-dir {dir}/data/{name}{when}"
+            "{host} scripted-volunteer{map} --pool {pool} --script {script} \
+             --data-dir {dir}/data/{name}{when}"
         ));
     }
     Ok(Outcome::Fine)
