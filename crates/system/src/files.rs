@@ -91,3 +91,12 @@ pub fn is_at(file: &File, path: &Path) -> io::Result<bool> {
     let open = same_file::Handle::from_file(file.try_clone()?)?;
     Ok(same_file::Handle::from_path(path).is_ok_and(|named| named == open))
 }
+
+/// Whether the open `file`, which was at `path`, has been deleted. Far cheaper than [`is_at`].
+#[cfg_attr(unix, expect(unused_variables))]
+pub fn is_deleted(file: &File, path: &Path) -> io::Result<bool> {
+    cfg_select! {
+        unix => Ok(file.metadata()?.nlink() == 0),
+        windows => file.metadata().map(|_| !path.exists()),
+    }
+}

@@ -13,13 +13,13 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{Digest, HOPS_KEPT, RequestId, decode, encode};
+use hearthmesh_system::files::{create_private_folder, is_deleted, read_exact_at};
 use rustc_hash::FxHashMap;
 
 use super::ram_folder::RamFolder;
@@ -230,7 +230,7 @@ impl Segments {
             let file = File::open(&segment.path).ok()?;
             steps.extend(places.iter().filter(|place| place.length > 0).map_while(|place| {
                 let mut body = vec![0; place.length as usize];
-                file.read_exact_at(&mut body, place.offset).ok()?;
+                read_exact_at(&file, &mut body, place.offset).ok()?;
                 KeptStep::from_record(&body).filter(|step| step.request == request)
             }));
         }
@@ -332,7 +332,8 @@ impl Segments {
             Some(last) => last,
             None => self.create()?,
         };
-        let written = segment.file.iter().try_for_each(|file| append(file, &records.bytes));
+        let written =
+            segment.file.iter().try_for_each(|file| append(file, &segment.path, &records.bytes));
         if written.is_ok() {
             for (head, issued_ms) in &records.heads {
                 self.index(&mut segment, head, *issued_ms);
@@ -368,12 +369,11 @@ impl Segments {
 
     fn create(&mut self) -> io::Result<Segment> {
         // These are users' activations.
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.dir)?;
+        create_private_folder(&self.dir)?;
         let folder = RamFolder::with_room(&self.dir).unwrap_or_else(|| self.dir.clone());
         let number = self.next_number;
         let path = folder.join(format!("{number:08}{}", self.suffix));
-        let file = File::options().create(true).append(true).open(&path)?;
-        file.set_len(0)?;
+        let file = File::create(&path)?;
         self.next_number = number.wrapping_add(1);
         Ok(Segment::empty(number, path, Some(file)))
     }
@@ -403,7 +403,7 @@ impl Head {
 fn scan(path: &Path) -> io::Result<(Vec<Head>, u64)> {
     let (file, mut heads, mut offset) = (File::open(path)?, Vec::new(), 0);
     let (size, mut bytes) = (file.metadata()?.len(), [0; HEAD_BYTES]);
-    while file.read_exact_at(&mut bytes, offset).is_ok() {
+    while read_exact_at(&file, &mut bytes, offset).is_ok() {
         let head = Head::read(bytes);
         offset += HEAD_BYTES as u64 + u64::from(head.length);
         if head.length == 0 || offset > size {
@@ -415,8 +415,8 @@ fn scan(path: &Path) -> io::Result<(Vec<Head>, u64)> {
 }
 
 /// Fails if `file` has been deleted, though its handle would still take the bytes.
-fn append(mut file: &File, bytes: &[u8]) -> io::Result<()> {
-    if file.metadata()?.nlink() == 0 {
+fn append(mut file: &File, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if is_deleted(file, path)? {
         return Err(io::ErrorKind::NotFound.into());
     }
     file.write_all(bytes)
