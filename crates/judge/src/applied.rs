@@ -35,6 +35,7 @@ struct Incarnation {
 }
 
 /// How a batch stands among the others of its incarnation.
+#[derive(Default)]
 pub(crate) struct Arrival {
     /// The judge's time at the first of them.
     pub heard_ms: u64,
@@ -51,6 +52,10 @@ impl Applied {
                 && sequence <= it.last
                 && !it.gaps.iter().any(|gap| gap.contains(&sequence))
         })
+    }
+
+    pub fn heard_ms(&self, gateway: u16, incarnation: u64) -> Option<u64> {
+        Some(self.0.get(&gateway)?.iter().find(|it| it.id == incarnation)?.heard_ms)
     }
 
     /// Takes a batch, which stands for all numbers since the one that it `follows`.

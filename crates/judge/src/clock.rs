@@ -26,6 +26,15 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
+    /// A record may have waited for any time, so an old date on it does not show that its gateway's clock is behind.
+    pub fn advance_by_record(&mut self, batch: &Batch) {
+        if batch.time_ms > self.now_ms {
+            self.advance(batch);
+        } else {
+            self.date_ms = batch.time_ms.min(DATE_MS_MAX);
+        }
+    }
+
     pub fn advance(&mut self, batch: &Batch) {
         let behind_ms = self.behind_ms.entry(batch.id.gateway).or_default();
         self.date_ms = batch.time_ms.min(DATE_MS_MAX);

@@ -91,7 +91,31 @@ impl Judge {
         }
         let day = self.clock.now_ms / DAY_MS;
         self.clock.advance(batch);
-        let Arrival { heard_ms, mut sequels, .. } = self.note_applied(batch);
+        let arrival = self.note_applied(batch);
+        self.weigh_batch(batch, arrival, day)
+    }
+
+    /// The same for what comes of a record. The caller sees to it that each counts once, and that no audit's hops
+    /// were counted before its `begun_after_ms`.
+    pub fn apply_unnumbered(&mut self, batch: &Batch) -> Vec<Verdict> {
+        let day = self.clock.now_ms / DAY_MS;
+        self.clock.advance_by_record(batch);
+        self.weigh_batch(batch, Arrival::default(), day)
+    }
+
+    /// Takes only the number of a batch that has nothing for it.
+    pub fn pass_over(&mut self, batch: &Batch) {
+        self.note_applied(batch);
+    }
+
+    /// Its time when it first heard from this `run` of a `gateway`, or else now.
+    pub fn first_heard_ms(&self, gateway: u16, run: u64) -> u64 {
+        self.applied.heard_ms(gateway, run).unwrap_or(self.clock.now_ms)
+    }
+
+    /// The batch before this one came on that `day`.
+    fn weigh_batch(&mut self, batch: &Batch, arrival: Arrival, day: u64) -> Vec<Verdict> {
+        let Arrival { heard_ms, mut sequels, .. } = arrival;
         if self.clock.now_ms / DAY_MS > day {
             self.records.forget_hits_before(self.clock.date_ms.saturating_sub(HITS_KEPT_MS));
         }
@@ -131,6 +155,9 @@ impl Judge {
                 | Report::LegendDigest(_)
                 | Report::Dated(_)
                 | Report::Draws(_)
+                | Report::Counts(_)
+                | Report::Epoch(_)
+                | Report::Recheck(..)
                 | Report::EndedAfter(_)
                 | Report::Follows(..) => {}
                 Report::Audit(audit) if !audit.is_well_formed() => {}

@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 
 use hearthmesh_protocol::{
-    Batch, Binding, Finding, Hops, Legend, Outcome, PublicKey, Report, VolunteerId,
+    Audit, Ban, Batch, Binding, Finding, Hops, Legend, Notice, Outcome, PublicKey, Report,
+    RequestId, VolunteerId,
 };
 
 use crate::{Judge, Verdict, record::Record};
@@ -20,6 +21,47 @@ const UNCOUNTED_HOPS: u64 = 1 << 20;
 type Ids = BTreeMap<PublicKey, VolunteerId>;
 
 impl Judge {
+    /// The id of the member with this `key`. If a restore has lost it, it is taken back by its `binding`, which may
+    /// add to the `verdicts`.
+    pub fn find_or_take_back(
+        &mut self,
+        key: PublicKey,
+        binding: Option<Binding>,
+        verdicts: &mut Vec<Verdict>,
+    ) -> Option<VolunteerId> {
+        let (roster, binding) = (self.roster(), binding.filter(|it| it.key == key));
+        let likely = binding.and_then(|it| roster.register.bound.get(&it.terms.serial));
+        let likely = likely.and_then(|it| roster.members.get_key_value(&it.member));
+        let found = likely.into_iter().chain(&roster.members).find(|(_, it)| it.key == key);
+        let mut ids = Ids::from_iter(found.map(|(id, _)| (key, *id)));
+        verdicts.extend(binding.and_then(|it| self.take_back(&it, &mut ids)));
+        ids.get(&key).copied()
+    }
+
+    /// Takes a `ban` whose signature has been checked. A flag that a restore has lost holds again, with no new verdict.
+    pub fn apply_ban(&mut self, ban: Ban) -> Vec<Verdict> {
+        let mut verdicts = Vec::new();
+        match ban {
+            Ban::Flag(flag) => self.membership.take_back_flag(flag),
+            Ban::Revocation(serial, by) => self.membership.take_notice(&Notice::Revoke(serial, by)),
+            Ban::Spent(it) => _ = self.find_or_take_back(it.key, Some(it), &mut verdicts),
+        }
+        verdicts
+    }
+
+    /// The hops to count for a hit of `volunteer` in `audit` that comes with no count. None if it has that hit.
+    pub fn uncounted_hops(&self, volunteer: VolunteerId, audit: &Audit) -> u64 {
+        let is_news = |Record { hits, .. }: &Record| {
+            !hits.latest.hits.iter().any(|it| it.row_proof.hop.first == audit.first)
+        };
+        if self.records.get(volunteer).is_some_and(is_news) { UNCOUNTED_HOPS } else { 0 }
+    }
+
+    /// Whether the term of `volunteer` for silence may yet be undone or published because of its hop in `request`.
+    pub fn awaits_hop(&self, volunteer: VolunteerId, request: RequestId) -> bool {
+        self.records.get(volunteer).is_some_and(|it| it.quarantine.awaits(request))
+    }
+
     /// Takes back the lost members that `batch` names, and puts this ledger's ids in it. Call it before
     /// [`vet`](crate::vet), unless the batch [must wait](crate::must_wait).
     pub fn resolve(&mut self, batch: &mut Batch) -> Vec<Verdict> {

@@ -111,6 +111,13 @@ impl Quarantine {
         })
     }
 
+    /// Whether its term for silence may yet be undone or published because of this hop.
+    pub fn awaits(&self, request: RequestId) -> bool {
+        self.unopened_left > 0
+            && self.silence != Silence::Withheld
+            && self.unshown.as_ref().is_none_or(|unshown| unshown.contains(&request))
+    }
+
     /// One of them never will. Returns whether it is the term's first: the later hops are all checked.
     pub fn handle_withheld(&mut self) -> bool {
         let is_first = std::mem::replace(&mut self.silence, Silence::Withheld) != Silence::Withheld;

@@ -8,7 +8,9 @@
 mod admission;
 mod answers;
 mod audit;
+mod ban;
 mod bar;
+mod delivery;
 pub mod displaced;
 mod draws;
 mod flag;
@@ -20,6 +22,8 @@ mod names;
 pub mod placed;
 mod pool;
 mod prefix;
+mod recheck;
+mod record;
 mod register;
 mod report;
 mod roster;
@@ -32,7 +36,9 @@ pub use answers::{CheckError, Epoch, LedgerTime, SignedAnswers};
 pub use audit::{
     Attestation, Audit, Cause, DIVERGENCE_MAX, Finding, Findings, Outcome, Reading, SKETCH_LEN,
 };
+pub use ban::Ban;
 pub use bar::Bar;
+pub use delivery::{Delivered, Offered, ToLeader, ToOutbox};
 pub use draws::{DrawNews, LoggedDraws};
 pub use flag::Flag;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
@@ -41,6 +47,11 @@ pub use legend::{Legend, LegendDigest};
 pub use names::{Holder, Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, PoolModel, Relay, RoleSecret, SignedPool};
 pub use prefix::{PrefixCall, PrefixHop};
+pub use recheck::{LostRecheck, Recheck};
+pub use record::{
+    Author, Counts, Found, FromRun, KeyTag, Observation, Parcel, Record, RecordId, Statement,
+    Subject, Total,
+};
 pub use register::{Binding, BindingState, Notice, Register, Serial};
 pub use report::{
     AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, PassedCheck, Report,

@@ -27,6 +27,14 @@ pub struct Register {
     pub revoked: BTreeMap<Serial, Signature>,
 }
 
+impl Register {
+    /// Whether a `binding` that some ledger once made would be news to this one.
+    pub fn lacks(&self, binding: &Binding) -> bool {
+        let present = self.bound.get(&binding.terms.serial);
+        present.is_none_or(|it| it.key != binding.key && !it.is_contested())
+    }
+}
+
 /// An invitation, and the one key that it is good for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Binding {

@@ -7,8 +7,8 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Audit, Binding, DrawNews, Holder, Invitation, Legend, LegendDigest, Notice, Outcome,
-    PublicKey, RequestId, RowProof, VolunteerId,
+    Address, Audit, Binding, Counts, DrawNews, Epoch, Holder, Invitation, Legend, LegendDigest,
+    Notice, Outcome, PublicKey, Recheck, RequestId, Route, RowProof, VolunteerId,
 };
 
 /// Names a batch, so that one sent twice counts once.
@@ -131,6 +131,12 @@ pub enum Report {
     Dated(u64),
     /// Draws that the run has opened or closed. It is the first report of its batch.
     Draws(DrawNews),
+    /// The run's totals of hops begun, where they have grown.
+    Counts(Counts),
+    /// That of the ledger which gave out the batch's ids, if the run has heard of any.
+    Epoch(Option<Epoch>),
+    /// Some hops of this route are to be asked for again.
+    Recheck(Route, Recheck),
 }
 
 /// Counts of one volunteer's hops.
@@ -272,21 +278,18 @@ pub struct Enrolment {
 impl Report {
     /// The row proofs of its hits.
     pub fn row_proofs_mut(&mut self) -> impl Iterator<Item = &mut RowProof> {
-        let hops = match self {
-            Self::Audit(audit) => &mut audit.findings.hops[..],
-            _ => &mut [],
-        };
-        hops.iter_mut().filter_map(|hop| match &mut hop.outcome {
-            Outcome::Beyond { row_proof, .. } => Some(&mut **row_proof),
+        let audit = match self {
+            Self::Audit(audit) => Some(audit),
             _ => None,
-        })
+        };
+        audit.into_iter().flat_map(Audit::row_proofs_mut)
     }
 
     fn add_ids_to(&self, ids: &mut BTreeSet<VolunteerId>) {
         match self {
             Self::Begun(counts) => ids.extend(counts.keys()),
             Self::Follows(_, counts) => ids.extend(counts.keys()),
-            Self::Audit(audit) => ids.extend(audit.route),
+            Self::Audit(Audit { route, .. }) | Self::Recheck(route, _) => ids.extend(*route),
             Self::Leave(id)
             | Self::Shown(id, _)
             | Self::Withheld(id)
@@ -302,7 +305,9 @@ impl Report {
             | Self::Legend(_)
             | Self::LegendDigest(_)
             | Self::Dated(_)
-            | Self::Draws(_) => {}
+            | Self::Draws(_)
+            | Self::Counts(_)
+            | Self::Epoch(_) => {}
         }
     }
 
@@ -315,7 +320,9 @@ impl Report {
             Self::Follows(_, counts) => std::mem::take(counts)
                 .into_iter()
                 .for_each(|(id, hops)| *counts.entry(new(id)).or_default() += hops),
-            Self::Audit(audit) => audit.route = audit.route.iter().map(|id| new(*id)).collect(),
+            Self::Audit(Audit { route, .. }) | Self::Recheck(route, _) => {
+                *route = route.iter().map(|id| new(*id)).collect()
+            }
             Self::Leave(id)
             | Self::Shown(id, _)
             | Self::Withheld(id)
@@ -331,7 +338,9 @@ impl Report {
             | Self::Legend(_)
             | Self::LegendDigest(_)
             | Self::Dated(_)
-            | Self::Draws(_) => {}
+            | Self::Draws(_)
+            | Self::Counts(_)
+            | Self::Epoch(_) => {}
         }
     }
 

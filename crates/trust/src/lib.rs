@@ -5,14 +5,20 @@
 //! of them, which [`Links`] works out from their attempts. It tells the ledger in signed [`Answers`] records, which
 //! the ledger's [`Table`] merges by union. The [`Leader`] doubts what a lost run has left unsettled. A look-up takes
 //! one [`Reading`] of that table, and [`label`] alone decides what to say.
+//!
+//! What must outlive a node is a signed record. A run's [`reporter`] makes its findings into such, each trusted node
+//! keeps them in its [`outbox`] until the ledger has them, and the ledger's [`Intake`] counts each once.
 
 mod answers;
 mod book;
 mod entry;
+mod intake;
 mod label;
 mod leader;
 mod links;
+pub mod outbox;
 mod receipt;
+pub mod reporter;
 mod rows;
 mod stops;
 mod table;
@@ -20,6 +26,7 @@ mod table;
 pub use answers::Answers;
 pub use book::{Book, BookOptions, Next};
 pub use entry::{Entry, Tick};
+pub use intake::Intake;
 pub use label::{Label, Reading, Voucher, flagged_among, label};
 pub use leader::{Leader, LeaderOptions};
 pub use links::{Attempts, Links, Tidying};

@@ -1,7 +1,8 @@
 //! Members that the ledger lost in a restore, and that come back by their signed bindings.
 
 use hearthmesh_protocol::{
-    Address, Binding, BindingState, Change, Name, Serial, Standing, Terms, VolunteerId,
+    Address, Binding, BindingState, Change, Flag, Name, PublicKey, Serial, Standing, Terms,
+    VolunteerId,
 };
 
 use super::{Enrolled, Membership};
@@ -34,6 +35,20 @@ impl Membership {
             self.expel(id, Standing::Revoked);
         }
         enrolled
+    }
+
+    /// Puts a lost `flag` back. Its key is out whether it is a member now or becomes one later.
+    pub(crate) fn take_back_flag(&mut self, flag: Flag) {
+        self.change(Change::Flag(flag));
+        if let Some((&id, _)) = self.roster.members.iter().find(|(_, it)| it.key == flag.key) {
+            self.expel(id, Standing::Flagged);
+            self.stand_down_other_names(id);
+        }
+    }
+
+    /// Whether a flag names this `key`.
+    pub(super) fn has_flag(&self, key: PublicKey) -> bool {
+        self.roster.flags.iter().any(|it| it.key == key)
     }
 
     /// The rule for `Report::Bound`, which only the log of version 1 has. Also gives an older id of that member, now forgotten.
@@ -78,14 +93,22 @@ impl Membership {
         let Binding { terms, key, name, class, .. } = *lost;
         let register = &self.roster.register;
         let is_revoked = register.revoked.contains_key(&Serial::Invitation(terms.serial));
-        let standing = if is_revoked { Standing::Revoked } else { Standing::Away };
+        let standing = if self.has_flag(key) {
+            Standing::Flagged
+        } else if is_revoked {
+            Standing::Revoked
+        } else {
+            Standing::Away
+        };
         let name = register.bound.get(&terms.serial).map(|it| it.name).unwrap_or_else(|| {
             let wanted = Terms { index: Some(name.index), ..terms };
             Name { index: self.indices[terms.stage.position()].take(&wanted), ..name }
         });
         // It gives its address when it is back.
         self.add(id, terms, name, (key, class, Address::Tcp(String::new())), standing);
-        self.gone.push_back((self.now_ms, id));
+        if standing != Standing::Flagged {
+            self.gone.push_back((self.now_ms, id));
+        }
         let former = terms.formerly.map(|index| Name { stage: terms.stage, index });
         match former.filter(|it| self.may_return.remove(it)) {
             Some(former) => Enrolled::Readmitted(id, former),

@@ -139,6 +139,9 @@ impl Membership {
         if bound_elsewhere || register.revoked.contains_key(&Serial::Invitation(terms.serial)) {
             return Enrolled::Refused;
         }
+        if self.has_flag(*key) {
+            return Enrolled::Refused;
+        }
         if self.roster.admit_use(terms).is_err() || terms.is_shared() && *class != Class::Exact {
             return Enrolled::Refused;
         }

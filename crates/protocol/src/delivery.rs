@@ -1,0 +1,56 @@
+//! How records travel: to the ledger's leader, and to other trusted nodes that carry them there.
+//!
+//! Either way the sender first offers the records alone. It sends a piece of proof only if that is asked for, one to a
+//! call, so that no call holds up a link for long and a second try goes on from the first.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{LedgerTime, Record, RecordId};
+
+/// The reply to an offer of records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Offered<T> {
+    /// The pieces with these hashes have to come first.
+    Lacks(Vec<[u8; 32]>),
+    /// The records have been dealt with.
+    Taken(T),
+}
+
+/// The leader's word that the log has all of some records that it is going to take.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delivered {
+    /// The findings and bans that it does not take as they are.
+    pub refused: Vec<RecordId>,
+    /// Of the pool file by which it has judged them.
+    pub edition: u64,
+    /// Of a roster that shows all that came of the others.
+    pub roster_version: u64,
+    /// Which ledger this is, and what has expired there.
+    pub ledger: LedgerTime,
+}
+
+/// A call from any trusted node's outbox to the leader. Each reply is a `Result<_, Unavailable>`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToLeader {
+    /// Gives an `Offered<Delivered>`. With no record it only asks for the epoch.
+    Deliver(Vec<Record>),
+    /// A piece that it lacks. Gives `()` once that is synced.
+    Piece(Bytes),
+    /// The caller's pool file. Gives an `Option<String>`: the leader's own, if that is later.
+    Pool(String),
+}
+
+/// A call from one trusted node's outbox to another's. Each reply is a `Result<_, Unavailable>`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToOutbox {
+    /// Gives an `Offered<()>`, and `Taken` only once they are on its disk.
+    Carry(Vec<Record>),
+    /// A piece that it lacks. Gives `()`.
+    Piece(Bytes),
+    /// From a gateway. Gives an `Option<Bytes>`: the piece with this number, of the copies of its spool that
+    /// format 1 left here.
+    Format1Piece(u32),
+    /// That gateway has saved all of those. Gives `()`.
+    Format1Imported,
+}

@@ -1,0 +1,30 @@
+//! A second, patient request for tensors that nobody showed. The log keeps it, so that it outlives its gateway.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{RequestId, Route, StageSet};
+
+/// All that it takes to make one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recheck {
+    /// The attempt.
+    pub request: RequestId,
+    /// The hops that could not be judged.
+    pub hops: StageSet,
+    /// Whether a hop that stays away stops its volunteer.
+    pub stops: bool,
+    /// An encoded [`AuditJob`](crate::message::AuditJob), with signed hashes and nothing of the conversation.
+    pub job: Bytes,
+}
+
+/// One whose gateway has gone, as the leader hands it to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostRecheck {
+    /// Who served its attempt.
+    pub route: Route,
+    /// Those of them whose terms for silence it has yet to decide.
+    pub unshown: StageSet,
+    /// What to do.
+    pub recheck: Recheck,
+}

@@ -1,0 +1,226 @@
+//! The ledger's side of the outbox: it checks records and numbered batches, and gives the judge what is news in them.
+//!
+//! Invariants:
+//! - Records leave the same hits and hops in whatever order and however often they come.
+//! - A hit falls on the key that signed its hop. Its run has the hops that its gateway had begun there, or else far
+//!   more than can have gone uncounted.
+//! - A finding is taken whole or not at all, so one that is refused can come again once it is repaired.
+//! - Nothing is taken that a replaced key has signed.
+//! - A batch's ids are read only by the ledger that gave them out.
+
+mod rechecks;
+mod runs;
+
+use std::{cell::LazyCell, collections::BTreeMap};
+
+use hearthmesh_judge::{Judge, Verdict, must_wait, vet};
+use hearthmesh_protocol::{
+    Audit, Author, Ban, Batch, BatchId, Counts, Delivered, Epoch, Found, FromRun, Hops, KeyTag,
+    LedgerTime, LoggedDraws, LostRecheck, Observation, PublicKey, Record, Report, RequestId, Stage,
+    Total, VolunteerId,
+};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    rechecks::Rechecks,
+    runs::{Run, Runs},
+};
+
+/// The part of the ledger's state that stands between the log and the judge.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Intake {
+    runs: Runs,
+    draws: LoggedDraws,
+    rechecks: Rechecks,
+}
+
+impl Intake {
+    /// The draws that are open.
+    pub fn draws(&self) -> &LoggedDraws {
+        &self.draws
+    }
+
+    /// The next few undecided rechecks `after` an attempt, of the runs for which `is_gone` holds. Only those are given
+    /// for which one of the volunteers `in_reach`, a sorted list, has something to show.
+    pub fn lost_rechecks(
+        &self,
+        judge: &Judge,
+        (in_reach, after): (&[VolunteerId], Option<RequestId>),
+        is_gone: impl Fn(u16, u64) -> bool,
+    ) -> Vec<LostRecheck> {
+        self.rechecks.lost(judge, (in_reach, after), is_gone)
+    }
+
+    /// The ledger was restored from a backup. The answers that its draws were to vouch for are unverified now.
+    pub fn handle_loss(&mut self) {
+        self.draws = LoggedDraws::default();
+    }
+
+    /// Whether `record` is known to be in the log, so that it need not be put there again.
+    pub fn has(&self, judge: &Judge, record: &Record) -> bool {
+        match record {
+            Record::Finding(finding) => {
+                let Author { gateway, run, .. } = finding.author;
+                self.runs.has_finding(gateway, run, finding.body.number)
+            }
+            Record::Ban(Ban::Flag(flag)) => judge.roster().flags.contains(flag),
+            Record::Ban(Ban::Revocation(serial, _)) => {
+                judge.roster().register.revoked.contains_key(serial)
+            }
+            Record::Ban(Ban::Spent(binding)) => !judge.roster().register.lacks(binding),
+            Record::Counts(_) | Record::Answers(_) => false,
+        }
+    }
+
+    /// The leader's answer to an offer of `records`, once the log has been given those that it lacked.
+    pub fn answer(&self, judge: &Judge, records: &[Record], ledger: LedgerTime) -> Delivered {
+        let (roster, can_tell) =
+            (judge.roster(), |it: &&Record| it.finding().is_some() || it.ban().is_some());
+        let refused = records.iter().filter(can_tell).filter(|it| !self.has(judge, it));
+        Delivered {
+            refused: refused.map(Record::id).collect(),
+            edition: roster.register.pool.as_ref().map_or(0, |it| it.edition),
+            roster_version: roster.version,
+            ledger,
+        }
+    }
+
+    /// Applies a numbered batch in the ledger of this `epoch`, for the pool that has this `root`. None if it is of
+    /// version 1 and [must wait](must_wait), and so must the later ones of its entry.
+    pub fn take_batch(
+        &mut self,
+        judge: &mut Judge,
+        mut batch: Batch,
+        (root, epoch): (PublicKey, Option<Epoch>),
+    ) -> Option<Vec<Verdict>> {
+        if judge.has_applied(batch.id) {
+            return Some(Vec::new());
+        }
+        if must_wait(judge.roster(), &batch) {
+            return None;
+        }
+        if batch.reports.iter().any(|it| matches!(it, Report::Epoch(own) if *own != epoch)) {
+            let has_ids =
+                |it: &Report| matches!(it, Report::Audit(_) | Report::Begun(_) | Report::Draws(_));
+            batch.reports.retain(|it| !has_ids(it));
+        }
+        let BatchId { gateway, incarnation: run, .. } = batch.id;
+        if let [Report::Draws(news), rest @ ..] = &batch.reports[..] {
+            self.draws.apply(gateway, run, news);
+            // Most batches have nothing else, and should not cost a look at every open case.
+            if matches!(rest, [Report::Epoch(_)]) {
+                judge.pass_over(&batch);
+                return Some(Vec::new());
+            }
+        }
+        let mut verdicts = judge.resolve(&mut batch);
+        for report in &mut batch.reports {
+            if let Report::Counts(counts) = report {
+                *report = self.merge_counts(judge, (gateway, run), counts);
+            }
+        }
+        vet(root, judge.roster(), &mut batch);
+        verdicts.extend(judge.apply(&batch));
+        Some(verdicts)
+    }
+
+    /// Applies a record, unless it is old news or lacks a signature that counts. Those of answers are not the judge's.
+    pub fn take_record(&mut self, judge: &mut Judge, record: &Record) -> Vec<Verdict> {
+        let pool = judge.roster().register.pool.clone().filter(|_| !self.has(judge, record));
+        let Some(pool) = pool else { return Vec::new() };
+        let mut verdicts = Vec::new();
+        let (author, reports) = match record {
+            Record::Finding(it)
+                if it.body.edition <= pool.edition
+                    && it.is_from(&pool)
+                    && it.body.is_attested(&pool) =>
+            {
+                (it.author, self.read_finding(judge, it, &mut verdicts))
+            }
+            Record::Counts(it) if it.is_from(&pool) => {
+                let run = (it.author.gateway, it.author.run);
+                (it.author, vec![self.merge_counts(judge, run, &it.body)])
+            }
+            Record::Ban(ban) if ban.is_from(&pool) => return judge.apply_ban(*ban),
+            _ => return verdicts,
+        };
+        // The id takes in a signature that no volunteer ever sees, so it is as good as a fresh secret.
+        let id = BatchId { gateway: author.gateway, incarnation: author.run, sequence: 0 };
+        let mut batch = Batch { id, time_ms: author.time_ms, entropy: record.id().0, reports };
+        vet(pool.root, judge.roster(), &mut batch);
+        verdicts.extend(judge.apply_unnumbered(&batch));
+        for report in batch.reports {
+            match report {
+                Report::Recheck(route, it) => {
+                    self.rechecks.add((author.gateway, author.run), route, it)
+                }
+                Report::Shown(id, _) | Report::Withheld(id) => self.rechecks.tidy(judge, id),
+                _ => {}
+            }
+        }
+        verdicts
+    }
+
+    fn hear(&mut self, judge: &Judge, (gateway, run): (u16, u64)) -> &mut Run {
+        self.runs.hear(gateway, run, judge.first_heard_ms(gateway, run))
+    }
+
+    /// Gives the hops that `counts` has beyond what that `run` had told of.
+    fn merge_counts(&mut self, judge: &Judge, run: (u16, u64), counts: &Counts) -> Report {
+        let (members, tag_of) = (&judge.roster().members, |key| KeyTag::new(run.1, key));
+        let by_tag = LazyCell::new(|| {
+            BTreeMap::from_iter(members.iter().map(|(id, member)| (tag_of(member.key), *id)))
+        });
+        let (run, mut news) = (self.hear(judge, run), BTreeMap::<_, Hops>::new());
+        for &Total { tag, likely_id, begun } in &counts.0 {
+            run.raise(tag, begun);
+            let is_as_likely = members.get(&likely_id).is_some_and(|it| tag_of(it.key) == tag);
+            if let Some(id) = if is_as_likely { Some(&likely_id) } else { by_tag.get(&tag) } {
+                news.entry(*id).or_default().begun += run.take_owed(tag);
+            }
+        }
+        Report::Begun(news)
+    }
+
+    /// Gives the reports that a new `finding` makes in this ledger's ids. Its lost volunteers are taken back.
+    fn read_finding(
+        &mut self,
+        judge: &mut Judge,
+        finding: &FromRun<Found>,
+        verdicts: &mut Vec<Verdict>,
+    ) -> Vec<Report> {
+        let (found, run) = (&finding.body, (finding.author.gateway, finding.author.run));
+        let (mut ids, mut news) = (Vec::new(), BTreeMap::<_, Hops>::new());
+        for (position, subject) in found.subjects.iter().enumerate() {
+            let Some(stage) = Stage::at(position) else { break };
+            let id = subject.and_then(|it| judge.find_or_take_back(it.key, it.binding, verdicts));
+            ids.push(id.unwrap_or(VolunteerId::NOBODY));
+            let Some((id, subject)) = id.zip(*subject) else { continue };
+            let (own, tag) = (self.hear(judge, run), KeyTag::new(run.1, subject.key));
+            own.raise(tag, subject.begun.unwrap_or(0));
+            let mut begun = own.take_owed(tag);
+            if let Some(audit) = found.audit().filter(|it| it.findings.hits().contains(stage)) {
+                let uncounted = subject.begun.map_or(judge.uncounted_hops(id, audit), |_| 0);
+                begun = begun.saturating_add(self.runs.take_owed(subject.key) + uncounted);
+            }
+            news.entry(id).or_default().begun += begun;
+        }
+        let id_at = |position: usize| ids.get(position).copied().unwrap_or(VolunteerId::NOBODY);
+        let run = self.hear(judge, run);
+        let report = match &found.observation {
+            Observation::Audit(audit) => Report::Audit(Audit {
+                route: (0..audit.route.len()).map(id_at).collect(),
+                // A run that began in an outage did not know the judge's time.
+                begun_after_ms: audit.begun_after_ms.max(run.heard_ms),
+                ..Audit::clone(audit)
+            }),
+            Observation::Shown(request) => Report::Shown(id_at(0), *request),
+            Observation::Withheld => Report::Withheld(id_at(0)),
+            Observation::Absent => Report::Absent(id_at(0)),
+            Observation::Erased => Report::Erased(id_at(0)),
+            Observation::Recheck(it) => Report::Recheck(ids.iter().copied().collect(), it.clone()),
+        };
+        let sequels = run.add_finding(found.number, &report);
+        [Report::Begun(news), report].into_iter().chain(sequels).collect()
+    }
+}

@@ -1,0 +1,73 @@
+//! The rechecks that are still to decide a term for silence, kept so that they outlive their gateways.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hearthmesh_judge::Judge;
+use hearthmesh_protocol::{LostRecheck, Recheck, RequestId, Route, Stage, StageSet, VolunteerId};
+use serde::{Deserialize, Serialize};
+
+/// For each gateway. Beyond that the oldest is given up, and if its gateway goes, its volunteers serve their terms.
+const KEPT_MAX: usize = 1_024;
+/// Above the trail of any route.
+const JOB_BYTES_MAX: usize = 32 << 10;
+/// So many are given out at a time.
+const PAGE: usize = 16;
+
+/// For each gateway, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Rechecks(BTreeMap<u16, VecDeque<Kept>>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Kept {
+    run: u64,
+    route: Route,
+    recheck: Recheck,
+}
+
+impl Rechecks {
+    pub fn add(&mut self, (gateway, run): (u16, u64), route: Route, recheck: Recheck) {
+        if recheck.job.len() <= JOB_BYTES_MAX {
+            let all = self.0.entry(gateway).or_default();
+            all.drain(..all.len().saturating_sub(KEPT_MAX - 1));
+            all.push_back(Kept { run, route, recheck });
+        }
+    }
+
+    /// Drops those through `volunteer` that are decided.
+    pub fn tidy(&mut self, judge: &Judge, volunteer: VolunteerId) {
+        for all in self.0.values_mut() {
+            all.retain(|it| !it.route.contains(&volunteer) || !it.unshown(judge).is_empty());
+        }
+    }
+
+    /// See [`Intake::lost_rechecks`](super::Intake::lost_rechecks).
+    pub fn lost(
+        &self,
+        judge: &Judge,
+        (in_reach, after): (&[VolunteerId], Option<RequestId>),
+        is_gone: impl Fn(u16, u64) -> bool,
+    ) -> Vec<LostRecheck> {
+        let mut lost = BTreeMap::new();
+        for (gateway, all) in &self.0 {
+            for kept in all.iter().filter(|it| Some(it.recheck.request) > after) {
+                let (unshown, route) = (kept.unshown(judge), kept.route);
+                let can_show =
+                    |stage: Stage| in_reach.binary_search(&route[stage.position()]).is_ok();
+                if is_gone(*gateway, kept.run) && unshown.iter().any(can_show) {
+                    let recheck = kept.recheck.clone();
+                    lost.insert(recheck.request, LostRecheck { route, unshown, recheck });
+                }
+            }
+        }
+        lost.into_values().take(PAGE).collect()
+    }
+}
+
+impl Kept {
+    /// The stages whose volunteers' terms it has yet to decide.
+    fn unshown(&self, judge: &Judge) -> StageSet {
+        let awaits =
+            |stage: &Stage| judge.awaits_hop(self.route[stage.position()], self.recheck.request);
+        Stage::all(self.route.len()).filter(awaits).collect()
+    }
+}

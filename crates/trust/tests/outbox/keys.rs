@@ -1,0 +1,113 @@
+//! Records whose gateway or auditor has had its key replaced.
+
+use hearthmesh_protocol::*;
+use hearthmesh_trust::outbox::{NodeKind, Outbox, is_worth_carrying};
+
+use crate::{carrying::hand_over, rig::*};
+
+const NEW_KEY: u8 = 30;
+
+/// Has the auditor with this key confirm all hits that `run` has to repair.
+fn repair(run: &mut Run, ledger: &Ledger, auditor: u8) {
+    let pool = ledger.pool();
+    while let Some(repair) = run.outbox.poll_repair(5_000, run.next.gateway, &pool) {
+        let sign = |(hit, _): (Finding, _)| {
+            let Outcome::Beyond { row_proof, .. } = &hit.outcome else { panic!("it is no hit") };
+            Attestation::new(&key(auditor), &hit, row_proof.hop.request, row_proof.hop.volunteer)
+        };
+        let attestations = Vec::from_iter(repair.hits(&pool).into_iter().map(sign));
+        run.reporter.handle_repair(0, (&repair, &attestations), &pool, &mut run.outbox);
+    }
+}
+
+#[test]
+fn a_hit_of_a_replaced_auditor_holds_up_no_other_record_and_counts_once_it_is_signed_again() {
+    let mut ledger = Ledger::new();
+    let mut run = Run::new(&ledger, 0, 7);
+    run.gather(vec![begun(9), Report::Audit(large_hit(1, 300_000)), Report::Erased(SECOND)]);
+    ledger.publish(|pool| pool.auditors[0] = peer(NEW_KEY));
+    run.submit(&mut ledger);
+    ledger.serve(0, &mut run.outbox);
+    assert!(ledger.judge.tally().hits == 0 && ledger.member(PAIR[1]).unwrap().orders.drawn);
+    assert_eq!(run.reporter.poll_saved(&run.outbox), None);
+    repair(&mut run, &ledger, NEW_KEY);
+    ledger.serve(0, &mut run.outbox);
+    assert!(ledger.judge.tally().hits == 1 && run.reporter.poll_saved(&run.outbox).is_some());
+}
+
+#[test]
+fn nothing_counts_that_a_replaced_gateway_has_signed_but_its_hits_once_another_has_taken_them_over()
+{
+    let mut ledger = Ledger::new();
+    let (mut thief, mut heir) = (Run::new(&ledger, 0, 7), Run::new(&ledger, 1, 8));
+    thief.gather(vec![begun(3), hit(1), hit(2), hit(3), silence(4), Report::Withheld(SECOND)]);
+    let mut counted = ledger.clone();
+    thief.records().iter().for_each(|it| counted.take(it));
+    let mut auditor = Outbox::new(NodeKind::Other, [NodeKind::Other, NodeKind::Gateway]);
+    hand_over(0, &mut thief.outbox, &mut auditor);
+
+    ledger.publish(|pool| pool.gateways[0] = peer(NEW_KEY));
+    let before = ledger.judge.clone();
+    ledger.serve(1_000, &mut auditor);
+    assert_eq!(hand_over(1_000, &mut auditor, &mut heir.outbox), 1);
+    ledger.serve(2_000, &mut heir.outbox);
+    assert!(ledger.judge == before && auditor.records().count() == 0);
+
+    repair(&mut heir, &ledger, AUDITOR);
+    ledger.serve(5_000, &mut heir.outbox);
+    let [salvaged, counted] = [&ledger, &counted].map(|it| it.blamed().unwrap());
+    assert!(salvaged.0 == counted.0 && salvaged.1 < counted.1, "the old key's count was taken");
+    assert_eq!(ledger.member(PAIR[1]).unwrap().orders, Orders::default());
+}
+
+#[test]
+fn a_gateway_signs_what_is_its_own_on_its_disk_with_its_new_key() {
+    let mut ledger = Ledger::new();
+    let (mut run, mut other) = (Run::new(&ledger, 0, 7), Run::new(&ledger, 0, 8));
+    run.gather(vec![begun(3), Report::Erased(FIRST)]);
+    other.gather(vec![begun(3), Report::Erased(SECOND)]);
+    hand_over(0, &mut other.outbox, &mut run.outbox);
+    ledger.publish(|pool| pool.gateways[0] = peer(NEW_KEY));
+    let mut outbox = Outbox::new(NodeKind::Gateway, []);
+    let disk = run.outbox.poll_write().unwrap().into_values().flatten().collect();
+    outbox.handle_read(disk, &key(NEW_KEY));
+    ledger.serve(0, &mut outbox);
+    assert_eq!(PAIR.map(|it| ledger.member(it).unwrap().orders.drawn), [true, false]);
+}
+
+#[test]
+fn a_finding_waits_for_the_ledger_to_have_the_pool_file_that_its_gateway_had() {
+    let (mut behind, mut ledger) = (Ledger::new(), Ledger::new());
+    ledger.publish(|pool| pool.auditors.push(peer(NEW_KEY)));
+    let mut run = Run::new(&ledger, 0, 7);
+    run.gather(vec![begun(1), silence(1)]);
+    run.outbox.poll_delivery(0);
+    behind.take(&run.records()[0]);
+    let time = LedgerTime { epoch: behind.epoch, horizon_ms: 0 };
+    let answer = behind.intake.answer(&behind.judge, &run.records(), time);
+    assert_eq!(answer.refused.len(), 1);
+    run.outbox.handle_delivered(0, &answer, ledger.pool().edition);
+    ledger.serve(1_000, &mut run.outbox);
+    assert!(ledger.member(PAIR[0]).unwrap().orders.withheld);
+}
+
+#[test]
+fn no_node_carries_a_forged_ban_or_a_hit_that_could_never_be_committed() {
+    let ledger = Ledger::new();
+    let mut run = Run::new(&ledger, 0, 7);
+    let mut of_no_stage = large_hit(3, 9);
+    of_no_stage.findings.hops[0].stage = Stage::at(2).unwrap();
+    run.gather(
+        [large_hit(1, 300_000), large_hit(2, 9 << 20), of_no_stage].map(Report::Audit).into(),
+    );
+    for signer in [VERIFIER, GATEWAYS[0]] {
+        let member = ledger.member(PAIR[0]).unwrap();
+        run.outbox.add(Record::Ban(Ban::Flag(Flag::new(
+            &key(signer),
+            member.holder(),
+            member.key,
+        ))));
+    }
+    let are_carried = run.outbox.records().map(|it| is_worth_carrying(it, &ledger.pool()));
+    assert_eq!(Vec::from_iter(are_carried), [true, false, false, true, false]);
+}

@@ -1,0 +1,8 @@
+//! Records from a run's reporter, through outboxes, to the judge.
+
+mod batches;
+mod carrying;
+mod counting;
+mod keys;
+mod rig;
+mod silences;
