@@ -158,6 +158,13 @@ impl Register {
         uses.filter(move |(it, _)| it.link.terms().serial == serial)
     }
 
+    /// Those of the machine with these `terms`, by any of its uses. They outlast its members.
+    pub fn bindings_of_machine(&self, terms: Terms) -> impl Iterator<Item = &Binding> {
+        let machine = terms.link_use().map(|it| it.at_offset(0));
+        let uses = machine.into_iter().flat_map(|it| self.uses_of(it.link));
+        uses.filter(move |(it, _)| Some(it.at_offset(0)) == machine).map(|(_, binding)| binding)
+    }
+
     /// Whether `own` is bound already, in any stage. Fails if it is another machine's, or withdrawn.
     /// Withdrawing a shared link stops only its newcomers.
     pub fn admit_use(&self, own: LinkUse) -> Result<bool, Refusal> {
@@ -199,10 +206,8 @@ impl Roster {
 
     /// All members that the machine with these `terms` has been, by any of its uses.
     pub fn names_of_machine(&self, terms: Terms) -> impl Iterator<Item = (VolunteerId, &Member)> {
-        let machine = terms.link_use().map(|it| it.at_offset(0));
-        let uses = machine.into_iter().flat_map(|it| self.register.uses_of(it.link));
-        uses.filter(move |(it, _)| Some(it.at_offset(0)) == machine)
-            .filter_map(|(_, it)| Some((it.member, self.members.get(&it.member)?)))
+        let bindings = self.register.bindings_of_machine(terms);
+        bindings.filter_map(|it| Some((it.member, self.members.get(&it.member)?)))
     }
 
     /// Whether a machine may serve on these `terms` now, given its other names and its link's flags.

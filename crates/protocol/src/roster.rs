@@ -29,7 +29,7 @@ pub struct Roster {
     /// The date on which each was last stopped for withholding a tensor. The draw vouches for none of
     /// its work until then, since it may have been hiding hits. This outlasts the member.
     pub stops: BTreeMap<Holder, u64>,
-    /// One for each flagged member. The judge has no key, so they are added as its verdicts are signed.
+    /// One for each name of each flagged machine. The judge has no key, so they are added as its verdicts are signed.
     pub flags: Vec<Flag>,
     /// The part that is no secret from auditors and the relay.
     pub register: Arc<Register>,
@@ -65,18 +65,24 @@ impl Name {
     }
 }
 
-impl Member {
-    /// Who it is to receipts, flags and stops.
-    pub fn holder(&self) -> Holder {
-        let mut invitation = self.invitation as u32;
-        if self.invitation & COUNTED_MASK == COUNTED {
+impl Holder {
+    /// Who the volunteer with this `name`, invitation's `serial` and `key` is to receipts, flags and stops.
+    pub fn new(name: Name, serial: u64, key: PublicKey) -> Self {
+        let mut invitation = serial as u32;
+        if serial & COUNTED_MASK == COUNTED {
             // Two clones of the operator's disk give one such invitation to two people, and a restore can
             // let the second use it. The key tells their pasts apart. The index keeps a key that was
             // chosen for its bits from passing for the holder of another invitation.
-            invitation =
-                invitation << 16 | u32::from(u16::from_le_bytes([self.key.0[0], self.key.0[1]]));
+            invitation = invitation << 16 | u32::from(u16::from_le_bytes([key.0[0], key.0[1]]));
         }
-        Holder { name: self.name, invitation }
+        Self { name, invitation }
+    }
+}
+
+impl Member {
+    /// Who it is to receipts, flags and stops.
+    pub fn holder(&self) -> Holder {
+        Holder::new(self.name, self.invitation, self.key)
     }
 
     /// Whether `flag` is about it.

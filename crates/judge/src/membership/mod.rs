@@ -20,8 +20,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
-    Address, Binding, BindingState, Change, Enrolment, Flag, Identity, Member, Name, Notice,
-    Orders, PublicKey, Roster, RosterUpdate, Serial, Signature, Standing, Terms, VolunteerId,
+    Address, Binding, BindingState, Change, Enrolment, Flag, Holder, Identity, Member, Name,
+    Notice, Orders, PublicKey, Roster, RosterUpdate, Serial, Signature, Standing, Terms,
+    VolunteerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -222,10 +223,21 @@ impl Membership {
         self.stand_down_other_names(volunteer);
     }
 
-    /// Signs that with the pool's `evidence` key.
+    /// Signs that with the pool's `evidence` key, under every name that its machine has had. So answers through
+    /// any of those are tainted.
     pub(crate) fn sign_flag(&mut self, volunteer: VolunteerId, evidence: &Identity) {
         let Some(member) = self.member(volunteer) else { return };
-        self.change(Change::Flag(Flag::new(evidence, member.holder(), member.key)));
+        let register = &self.roster.register;
+        let others =
+            self.terms(volunteer).into_iter().flat_map(|it| register.bindings_of_machine(it));
+        let others = others.filter(|it| it.key != member.key);
+        let others = others.map(|it| (Holder::new(it.name, it.terms.serial, it.key), it.key));
+        let names = Vec::from_iter([(member.holder(), member.key)].into_iter().chain(others));
+        for flag in names.into_iter().map(|(holder, key)| Flag::new(evidence, holder, key)) {
+            if !self.roster.flags.contains(&flag) {
+                self.change(Change::Flag(flag));
+            }
+        }
     }
 
     /// The same for the bindings that were made since the last call.

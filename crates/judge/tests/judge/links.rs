@@ -138,6 +138,24 @@ fn one_machines_adjacent_stages_are_kept_apart_and_a_flag_on_one_ends_both() {
 }
 
 #[test]
+fn a_flag_is_signed_for_every_name_of_its_machine_and_for_no_other() {
+    let mut bench = Bench::new(Class::Exact);
+    let former = join(&mut bench, machine(1)).unwrap();
+    bench.submit(vec![Report::Leave(former)]);
+    let uses = [machine(1), machine(1).at_offset(1).numbered(2), machine(3)];
+    let [caught, beside, _] = uses.map(|it| join(&mut bench, it).unwrap());
+    let mut names = [former, caught, beside].map(|id| member(&bench, id).holder());
+    bench.pass_hours(31 * 24);
+    assert!(!bench.judge.roster().members.contains_key(&former), "it is forgotten");
+    convict(&mut bench, caught);
+    bench.judge.sign(&bench.verdicts, &Identity::generate());
+    let mut flagged = Vec::from_iter(bench.judge.roster().flags.iter().map(|it| it.holder));
+    names.sort();
+    flagged.sort();
+    assert_eq!(flagged, names);
+}
+
+#[test]
 fn revoking_ends_a_use_under_all_its_names_and_a_shared_link_for_newcomers() {
     let mut bench = Bench::new(Class::Exact);
     let first = join(&mut bench, machine(1)).unwrap();
