@@ -2,7 +2,7 @@
 
 use std::f64::consts::LN_10;
 
-use hearthmesh_protocol::{Name, Standing};
+use hearthmesh_protocol::{Name, Standing, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Judge, Sign};
@@ -50,8 +50,13 @@ pub struct Watched {
 impl Profile {
     /// None for a stranger, and for a flagged volunteer, whose record has become evidence.
     pub fn of(judge: &Judge, name: Name) -> Option<Self> {
-        let (id, member) = judge.roster().members.iter().find(|(_, it)| it.name == name)?;
-        let record = judge.records.get(*id)?;
+        let (id, _) = judge.roster().members.iter().find(|(_, it)| it.name == name)?;
+        Self::of_member(judge, *id)
+    }
+
+    /// The same by id, since the two keys of a contested invitation have one name.
+    pub fn of_member(judge: &Judge, id: VolunteerId) -> Option<Self> {
+        let (member, record) = (judge.roster().members.get(&id)?, judge.records.get(id)?);
         Some(Self {
             hops: record.hits.latest.hops.begun,
             clean_hops: record.clean_hops,
@@ -60,7 +65,7 @@ impl Profile {
             baseline: record.signs.baseline.level,
             history: record.signs.baseline.history(),
             log10_e_value: record.hits.latest.growth(&judge.budget).fold(0.0, f64::max) / LN_10,
-            log10_threshold: judge.budget.for_hits(*id) / LN_10,
+            log10_threshold: judge.budget.for_hits(id) / LN_10,
         })
     }
 }

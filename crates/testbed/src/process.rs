@@ -1,6 +1,6 @@
 //! A process that can be paused and killed.
 
-use std::future::pending;
+use std::{future::pending, pin::pin};
 
 use tokio::sync::watch;
 
@@ -27,6 +27,22 @@ impl Process {
         let state = self.0.subscribe().wait_for(|state| *state != State::Paused).await.map(|s| *s);
         if state.ok() != Some(State::Running) {
             pending().await
+        }
+    }
+
+    /// Does `work` as this process: none of it during a pause, and none after a kill, which gives None.
+    pub async fn run<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let (mut changes, mut work) = (self.0.subscribe(), pin!(work));
+        loop {
+            let state = *changes.borrow_and_update();
+            if state == State::Killed {
+                return None;
+            }
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                outcome = &mut work, if state == State::Running => return Some(outcome),
+            }
         }
     }
 

@@ -11,6 +11,7 @@
 
 mod answers;
 mod book;
+mod confirmation;
 mod entry;
 mod intake;
 mod label;
@@ -25,6 +26,7 @@ mod table;
 
 pub use answers::Answers;
 pub use book::{Book, BookOptions, Next};
+pub use confirmation::{Confirmation, Poll};
 pub use entry::{Entry, Tick};
 pub use intake::Intake;
 pub use label::{Label, Reading, Voucher, flagged_among, label};

@@ -1,19 +1,12 @@
 //! `hearthmesh revoke`: withdraws tokens or invitations, everywhere and for good.
-//!
-//! A gateway that starts learns what is revoked from a majority of verifiers, or from a peer that is
-//! serving. So a revocation holds for ever from any moment at which the ledger and every running gateway
-//! have it. One poll shows no such moment: a gateway that has answered can restart, and catch up from a
-//! peer that has yet to be told. Two polls do, if the same runs answer both and the ledger saves between.
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::operator::Grant;
 use hearthmesh_protocol::{Invitation, Name, Notice, Pool, Serial};
+use hearthmesh_trust::Confirmation;
 
 use super::{Outcome, register};
 use crate::settings::OperatorArgs;
-
-/// Polls after the first. All but one are for gateways that restart meanwhile.
-const FURTHER_POLLS_MAX: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,9 +55,10 @@ pub fn run(args: Args) -> Result<Outcome> {
     // All go to the gateways first, since in an outage the ledger takes none.
     let first_polls = Vec::from_iter(notices.iter().map(|it| register::tell_gateways(&pool, it)));
     for ((number, notice), first) in numbers.iter().zip(&notices).zip(first_polls) {
-        register::save(&pool, notice).inspect_err(|_| warn(&pool, &doubts(&first, &first)))?;
+        let silent = (0..first.len()).filter(|seat| first[*seat].is_err());
+        register::save(&pool, notice).inspect_err(|_| warn(&pool, &doubts(&first, silent)))?;
         println!("The ledger has saved that {noun} {number} is revoked.");
-        match confirm(first, || register::tell_gateways(&pool, notice))[..] {
+        match confirm(&first, || register::tell_gateways(&pool, notice))[..] {
             [] => println!("No gateway will take it again."),
             ref doubts => warn(&pool, doubts),
         }
@@ -78,28 +72,25 @@ type Poll = Vec<Result<String>>;
 /// A gateway's seat, and why it may still take what was revoked.
 type Doubt = (usize, String);
 
-/// Polls until the same runs have answered twice in a row, or some gateway is silent twice.
-fn confirm(mut earlier: Poll, mut poll: impl FnMut() -> Poll) -> Vec<Doubt> {
-    let mut left = Vec::new();
-    for _ in 0..FURTHER_POLLS_MAX {
+/// Polls for as long as [`Confirmation`] asks for that.
+fn confirm(first: &Poll, poll: impl Fn() -> Poll) -> Vec<Doubt> {
+    let runs = |poll: &Poll| poll.iter().map(|reply| reply.as_ref().ok().cloned()).collect();
+    let mut confirmation = Confirmation::new(runs(first));
+    loop {
         let later = poll();
-        left = doubts(&earlier, &later);
-        if left.iter().all(|(seat, _)| earlier[*seat].is_err() && later[*seat].is_err()) {
-            break;
+        if let Some(seats) = confirmation.handle_poll(runs(&later)) {
+            return doubts(&later, seats);
         }
-        earlier = later;
     }
-    left
 }
 
-fn doubts(earlier: &Poll, later: &Poll) -> Vec<Doubt> {
-    let doubt = |(seat, replies)| match replies {
-        (Ok(before), Ok(after)) if before == after => None,
-        (_, Err(why)) => Some((seat, format!("{why:#}"))),
-        _ => Some((seat, "it keeps restarting".to_owned())),
+/// Explains by the `last` poll why these `seats` have not confirmed.
+fn doubts(last: &Poll, seats: impl IntoIterator<Item = usize>) -> Vec<Doubt> {
+    let explain = |seat: usize| match &last[seat] {
+        Err(why) => (seat, format!("{why:#}")),
+        Ok(_) => (seat, "it keeps restarting".to_owned()),
     };
-    let replies = earlier.iter().map(Result::as_ref).zip(later.iter().map(Result::as_ref));
-    replies.enumerate().filter_map(doubt).collect()
+    seats.into_iter().map(explain).collect()
 }
 
 fn warn(pool: &Pool, doubts: &[Doubt]) {
@@ -109,30 +100,5 @@ fn warn(pool: &Pool, doubts: &[Doubt]) {
              until they hear from the ledger: {}: {why}",
             pool.gateways[*seat].url
         );
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use anyhow::anyhow;
-
-    use super::*;
-
-    /// Each poll has a letter for each gateway's run, or `-` for silence. All must be used.
-    fn doubted(polls: &[&str]) -> Vec<usize> {
-        let reply = |run| if run == '-' { Err(anyhow!("silent")) } else { Ok(String::from(run)) };
-        let mut polls = polls.iter().map(|it| it.chars().map(reply).collect());
-        let doubts = confirm(polls.next().unwrap(), || polls.next().unwrap());
-        assert!(polls.next().is_none());
-        doubts.into_iter().map(|(seat, _)| seat).collect()
-    }
-
-    #[test]
-    fn it_confirms_only_once_the_same_runs_have_answered_twice() {
-        assert!(doubted(&["ab", "ab"]).is_empty());
-        assert!(doubted(&["ab", "cb", "cb"]).is_empty());
-        assert!(doubted(&["ab", "-b", "cb", "cb"]).is_empty());
-        assert_eq!(doubted(&["a-", "a-"]), [1]);
-        assert_eq!(doubted(&["ab", "cb", "db", "eb"]), [0]);
     }
 }
