@@ -3,6 +3,25 @@
 Why Hearthmesh is as it is: the options that were tried, their numbers, and the wrong guesses. Each figure is that of the commit named beside it.
 [docs/](../docs/architecture.md) says how things stand now. "The starting design" is the plan from which the project began.
 
+## The design, in twelve decisions
+
+| read | for |
+| --- | --- |
+| [drawing-requests](drawing-requests.md) | why requests are drawn for audit only after everybody has signed |
+| [one-judge](one-judge.md) | why only hits blame, and every other doubt is a term in `exact` |
+| [settlement](settlement.md) | how audits that take time still stop a cheater within 2,000 requests |
+| [defining-exact-in-integers](defining-exact-in-integers.md) | one arithmetic with the same bits on every device |
+| [audits-from-tokens](audits-from-tokens.md) | audits that ask no volunteer |
+| [auditors-compute-displaced-answers](auditors-compute-displaced-answers.md) | canaries that take a request's place |
+| [rejoining](rejoining.md) | a ledger whose replicas may lose their disks |
+| [one-label](one-label.md) | one function, on one read of the ledger |
+| [one-outbox](one-outbox.md) | signed records that anybody may deliver |
+| [one-simulation](one-simulation.md) | how those three are tested together |
+| [uplinks](uplinks.md) | chat through home lines |
+| [cells](cells.md) | growing without limits that shrink |
+
+The tables below have every decision by subject, and [bugs](#bugs) come last.
+
 ## Ten lessons
 
 1. **Every noise bound so far has been used to frame somebody,** usually within minutes of all tests passing. Attack it afresh after each change ([framing](framing.md), [a-dozen-shadows](a-dozen-shadows.md)).
@@ -15,11 +34,6 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 8. **Raft trusts its disks, and we cannot.** A replica with an old one does not know it ([rejoining](rejoining.md)).
 9. **Keep I/O out of the deciding code,** and a simulator can run it for a hundred days ([simulator](simulator.md)).
 10. **Checks drift toward passing.** Give each a planted bug, and let it say "no evidence" ([stricter-scorer](stricter-scorer.md), [one-harness](one-harness.md)).
-
-## Bugs
-
-Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and its test. Those that are still open are in the [README](../README.md#known-issues).
-[the-refused-work](the-refused-work.md) says what became of the last large change before them.
 
 ## Judging
 
@@ -45,6 +59,9 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [review-of-stops](review-of-stops.md) | Far hits no longer prolong a quarantine, and a stop waits for no place. |
 | [hundred-days](hundred-days.md) | A level that was tolerated almost up to the bound, and one odd sample in 64. |
 | [campaigns-after-the-fixes](campaigns-after-the-fixes.md) | Short runs of four campaigns missed no cheater, and blamed nobody falsely. |
+| [attacks-on-the-bound](attacks-on-the-bound.md) | How often honest kernels and cheats left the bound. |
+| [other-ways-of-checking](other-ways-of-checking.md) | The audit beside TOPLOC, DiFR and a fixed threshold. |
+| [campaign-figures](campaign-figures.md) | What long simulated campaigns showed of honest volunteers, cheaters and colluders. |
 | [old-figures](old-figures.md) | The judge beside four other ways of checking, and a pool of 40,000. |
 | [baselines-and-cases](baselines-and-cases.md) | Baselines learn only downward and never blame; cases are rationed. |
 | [hiding-a-case](hiding-a-case.md) | An escort cannot be hidden cheaply, so a suspect's answers are screened, and noticing gains it little. |
@@ -81,6 +98,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [the-floor](the-floor.md) | The prompt leaves at once, and a later turn's floor counts its new rows. What auditors as the source of displaced answers would take. |
 | [checking-the-floor](checking-the-floor.md) | Drills whose number and length were fixed beforehand show that the floor keeps promise 5. |
 | [auditors-compute-displaced-answers](auditors-compute-displaced-answers.md) | Two paces, right of way over audits, both answers to bursts, and a leak of 100 µs. |
+| [canary-drills](canary-drills.md) | The AUC of each drill, before and after the floor. |
 | [overloads](overloads.md) | Refuse at once, and let progress finish. |
 | [canary-timing](canary-timing.md) | Canaries replay the gaps of live traffic, and join its clumps. |
 | [canary-content](canary-content.md) | Their values were once dealt from many live inputs, and popular inputs were still known to be real. |
@@ -154,6 +172,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | file | what it decided |
 | --- | --- |
 | [one-link](one-link.md) | Links that many machines share, and how the pool places and moves them. |
+| [other-systems](other-systems.md) | The volunteer on Windows, arm64 and macOS. |
 | [engine](engine.md) | The built-in engine is our own graph on ggml: as fast as llama.cpp's interface, with caches that grow, and no cmake. candle lost. |
 | [against-llama-cpp](against-llama-cpp.md) | Smaller batches keep all stages at work, and `Q4_1` has a kernel of our own. Standing threads made a lone session slower. |
 | [hops-in-memory](hops-in-memory.md) | Hops are kept in shared memory, which outlives a crash, and only while their gateway remembers them. |
@@ -178,6 +197,8 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [first-estimate-of-capacity](first-estimate-of-capacity.md) | The cost of an audit as the stand-in grows, and what that suggested for a 70B model. |
 | [real-sizes](real-sizes.md) | At a 70B model's size the bound in `fp32` was too tight, and timeouts could not learn. Both now begin from the model's shape. |
 | [earlier-measurements](earlier-measurements.md) | The figures of earlier versions, in one place. |
+| [measurements-of-version-1](measurements-of-version-1.md) | The promises, cost and scale before the fixes. |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | Each fix of version 1 that cost speed or availability. |
 | [full-scale](full-scale.md) | 4,000 volunteer processes on one machine. |
 | [full-scale-llm](full-scale-llm.md) | The same on a language model and 76 machines: what a token costs, and how badly a mass failure went. |
 
@@ -186,6 +207,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | file | what it decided, or found |
 | --- | --- |
 | [checking-the-changed-tests](checking-the-changed-tests.md) | Which tests changed with version 2, whether each is as strict, and one wrong label that the check found. |
+| [a-fault-that-missed](a-fault-that-missed.md) | A test failed one time in twenty, since its fault was not always injected. |
 | [given-up-attempts](given-up-attempts.md) | A slow cheater's abandoned attempts do not count for promise 2, and the scorer stays strict. |
 | [real-homes](real-homes.md) | Uplinks, regions and power cuts in the lab, and the baseline of real chat beside the lines' roofline. |
 | [simulator](simulator.md) | It drives the real dispatcher and judge, and draws scores from pools of really computed hops. |
@@ -206,3 +228,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [one-harness](one-harness.md) | One pool, recorder and checker serve every black-box test. A check without evidence no longer passes, and the test command runs its steps side by side. |
 | [the-demo](the-demo.md) | The visitor's controls live in the demo's own process; its cheater skips its layers, since 3-bit weights gave a better answer. |
 | [large-files](large-files.md) | ggml unpacks the rarer types, whose values are exact products; split files give the same model; where the wait went. |
+
+## Bugs
+
+Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its test. [the-refused-work](the-refused-work.md) says what became of the last large change before them.
