@@ -1,5 +1,5 @@
 //! The leader's side of settlement: it stamps each gateway's progress, and tells every gateway how
-//! far all of them have got.
+//! far all of them have got. Each cell has its own clock, which knows only that cell's gateways.
 //!
 //! Invariants:
 //! - A mark that is given out is no later than the mark of any gateway that may hold a lease.
@@ -8,13 +8,21 @@
 //! - Nothing else is logged. A new leader knows no gateway's marks, so it gives out no mark until every
 //!   gateway has reported or has been silent for long enough to have lost its lease.
 
+mod absences;
+mod marks;
+
 use hearthmesh_judge::ECHOES_MAX;
 use hearthmesh_protocol::{
-    LoggedDraws, Marks, OpenDraw, Progress, RosterUpdate, Settled, Stamp, Waiting,
+    LoggedDraws, OpenDraw, Progress, RosterUpdate, Settled, Share, Stamp, Waiting,
 };
 use rustc_hash::FxHashMap;
 
-use crate::settlement::LEASE_MS;
+pub use self::absences::ABSENCES_EVERY_MS;
+use self::{absences::Absent, marks::MergedMarks};
+use crate::{
+    settlement::LEASE_MS,
+    shares::{Claim, Claims, least_quota},
+};
 
 /// The leader answers gateways only if a majority acknowledged it this recently. Together with a
 /// gateway's lease, that keeps within the 2 s in which promise 4 has results marked.
@@ -27,11 +35,15 @@ pub const GIVE_UP_MS: u64 = MAJORITY_LEASE_MS + LEASE_MS + 100;
 /// More than a gateway has open, unless its key is stolen.
 pub(crate) const ORPHANS_PER_GATEWAY_MAX: usize = 2_048;
 
-/// The settlement clock of one term of one leader.
+/// The settlement clock of one cell, in one term of one leader.
 #[derive(Debug)]
 pub struct Clock {
     now: Stamp,
+    /// The indices of the cell's gateways in the pool file. The next two lists are in the same order.
+    indices: Vec<u16>,
     gateways: Vec<Heard>,
+    absent: Vec<Absent>,
+    marks: MergedMarks,
 }
 
 #[derive(Clone, Debug)]
@@ -41,11 +53,21 @@ struct Heard {
 }
 
 impl Clock {
-    /// For a replica that has become leader in `term`, in a pool with so many `gateways`.
+    /// For a replica that has become leader in `term`, in a pool of one cell with so many `gateways`.
     pub fn new(term: u64, gateways: usize, now_ms: u64) -> Self {
+        Self::of_cell(term, (0..gateways as u16).collect(), now_ms)
+    }
+
+    /// The same for the cell whose gateways have these `indices` in the pool file.
+    pub fn of_cell(term: u64, indices: Vec<u16>, now_ms: u64) -> Self {
         let unknown = Progress { pace_ms: u32::MAX, ..Progress::default() };
-        let gateways = vec![Heard { at_ms: now_ms, progress: unknown }; gateways];
-        Self { now: Stamp { term, tick: 0 }, gateways }
+        let gateways = vec![Heard { at_ms: now_ms, progress: unknown }; indices.len()];
+        let (absent, marks) = (vec![Absent::default(); indices.len()], MergedMarks::default());
+        Self { now: Stamp { term, tick: 0 }, indices, gateways, absent, marks }
+    }
+
+    fn place_of(&self, gateway: u16) -> Option<usize> {
+        self.indices.iter().position(|index| *index == gateway)
     }
 
     /// The term that it was made for.
@@ -54,7 +76,7 @@ impl Clock {
     }
 
     /// Takes a gateway's progress and answers it, with the judge's time and the `roster` changes that it lacks. The
-    /// `draws` are the ledger's. None if the pool has no such gateway.
+    /// `draws` are the ledger's. None if the cell has no such gateway.
     pub fn handle(
         &mut self,
         now_ms: u64,
@@ -62,14 +84,19 @@ impl Clock {
         (judge_ms, roster): (u64, RosterUpdate),
         draws: &LoggedDraws,
     ) -> Option<Settled> {
-        let heard = self.gateways.get_mut(usize::from(progress.gateway))?;
+        let own = self.place_of(progress.gateway)?;
+        let heard = &mut self.gateways[own];
         let is_late = heard.progress.incarnation == progress.incarnation
             && heard.progress.number > progress.number;
-        let mut early_turns = Vec::new();
+        let (mut early_turns, mut dealt) = (Vec::new(), None);
         if progress.wants_lease && !is_late {
             *heard = Heard { at_ms: now_ms, progress: progress.clone() };
-            early_turns = self.allow_early_turns(now_ms, progress.gateway.into());
+            early_turns = self.allow_early_turns(now_ms, own);
+            dealt = Some(self.deal(now_ms, own));
         }
+        let gateways = self.gateways.len();
+        let (quota, share) =
+            dealt.unwrap_or((least_quota(gateways), Share::new(0.0, 1.0 / gateways as f64)));
         self.now.tick += 1;
         let orphans = self.orphans(now_ms, draws);
 
@@ -78,13 +105,15 @@ impl Clock {
             live.map(|heard| &heard.progress).chain((!progress.wants_lease).then_some(&progress));
         Some(Settled {
             stamp: self.now,
-            marks: earliest(live.clone().map(|progress| &progress.marks), &orphans)?,
+            marks: self.marks.get(live.clone().map(|progress| &progress.marks), &orphans)?,
             everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
             waiting: live.clone().map(|it| it.waiting).fold(Waiting::Nobody, Waiting::and),
             has_auditor: live.clone().any(|it| it.has_auditor && it.gateway != progress.gateway),
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
             orphans,
             early_turns,
+            quota,
+            share,
             judge_ms,
             ledger: None,
             roster,
@@ -101,7 +130,24 @@ impl Clock {
             let orphans = draws.orphans(gateway, is_live.then_some(heard.progress.incarnation));
             orphans.take(if is_awaited { 0 } else { ORPHANS_PER_GATEWAY_MAX })
         };
-        (0..).zip(&self.gateways).flat_map(of_gateway).copied().collect()
+        self.indices.iter().copied().zip(&self.gateways).flat_map(of_gateway).copied().collect()
+    }
+
+    /// The quota and the share of the gateway at the place `own`, which has just reported.
+    fn deal(&mut self, now_ms: u64, own: usize) -> (u32, Share) {
+        let is_live = |heard: &&Heard| now_ms < heard.at_ms + GIVE_UP_MS;
+        let claim = |Heard { progress, .. }: &Heard| Claim {
+            load: progress.load,
+            quota_held: progress.wants_lease.then_some(progress.quota_held),
+        };
+        let claims = Claims {
+            live: self.gateways.iter().filter(is_live).map(claim).collect(),
+            own: self.gateways[..own].iter().filter(is_live).count(),
+            gateways: self.gateways.len(),
+        };
+        let (quota, held) = (claims.quota(), &mut self.gateways[own].progress.quota_held);
+        *held = quota.max(*held);
+        (quota, claims.share())
     }
 
     /// Deals out what the gateways' even shares leave of each volunteer's [`ECHOES_MAX`]. Gives the serials
@@ -127,18 +173,4 @@ impl Clock {
         }
         serials
     }
-}
-
-/// For each volunteer, the earliest of all gateways' marks and its `orphans`.
-fn earliest<'a>(
-    all: impl Iterator<Item = &'a Marks> + Clone,
-    orphans: &[OpenDraw],
-) -> Option<Marks> {
-    let rest = all.clone().map(|marks| marks.rest).min()?;
-    let held = orphans.iter().flat_map(|it| it.route.iter().map(|id| (*id, it.ended_after)));
-    let laggards = all.flat_map(|marks| &marks.laggards).copied().chain(held);
-    let mut laggards: Vec<_> = laggards.filter(|(_, mark)| *mark < rest).collect();
-    laggards.sort_unstable();
-    laggards.dedup_by_key(|(volunteer, _)| *volunteer);
-    Some(Marks { rest, laggards })
 }

@@ -2,7 +2,7 @@
 //! an argument: milliseconds on any clock that does not jump.
 //!
 //! Invariants:
-//! - Through each volunteer, at most this gateway's share of [`UNSETTLED_MAX`] audited attempts are
+//! - Through each volunteer, at most this gateway's quota of [`UNSETTLED_MAX`] audited attempts are
 //!   unsettled. An attempt that would be one more waits to end, or if settlement is stuck behind one
 //!   long audit, ends unverified.
 //! - The same holds for one whose user has no room for its tensors among those that are kept for audits.
@@ -38,7 +38,7 @@ use std::{
 };
 
 use hearthmesh_judge::Budget;
-use hearthmesh_protocol::{RequestId, Roster, StageSet, VolunteerId};
+use hearthmesh_protocol::{Cell, RequestId, Roster, Share, StageSet, VolunteerId};
 use rand::{SeedableRng, rngs::StdRng};
 use rustc_hash::FxHashMap;
 
@@ -53,6 +53,7 @@ use crate::{
     probes::Probes,
     routing::Router,
     settlement::Settlement,
+    shares::Quota,
     timeouts::TimeoutEstimator,
     volunteers::Volunteers,
 };
@@ -62,7 +63,7 @@ use crate::{
 pub struct Config {
     /// Its index in the pool file.
     pub gateway: u16,
-    /// How many gateways the pool has.
+    /// How many gateways its cell has.
     pub gateways: usize,
     /// How many stages it has.
     pub stages: usize,
@@ -114,6 +115,7 @@ pub struct Dispatcher {
     keeps_due: BTreeSet<VolunteerId>,
     draws: OpenDraws,
     settlement: Settlement,
+    quota: Quota,
     outbox: Outbox,
     has_auditor: bool,
     /// What `is_auditing` last gave, so that the loss of it is noticed once.
@@ -128,10 +130,11 @@ pub struct Dispatcher {
 impl Dispatcher {
     /// Starts with no lease, and with the last `roster` that the gateway knew.
     pub fn new(config: Config, roster: Roster) -> Self {
+        let even_share = Share::new(0.0, 1.0 / config.gateways as f64);
         Self {
             config,
             rng: StdRng::from_seed(config.seed),
-            volunteers: Volunteers::new(config.stages, roster),
+            volunteers: Volunteers::new(config.stages, roster, even_share),
             router: Router::default(),
             timeouts: [config.slow_row_time; 2].map(TimeoutEstimator::new),
             probes: Probes::default(),
@@ -146,6 +149,7 @@ impl Dispatcher {
             keeps_due: BTreeSet::new(),
             draws: OpenDraws::default(),
             settlement: Settlement::default(),
+            quota: Quota::new(config.gateways),
             outbox: Outbox::new(config.gateway, config.incarnation),
             has_auditor: false,
             was_auditing: false,
@@ -159,6 +163,11 @@ impl Dispatcher {
     /// The id of the gateway's present run.
     pub fn incarnation(&self) -> u64 {
         self.config.incarnation
+    }
+
+    /// Has it route through the volunteers of `cell`, and not those of the first.
+    pub fn serve_cell(&mut self, cell: Cell) {
+        self.volunteers.cell = cell;
     }
 
     /// Has one hop in `exact` make its whole route so. A converted model needs that: its `exact` and its

@@ -6,6 +6,8 @@
 //!
 //! Invariant: a volunteer's word changes only its own share of the work.
 
+use hearthmesh_protocol::Share;
+
 /// The volunteer repeats its word with each attempt, for as long as it holds.
 const HOLDS_MS: u64 = 5_000;
 /// Many times as long as the congestion that follows a pause, if the cause is still there.
@@ -30,9 +32,9 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    /// Each attempt keeps the volunteer busy for `cost_us`, and so many `gateways` send them.
-    pub(crate) fn handle_word(&mut self, now_ms: u64, cost_us: u32, gateways: usize) {
-        self.gap_us = (f64::from(cost_us) * gateways as f64 * SLACK) as u64;
+    /// Each attempt keeps the volunteer busy for `cost_us`, and this gateway sends this `share` of them.
+    pub(crate) fn handle_word(&mut self, now_ms: u64, cost_us: u32, share: Share) {
+        self.gap_us = (f64::from(cost_us) / share.size() * SLACK) as u64;
         self.until_ms = now_ms + HOLDS_MS + self.gap_us / 1_000;
         self.next_us = self.next_us.min(now_ms * 1_000 + self.gap_us);
     }

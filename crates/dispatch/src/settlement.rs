@@ -69,7 +69,7 @@ pub(crate) struct Settlement {
     laggards_below: FxHashMap<VolunteerId, u64>,
     /// How far for the rest, and how far for all.
     rest_below: u64,
-    all_below: u64,
+    pub(crate) all_below: u64,
     /// How far they are settled for all, and finished too.
     pub(crate) finished_below: u64,
     /// When `all_below` last moved, or had nowhere to move.

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use hearthmesh_protocol::STEP_ROWS_MAX;
+use hearthmesh_protocol::{STEP_ROWS_MAX, Share};
 
 /// The fewest rows in a chunk of a prompt. Each step has signatures to make, send and check.
 pub const CHUNK_ROWS_MIN: u32 = 8;
@@ -36,14 +36,12 @@ pub fn usual_chunk_rows(position: u32) -> u32 {
 pub(crate) struct Uplink {
     /// What a row takes, by its own word. Zero if it has no limit.
     row_time: Duration,
-    /// How many share it.
-    gateways: u32,
     booked_rows: u32,
 }
 
 impl Uplink {
-    pub(crate) fn handle_word(&mut self, row_time: Duration, gateways: usize) {
-        (self.row_time, self.gateways) = (row_time.min(FULL), gateways as u32);
+    pub(crate) fn handle_word(&mut self, row_time: Duration) {
+        self.row_time = row_time.min(FULL);
     }
 
     /// An attempt that had booked so many rows `before` has so many `now`.
@@ -62,13 +60,13 @@ impl Uplink {
         self.time_with(0) > BUSY.0.min(trip / BUSY.1) || self.time_with(rows) > PROMPT_TIME_MAX
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.queue() > FULL
+    pub(crate) fn is_full(&self, share: Share) -> bool {
+        self.queue(share) > FULL
     }
 
-    /// If each gateway has booked as much.
-    fn queue(&self) -> Duration {
-        self.time_with(0) * self.gateways
+    /// If what this gateway has booked is its `share` of all.
+    fn queue(&self, share: Share) -> Duration {
+        self.time_with(0).div_f64(share.size())
     }
 }
 
@@ -85,11 +83,11 @@ pub(crate) struct RouteUplinks {
 }
 
 impl RouteUplinks {
-    pub(crate) fn of(uplinks: impl Iterator<Item = Uplink>) -> Self {
+    pub(crate) fn of(uplinks: impl Iterator<Item = Uplink>, share: Share) -> Self {
         uplinks.fold(Self::default(), |route, it| Self {
             passage: route.passage + it.row_time,
             slowest: route.slowest.max(it.row_time),
-            queue: route.queue.max(it.queue()),
+            queue: route.queue.max(it.queue(share)),
             ..route
         })
     }

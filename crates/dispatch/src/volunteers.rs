@@ -10,8 +10,8 @@ use std::{collections::VecDeque, ops::Index, sync::Arc};
 use hearthmesh_judge::Budget;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    HOPS_KEPT, Member, Name, Orders, PerStage, PublicKey, RequestId, Roster, RosterUpdate, Route,
-    Stage, StageSet, Standing, VolunteerId,
+    Cell, HOPS_KEPT, Member, Name, Orders, PerStage, PublicKey, RequestId, Roster, RosterUpdate,
+    Route, Seats, Share, Stage, StageSet, Standing, VolunteerId,
 };
 use rustc_hash::FxHashMap;
 
@@ -64,7 +64,7 @@ pub struct Volunteer {
     declares_exact: bool,
     /// How much longer than in its own class it takes in `exact`, by its own word: 0 for no longer.
     pub(crate) exact_lag: f32,
-    /// How many attempts it has room for at once, if it keeps KV caches.
+    /// How many attempts it has room for at once from all gateways, if it keeps KV caches.
     pub(crate) sessions_max: Option<u32>,
     /// The most that it had when one of them gave its first token, since it last kept failing.
     pub(crate) sessions_borne: u32,
@@ -145,17 +145,22 @@ impl Volunteer {
         self.unsettled.get(place).is_none_or(|serial| *serial >= settled_below())
     }
 
+    /// How many sessions of a gateway with this `share` it has room for, if it keeps KV caches.
+    pub(crate) fn sessions_in(&self, share: Share, id: VolunteerId) -> Option<u32> {
+        self.sessions_max.map(|all| share.of_places(all, id.0).max(1))
+    }
+
     /// Whether it can begin one more attempt. Up to half of its `quota` is kept for those in flight,
     /// so that they seldom wait to end, and a quarter of its sessions for those that lose a volunteer.
     pub(crate) fn has_room(
         &self,
+        sessions_max: Option<u32>,
         quota: Option<usize>,
         settled_below: impl FnOnce() -> u64,
         is_retry: bool,
     ) -> bool {
         let in_flight = self.in_flight as usize;
-        let sessions_max =
-            self.sessions_max.map(|it| if is_retry { it } else { it - it / 4 } as usize);
+        let sessions_max = sessions_max.map(|it| if is_retry { it } else { it - it / 4 } as usize);
         sessions_max.or(quota).is_none_or(|most| in_flight < most)
             && quota.is_none_or(|it| !self.has_unsettled(it - in_flight.min(it / 2), settled_below))
     }
@@ -193,6 +198,8 @@ impl Volunteer {
 #[derive(Debug, Default)]
 pub struct Volunteers {
     pub(crate) roster: Arc<Roster>,
+    /// The gateway gives work only to those who sit here.
+    pub(crate) cell: Cell,
     pub(crate) stages: usize,
     /// The attempts that the gateway has begun.
     pub(crate) attempts: u64,
@@ -200,6 +207,8 @@ pub struct Volunteers {
     pub(crate) needed_ms: u64,
     /// Whether one hop in `exact` makes its whole route so.
     pub(crate) keeps_classes_apart: bool,
+    /// The gateway's share of their room.
+    pub(crate) share: Share,
     each: FxHashMap<VolunteerId, Volunteer>,
 }
 
@@ -212,8 +221,8 @@ impl Index<VolunteerId> for Volunteers {
 }
 
 impl Volunteers {
-    pub(crate) fn new(stages: usize, roster: Roster) -> Self {
-        let mut volunteers = Self { stages, ..Self::default() };
+    pub(crate) fn new(stages: usize, roster: Roster, share: Share) -> Self {
+        let mut volunteers = Self { stages, share, ..Self::default() };
         volunteers.follow(RosterUpdate::Whole(roster.into()));
         volunteers
     }
@@ -314,7 +323,7 @@ impl Volunteers {
     }
 
     pub(crate) fn uplinks(&self, route: &Route) -> RouteUplinks {
-        RouteUplinks::of(route.iter().filter_map(|id| Some(self.get(*id)?.uplink)))
+        RouteUplinks::of(route.iter().filter_map(|id| Some(self.get(*id)?.uplink)), self.share)
     }
 
     pub(crate) fn can_work(&self, id: VolunteerId) -> bool {
@@ -355,9 +364,14 @@ impl Volunteers {
         Stage::all(route.len()).zip(route).any(lags)
     }
 
+    /// Those of the gateway's cell.
+    pub fn seats(&self) -> Seats<'_> {
+        self.roster.seats_in(self.cell)
+    }
+
     /// Who has this seat, if it can be given work.
     pub(crate) fn holder(&self, stage: Stage, pipeline: usize) -> Option<VolunteerId> {
-        self.roster.seats_of(stage).get(pipeline)?.filter(|id| self.can_work(*id))
+        self.seats().at(stage).get(pipeline)?.filter(|id| self.can_work(*id))
     }
 
     /// The seated volunteers of `stage` that can be given work.
@@ -371,7 +385,7 @@ impl Volunteers {
         stage: Stage,
         pipeline: usize,
     ) -> impl Iterator<Item = VolunteerId> {
-        let seats = self.roster.seats_of(stage).len();
+        let seats = self.seats().at(stage).len();
         let offsets =
             (1..=seats).map(move |step| if step % 2 == 1 { step / 2 } else { seats - step / 2 });
         offsets.filter_map(move |offset| self.holder(stage, (pipeline + offset) % seats))
@@ -390,19 +404,20 @@ impl Volunteers {
     /// Users' shares come of this, and fill the others' caches if a claim is false. So one that is not
     /// seen to serve adds hardly any room, and a claim above the usual counts only as it is borne out.
     fn sessions_at(&self, stage: Stage) -> usize {
-        let workers = || self.workers(stage).map(|id| &self[id]);
-        let claim = |it: &Volunteer| it.sessions_max.map_or(u32::MAX, |most| most - most / 4);
-        let is_any_seen = workers().any(|it| it.sessions_borne > 0);
-        let counts = |it: &&Volunteer| it.sessions_borne > 0 || !is_any_seen;
-        let mut claims = Vec::from_iter(workers().filter(counts).map(claim));
+        let claim =
+            |id| self[id].sessions_in(self.share, id).map_or(u32::MAX, |most| most - most / 4);
+        let is_any_seen = self.workers(stage).any(|id| self[id].sessions_borne > 0);
+        let counts = |it: &Volunteer| it.sessions_borne > 0 || !is_any_seen;
+        let counted = self.workers(stage).filter(|id| counts(&self[*id]));
+        let mut claims = Vec::from_iter(counted.map(claim));
         claims.sort_unstable();
         let usual = claims.get(claims.len().saturating_sub(1) / 2).copied().unwrap_or(0);
-        let believed = |it: &Volunteer| match counts(&it) {
+        let believed = |it: &Volunteer| match counts(it) {
             true => usual.max(2 * (it.sessions_borne + 1)),
             // One place, or it might never be tried.
             false => usual.min(it.in_flight + u32::from(it.streak >= 0)),
         };
-        workers().map(|it| claim(it).min(believed(it)) as usize).sum()
+        self.workers(stage).map(|id| claim(id).min(believed(&self[id])) as usize).sum()
     }
 
     /// Those whom the roster has in quarantine, each with its speed there as a share of its usual one.

@@ -164,7 +164,12 @@ fn split_length(bytes: &[u8]) -> (Option<&[u8]>, &[u8]) {
 
 pub fn pool() -> SignedPool {
     static POOL: LazyLock<SignedPool> = LazyLock::new(|| {
-        let peer = |n| Peer { key: PublicKey([n; 32]), address: "a:1".into(), url: "u".into() };
+        let peer = |n| Peer {
+            key: PublicKey([n; 32]),
+            address: "a:1".into(),
+            url: "u".into(),
+            cell: Default::default(),
+        };
         let pool = Pool {
             root: key(),
             issuer: key(),

@@ -72,7 +72,12 @@ mod tests {
     use super::*;
 
     fn pool_of(gateway: &Identity) -> Pool {
-        let peer = Peer { key: gateway.public_key(), address: String::new(), url: String::new() };
+        let peer = Peer {
+            key: gateway.public_key(),
+            address: String::new(),
+            url: String::new(),
+            cell: Default::default(),
+        };
         Pool { gateways: vec![peer], ..Pool::default() }
     }
 

@@ -6,7 +6,8 @@
 //!   when the operator signed two from one, the ledger's holds.
 //! - What it has once known to be revoked stays so, whatever a later register says.
 //! - Keys and addresses change while the node runs. All else in the file, the number of seats too,
-//!   waits for its next start. Only a new auditor is known at once, since silence towards one is a fault.
+//!   waits for its next start. But a new auditor is known at once, since silence towards one is a fault.
+//!   So is a new cell, which shares no limit with the others.
 
 use std::{
     collections::HashSet,
@@ -18,8 +19,8 @@ use std::{
 };
 
 use hearthmesh_protocol::{
-    Invitation, Notice, Peer, Pool, PublicKey, Register, Serial, Signature, SignedPool, Terms,
-    decode, encode,
+    Cell, Invitation, Notice, Peer, Pool, PublicKey, Register, Serial, Signature, SignedPool,
+    Terms, decode, encode,
     message::{Refusal, ToVerifier, ToVolunteer, Unavailable},
 };
 use hearthmesh_transport::{Endpoint, Link};
@@ -89,8 +90,17 @@ impl Keyring {
 
     /// Where `key` sits among the nodes of `role`, if it does.
     pub fn seat(&self, role: Role, key: PublicKey) -> Option<usize> {
-        let seat = Peer::index_in(role.peers(&self.pool.borrow()), key);
-        seat.filter(|seat| role == Role::Auditor || *seat < role.peers(&self.first).len())
+        let pool = self.pool.borrow();
+        let seat = Peer::index_in(role.peers(&pool), key)?;
+        let is_in_new_cell = || self.first.gateways_in(role.peers(&pool)[seat].cell).count() == 0;
+        (role == Role::Auditor || seat < role.peers(&self.first).len() || is_in_new_cell())
+            .then_some(seat)
+    }
+
+    /// The same, if that node works for `cell`.
+    pub fn seat_in(&self, cell: Cell, role: Role, key: PublicKey) -> Option<usize> {
+        let seat = self.seat(role, key)?;
+        (role.peers(&self.pool.borrow()).get(seat)?.cell == cell).then_some(seat)
     }
 
     /// Who sits there.
@@ -319,7 +329,12 @@ mod tests {
         assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
         let peers = || {
             let (address, url) = Default::default();
-            vec![Peer { key: Identity::generate().public_key(), address, url }]
+            vec![Peer {
+                key: Identity::generate().public_key(),
+                address,
+                url,
+                cell: Default::default(),
+            }]
         };
         let first = Pool {
             root: root.public_key(),

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use hearthmesh_model::Model;
-use hearthmesh_protocol::{Identity, Pool, RoleSecret};
+use hearthmesh_protocol::{Cell, Identity, Pool, RoleSecret};
 use hearthmesh_transport::{Config, Listen, Wire};
 
 use crate::Keyring;
@@ -38,6 +38,11 @@ pub struct Trusted {
 }
 
 impl Trusted {
+    /// The cell that it works for.
+    pub fn cell(&self) -> Cell {
+        self.pool.cell_of(self.identity.public_key())
+    }
+
     /// The settings for its links.
     pub fn links(&self) -> Config {
         let listen = Listen::Tcp(self.listen);

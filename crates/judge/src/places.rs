@@ -8,7 +8,7 @@
 
 use std::cmp::Reverse;
 
-use hearthmesh_protocol::{Roster, VolunteerId};
+use hearthmesh_protocol::{Roster, Stage, VolunteerId};
 
 use crate::quarantine::Claim;
 
@@ -29,10 +29,19 @@ pub(crate) fn deal(
     mut queue: Vec<(u64, VolunteerId, Claim)>,
     roster: &Roster,
 ) -> Vec<(VolunteerId, bool)> {
-    let sizes: Vec<_> = roster.seats.iter().map(|row| row.iter().flatten().count()).collect();
-    let is_large = roster.pipelines() >= LARGE_PIPELINES;
+    if queue.is_empty() {
+        return Vec::new();
+    }
+    let stages = roster.stages_joined();
+    let sizes_in = |cell| {
+        let size = |stage| roster.seats_in(cell).at(stage).iter().flatten().count();
+        Vec::from_iter(Stage::all(stages).map(size))
+    };
+    let sizes = Vec::from_iter(roster.cells().map(sizes_in));
+    let seated: usize = sizes.iter().flatten().sum();
+    let is_large = roster.all_pipelines() >= LARGE_PIPELINES;
     let places = match is_large {
-        true => (sizes.iter().sum::<usize>() * PLACES_PPM / 1_000_000).max(1),
+        true => (seated * PLACES_PPM / 1_000_000).max(1),
         false => PLACES_IF_SMALL,
     };
     queue.sort_unstable();
@@ -40,9 +49,11 @@ pub(crate) fn deal(
     queue[unranked..].sort_by_key(|(.., claim)| Reverse(*claim));
     let mut taken_ppm = 0;
     let dealt = queue.into_iter().enumerate().map(|(rank, (_, id, _))| {
-        // Each volunteer of a thin stage serves more of the pool's hops.
-        let peers = sizes[roster.members[&id].name.stage.position()];
-        let with_it_ppm = taken_ppm + 1_000_000 / (peers * sizes.len());
+        // Each volunteer of a thin stage serves more of its cell's hops. Cells are taken to be busy by their size.
+        let member = &roster.members[&id];
+        let in_cell = &sizes[roster.cell_of(member).index()];
+        let cell_ppm = 1_000_000 * in_cell.iter().sum::<usize>() / seated;
+        let with_it_ppm = taken_ppm + cell_ppm / (in_cell[member.name.stage.position()] * stages);
         let fits = if is_large { rank == 0 || with_it_ppm <= PLACES_PPM } else { rank < places };
         taken_ppm = if fits { with_it_ppm } else { taken_ppm };
         (id, fits)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_emulator::Arithmetic;
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Name, Stage};
+use hearthmesh_protocol::{Name, Stage, Terms};
 use rand::{Rng, seq::IndexedRandom};
 use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
@@ -94,18 +94,29 @@ pub fn departures(scenario: &Scenario) -> impl Iterator<Item = Departure> + '_ {
     present.retain(|name| !named.contains(name));
 
     let rate = present.len() as f64 * scenario.pool.churn_per_hour / 3600.0;
-    let mut next_index = vec![scenario.pool.per_stage(); scenario.pool.stages];
+    // By stage and cell. A newcomer's index puts it in its leaver's cell.
+    let (pool, mut last_index) = (&scenario.pool, BTreeMap::new());
+    for Machine { name, .. } in founders(scenario) {
+        last_index.insert((name.stage, pool.cell_of(Node::Volunteer(name))), name.index);
+    }
     let (mut rng, mut at_s) = (scenario.rng("churn", 0), 0.0);
     std::iter::from_fn(move || {
         at_s += rng.sample::<f64, _>(Exp1) / rate;
         (at_s < scenario.duration_s).then(|| {
             let place = rng.random_range(0..present.len());
             let (leaver, stage) = (present[place], present[place].stage);
-            present[place] = Name { stage, index: next_index[stage.position()] };
-            next_index[stage.position()] += 1;
+            let index =
+                last_index.entry((stage, pool.cell_of(Node::Volunteer(leaver)))).or_default();
+            *index += pool.cells as u32;
+            present[place] = Name { stage, index: *index };
             Departure { at_s, leaver, newcomer: machine(scenario, present[place]) }
         })
     })
+}
+
+/// Those of the invitation of the volunteer called `name`.
+pub fn terms(scenario: &Scenario, name: Name) -> Terms {
+    Terms::named(number_of(name), name, scenario.pool.cell_of(Node::Volunteer(name)))
 }
 
 /// A different number for each name.

@@ -5,9 +5,17 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Identity, Pool, PublicKey, Signature, Stage, decode, digest_of, encode};
+use crate::{
+    CELLS_MAX, Cell, Identity, Name, Pool, PublicKey, Signature, Stage, decode, digest_of, encode,
+};
 
 const PASS_CONTEXT: &str = "hearthmesh pass";
+
+// Stored and signed `Terms` keep the shape of format 1, whose indices are all below 2^30. Outside the first
+// cell, `index` is from the top bit down: the mark of a link (1), this mark (1), the cell (6) and the index (24).
+const IN_CELL: u32 = 1 << 30;
+/// An invitation to any cell but the first asks for an index below this.
+const CELL_INDICES: u32 = 1 << 24;
 
 /// What an invitation allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +25,7 @@ pub struct Terms {
     /// The stage to serve.
     pub stage: Stage,
     /// The index wanted in the name. If it is taken, a large one follows from the serial. Only
-    /// tests give none, and get the lowest that is free.
+    /// tests give none, and get the lowest that is free. It holds the [cell](Self::cell) too.
     pub index: Option<u32>,
     /// The index of a volunteer of this stage that was flagged on drift alone, and comes back by this
     /// invitation: once, and in `exact` only.
@@ -51,6 +59,32 @@ pub struct Pass {
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 #[error("this is not an invitation; paste the whole word that the operator sent")]
 pub struct Garbled;
+
+impl Terms {
+    /// The terms for this `name` in `cell`. Outside the first, only the last 24 bits of its index are kept.
+    pub fn named(serial: u64, name: Name, cell: Cell) -> Self {
+        let index = match cell.is_first() {
+            true => name.index,
+            false => IN_CELL + cell.index() as u32 * CELL_INDICES + name.index % CELL_INDICES,
+        };
+        Self { serial, stage: name.stage, index: Some(index), formerly: None }
+    }
+
+    /// The cell that its holder works for.
+    pub fn cell(&self) -> Cell {
+        match (self.link_use(), self.index.and_then(|it| it.checked_sub(IN_CELL))) {
+            (Some(own), _) => own.link.cell,
+            (None, Some(packed)) => Cell::in_turn((packed / CELL_INDICES) as usize, CELLS_MAX),
+            (None, None) => Cell::FIRST,
+        }
+    }
+
+    /// The index that it asks for in its name, unless it comes from a link.
+    pub fn name_index(&self) -> Option<u32> {
+        let index = self.index.filter(|_| self.link_use().is_none())?;
+        Some(if index < IN_CELL { index } else { index % CELL_INDICES })
+    }
+}
 
 impl Invitation {
     /// Signs `terms` as the `issuer` of the pool that has this `root`.

@@ -10,6 +10,7 @@ mod answers;
 mod audit;
 mod ban;
 mod bar;
+mod cell;
 mod delivery;
 pub mod displaced;
 mod draws;
@@ -28,7 +29,9 @@ mod register;
 mod report;
 mod roster;
 mod row_proof;
+mod seats;
 mod settlement;
+mod share;
 mod signed_hop;
 mod version;
 
@@ -38,6 +41,7 @@ pub use audit::{
 };
 pub use ban::Ban;
 pub use bar::Bar;
+pub use cell::{CELLS_MAX, Cell, NoSuchCell, Pipeline};
 pub use delivery::{Delivered, Offered, ToLeader, ToOutbox};
 pub use draws::{DrawNews, LoggedDraws};
 pub use flag::Flag;
@@ -58,7 +62,9 @@ pub use report::{
 };
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
 pub use row_proof::{Attachment, BadRowProof, RowProof};
+pub use seats::Seats;
 pub use settlement::{EarlyTurn, Marks, OpenDraw, Progress, Settled, SignedUpdate, Stamp, Waiting};
+pub use share::Share;
 pub use signed_hop::{
     CheckedHop, Digest, GUESSES_MAX, HOPS_KEPT, Hop, MacKey, MacTicket, REWINDS_MAX, RunningDigest,
     STEP_ROWS_MAX, SignedHop, Ticket, Trail, Waypoint,

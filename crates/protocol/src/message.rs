@@ -207,6 +207,9 @@ pub enum Refusal {
     /// Its uses are taken, or too many of its machines were flagged.
     #[error("this link is used up or closed; ask the operator for a new one")]
     LinkClosed,
+    /// The invitation is to this cell, and the gateway is in another.
+    #[error("the invitation is to cell {0}; join through one of that cell's gateways")]
+    OtherCell(crate::Cell),
 }
 
 /// A step that has come back.
@@ -429,6 +432,9 @@ pub enum ToVerifier {
     Date,
     /// For the leader. Gives a `trust::Commit` once the record is saved.
     Answers(crate::SignedAnswers),
+    /// For the leader: the serving volunteers that have no link to this gateway. Gives a `Vec<VolunteerId>`:
+    /// those of them that no other live gateway has a link to either.
+    Absent(Vec<VolunteerId>),
 }
 
 /// An answer of a verifier's HTTP API.

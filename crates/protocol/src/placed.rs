@@ -16,8 +16,8 @@ use std::str::FromStr;
 use hearthmesh_model::STAGES_MAX;
 
 use crate::{
-    Binding, Garbled, Invitation, Member, Orders, Register, Roster, Serial, Stage, Standing, Terms,
-    VolunteerId, digest_of, message::Refusal,
+    Binding, CELLS_MAX, Cell, Garbled, Invitation, Member, Orders, Register, Roster, Serial, Stage,
+    Standing, Terms, VolunteerId, digest_of, message::Refusal,
 };
 
 /// A shared link takes no more newcomers once so many of its machines are flagged.
@@ -28,13 +28,14 @@ pub const PROBATION_HOPS: u64 = 200;
 pub const USES_MAX: u16 = (1 << USE_BITS) - 1;
 
 // Stored and signed `Terms` keep their shape, so all this is packed into two of their fields, from the top bit down:
-// `index` is a mark (1), the secret's upper part (19) and the uses (12);
+// `index` is a mark (1), the cell (6), the secret's upper part (13) and the uses (12);
 // `serial` is the secret's lower part (28), the stage (4), the link's id (20) and the use's number (12).
 const MARK: u32 = 1 << 31;
 const USE_BITS: u32 = 12;
 const ID_BITS: u32 = 20;
-const SECRET_BITS: u32 = 47;
+const SECRET_BITS: u32 = 41;
 const SECRET_BITS_IN_SERIAL: u32 = 28;
+const BITS_BELOW_CELL: u32 = SECRET_BITS - SECRET_BITS_IN_SERIAL + USE_BITS;
 /// The secret's last bits tell one machine's uses apart.
 const OFFSET_MASK: u64 = STAGES_MAX as u64 - 1;
 
@@ -44,6 +45,8 @@ pub struct LinkTerms {
     id: u32,
     /// How many machines may join.
     pub uses: u16,
+    /// The cell that they work for.
+    pub cell: Cell,
 }
 
 /// One machine's share of a link.
@@ -59,7 +62,16 @@ pub struct LinkUse {
 impl LinkTerms {
     /// A new link. Its id has the top bit set, which keeps it clear of names that were counted out.
     pub fn new(random: u32, uses: u16) -> Self {
-        Self { id: (random | MARK) >> (u32::BITS - ID_BITS), uses: uses.min(USES_MAX) }
+        Self {
+            id: (random | MARK) >> (u32::BITS - ID_BITS),
+            uses: uses.min(USES_MAX),
+            cell: Cell::FIRST,
+        }
+    }
+
+    /// The same link, to another `cell` than the first.
+    pub fn in_cell(self, cell: Cell) -> Self {
+        Self { cell, ..self }
     }
 
     /// Whether it is for several people, whom the pool cannot tell apart.
@@ -84,7 +96,8 @@ impl LinkUse {
     /// Those of its invitation to `stage`.
     pub fn terms(self, stage: Stage) -> Terms {
         let upper_secret = (self.secret >> SECRET_BITS_IN_SERIAL) as u32;
-        let index = MARK | upper_secret << USE_BITS | u32::from(self.link.uses);
+        let cell = (self.link.cell.index() as u32) << BITS_BELOW_CELL;
+        let index = MARK | cell | upper_secret << USE_BITS | u32::from(self.link.uses);
         let serial = self.secret << (u64::BITS - SECRET_BITS_IN_SERIAL)
             | (stage.position() as u64) << u32::BITS
             | u64::from(self.link.id << USE_BITS | u32::from(self.number));
@@ -111,7 +124,10 @@ impl Terms {
     /// None if the operator chose the stage.
     pub fn link_use(&self) -> Option<LinkUse> {
         let index = self.index.filter(|index| index & MARK != 0)? & !MARK;
-        let link = LinkTerms { id: self.serial as u32 >> USE_BITS, uses: index as u16 & USES_MAX };
+        let cell = Cell::in_turn((index >> BITS_BELOW_CELL) as usize, CELLS_MAX);
+        let index = index % (1 << BITS_BELOW_CELL);
+        let link =
+            LinkTerms { id: self.serial as u32 >> USE_BITS, uses: index as u16 & USES_MAX, cell };
         let secret = u64::from(index >> USE_BITS) << SECRET_BITS_IN_SERIAL
             | self.serial >> (u64::BITS - SECRET_BITS_IN_SERIAL);
         Some(LinkUse { link, number: self.serial as u16 & USES_MAX, secret })

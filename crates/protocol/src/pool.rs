@@ -1,6 +1,7 @@
 //! The pool file, which is public. It is the pool's one certificate: the root key signs it, and
 //! whatever else is signed counts only if the file lists its signer for that purpose.
 
+mod cells;
 mod models;
 
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use hearthmesh_model::{KnownAnswers, Model, STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use serde::{Deserialize, Serialize};
 
 pub use self::models::PoolModel;
-use crate::{Address, Identity, PublicKey, STEP_ROWS_MAX, Signature, digest_of};
+use crate::{Address, Cell, Identity, PublicKey, STEP_ROWS_MAX, Signature, digest_of};
 
 /// Promise 2 lets a volunteer have 150 unsettled attempts in all, and each gateway needs at least one.
 pub const GATEWAYS_MAX: usize = 128;
@@ -94,6 +95,9 @@ pub struct Peer {
     pub address: String,
     /// The base of its HTTP API.
     pub url: String,
+    /// A gateway's or an auditor's cell. Verifiers serve all.
+    #[serde(default, skip_serializing_if = "Cell::is_first")]
+    pub cell: Cell,
 }
 
 /// The pool's relay. It carries packets that it cannot read, and holds none of the pool's secrets.
@@ -146,6 +150,19 @@ pub enum PoolError {
     /// No hit could ever count.
     #[error("`two_auditors` takes at least two auditors")]
     OneAuditor,
+    /// A cell could not serve or audit by itself.
+    #[error(
+        "cell {cell} needs a gateway and {auditors} auditor(s); cells are numbered from 0, with no gap"
+    )]
+    ShortCell {
+        /// Which.
+        cell: Cell,
+        /// How many have to sign a hit.
+        auditors: usize,
+    },
+    /// A verifier was given a cell.
+    #[error("verifiers serve all cells; take `cell` out of [[verifiers]]")]
+    VerifierInCell,
     /// Its root's signature is missing or wrong.
     #[error("the pool file was changed after it was signed; run `hearthmesh publish --offline`")]
     Unsigned,
@@ -174,6 +191,7 @@ impl Pool {
         if pool.auditors.len() < pool.auditors_needed() {
             return Err(PoolError::OneAuditor);
         }
+        pool.check_cells()?;
         if pool.width < WIDTH_MIN || pool.max_rows == 0 {
             return Err(PoolError::SmallShape);
         }
@@ -209,11 +227,12 @@ impl Pool {
 
     /// Whether it is a later edition of `other`. One that was made from an older copy is not, whatever
     /// its number, if it could bring back a key that `other` has replaced. Nor is one with more or fewer
-    /// verifiers, from which none of them could start.
+    /// verifiers, from which none of them could start, or one that moves a node to another cell.
     pub fn succeeds(&self, other: &Self) -> bool {
         self.root == other.root
             && self.edition > other.edition
             && self.verifiers.len() == other.verifiers.len()
+            && self.keeps_cells_of(other)
             && other.replaced().all(|key| self.replaced().any(|own| own == key))
     }
 
@@ -301,7 +320,7 @@ mod tests {
     fn signed(root: &Identity, gateways: usize) -> Result<SignedPool, PoolError> {
         let peer = || {
             let key = Identity::generate().public_key();
-            Peer { key, address: String::new(), url: String::new() }
+            Peer { key, address: String::new(), url: String::new(), cell: Default::default() }
         };
         let pool = Pool {
             root: root.public_key(),
@@ -321,6 +340,21 @@ mod tests {
         let root = Identity::generate();
         assert!(signed(&root, GATEWAYS_MAX).is_ok());
         assert!(matches!(signed(&root, GATEWAYS_MAX + 1), Err(PoolError::TooManyGateways)));
+    }
+
+    #[test]
+    fn a_cell_is_added_whole_and_no_node_ever_moves_to_another() {
+        let root = Identity::generate();
+        let (first, spare) = (signed(&root, 1).unwrap(), signed(&root, 1).unwrap());
+        assert!(!first.text.contains("cell") && first.cells().count() == 1);
+        let (mut next, cell) = (Pool::clone(&first), Cell::in_turn(1, 2));
+        next.gateways.push(Peer { cell, ..spare.gateways[0].clone() });
+        assert!(matches!(next.sign(&root), Err(PoolError::ShortCell { .. })));
+        next.auditors.push(Peer { cell, ..spare.auditors[0].clone() });
+        let second = next.sign(&root).unwrap();
+        assert!(second.succeeds(&first) && second.cells().count() == 2);
+        next.gateways.swap(0, 1);
+        assert!(!next.sign(&root).unwrap().succeeds(&first));
     }
 
     #[test]

@@ -10,8 +10,8 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Binding, Flag, Holder, Name, PublicKey, Register, Serial, Signature, SignedPool,
-    Stage, VolunteerId,
+    Address, Binding, Flag, Holder, Name, Pipeline, PublicKey, Register, Serial, Signature,
+    SignedPool, Stage, VolunteerId,
 };
 
 /// The pool's volunteers and pipelines.
@@ -21,8 +21,8 @@ pub struct Roster {
     pub version: u64,
     /// Everyone enrolled and not yet forgotten. The flagged are never forgotten.
     pub members: BTreeMap<VolunteerId, Member>,
-    /// `seats[stage.position()][pipeline]`. Gateways fill an empty seat from nearby pipelines.
-    /// It ends with the last stage that anyone has joined; [`Roster::seats_of`] takes any.
+    /// A row for each stage that a cell could have, cell after cell, as far as anyone has joined; read them with
+    /// [`Roster::seats_in`]. Gateways fill an empty seat from nearby pipelines.
     pub seats: Vec<Vec<Option<VolunteerId>>>,
     /// Pairs, upstream first, that are not to be neighbours where there is any other way.
     pub separated: BTreeSet<(VolunteerId, VolunteerId)>,
@@ -140,7 +140,7 @@ pub enum Change {
     /// Drops a member that has long been gone.
     Forget(VolunteerId),
     /// Fills or empties the seat of a stage in a pipeline.
-    Seat(Stage, u32, Option<VolunteerId>),
+    Seat(Stage, Pipeline, Option<VolunteerId>),
     /// Keeps two volunteers apart, upstream first.
     Separate(VolunteerId, VolunteerId),
     /// Lets them be neighbours again.
@@ -187,13 +187,7 @@ impl Roster {
         match change {
             Change::Member(id, member) => drop(self.members.insert(id, member)),
             Change::Forget(id) => drop(self.members.remove(&id)),
-            Change::Seat(stage, pipeline, volunteer) => {
-                self.seats.resize(self.seats.len().max(stage.position() + 1), Vec::new());
-                let (seats, pipeline) = (&mut self.seats[stage.position()], pipeline as usize);
-                seats.resize(seats.len().max(pipeline + 1), None);
-                seats[pipeline] = volunteer;
-                while seats.pop_if(|seat| seat.is_none()).is_some() {}
-            }
+            Change::Seat(stage, pipeline, holder) => self.set_seat(stage, pipeline, holder),
             Change::Separate(first, second) => drop(self.separated.insert((first, second))),
             Change::Reunite(first, second) => drop(self.separated.remove(&(first, second))),
             Change::Stop(holder, date_ms) => drop(self.stops.insert(holder, date_ms)),
@@ -214,16 +208,6 @@ impl Roster {
         let register = Arc::make_mut(&mut self.register);
         register.version += 1;
         register
-    }
-
-    /// Who sits at `stage`, by pipeline.
-    pub fn seats_of(&self, stage: Stage) -> &[Option<VolunteerId>] {
-        self.seats.get(stage.position()).map_or(&[], Vec::as_slice)
-    }
-
-    /// The length of the longest row of seats.
-    pub fn pipelines(&self) -> usize {
-        self.seats.iter().map(Vec::len).max().unwrap_or_default()
     }
 
     /// Whether a verdict blames `volunteer`.

@@ -1,10 +1,12 @@
 //! What gateways and the ledger's leader exchange to bound each volunteer's unsettled work.
+//!
+//! A volunteer works for one cell, so "all gateways" means those of one cell here.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Identity, PublicKey, RequestId, Roster, RosterUpdate, Route, Signature, StageSet, VolunteerId,
-    digest_of,
+    Identity, PublicKey, RequestId, Roster, RosterUpdate, Route, Share, Signature, StageSet,
+    VolunteerId, digest_of,
 };
 
 /// A moment on the leader's logical clock.
@@ -95,6 +97,11 @@ pub struct Progress {
     pub waiting: Waiting,
     /// All that it has the leader's leave for, or asks it for.
     pub early_turns: Vec<EarlyTurn>,
+    /// How many attempts it has lately had under way or unsettled. Shares are dealt by this.
+    pub load: u32,
+    /// The most unsettled attempts that it may have through one volunteer: by its quota, or by an
+    /// earlier one whose attempts have yet to settle.
+    pub quota_held: u32,
 }
 
 /// The leader's answer, given only while a majority has lately acknowledged it.
@@ -116,6 +123,10 @@ pub struct Settled {
     pub orphans: Vec<OpenDraw>,
     /// The serials of the gateway's early turns that have the leader's leave.
     pub early_turns: Vec<u64>,
+    /// How many of its attempts through one volunteer may be unsettled from now on.
+    pub quota: u32,
+    /// Its share of the volunteers' and the auditors' room.
+    pub share: Share,
     /// The judge's time.
     pub judge_ms: u64,
     /// The ledger's epoch and time. None only where a simulation has no table of answers.

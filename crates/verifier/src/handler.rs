@@ -10,21 +10,21 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Router, body::Body, extract::Request, http::header::CONTENT_TYPE};
 use bytes::Bytes;
-use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
+use hearthmesh_dispatch::MAJORITY_LEASE_MS;
 use hearthmesh_host::{Keyring, Trusted, date_ms, keeper::Keeper, operator::Role};
 use hearthmesh_ledger::{Ledger, Seat};
 use hearthmesh_protocol::{
-    Identity, Pool, Progress, PublicKey, Register, Settled, decode, encode,
+    Identity, Progress, PublicKey, Register, Settled, decode, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
-use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::sync::Semaphore;
 use tower_service::Service;
 
 use super::{
     StateMachine,
+    clocks::Clocks,
     leading::Leading,
     network::{ToPeer, Verifiers},
     proposer::Proposer,
@@ -39,7 +39,6 @@ const FOLLOWER_BYTES_MAX: usize = 64;
 const CALLS_MAX: usize = 512;
 
 pub struct LinkHandler {
-    pool: Arc<Pool>,
     keyring: Arc<Keyring>,
     seat: Seat,
     signer: Identity,
@@ -49,9 +48,7 @@ pub struct LinkHandler {
     runs: Arc<Leading>,
     router: Router,
     keeper: Keeper,
-    started: Instant,
-    /// What the gateways have reported in the latest term in which this replica led.
-    clock: Mutex<Option<Clock>>,
+    clocks: Clocks,
     ledger_calls: Arc<Semaphore>,
     submissions: Arc<Semaphore>,
     answers: Arc<Semaphore>,
@@ -71,7 +68,7 @@ impl LinkHandler {
         let room = || Arc::new(Semaphore::new(CALLS_MAX));
         let Proposer { ledger, keyring, seat, peers, .. } = proposer.clone();
         Self {
-            pool: node.pool.clone(),
+            clocks: Clocks::new(keyring.clone()),
             keyring,
             proposer,
             runs,
@@ -81,8 +78,6 @@ impl LinkHandler {
             ledger,
             router: router.with_state(()),
             keeper,
-            started: Instant::now(),
-            clock: Mutex::new(None),
             ledger_calls: room(),
             submissions: room(),
             answers: room(),
@@ -115,6 +110,14 @@ impl LinkHandler {
             (Ok(ToVerifier::Ping), _) => reply.send(told(self.leading().map(|_| self.seat as u16))),
             (Ok(ToVerifier::Progress(progress)), _) if progress.gateway == gateway => {
                 reply.send(told(self.settle(progress).map(|settled| (settled, self.seat as u16))));
+            }
+            (Ok(ToVerifier::Absent(absent)), _) => {
+                let missed = self.leading().and_then(|term| {
+                    self.clocks.with(term, gateway, |clock, now_ms| {
+                        clock.handle_absent(now_ms, gateway, absent)
+                    })
+                });
+                reply.send(told(missed));
             }
             (Ok(ToVerifier::Lacks(attachments)), _) => {
                 reply.send(told(self.leading().and(self.ledger.lacks(&attachments).ok())));
@@ -184,15 +187,13 @@ impl LinkHandler {
 
     fn settle(&self, progress: Progress) -> Option<Settled> {
         let term = self.leading()?;
-        let now_ms = self.started.elapsed().as_millis() as u64;
         let (time, version) = (self.runs.admit(&progress)?, progress.roster_version);
-        let mut clock = self.clock.lock();
-        clock.take_if(|clock| clock.term() != term);
-        let clock = clock.get_or_insert_with(|| Clock::new(term, self.pool.gateways.len(), now_ms));
         let settled = self.ledger.peek(|StateMachine { judge, draws, .. }, _| {
-            clock.handle(now_ms, progress, (judge.now_ms(), judge.roster_since(version)), draws)
+            self.clocks.with(term, progress.gateway, |clock, now_ms| {
+                clock.handle(now_ms, progress, (judge.now_ms(), judge.roster_since(version)), draws)
+            })
         });
-        let mut settled = settled.ok()??;
+        let mut settled = settled.ok().flatten()??;
         settled.ledger = Some(time);
         settled.sign(&self.signer, version);
         Some(settled)

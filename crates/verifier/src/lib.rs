@@ -4,6 +4,7 @@
 //! the verdicts to anyone, and a [`Reader`] checks that they never change.
 
 mod appender;
+mod clocks;
 mod dates;
 mod handler;
 mod http;

@@ -76,7 +76,8 @@ mod tests {
     fn only_a_present_verifiers_unchanged_word_counts() {
         let (verifier, head) = (Identity::generate(), Head { count: 2, hash: [7; 32] });
         let (address, url) = Default::default();
-        let verifiers = vec![Peer { key: verifier.public_key(), address, url }];
+        let verifiers =
+            vec![Peer { key: verifier.public_key(), address, url, cell: Default::default() }];
         let pool = Pool { verifiers, ..Pool::default() };
         let real = Sighting::sign(head, &pool, &verifier);
         assert!(real.is_from(&pool));

@@ -108,9 +108,9 @@ impl Giving {
 /// Nothing waits for this, not even the program's end. A gateway that misses it is told next time.
 fn tell_gateways(Volunteer { node, .. }: &Volunteer, given: Given) {
     let told: Told = (Pass::new(node.config.invitation, &node.config.identity), given);
-    let pool = node.keyring.pool();
+    let (pool, cell) = (node.keyring.pool(), node.cell());
     thread::spawn(move || {
-        for gateway in &pool.gateways {
+        for (_, gateway) in pool.gateways_in(cell) {
             _ = put(
                 &format!("{}/v1/join/given", gateway.url.trim_end_matches('/')),
                 &encode(&told),

@@ -41,7 +41,7 @@ impl Handler for LinkHandler {
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
         let (at, peer) = (Instant::now(), link.peer());
-        let gateway = || self.node.keyring.seat(Role::Gateway, peer);
+        let gateway = || self.node.seat(Role::Gateway, peer);
         match (decode(&body), reply) {
             (Ok(ToVolunteer::Job(job)), None) => self.receive(link, *job, at),
             (Ok(ToVolunteer::Tokens(step)), None) if gateway().is_some() => match self.embed(*step)
@@ -104,11 +104,11 @@ impl LinkHandler {
     }
 
     fn is_auditor(&self, key: PublicKey) -> bool {
-        self.node.keyring.seat(Role::Auditor, key).is_some()
+        self.node.seat(Role::Auditor, key).is_some()
     }
 
     fn is_trusted(&self, key: PublicKey) -> bool {
-        self.is_auditor(key) || self.node.keyring.seat(Role::Gateway, key).is_some()
+        self.is_auditor(key) || self.node.seat(Role::Gateway, key).is_some()
     }
 
     /// Asks for less work if it is behind.

@@ -37,8 +37,8 @@ use hearthmesh_engine::{Backend, Booking};
 use hearthmesh_host::{Keyring, operator::Role};
 use hearthmesh_model::{Class, Element, Embedding, Model, Tensor};
 use hearthmesh_protocol::{
-    Address, Identity, Invitation, MacKey, Pool, PublicKey, RequestId, STEP_ROWS_MAX, SignedHop,
-    Stage, Ticket, digest_of, encode,
+    Address, Cell, Identity, Invitation, MacKey, Pool, PublicKey, RequestId, STEP_ROWS_MAX,
+    SignedHop, Stage, Ticket, digest_of, encode,
     message::{Hello, Refusal, Return, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Endpoint, Listen, RelayPass, Scope, Wire};
@@ -215,10 +215,19 @@ struct Node {
 }
 
 impl Node {
+    fn cell(&self) -> Cell {
+        self.config.invitation.terms.cell()
+    }
+
+    /// Where `key` sits among the nodes of `role`. Those of other cells are strangers here.
+    fn seat(&self, role: Role, key: PublicKey) -> Option<usize> {
+        self.keyring.seat_in(self.cell(), role, key)
+    }
+
     /// The key of the gateway in this seat, and the one for the MACs that the two share.
     fn gateway(&self, seat: u16) -> Option<(PublicKey, MacKey)> {
         let key = self.keyring.pool().gateways.get(usize::from(seat))?.key;
-        self.keyring.seat(Role::Gateway, key).map(|_| (key, MacKey::of(&self.config.identity, key)))
+        self.seat(Role::Gateway, key).map(|_| (key, MacKey::of(&self.config.identity, key)))
     }
 
     /// Returns a step to the gateway of its checked ticket. With no link, the gateway's timeout has to do.

@@ -1,5 +1,5 @@
-//! Keeps a volunteer's links to the gateways and auditors, which it dials because they cannot dial
-//! into its home.
+//! Keeps a volunteer's links to its cell's gateways and auditors, which it dials because they cannot
+//! dial into its home.
 //!
 //! Invariants:
 //! - Once it has asked to leave, it introduces itself to no gateway again.
@@ -255,7 +255,7 @@ fn is_own(config: &Config, binding: &Binding) -> bool {
 /// Starts one task for each gateway and each auditor.
 pub fn keep_links(node: &Arc<Node>) -> JoinSet<()> {
     let mut tasks = JoinSet::new();
-    for index in 0..node.config.pool.gateways.len() {
+    for (index, _) in node.config.pool.gateways_in(node.cell()) {
         tasks.spawn(keep_gateway(node.clone(), index));
     }
     tasks.spawn(keep_auditors(node.clone()));
@@ -266,14 +266,16 @@ pub fn keep_links(node: &Arc<Node>) -> JoinSet<()> {
 async fn keep_auditors(node: Arc<Node>) {
     let mut tasks = JoinSet::new();
     for index in 0.. {
-        node.keyring.seated(Role::Auditor, index).await;
-        tasks.spawn(keep_auditor(node.clone(), index));
+        if node.keyring.seated(Role::Auditor, index).await.cell == node.cell() {
+            tasks.spawn(keep_auditor(node.clone(), index));
+        }
     }
 }
 
 async fn keep_gateway(node: Arc<Node>, index: usize) {
     let membership = &node.membership;
-    if timeout(HELLO_TIMEOUT / 2, node.endpoint.reachable()).await.is_err() && index == 0 {
+    let is_first = node.config.pool.gateways_in(node.cell()).all(|(other, _)| other >= index);
+    if timeout(HELLO_TIMEOUT / 2, node.endpoint.reachable()).await.is_err() && is_first {
         tracing::warn!("the pool's relay is down, or refuses this invitation; still trying");
     }
     node.endpoint.reachable().await;

@@ -51,10 +51,11 @@ impl Placing {
         )
     }
 
-    /// Has it fall back on these.
+    /// Has it fall back on those of its cell.
     pub fn with_gateways_of(mut self, pool: &Pool) -> Self {
         self.urls.truncate(1);
-        let urls = pool.gateways.iter().map(|it| it.url.trim_end_matches('/').to_owned());
+        let gateways = pool.gateways_in(self.offer.invitation.terms.cell());
+        let urls = gateways.map(|(_, it)| it.url.trim_end_matches('/').to_owned());
         self.urls.extend(urls);
         self.urls.dedup();
         self

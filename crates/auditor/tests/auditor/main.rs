@@ -64,6 +64,7 @@ impl Rig {
             key: identity.public_key(),
             address: listen.to_string(),
             url: String::new(),
+            cell: Default::default(),
         };
         let pool = Arc::new(Pool {
             issuer: secret.signer().public_key(),

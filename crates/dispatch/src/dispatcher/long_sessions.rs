@@ -28,7 +28,7 @@ impl Dispatcher {
     /// Whether it might, if the forecast is wrong or a quiet pool gets busy.
     pub(super) fn is_long(&self, now_ms: u64, rows: u32) -> bool {
         let forecast_ms = self.durations.forecast_ms(rows);
-        let busy_ms = STUCK_AFTER_MS * self.roster().pipelines() as u64;
+        let busy_ms = STUCK_AFTER_MS * self.volunteers.seats().pipelines() as u64;
         let fill_ms = self.fill_ms(now_ms).unwrap_or(busy_ms).min(busy_ms);
         !self.durations.has_measured(rows)
             || FORECAST_SLACK * forecast_ms > STUCK_AFTER_MS.max(fill_ms)
@@ -46,7 +46,7 @@ impl Dispatcher {
 
     /// How long recent traffic took to fill every pipeline's quota.
     fn fill_ms(&self, now_ms: u64) -> Option<u64> {
-        let fill = (self.quota() * self.roster().pipelines()) as u64;
+        let fill = (self.quota() * self.volunteers.seats().pipelines()) as u64;
         Some(now_ms - self.attempts.get(self.attempts.serials().end.checked_sub(fill)?)?.ended_ms)
     }
 

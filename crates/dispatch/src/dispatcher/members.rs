@@ -48,8 +48,7 @@ impl Dispatcher {
 
     /// A volunteer has KV caches for so many sessions, of all gateways together.
     pub fn handle_sessions_max(&mut self, volunteer: VolunteerId, sessions_max: Option<u32>) {
-        let share = sessions_max.map(|all| (all / self.config.gateways as u32).max(1));
-        self.volunteers.update(&[volunteer], |_, it| it.sessions_max = share);
+        self.volunteers.update(&[volunteer], |_, it| it.sessions_max = sessions_max);
     }
 
     /// A volunteer says that its `speed` in `exact` is this share of that in its declared class.
@@ -60,14 +59,12 @@ impl Dispatcher {
 
     /// A volunteer says that its upload takes so long for each row.
     pub fn handle_uplink(&mut self, volunteer: VolunteerId, row_time: Duration) {
-        let gateways = self.config.gateways;
-        self.volunteers.update(&[volunteer], |_, it| it.uplink.handle_word(row_time, gateways));
+        self.volunteers.update(&[volunteer], |_, it| it.uplink.handle_word(row_time));
     }
 
     /// A volunteer says that it is behind, and that each attempt keeps it busy for so long.
     pub fn handle_behind(&mut self, now_ms: u64, volunteer: VolunteerId, cost_us: u32) {
-        let gateways = self.config.gateways;
-        self.volunteers
-            .update(&[volunteer], |_, it| it.pace.handle_word(now_ms, cost_us, gateways));
+        let share = self.volunteers.share;
+        self.volunteers.update(&[volunteer], |_, it| it.pace.handle_word(now_ms, cost_us, share));
     }
 }

@@ -80,6 +80,9 @@ impl Dispatcher {
         if !self.is_auditing(now_ms) {
             self.settlement.write_off(end);
         }
+        if !self.has_lease(now_ms) {
+            self.quota.handle_lapse();
+        }
         if self.settlement.pool_waiting != Waiting::Nobody {
             self.give_way(now_ms);
         }
@@ -91,8 +94,8 @@ impl Dispatcher {
         let finished = (unfinished..self.finished_below()).filter_map(|it| self.attempts.get(it));
         let requests = finished.filter(|it| it.is_whole());
         self.outbox.count_ended(now_ms, requests.map(|it| (it.ended_after_ms, it.departure.route)));
-        let pipelines = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN);
-        let kept = (pipelines * ATTEMPTS_KEPT_PER_PIPELINE / self.config.gateways) as u64;
+        let pipelines = self.volunteers.seats().pipelines().max(PIPELINES_KEPT_FOR_MIN);
+        let kept = self.by_quota((pipelines * ATTEMPTS_KEPT_PER_PIPELINE) as u64);
         self.review_postponed(now_ms);
         let (mut holdings, rechecks) = (std::mem::take(&mut self.holdings), self.rechecks());
         let rechecks = FxHashSet::from_iter(rechecks);
@@ -138,6 +141,10 @@ impl Dispatcher {
                 wants_lease,
                 waiting,
                 early_turns: self.review_turns(now_ms),
+                load: self
+                    .quota
+                    .load(now_ms, self.out.len() as u64 + end - self.settlement.all_below),
+                quota_held: self.quota.held(self.settlement.all_below),
             },
         )
     }
@@ -146,6 +153,10 @@ impl Dispatcher {
     pub fn handle_settled(&mut self, now_ms: u64, asked: Asked, settled: Settled) {
         self.is_auditing(now_ms);
         if self.settlement.handle(asked, &settled) {
+            if asked.wants_lease {
+                self.quota.handle(&settled, self.attempts.serials().end);
+                (self.volunteers.share, self.holdings.share) = (settled.share, settled.share);
+            }
             self.handle_roster(settled.roster);
             self.handle_leave(&settled.early_turns);
             self.outbox.handle_everyone_has(settled.everyone_has);

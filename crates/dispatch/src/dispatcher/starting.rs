@@ -123,7 +123,7 @@ impl Dispatcher {
         history: History<'_>,
         quota: Option<usize>,
     ) -> Result<Route, NoRoute> {
-        let (attempts, pipelines) = (self.volunteers.attempts, self.roster().pipelines());
+        let (attempts, pipelines) = (self.volunteers.attempts, self.volunteers.seats().pipelines());
         let (failed, is_urgent) = (history.failed, history.waited_ms >= URGENT_MS);
         // A stream that has begun is better slow than broken off.
         let is_coarse_stream =
@@ -135,9 +135,11 @@ impl Dispatcher {
         // A quarantined volunteer's hop is audited even then, so its tensors have to be kept.
         let is_audit_too_many =
             self.has_auditor && !self.holdings.has_room(payload.user, payload.rows);
+        let share = self.volunteers.share;
         let has_room = &|id, it: &Volunteer| {
-            it.has_room(quota, || self.settlement.below(id), history.is_retry())
-                && (history.is_retry() || !it.uplink.is_full())
+            let sessions_max = it.sessions_in(share, id);
+            it.has_room(sessions_max, quota, || self.settlement.below(id), history.is_retry())
+                && (history.is_retry() || !it.uplink.is_full(share))
                 && !(is_audit_too_many && it.is_quarantined(self.outbox.acted_on()))
         };
         let reused = payload.follows.map_or(0, |(_, rows)| rows);

@@ -222,6 +222,6 @@ impl Dispatcher {
     }
 
     fn cache_age_max(&self) -> u64 {
-        CACHE_AGE_MAX / self.config.gateways as u64
+        self.by_quota(CACHE_AGE_MAX)
     }
 }

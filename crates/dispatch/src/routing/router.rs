@@ -134,7 +134,7 @@ impl Router {
         wish: &Wish<'_>,
         rng: &mut impl Rng,
     ) -> Result<Route, NoRoute> {
-        let pipeline = rng.random_range(0..volunteers.roster.pipelines().max(1));
+        let pipeline = rng.random_range(0..volunteers.seats().pipelines().max(1));
         if let Some(route) = wish.earlier.filter(|it| self.can_stay(volunteers, wish, it, pipeline))
         {
             self.penalties.handle_start(&route);
@@ -157,7 +157,7 @@ impl Router {
         };
         if route != due {
             self.calm_from =
-                volunteers.attempts + ROUNDS_TO_CALM * volunteers.roster.pipelines() as u64;
+                volunteers.attempts + ROUNDS_TO_CALM * volunteers.seats().pipelines() as u64;
         }
         volunteers.update(&due, |_, it| {
             // A turn or two on another's route do not end its wait.

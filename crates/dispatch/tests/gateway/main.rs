@@ -18,6 +18,7 @@ mod routing;
 mod sequels;
 mod sessions;
 mod settling;
+mod shares;
 mod starving;
 mod turns;
 mod withholding;

@@ -5,9 +5,9 @@ use hearthmesh_dispatch::{
 };
 use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::{
-    Address, Change, Digest, Finding, Findings, Hop, Identity, LoggedDraws, Member, Name, Orders,
-    Outcome, Progress, PublicKey, Reading, RequestId, Roster, RosterUpdate, Route, RowProof,
-    Settled, Stage, Standing, VolunteerId,
+    Address, Cell, Change, Digest, Finding, Findings, Hop, Identity, LoggedDraws, Member, Name,
+    Orders, Outcome, Pipeline, Progress, PublicKey, Reading, RequestId, Roster, RosterUpdate,
+    Route, RowProof, Settled, Stage, Standing, VolunteerId,
 };
 
 pub const REAL: Payload = Payload {
@@ -125,7 +125,8 @@ impl Pool {
         };
         for (pipeline, number) in (0..pipelines).flat_map(|p| (1..=8).map(move |s| (p, s))) {
             pool.enrol(seat(number, pipeline), stage(number));
-            pool.roster.apply(Change::Seat(stage(number), pipeline, Some(seat(number, pipeline))));
+            let at = Pipeline::new(Cell::FIRST, pipeline as usize);
+            pool.roster.apply(Change::Seat(stage(number), at, Some(seat(number, pipeline))));
         }
         pool.sync_all();
         pool

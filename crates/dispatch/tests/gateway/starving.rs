@@ -188,7 +188,7 @@ impl History {
         const DUE: u64 = 150;
         self.tell_gateway();
         self.pool.traffic(100, GRUDGE_MS, None);
-        let attempts = DUE * self.pool.roster.pipelines() as u64;
+        let attempts = DUE * self.pool.roster.all_pipelines() as u64;
         let mut served: BTreeMap<_, u32> =
             Stage::all(8).flat_map(|stage| self.workers(stage)).map(|id| (id, 0)).collect();
         for id in self.pool.traffic(attempts, 5 * attempts, None).iter().flatten() {

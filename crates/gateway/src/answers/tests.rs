@@ -107,8 +107,12 @@ fn run_of(kept: &RefCell<News>, caught_up: Option<u64>) -> KeeperRun {
 /// The pool file while the first gateway has the key with this `number`. It had all lower ones before, of which
 /// the `stolen` ones were stolen.
 fn pool(number: u8, stolen: &[u8]) -> Arc<Pool> {
-    let peer =
-        |key: Identity| Peer { key: key.public_key(), address: String::new(), url: String::new() };
+    let peer = |key: Identity| Peer {
+        key: key.public_key(),
+        address: String::new(),
+        url: String::new(),
+        cell: Default::default(),
+    };
     let former = (0..number).filter(|it| u16::from(*it) != PEER);
     let public = |number| key(number).public_key();
     Arc::new(Pool {

@@ -34,6 +34,9 @@ fn place(api: &Api, Offer { invitation, stages, memory_bytes, cache_bytes }: Off
     let (claim, roster) = (invitation.terms.link_use(), api.core.roster());
     let claim = claim.filter(|_| invitation.is_from(&keyring.pool()));
     let claim = claim.ok_or(Refusal::ForeignInvitation)?;
+    if claim.link.cell != api.node.cell() {
+        return Err(Refusal::OtherCell(claim.link.cell).into());
+    }
     if usize::from(stages.get()) > demands.len() {
         return Err(Unplaced::TooManyStages(demands.len()));
     }

@@ -52,6 +52,7 @@ async fn status(api: Shared) -> Json<Value> {
         "release": env!("CARGO_PKG_VERSION"),
         "oldest_version": VERSION,
         "gateway": api.book.gateway,
+        "cell": api.node.cell(),
         "stages": pool.stages,
         "language_model": api.node.model.language().map(|it| &it.manifest().name),
         "width": pool.width,
@@ -60,7 +61,7 @@ async fn status(api: Shared) -> Json<Value> {
     }))
 }
 
-/// The list of volunteers, ready to send.
+/// The list of this cell's volunteers, ready to send.
 struct List {
     /// Of the roster that it was made from.
     version: u64,
@@ -73,10 +74,10 @@ impl List {
     fn of(api: &Api) -> Self {
         let roster = api.core.roster();
         let online = api.core.online(roster.members.keys().copied());
-        let mut members: Vec<_> = roster.members.iter().collect();
+        let mut members: Vec<_> = roster.members_in(api.node.cell()).collect();
         members.sort_unstable_by_key(|(_, member)| member.name);
         let volunteers: Vec<_> =
-            members.into_iter().map(|(id, member)| public(member, online.contains(id))).collect();
+            members.into_iter().map(|(id, member)| public(member, online.contains(&id))).collect();
         let body = Bytes::from(json!({ "volunteers": volunteers }).to_string());
         let tag = format!("\"{:.16}\"", blake3::hash(&body).to_hex().as_str());
         Self { version: roster.version, made: Instant::now(), tag, body }
@@ -97,6 +98,7 @@ async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, P
     let (id, member) =
         member.ok_or_else(|| Problem::not_found(format!("no volunteer is named {name}")))?;
     let mut standing = public(member, api.core.online([*id]).contains(id));
+    standing["cell"] = json!(roster.cell_of(member));
     standing["key"] = json!(member.key);
     standing["uptime_s"] = json!(api.core.uptime(&member.key).map(|it| it.as_secs()));
     if let Some(Value::Object(given)) = api.offers.given(&member.key).map(|it| it.to_json()) {

@@ -74,9 +74,9 @@ impl Api {
         let (has_sessions, gateway) = (node.model.language().is_some(), core.clone());
         let (input_bytes, machine_bytes) =
             (node.pool.max_rows * node.pool.width * size_of::<f32>(), machine_bytes());
-        let booking = Booking::of(&node.model);
+        let (booking, cell) = (Booking::of(&node.model), node.cell());
         let admission = Admission::new(has_sessions, move || {
-            let (health, seated) = (gateway.health(), gateway.roster().pipelines());
+            let (health, seated) = (gateway.health(), gateway.roster().seats_in(cell).pipelines());
             let volunteers = health.reachable.len() * health.reachable.iter().min().unwrap_or(&0);
             let sessions = health.sessions_max;
             Room { pipelines: seated, volunteers, sessions, booking, input_bytes, machine_bytes }

@@ -156,10 +156,12 @@ impl Auditors {
         ready.map(|(_, bytes)| bytes).fold(u64::MAX, u64::min)
     }
 
-    /// Whether the one at `seat` is ready for `stage`, or else away.
+    /// Whether the one at `seat` works for this cell, and is ready for `stage` or else away.
     pub(super) fn may_hold(&self, seat: usize, stage: Stage) -> bool {
-        let held = self.all.get(seat).map(|it| *it.1.borrow());
-        held.is_none_or(|held| held.is_empty() || held.contains(stage))
+        self.all.get(seat).is_none_or(|(client, ready)| {
+            let held = *ready.borrow();
+            !client.is_foreign && (held.is_empty() || held.contains(stage))
+        })
     }
 
     /// Pings every auditor, for ever.
@@ -199,7 +201,7 @@ impl Auditors {
                     .await;
             }
         };
-        join_all((0..self.all.len()).map(watch_one)).await;
+        join_all(self.own().map(watch_one)).await;
     }
 
     /// Asks every ready auditor, for ever, whom it doubts for a gateway that has gone, and has each saved.
@@ -221,7 +223,7 @@ impl Auditors {
                 saved.extend(orphans.into_iter().zip(are_saved).filter(|it| it.1).map(|it| it.0));
             }
         };
-        join_all((0..self.all.len()).map(adopt_from)).await;
+        join_all(self.own().map(adopt_from)).await;
     }
 
     /// Asks every ready auditor what it knows of these attempts.
@@ -277,9 +279,14 @@ impl Auditors {
         Some((findings, seats))
     }
 
-    /// The seats that are not among these.
+    /// The seats of this cell's.
+    fn own(&self) -> impl Iterator<Item = usize> {
+        (0..self.all.len()).filter(|seat| !self.all[*seat].0.is_foreign)
+    }
+
+    /// Those that are not among these `seats`.
     pub(super) fn besides(&self, seats: &[usize]) -> Vec<usize> {
-        (0..self.all.len()).filter(|seat| !seats.contains(seat)).collect()
+        self.own().filter(|seat| !seats.contains(seat)).collect()
     }
 
     /// The tensors of `job` that each of a few ready auditors at these `seats` says that it was shown.

@@ -18,6 +18,8 @@ pub(super) struct Client {
     keyring: Arc<Keyring>,
     role: Role,
     seat: usize,
+    /// It is an auditor of another cell. No volunteer of this one dials it, so it is never called.
+    pub(super) is_foreign: bool,
     /// The model that each call names, as [`ToAuditor::Of`] asks.
     later_model: Option<[u8; 32]>,
     /// When the first call was made that has timed out since the last answer, or is large. Later by the
@@ -29,9 +31,18 @@ impl Client {
     pub(super) fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
         let later_model = Some(node.pool.model)
             .filter(|it| role == Role::Auditor && *it != node.pool.first_model());
-        let one = |seat| {
+        let one = |seat: usize| {
             let (endpoint, keyring) = (endpoint.clone(), node.keyring.clone());
-            Self { endpoint, keyring, role, seat, later_model, silent_since: None.into() }
+            let is_foreign = role == Role::Auditor && node.pool.auditors[seat].cell != node.cell();
+            Self {
+                endpoint,
+                keyring,
+                role,
+                seat,
+                is_foreign,
+                later_model,
+                silent_since: None.into(),
+            }
         };
         (0..role.peers(&node.pool).len()).map(one).collect()
     }
@@ -66,6 +77,9 @@ impl Client {
 
     /// Dials if need be, within the same `limit`.
     pub(super) async fn call(&self, message: Bytes, limit: Duration) -> Option<Bytes> {
+        if self.is_foreign {
+            return None;
+        }
         let (peer, started) = (self.keyring.peer(self.role, self.seat)?, Instant::now());
         let link = match self.endpoint.connected(&peer.key) {
             Some(link) => link,

@@ -208,6 +208,9 @@ impl GatewayHandler {
             Err(Refusal::SpentInvitation) if is_bound => Err(Refusal::NotYet),
             terms => terms,
         }?;
+        if terms.cell() != self.core.node.cell() {
+            return Err(Refusal::OtherCell(terms.cell()));
+        }
         if hello.model != pool.model || terms.stage.position() >= pool.stages {
             return Err(Refusal::OtherModel);
         }

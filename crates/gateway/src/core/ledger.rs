@@ -12,7 +12,7 @@ use std::{
 use hearthmesh_dispatch::QUICKEST_PACE_MS;
 use hearthmesh_host::{date_ms, operator::Role};
 use hearthmesh_protocol::{
-    Batch, BatchId, PublicKey, Report, Roster, encode,
+    Batch, BatchId, PublicKey, Report, Roster, VolunteerId, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
@@ -171,6 +171,12 @@ impl Ledger {
             roster.wait_for(|has| *has >= version).await.ok().map(drop)
         };
         timeout(SAVE_REPORT_TIMEOUT, shown).await.ok().flatten().ok_or(Unavailable)
+    }
+
+    /// Those of the volunteers that are `absent` here which, by the leader's word, all gateways miss.
+    pub(super) async fn missed_by_all(&self, absent: Vec<VolunteerId>) -> Vec<VolunteerId> {
+        let call = encode(&ToVerifier::Absent(absent));
+        self.leader.call(call, SUBMIT_TIMEOUT).await.unwrap_or_default()
     }
 
     /// Tells the ledger of the revocations that it lacks, as after an outage or a restore.

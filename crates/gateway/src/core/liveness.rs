@@ -6,10 +6,10 @@ use std::{collections::HashSet, future::pending, sync::Arc, time::Duration};
 use futures::future::join_all;
 use hearthmesh_dispatch::Departure;
 use hearthmesh_protocol::{
-    PublicKey, Report, Route, Stage, Standing, VolunteerId, decode, encode, message::ToVolunteer,
+    PublicKey, Route, Stage, VolunteerId, decode, encode, message::ToVolunteer,
 };
 use hearthmesh_transport::Link;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     Gateway,
@@ -24,12 +24,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 const SLOW_AFTER: Duration = Duration::from_millis(300);
 /// A pong that took longer tells of an outage, and not of the volunteer's line.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
-/// One that has no link at two looks this far apart gives up its seat, until it is back.
-const ABSENCE_LOOK_EVERY: Duration = Duration::from_secs(45);
 
 impl Gateway {
     /// Those of `ids` that have a link here and have not fallen silent on it. The roster hears that
-    /// one is gone only from [`report_absences`], which waits so as not to give its seat away.
+    /// one is gone only much later, so as not to give its seat away.
     pub(crate) fn online(
         &self,
         ids: impl IntoIterator<Item = VolunteerId>,
@@ -133,25 +131,4 @@ pub(super) async fn trace(core: Arc<Core>, attempt: Departure, rows: u32, limit:
             dispatcher.handle_trace(now_ms, route, passed_on);
         }
     });
-}
-
-/// Frees the seats of those that are long gone, for ever.
-pub(super) async fn report_absences(core: &Arc<Core>) {
-    let mut before = HashSet::new();
-    loop {
-        sleep(ABSENCE_LOOK_EVERY).await;
-        before = core.decide(|State { dispatcher, presences, .. }, now_ms| {
-            // A gateway that has lost the verifiers is more likely to be the one cut off.
-            let members =
-                dispatcher.roster().members.iter().filter(|_| dispatcher.has_lease(now_ms));
-            let absent = members.filter(|(_, it)| {
-                it.standing == Standing::Serving && presences.uptime(&it.key).is_none()
-            });
-            let absent: HashSet<_> = absent.map(|(id, _)| *id).collect();
-            absent
-                .intersection(&before)
-                .for_each(|id| _ = dispatcher.report(now_ms, Report::Leave(*id)));
-            absent
-        });
-    }
 }

@@ -3,6 +3,7 @@
 //! A [`Core`] holds the dispatcher, and what is known of volunteers, attempts and answers. Three kinds
 //! of caller drive it: sessions (`driver`), volunteers (`handler`) and the verifiers (`ledger`).
 
+mod absences;
 mod auditing;
 mod auditors;
 mod bindings;
@@ -139,7 +140,7 @@ impl Gateway {
                 this.moves.keep_telling(),
                 core.watch_auditors(),
                 core.node.keyring.keep_telling(|| core.lock().presences.links()),
-                liveness::report_absences(&core)
+                absences::report(&core, &ledger)
             )
         });
         Ok(())

@@ -125,7 +125,7 @@ impl Moves {
 
     /// Brings the turn that `prompt` follows here, if another gateway has it.
     pub(super) async fn bring(&self, owner: Owner, prompt: &[u32]) {
-        if self.peers.len() == 1 {
+        if self.others().next().is_none() {
             return;
         }
         let (fingerprints, known) = {
@@ -188,9 +188,12 @@ impl Moves {
         tokio::join!(join_all(self.others().map(Peer::keep_telling)), forget);
     }
 
+    /// Those of this cell: no other can reach the volunteers that have a turn's caches.
     fn others(&self) -> impl Iterator<Item = &Peer> {
-        let own = usize::from(self.core.index);
-        self.peers[..own].iter().chain(&self.peers[own + 1..])
+        let (own, pool) = (usize::from(self.core.index), &self.core.node.pool);
+        let others =
+            pool.gateways_in(pool.gateways[own].cell).filter(move |(index, _)| *index != own);
+        others.map(|(index, _)| &self.peers[index])
     }
 
     fn note(&self, holder: Holder, fingerprints: Vec<Fingerprint>) {

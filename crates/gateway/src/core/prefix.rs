@@ -246,9 +246,9 @@ impl Prefix {
         let roster = self.core.lock().dispatcher.roster().clone();
         let is_exact =
             |id: &VolunteerId| roster.members.get(id).is_some_and(|it| it.class == Class::Exact);
-        let stages = self.core.node.pool.stages;
-        Vec::from_iter((0..roster.pipelines()).map(|at| -> Route {
-            let seated = Stage::all(stages).filter_map(|stage| *roster.seats_of(stage).get(at)?);
+        let (stages, seats) = (self.core.node.pool.stages, roster.seats_in(self.core.node.cell()));
+        Vec::from_iter((0..seats.pipelines()).map(|at| -> Route {
+            let seated = Stage::all(stages).filter_map(|stage| *seats.at(stage).get(at)?);
             seated.filter(is_exact).collect()
         }))
     }

@@ -78,7 +78,7 @@ impl Core {
     ) -> Arc<Self> {
         let config = Config {
             gateway: index,
-            gateways: node.pool.gateways.len(),
+            gateways: node.pool.gateways_in(node.cell()).count(),
             stages: node.pool.stages,
             incarnation,
             verification: node.pool.verification,
@@ -90,6 +90,7 @@ impl Core {
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow_stops(&roster);
         let mut dispatcher = Dispatcher::new(config, roster);
+        dispatcher.serve_cell(node.cell());
         if node.model.is_converted() {
             dispatcher.keep_classes_apart();
         }
@@ -190,10 +191,12 @@ impl Core {
         let own_bytes = hearthmesh_system::spare_memory_bytes().map_or(u64::MAX, |it| it as u64);
         let row_bytes = (2 * self.node.pool.width * size_of::<f32>()) as u64;
         let on_change = || {
-            let theirs = self.auditors.spare_bytes() / self.node.pool.gateways.len() as u64;
-            let rows = own_bytes.min(theirs) / AUDITS_MEMORY_PART / row_bytes;
-            self.lock().dispatcher.handle_memory(rows);
-            self.decide(|_, _| {});
+            let [own_rows, their_rows] = [own_bytes, self.auditors.spare_bytes()]
+                .map(|bytes| bytes / AUDITS_MEMORY_PART / row_bytes);
+            self.decide(|State { dispatcher, .. }, _| {
+                dispatcher.handle_memory(own_rows);
+                dispatcher.handle_auditors_memory(their_rows);
+            });
             self.room.notify_waiters();
         };
         if self.node.pool.verification {

@@ -271,7 +271,7 @@ mod tests {
                 orders: Default::default(),
             };
             roster.apply(Change::Member(id, member));
-            roster.apply(Change::Seat(stage, 0, Some(id)));
+            roster.apply(Change::Seat(stage, Default::default(), Some(id)));
         }
         let (gateway, incarnation, budget, slow_row_time, seed) = Default::default();
         let (gateways, stages, verification) = (1, 2, false);

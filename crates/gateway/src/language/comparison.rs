@@ -52,7 +52,7 @@ impl Given {
         let coarse = roster.members.values().filter(|it| it.class != Class::Exact);
         let stages: StageSet = coarse.map(|it| it.name.stage).collect();
         let may_be_coarse =
-            self.exact != Some(true) && stages == StageSet::first(roster.seats.len());
+            self.exact != Some(true) && stages == StageSet::first(roster.stages_joined());
         match may_be_coarse && rows.element() == Element::Int8 {
             true => vec![Tensor::round(&rows.unpack(), Element::F32), rows],
             false => vec![rows],

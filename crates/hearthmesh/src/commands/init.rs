@@ -9,6 +9,7 @@ use hearthmesh_host::{
     operator::{Addresses, Plan, PoolDir, Role},
 };
 use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
+use hearthmesh_protocol::{CELLS_MAX, Peer};
 
 use super::Outcome;
 
@@ -33,6 +34,11 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "HOST,..")]
     #[arg(default_value = "127.0.0.1", requires = "gateways")]
     verifiers: Vec<String>,
+    /// Deal the gateways and auditors over so many cells, in turn. Each cell has its own volunteers
+    // Links and the leader's work then grow with a cell and not with the pool. One by default, since each needs
+    // whole pipelines and spares. Use more beyond 16 gateways or 4,000 volunteers. See journal/cells.md.
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    cells: usize,
     /// The gateways will serve HTTPS
     // Keeps tokens and conversations from eavesdroppers; nothing was measured. Off, since it needs
     // a certificate. Turn it on whenever users or volunteers come over a network that you don't
@@ -91,9 +97,14 @@ pub fn run(args: Args) -> Result<Outcome> {
     // Splitting a large model takes minutes, so what can be refused without it is refused first.
     let dir = PoolDir(args.dir);
     dir.check_vacant()?;
-    let gateways = place(&args.gateways, 7100, if args.https { "https" } else { "http" })?;
-    let auditors = place(&args.auditors, 7200, "http")?;
-    let verifiers = place(&args.verifiers, 7300, "http")?;
+    let gateways = place(Role::Gateway, &args.gateways, &[], args.https)?;
+    let auditors = place(Role::Auditor, &args.auditors, &[], false)?;
+    let verifiers = place(Role::Verifier, &args.verifiers, &[], false)?;
+    let cells_max = CELLS_MAX.min(gateways.len()).min(auditors.len());
+    ensure!(
+        (1..=cells_max).contains(&args.cells),
+        "--cells must be from 1 to {cells_max}; each needs a gateway and an auditor"
+    );
     let draft = args.draft_model.as_deref().map(open_draft).transpose()?;
     let model = match &args.model {
         Some(path) => open(&crate::find_model(path)?, stages, args.weights, &dir)
@@ -111,6 +122,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         exact: args.exact,
         two_auditors: args.two_auditors,
         relay: args.relay,
+        cells: args.cells,
         gateways,
         auditors,
         verifiers,
@@ -122,13 +134,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     println!("Your own machine:  {}", dir.issuer_file().display());
     for role in Role::ALL {
         for (index, peer) in role.peers(&pool).iter().enumerate() {
-            let key = dir.key_file(role, index);
-            println!(
-                "{role:<8} {index}:        {}  at {}, {}",
-                key.display(),
-                peer.address,
-                peer.url
-            );
+            show_node(&dir, role, index, peer);
         }
     }
     if let Some(relay) = &pool.relay {
@@ -140,6 +146,13 @@ pub fn run(args: Args) -> Result<Outcome> {
         dir.0.display()
     );
     Ok(Outcome::Fine)
+}
+
+/// Says where a node's key is, and where the node is to run.
+pub(super) fn show_node(dir: &PoolDir, role: Role, index: usize, peer: &Peer) {
+    let (key, Peer { address, url, cell, .. }) = (dir.key_file(role, index), peer);
+    let cell = if cell.is_first() { String::new() } else { format!(", in cell {cell}") };
+    println!("{role:<8} {index}:        {}  at {address}, {url}{cell}", key.display());
 }
 
 /// The model at `path`, in the `form` that is asked for or else the usual one.
@@ -178,8 +191,19 @@ pub(super) fn rows_limit(asked: Option<usize>, model: &Model) -> Result<usize> {
     Ok(max_rows)
 }
 
-/// A host that is named again gets the next ports.
-fn place(hosts: &[String], first_link_port: usize, scheme: &str) -> Result<Vec<Addresses>> {
+/// A host that is named again, or that has one of the `earlier` nodes of this `role`, gets the next ports.
+pub(super) fn place(
+    role: Role,
+    hosts: &[String],
+    earlier: &[Peer],
+    https: bool,
+) -> Result<Vec<Addresses>> {
+    let scheme = if https { "https" } else { "http" };
+    let first_link_port = match role {
+        Role::Gateway => 7100,
+        Role::Auditor => 7200,
+        Role::Verifier => 7300,
+    };
     let nodes = hosts.iter().enumerate().map(|(index, host)| {
         let name = host.bytes().all(|b| b.is_ascii_alphanumeric() || b"-._".contains(&b));
         let ipv6 = host.starts_with('[') && host.ends_with(']');
@@ -187,7 +211,10 @@ fn place(hosts: &[String], first_link_port: usize, scheme: &str) -> Result<Vec<A
             !host.is_empty() && (name || ipv6),
             "`{host}` is not a host; give a name or an address, with no scheme and no port"
         );
-        let port = first_link_port + hosts[..index].iter().filter(|other| *other == host).count();
+        let taken = earlier.iter().filter(|it| it.address.starts_with(&format!("{host}:")));
+        let port = first_link_port
+            + taken.count()
+            + hosts[..index].iter().filter(|other| *other == host).count();
         let url = format!("{scheme}://{host}:{}", port + HTTP_PORT_OFFSET);
         Ok(Addresses { address: format!("{host}:{port}"), url })
     });

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use hearthmesh_host::operator::Issuer;
 use hearthmesh_protocol::{
-    Invitation, Name, Serial, Stage, Terms,
+    Cell, Invitation, Name, Serial, Stage, Terms,
     placed::{FLAGS_TO_CLOSE, JoinLink, LinkTerms, PROBATION_HOPS, USES_MAX},
 };
 
@@ -21,6 +21,9 @@ pub struct Args {
     /// The stage to serve, counted from 1 [default: wherever the pool needs the machine]
     #[arg(long, conflicts_with = "back")]
     stage: Option<Stage>,
+    /// The cell to work for, best the nearest [default: each of the pool's cells in turn]
+    #[arg(long, value_name = "N")]
+    cell: Option<Cell>,
     /// Invites back, in `exact` only, a volunteer that was flagged on drift alone, such as s3-0. It needs a new
     /// key and gets a new name, and the ledger links the two
     #[arg(long, value_name = "NAME")]
@@ -39,18 +42,35 @@ pub fn run(args: Args) -> Result<Outcome> {
     let (pool, issuer) = args.operator.load()?;
     let stage = args.stage.or(args.back.map(|name| name.stage));
     let expires_s = expiry_s(args.days)?;
-    let (terms, words) = match (stage, args.uses) {
+    let cells = pool.cells().count();
+    ensure!(
+        args.cell.is_none_or(|it| it.index() < cells),
+        "this pool's last cell is {}",
+        cells - 1
+    );
+    let cell_for = |pipeline| args.cell.unwrap_or(Cell::in_turn(pipeline, cells));
+    let (terms, mut words) = match (stage, args.uses) {
         (Some(stage), _) => {
             ensure!(stage.position() < pool.stages, "this pool has {} stages", pool.stages);
-            (issuer.next_terms(stage, args.back.map(|name| name.index))?, format!("stage {stage}"))
+            (
+                issuer.next_terms(stage, args.back.map(|name| name.index), cell_for)?,
+                format!("stage {stage}"),
+            )
         }
-        (None, 1) => (new_link(&issuer, 1)?, "any stage".into()),
-        (None, uses) => (new_link(&issuer, uses)?, format!("{uses} uses")),
+        (None, uses) => {
+            let terms = new_link(&issuer, uses, |earlier| cell_for(earlier / pool.stages))?;
+            (terms, if uses == 1 { "any stage".into() } else { format!("{uses} uses") })
+        }
     };
+    if cells > 1 {
+        ensure!(args.cell.is_some() || args.uses == 1, "a link leads to one cell; give --cell");
+        words += &format!(", cell {}", terms.cell());
+    }
     let serial = terms.serial;
     issuer.note(Serial::Invitation(serial), &args.name, words, Some(expires_s))?;
     let invitation = Invitation::issue(&issuer.key, pool.root, terms, expires_s);
-    let url = pool.gateways[0].url.clone();
+    let (_, gateway) = pool.gateways_in(terms.cell()).next().expect("each cell has one");
+    let url = gateway.url.clone();
     if stage.is_some() {
         println!("{invitation}");
         eprintln!("To use it: hearthmesh volunteer --join {url} --invitation WORD");
@@ -74,11 +94,14 @@ pub fn run(args: Args) -> Result<Outcome> {
     Ok(Outcome::Fine)
 }
 
-/// A link's id is short, so it is drawn until no earlier one has it.
-fn new_link(issuer: &Issuer, uses: u16) -> Result<Terms> {
+/// A link's id is short, so it is drawn until no earlier one has it. `cell_for` is given the number of
+/// earlier invitations.
+fn new_link(issuer: &Issuer, uses: u16, cell_for: impl FnOnce(usize) -> Cell) -> Result<Terms> {
     let issued = issuer.issued()?;
+    let cell =
+        cell_for(issued.iter().filter(|it| matches!(it.serial, Serial::Invitation(_))).count());
     loop {
-        let terms = LinkTerms::new(rand::random(), uses).terms();
+        let terms = LinkTerms::new(rand::random(), uses).in_cell(cell).terms();
         if issued.iter().all(|it| it.serial != Serial::Invitation(terms.serial)) {
             return Ok(terms);
         }

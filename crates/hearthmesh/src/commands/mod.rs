@@ -1,5 +1,6 @@
 //! The commands. Each builds the runtime that suits it. Those of trusted nodes exist only on Linux.
 
+mod add_cell;
 #[cfg(target_os = "linux")]
 mod backup;
 mod change_model;
@@ -96,6 +97,8 @@ pub enum Command {
     Revoke(revoke::Args),
     /// Give a node or the issuer a new key, and revoke its old one; takes the root key
     Rotate(keys::RotateArgs),
+    /// Add gateways and auditors that have volunteers of their own; takes the root key
+    AddCell(add_cell::Args),
     /// Sign the pool file if it was edited, and give it to the running pool
     Publish(keys::Args),
     /// Serve another model, or convert the present one; takes the root key
@@ -174,6 +177,7 @@ impl Command {
             Self::Usage(args) => usage::run(args),
             Self::Revoke(args) => revoke::run(args),
             Self::Rotate(args) => keys::rotate(args),
+            Self::AddCell(args) => add_cell::run(args),
             Self::Publish(args) => keys::publish(args),
             Self::ChangeModel(args) => change_model::run(args),
             #[cfg(target_os = "linux")]

@@ -56,6 +56,9 @@ pub fn check_succession(next: &Pool) -> Result<()> {
         return Ok(());
     };
     let why = match held.verifiers.len() == next.verifiers.len() {
+        true if next.edition > held.edition && !next.keeps_cells_of(held) => {
+            "no node can move to another cell"
+        }
         true => "the pool has a later file",
         false => "a pool's number of verifiers cannot change",
     };

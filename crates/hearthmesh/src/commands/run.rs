@@ -112,9 +112,15 @@ impl LocalPool {
             command.arg("--key").arg(self.dir.relay_key_file());
             self.trusted.push(self.spawn("relay".into(), command)?);
         }
-        for stage in 1..=pool.stages {
-            let name = format!("stage-{stage}");
-            let invite = ["invite", "--stage", &stage.to_string()];
+        let stages = 1..=pool.stages;
+        for (cell, stage) in
+            pool.cells().flat_map(|it| stages.clone().map(move |stage| (it, stage)))
+        {
+            let name = match cell.is_first() {
+                true => format!("stage-{stage}"),
+                false => format!("cell-{cell}-stage-{stage}"),
+            };
+            let invite = ["invite", "--stage", &stage.to_string(), "--cell", &cell.to_string()];
             let invitation = self.issue_once(&format!("{name}.invitation"), &invite)?;
             let mut command = self.command(&["volunteer"])?;
             command.arg("--key").arg(self.folder.join(format!("{name}.key")));

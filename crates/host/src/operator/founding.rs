@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_model::{KnownAnswers, Model, language::Manifest};
-use hearthmesh_protocol::{Identity, Peer, Pool, Relay, RoleSecret};
+use hearthmesh_protocol::{Cell, Identity, Peer, Pool, PublicKey, Relay, RoleSecret};
 
 use super::{Issuer, read_secret, write_secret};
 use crate::disk;
@@ -44,6 +44,13 @@ impl Role {
             Self::Auditor => &pool.auditors,
             Self::Verifier => &pool.verifiers,
         }
+    }
+
+    /// A new node's key, and the lines of its key file.
+    pub fn new_key(self, root: &Identity) -> (PublicKey, Vec<[u8; 32]>) {
+        let identity = Identity::generate();
+        let of_copies = super::CopySecrets::new(root, identity.public_key()).own;
+        (identity.public_key(), vec![identity.seed(), self.secret(root).0, of_copies])
     }
 
     /// What its nodes share. It follows from the `root`, which so can make a new node's key file.
@@ -86,6 +93,8 @@ pub struct Plan {
     pub two_auditors: bool,
     /// The `host:port` of the pool's own relay.
     pub relay: Option<String>,
+    /// Gateways and auditors are dealt over so many cells in turn.
+    pub cells: usize,
     /// One for each gateway.
     pub gateways: Vec<Addresses>,
     /// One for each auditor.
@@ -121,11 +130,11 @@ impl PoolDir {
         keys.extend(plan.relay.is_some().then(|| (self.relay_key_file(), vec![relay.seed()])));
         let mut enlist = |role: Role, nodes: &[Addresses]| -> Vec<Peer> {
             let peers = nodes.iter().cloned().enumerate().map(|(index, node)| {
-                let identity = Identity::generate();
-                let of_copies = super::CopySecrets::new(&root, identity.public_key()).own;
-                let secrets = vec![identity.seed(), role.secret(&root).0, of_copies];
+                let (key, secrets) = role.new_key(&root);
+                let cell =
+                    Cell::in_turn(index, if role == Role::Verifier { 1 } else { plan.cells });
                 keys.push((self.key_file(role, index), secrets));
-                Peer { key: identity.public_key(), address: node.address, url: node.url }
+                Peer { key, address: node.address, url: node.url, cell }
             });
             peers.collect()
         };

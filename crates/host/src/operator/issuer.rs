@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_model::STAGES_MAX;
-use hearthmesh_protocol::{Identity, Name, Pool, Serial, Stage, Terms};
+use hearthmesh_protocol::{Cell, Identity, Name, Pool, Serial, Stage, Terms};
 use hearthmesh_system::files::{self, Stamp, stamp};
 use serde::{Deserialize, Serialize};
 
@@ -75,15 +75,21 @@ impl Issuer {
         disk::replace(&key_file.with_file_name(COUNT_FILE), &[&serde_json::to_vec(&count)?])
     }
 
-    /// The terms of the next invitation to `stage`. A counted name settles the serial, so a clone of this
-    /// very disk issues the same invitation again, which serves one key, and no second one for that name.
-    pub fn next_terms(&self, stage: Stage, formerly: Option<u32>) -> Result<Terms> {
-        let index = self.take_indices(stage, 1)?;
-        let serial = match UNCOUNTED.contains(&index) {
+    /// The terms of the next invitation to `stage`, in the cell that `cell_for` gives for its name's index.
+    /// A counted name settles the serial, so a clone of this very disk issues the same invitation again,
+    /// which serves one key, and no second one for that name.
+    pub fn next_terms(
+        &self,
+        stage: Stage,
+        formerly: Option<u32>,
+        cell_for: impl FnOnce(usize) -> Cell,
+    ) -> Result<Terms> {
+        let name = Name { stage, index: self.take_indices(stage, 1)? };
+        let serial = match UNCOUNTED.contains(&name.index) {
             true => rand::random(),
-            false => Name { stage, index }.counted_serial(),
+            false => name.counted_serial(),
         };
-        Ok(Terms { serial, stage, index: Some(index), formerly })
+        Ok(Terms { formerly, ..Terms::named(serial, name, cell_for(name.index as usize)) })
     }
 
     /// Gives out the next `wanted` indices for names at `stage`, and returns the first. An invitation

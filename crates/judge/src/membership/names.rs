@@ -24,7 +24,7 @@ impl Indices {
         let wanted = match terms.link_use() {
             // The same in every stage that the machine serves.
             Some(_) => spare.start,
-            None => terms.index.unwrap_or(self.lowest_free),
+            None => terms.name_index().unwrap_or(self.lowest_free),
         };
         let index = [wanted].into_iter().chain(spare).find(is_free).expect("billions are free");
         self.above.insert(index);

@@ -1,12 +1,14 @@
 //! Seats: giving them out, closing gaps, and dealing them again; and which pairs gateways keep apart.
 //!
 //! Each round draws a fresh order of the pipelines, and shuffles them a few at a time, stage by
-//! stage. So nobody keeps or picks a neighbour, the whole pool mixes within a few rounds, and the
+//! stage. So nobody keeps or picks a neighbour, each cell mixes within a few rounds, and the
 //! handshakes for new links are spread evenly over time.
+//!
+//! Invariant: a volunteer only ever sits in the cell of its invitation.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hearthmesh_protocol::{Change, Stage, VolunteerId};
+use hearthmesh_protocol::{Cell, Change, Pipeline, Stage, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
@@ -18,7 +20,7 @@ const GROUP: usize = 4;
 /// After a gap in the batches, dealing carries on where it was instead of catching up.
 const CATCH_UP_MS: u64 = 10_000;
 /// A seat is a place in an array, so a founder with a larger index sits wherever there is room.
-const FOUNDING_PIPELINES: u32 = 1 << 14;
+const FOUNDING_PIPELINES: usize = 1 << 14;
 pub(super) const SEPARATION_MS: u64 = 30 * 24 * 3_600_000;
 const SEPARATIONS_KEPT: usize = 1 << 14;
 
@@ -26,15 +28,15 @@ type Pair = (VolunteerId, VolunteerId);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Seating {
-    seats: BTreeMap<VolunteerId, (Stage, u32)>,
+    seats: BTreeMap<VolunteerId, (Stage, Pipeline)>,
     /// Seats that were given up while the pool was new.
-    vacated: BTreeSet<(Stage, u32)>,
+    vacated: BTreeSet<(Stage, Pipeline)>,
     /// When the next group is dealt; none until somebody has a seat.
     next_deal_ms: Option<u64>,
     /// Whether the first round has begun.
     dealing: bool,
-    /// The pipelines of this round that are yet to be dealt.
-    undealt: Vec<u32>,
+    /// The pipelines of this round that are yet to be dealt, cell by cell.
+    undealt: Vec<Pipeline>,
     /// With the time of each, oldest first.
     pub(super) separations: VecDeque<(u64, Pair)>,
 }
@@ -63,7 +65,8 @@ impl Membership {
     /// left on every side everybody can still have work.
     fn leave_half(&mut self, other: VolunteerId, its_own: impl Fn(&Pair) -> bool) {
         let Some(member) = self.member(other) else { return };
-        let seated = self.roster.seats_of(member.name.stage).iter().flatten().count();
+        let row = self.roster.seats_in(self.roster.cell_of(member)).at(member.name.stage);
+        let seated = row.iter().flatten().count();
         let Seating { separations, seats, .. } = &self.seating;
         let own = separations.iter().rev().map(|(_, pair)| *pair).filter(its_own);
         let in_force =
@@ -76,20 +79,27 @@ impl Membership {
     }
 
     /// While the pool is new: the seat of its name if that was given up, or else any that was, or
-    /// else the seat of its name. Failing those, and ever after, the first that is empty.
+    /// else the seat of its name. Failing those, and ever after, the first that is empty. Names are counted
+    /// over all cells, so they give no seat in a pool that has several.
     pub(super) fn seat(&mut self, volunteer: VolunteerId) {
-        let name = self.roster.members[&volunteer].name;
-        let row = self.roster.seats_of(name.stage);
-        let vacated = self.seating.vacated.range((name.stage, 0)..=(name.stage, u32::MAX)).next();
+        let member = &self.roster.members[&volunteer];
+        let (name, cell) = (member.name, self.roster.cell_of(member));
+        let (row, at) = (self.roster.seats_in(cell).at(name.stage), |it| Pipeline::new(cell, it));
+        let in_row = (name.stage, at(0))..(name.stage, at(Pipeline::PER_CELL));
+        let vacated = self.seating.vacated.range(in_row).next();
+        let is_only_cell = cell.is_first()
+            && self.roster.cells().count() <= 1
+            && self.roster.register.pool.as_ref().is_none_or(|it| it.cells().count() == 1);
         // In a new pool the other gaps are kept for founders that have not enrolled yet.
-        let named = (!self.seating.dealing && name.index < FOUNDING_PIPELINES)
-            .then_some(name.index)
-            .filter(|index| self.holder(name.stage, *index).is_none());
-        let own = named.filter(|index| self.seating.vacated.contains(&(name.stage, *index)));
+        let index = name.index as usize;
+        let named = (is_only_cell && !self.seating.dealing && index < FOUNDING_PIPELINES)
+            .then(|| at(index))
+            .filter(|it| self.holder(name.stage, *it).is_none());
+        let own = named.filter(|it| self.seating.vacated.contains(&(name.stage, *it)));
         let pipeline = own
             .or(vacated.map(|(_, pipeline)| *pipeline))
             .or(named)
-            .unwrap_or_else(|| row.iter().position(Option::is_none).unwrap_or(row.len()) as u32);
+            .unwrap_or_else(|| at(row.iter().position(Option::is_none).unwrap_or(row.len())));
         self.seating.next_deal_ms.get_or_insert(self.now_ms + ROUND_MS);
         self.put(name.stage, pipeline, volunteer);
         self.separate_from_own_machine(volunteer);
@@ -132,7 +142,10 @@ impl Membership {
         };
         self.seating.dealing = true;
         self.seating.vacated.clear();
-        Stage::all(self.roster.seats.len()).for_each(|stage| self.close_gaps(stage));
+        let stages = self.roster.stages_joined();
+        for cell in self.roster.cells() {
+            Stage::all(stages).for_each(|stage| self.close_gaps(cell, stage));
+        }
         let mut due_ms = due_ms.max(self.now_ms.saturating_sub(CATCH_UP_MS));
         let mut dice = Dice::new(entropy);
         while due_ms <= self.now_ms {
@@ -142,29 +155,35 @@ impl Membership {
     }
 
     /// Moves the last of a stage into its empty seats, so that the pipelines before are whole.
-    fn close_gaps(&mut self, stage: Stage) {
+    fn close_gaps(&mut self, cell: Cell, stage: Stage) {
         loop {
-            let row = self.roster.seats_of(stage);
+            let row = self.roster.seats_in(cell).at(stage);
             let (Some(gap), Some(&Some(last))) = (row.iter().position(Option::is_none), row.last())
             else {
                 return;
             };
             self.unseat(last);
-            self.put(stage, gap as u32, last);
+            self.put(stage, Pipeline::new(cell, gap), last);
         }
     }
 
     /// Deals the next few pipelines, and returns their share of the round in milliseconds.
     fn deal_group(&mut self, dice: &mut Dice) -> u64 {
-        let pipelines = self.roster.pipelines();
+        let pipelines = self.roster.all_pipelines();
         let undealt = &mut self.seating.undealt;
         if undealt.is_empty() {
-            undealt.extend(0..pipelines as u32);
-            dice.shuffle(undealt);
+            for cell in self.roster.cells() {
+                let (first, own) = (undealt.len(), 0..self.roster.seats_in(cell).pipelines());
+                undealt.extend(own.map(|index| Pipeline::new(cell, index)));
+                dice.shuffle(&mut undealt[first..]);
+            }
         }
-        let rest = if undealt.len() < 2 * GROUP { 0 } else { undealt.len() - GROUP };
+        let cell = undealt.last().map(|it| it.cell());
+        let of_others = undealt.partition_point(|it| Some(it.cell()) < cell);
+        let is_last_group = undealt.len() - of_others < 2 * GROUP;
+        let rest = if is_last_group { of_others } else { undealt.len() - GROUP };
         let group = undealt.split_off(rest);
-        for stage in Stage::all(self.roster.seats.len()) {
+        for stage in Stage::all(self.roster.stages_joined()) {
             let taken = group.iter().filter_map(|&at| Some((at, self.holder(stage, at)?)));
             let (seats, mut holders): (Vec<_>, Vec<_>) = taken.unzip();
             dice.shuffle(&mut holders);
@@ -173,11 +192,11 @@ impl Membership {
         (ROUND_MS * group.len().max(1) as u64).div_ceil(pipelines.max(group.len()).max(1) as u64)
     }
 
-    fn holder(&self, stage: Stage, pipeline: u32) -> Option<VolunteerId> {
-        *self.roster.seats_of(stage).get(pipeline as usize)?
+    fn holder(&self, stage: Stage, pipeline: Pipeline) -> Option<VolunteerId> {
+        *self.roster.seats_in(pipeline.cell()).at(stage).get(pipeline.index())?
     }
 
-    fn put(&mut self, stage: Stage, pipeline: u32, volunteer: VolunteerId) {
+    fn put(&mut self, stage: Stage, pipeline: Pipeline, volunteer: VolunteerId) {
         if self.holder(stage, pipeline) != Some(volunteer) {
             self.seating.seats.insert(volunteer, (stage, pipeline));
             self.seating.vacated.remove(&(stage, pipeline));

@@ -1,5 +1,5 @@
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Address, Stage, Terms, decode, digest_of, encode};
+use hearthmesh_protocol::{Address, Cell, Stage, Terms, decode, digest_of, encode};
 
 use super::{seating::*, *};
 
@@ -203,7 +203,7 @@ fn a_shrunken_pool_closes_ranks() {
         pool.leave(at(&pool, stage, (stage + 2 * step) % 8));
     }
     run(&mut pool, ROUND_MS + 2000, |_| {});
-    assert_eq!((pool.roster.pipelines(), neighbours(&pool).count()), (5, 5 * (8 - 1)));
+    assert_eq!((pool.roster.all_pipelines(), neighbours(&pool).count()), (5, 5 * (8 - 1)));
 }
 
 #[test]
@@ -220,4 +220,24 @@ fn followers_and_restored_replicas_keep_up() {
     for version in [0, first_version, pool.roster.version + 1] {
         assert!(matches!(pool.since(version), RosterUpdate::Whole(_)));
     }
+}
+
+#[test]
+fn each_cell_is_dealt_by_itself_and_nobody_ever_sits_in_another() {
+    let (mut pool, cell_of) = (Membership::default(), |index| Cell::in_turn(index as usize, 3));
+    for (index, stage) in (0..30).flat_map(|index| (0..8).map(move |stage| (index, stage))) {
+        let enrolment = application(stage, index);
+        let Terms { serial, stage, .. } = enrolment.invitation.terms;
+        let invitation = Terms::named(serial, Name { stage, index }, cell_of(index)).into();
+        pool.enrol(&Enrolment { invitation, ..enrolment });
+    }
+    let mut met = BTreeSet::new();
+    run(&mut pool, 40 * ROUND_MS, |pool| {
+        met.extend(neighbours(pool));
+        for (cell, seats) in Cell::all(3).map(|it| (it, pool.roster.seats_in(it))) {
+            assert_eq!((seats.pipelines(), seats.holders().count()), (10, 80));
+            assert!(seats.holders().all(|id| cell_of(pool.member(id).unwrap().name.index) == cell));
+        }
+    });
+    assert!(met.len() > 3 * 7 * 10 * 10 * 9 / 10, "only {} pairs have met", met.len());
 }

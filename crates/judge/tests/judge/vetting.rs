@@ -21,7 +21,12 @@ pub fn key(number: u8) -> Identity {
 }
 
 fn pool(root: u8, edit: impl FnOnce(&mut Pool)) -> Report {
-    let peer = |it| Peer { key: key(it).public_key(), address: String::new(), url: String::new() };
+    let peer = |it| Peer {
+        key: key(it).public_key(),
+        address: String::new(),
+        url: String::new(),
+        cell: Default::default(),
+    };
     let mut pool = Pool {
         root: key(root).public_key(),
         issuer: key(ISSUER).public_key(),

@@ -225,7 +225,8 @@ impl<'a> FaultsByNode<'a> {
     fn no_auditor(&self) -> Spans {
         let unready =
             |node| Spans::new(self.of(node).map(|it| (it.start_s(), it.end_s() + START_S)));
-        let (auditors, parts) = (self.pool.auditors, self.pool.audit_parts);
+        // Each cell has its own auditors for each part.
+        let (auditors, parts) = (self.pool.auditors, self.pool.audit_parts * self.pool.cells);
         let lacking = (0..parts).flat_map(|part| {
             let each: Vec<_> =
                 (part..auditors).step_by(parts).map(Node::Auditor).map(unready).collect();

@@ -24,9 +24,7 @@ use hearthmesh_host::{
     operator::{Addresses, Issuer, Plan, PoolDir, Role},
 };
 use hearthmesh_model::Model;
-use hearthmesh_protocol::{
-    Identity, Invitation, Name, Peer, Pool, PublicKey, Stage, Terms, digest_of,
-};
+use hearthmesh_protocol::{Identity, Invitation, Name, Peer, Pool, PublicKey, Stage, digest_of};
 
 use super::process::Recipe;
 use crate::{
@@ -111,6 +109,7 @@ impl Site {
                 exact: false,
                 two_auditors: scenario.pool.two_auditors,
                 relay: None,
+                cells: scenario.pool.cells,
                 gateways: place(scenario.pool.gateways)?,
                 auditors: place(scenario.pool.auditors)?,
                 verifiers: place(scenario.pool.verifiers)?,
@@ -237,8 +236,7 @@ impl Site {
     /// Writes the script of a volunteer that is to take links at `listen`, and says where.
     pub fn write_script(&self, machine: Machine, listen: SocketAddr) -> Result<PathBuf> {
         let (name, scenario) = (machine.name, &self.scenario);
-        let serial = machines::number_of(name);
-        let terms = Terms { serial, stage: name.stage, index: Some(name.index), formerly: None };
+        let terms = machines::terms(scenario, name);
         let cheat = scenario.cheater(name).map(|plan| self.cheat(plan));
         let script = Script {
             machine,
@@ -297,9 +295,8 @@ impl Site {
             command.extend([flag.to_owned(), text(&path)?]);
         }
         if let (Node::Auditor(index), parts @ 2..) = (node, self.scenario.pool.audit_parts) {
-            let stages = self.pool.stages;
-            let own =
-                Stage::all(stages).filter(|it| it.position() * parts / stages == index % parts);
+            let (stages, part) = (self.pool.stages, index / self.scenario.pool.cells % parts);
+            let own = Stage::all(stages).filter(|it| it.position() * parts / stages == part);
             command.extend(own.flat_map(|stage| ["--stages".into(), stage.to_string()]));
         }
         if matches!(node, Node::Gateway(_)) && self.system_prompt_file().exists() {

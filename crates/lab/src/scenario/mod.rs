@@ -16,7 +16,7 @@ pub use events::{Attack, Chaos, CheaterPlan, Evasion, Fault, Harm, Quirk, QuirkC
 pub use events::{OneWay, Schedule};
 use hearthmesh_audit::Form;
 use hearthmesh_model::Class;
-use hearthmesh_protocol::Name;
+use hearthmesh_protocol::{Cell, Name};
 pub use language::ModelSource;
 pub use model::fetch;
 use rand::SeedableRng;
@@ -80,6 +80,9 @@ pub struct PoolPlan {
     /// How many auditors.
     #[default(2)]
     pub auditors: usize,
+    /// Gateways, auditors and pipelines are dealt over so many cells in turn.
+    #[default(1)]
+    pub cells: usize,
     /// Whether a hit waits for a second auditor. Only on real processes.
     // Off, as in `hearthmesh init`, which says what it gains and why. Turn it on to drill such a
     // pool. See journal/keys.md.
@@ -384,6 +387,24 @@ impl PoolPlan {
                 index % self.regions
             }
         }
+    }
+
+    /// The cell that `node` works for. Verifiers serve all, and are listed in the first.
+    pub fn cell_of(&self, node: Node) -> Cell {
+        match node {
+            Node::Volunteer(name) => Cell::in_turn(name.index as usize, self.cells),
+            Node::Auditor(index) | Node::Gateway(index) => Cell::in_turn(index, self.cells),
+            Node::Verifier(_) => Cell::FIRST,
+        }
+    }
+
+    /// The indices of those in `cell`, among so many `nodes` of one role or one stage.
+    pub fn indices_in(
+        &self,
+        cell: Cell,
+        nodes: usize,
+    ) -> impl ExactSizeIterator<Item = usize> + use<> {
+        (cell.index()..nodes).step_by(self.cells)
     }
 
     /// The arithmetic of one row, as a multiple of that at the default width of 256.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use hearthmesh_model::{Class, STAGES_MAX, STAGES_MIN, WIDTH_MIN};
-use hearthmesh_protocol::{GATEWAYS_MAX, Name};
+use hearthmesh_protocol::{CELLS_MAX, GATEWAYS_MAX, Name};
 use toml::de::{DeTable, DeValue};
 
 use super::{
@@ -157,7 +157,9 @@ fn pool(pool: &PoolPlan) -> Checked {
     count(pool.verifiers, 63, "pool.verifiers")?;
     count(pool.gateways, GATEWAYS_MAX, "pool.gateways")?;
     count(pool.auditors, 128, "pool.auditors")?;
-    count(pool.audit_parts, pool.auditors.min(pool.stages), "pool.audit_parts")?;
+    let whole_cells = pool.gateways.min(pool.auditors).min(pool.pipelines as usize);
+    count(pool.cells, whole_cells.min(CELLS_MAX), "pool.cells")?;
+    count(pool.audit_parts, (pool.auditors / pool.cells).min(pool.stages), "pool.audit_parts")?;
     // In narrower rows a single rounding can decide a whole error, and the noise bound fails.
     let rule = format!("must be from {WIDTH_MIN} to 16384");
     require((WIDTH_MIN..=16_384).contains(&pool.width), "pool.width", &rule)?;

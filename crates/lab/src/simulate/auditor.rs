@@ -128,7 +128,9 @@ fn open(pool: &mut Pool, attempt: &Attempt, gateway: usize, ask: Ask) -> Option<
     let reply = cheater.map_or(Reply::Show, |it| it.handle_open(attempt.request));
     let shows = volunteer.holds(attempt, gateway) && reply != Reply::Withhold;
 
-    let auditor = Node::Auditor(usize::from(attempt.request.0[1]) % pool.auditors.len());
+    let mut auditors = pool.scenario.pool.indices_in(volunteer.cell, pool.auditors.len());
+    let lot = usize::from(attempt.request.0[1]) % auditors.len();
+    let auditor = Node::Auditor(auditors.nth(lot)?);
     let delay_us = volunteer.delay_us + pool.apart_us(Node::Volunteer(volunteer.name), auditor);
     let tensors = usize::from(shows && ask.input) + usize::from(shows && ask.output);
     let bytes = with_headers(

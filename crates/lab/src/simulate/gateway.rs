@@ -47,11 +47,11 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn start(pool: &mut Pool, id: GatewayId, roster: Roster, spool: VecDeque<Batch>) -> Self {
-        let plan = &pool.scenario.pool;
+        let (plan, cell) = (&pool.scenario.pool, pool.cell_of(id));
         let seed = |purpose| digest_of(purpose, &(pool.secret.0, id.index, id.life));
         let config = Config {
             gateway: id.index,
-            gateways: plan.gateways,
+            gateways: plan.indices_in(cell, plan.gateways).len(),
             incarnation: id.life.into(),
             stages: plan.stages,
             verification: plan.verification,
@@ -60,10 +60,11 @@ impl Gateway {
             seed: seed("dispatcher"),
         };
         let mut dispatcher = Dispatcher::new(config, roster);
+        dispatcher.serve_cell(cell);
         if plan.is_converted() {
             dispatcher.keep_classes_apart();
         }
-        dispatcher.handle_auditors(pool.events.now_ms(), pool.has_auditor());
+        dispatcher.handle_auditors(pool.events.now_ms(), pool.has_auditor(id));
         let mut gateway = Self {
             sessions: Sessions::new(id, dispatcher),
             faults: 0,
@@ -143,6 +144,9 @@ impl Gateway {
     pub fn notice(&mut self, pool: &mut Pool, id: VolunteerId) {
         let (Sessions { id: own, dispatcher, open, .. }, volunteer) =
             (&mut self.sessions, &pool.volunteers[id]);
+        if volunteer.cell != pool.cell_of(*own) {
+            return;
+        }
         dispatcher.handle_reachable(id, volunteer.takes_work());
         for attempt in open.values().filter(|it| !volunteer.answers() && it.route.contains(&id)) {
             pool.events.plan(*own, 0, Task::Hear(attempt.request, News::Stranded(attempt.request)));
@@ -191,7 +195,7 @@ impl Gateway {
         }
         let gateway = (id.index.into(), order.serial >= dispatcher.finished_below());
         let audited =
-            attempt.filter(|_| pool.has_auditor()).map(|it| audit(pool, it, scope, gateway));
+            attempt.filter(|_| pool.has_auditor(*id)).map(|it| audit(pool, it, scope, gateway));
         let (takes_us, findings) = audited.unzip();
         if let Some((attempt, findings)) = attempt.zip(findings.as_ref()).filter(|_| scope.due) {
             pool.passes.note(attempt.request, findings.cleared());
@@ -201,7 +205,8 @@ impl Gateway {
     }
 
     fn end_audit(&mut self, pool: &mut Pool, order: &AuditOrder, reply: Option<Findings>) {
-        let (sessions, findings) = (&mut self.sessions, reply.filter(|_| pool.has_auditor()));
+        let sessions = &mut self.sessions;
+        let findings = reply.filter(|_| pool.has_auditor(sessions.id));
         let conclusion = sessions.dispatcher.handle_findings(pool.events.now_ms(), order, findings);
         let Some(attempt) = sessions.ended.get(order.serial) else { return };
         if conclusion.tainted {
@@ -251,7 +256,7 @@ impl Gateway {
     }
 
     fn exchange_progress(&mut self, pool: &mut Pool) {
-        let Sessions { dispatcher, ended, calm_from_us, .. } = &mut self.sessions;
+        let Sessions { id, dispatcher, ended, calm_from_us, .. } = &mut self.sessions;
         let now_ms = pool.events.now_ms();
         let (asked, progress) = dispatcher.progress(now_ms);
         if pool.verifiers.leader.is_some()
@@ -278,7 +283,7 @@ impl Gateway {
         }
         ended.forget_below(dispatcher.forgotten_below(), |serial| dispatcher.remembers(serial));
         let unvouched = dispatcher.unvouched();
-        if !unvouched.is_empty() && pool.has_auditor() {
+        if !unvouched.is_empty() && pool.has_auditor(*id) {
             dispatcher.handle_passed(&pool.passes.of(&unvouched));
         }
         self.meet_volunteers(pool);
@@ -287,10 +292,11 @@ impl Gateway {
 
     /// Tries the links to the members that are new to it.
     fn meet_volunteers(&mut self, pool: &Pool) {
-        let dispatcher = &mut self.sessions.dispatcher;
+        let (cell, dispatcher) = (pool.cell_of(self.sessions.id), &mut self.sessions.dispatcher);
         while let Some((&id, _)) = dispatcher.roster().members.range(self.met_below..).next() {
-            dispatcher.handle_reachable(id, pool.volunteers[id].takes_work());
-            dispatcher.handle_exact_speed(id, pool.volunteers[id].exact_speed as f32);
+            let volunteer = &pool.volunteers[id];
+            dispatcher.handle_reachable(id, volunteer.cell == cell && volunteer.takes_work());
+            dispatcher.handle_exact_speed(id, volunteer.exact_speed as f32);
             self.met_below = VolunteerId(id.0 + 1);
         }
     }

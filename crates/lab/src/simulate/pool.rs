@@ -4,14 +4,14 @@ use hearthmesh_dispatch::{Passes, Steps};
 use hearthmesh_judge::{Verdict, VerdictKind};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Address, Batch, Enrolment, PublicKey, RoleSecret, Standing, Terms, VolunteerId, digest_of,
+    Address, Batch, Cell, Enrolment, PublicKey, RoleSecret, Standing, VolunteerId, digest_of,
 };
 use rustc_hash::FxHashMap;
 
 use super::{
     attempt::Job,
     cheaters::Cheaters,
-    events::{Event, Events, MS, SECOND},
+    events::{Event, Events, GatewayId, MS, SECOND},
     scorecard::Scorecard,
     scores::{Meter, Stock},
     settings::Settings,
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     lines::Lines,
-    machines::{self, Machine, number_of},
+    machines::{self, Machine},
     scenario::{Evasion, Node, Scenario},
 };
 
@@ -76,8 +76,14 @@ impl<'a> Pool<'a> {
         if self.scenario.pool.model.is_some() { Steps::Many } else { Steps::One }
     }
 
-    pub fn has_auditor(&self) -> bool {
-        self.auditors.contains(&0)
+    pub fn cell_of(&self, gateway: GatewayId) -> Cell {
+        self.scenario.pool.cell_of(Node::Gateway(gateway.index.into()))
+    }
+
+    /// Whether the cell of `gateway` has one that is up.
+    pub fn has_auditor(&self, gateway: GatewayId) -> bool {
+        let mut own = self.scenario.pool.indices_in(self.cell_of(gateway), self.auditors.len());
+        own.any(|index| self.auditors[index] == 0)
     }
 
     /// The bytes of a row that a volunteer passes on, in its own class or in `exact`.
@@ -138,9 +144,8 @@ impl<'a> Pool<'a> {
         if !has_new_key {
             self.events.after(ASK_AGAIN_US, Event::Apply(machine.into(), false));
         }
-        let (serial, stage, index) = (number_of(name), name.stage, Some(name.index));
         let address = Address::Quic { direct: Vec::new(), start: 0 };
-        let terms = Terms { serial, stage, index, formerly: None };
+        let terms = machines::terms(self.scenario, name);
         Some(Enrolment { invitation: terms.into(), key, class: arithmetic.class, address })
     }
 
@@ -170,6 +175,7 @@ impl<'a> Pool<'a> {
             let weights_per_us = WEIGHTS_PER_US[usize::from(plan.model.is_some())];
             let volunteer = Volunteer {
                 name: machine.name,
+                cell: plan.cell_of(Node::Volunteer(machine.name)),
                 arithmetic: self.meter.arithmetic_of(machine, plan),
                 machine,
                 uplink: machine.uplink_bytes_per_s.map(Uplink::new),

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use hdrhistogram::Histogram;
 use hearthmesh_judge::Tally;
-use hearthmesh_protocol::{Name, VolunteerId};
+use hearthmesh_protocol::{Cell, Name, VolunteerId};
 use serde::Serialize;
 
 use super::{
@@ -49,7 +49,8 @@ pub struct Run {
 pub struct Scorecard {
     /// As much of it as is simply counted.
     pub report: Report,
-    pub attempts: u64,
+    /// Those of each cell.
+    pub attempts: Vec<u64>,
     pub faults: u64,
     /// The answers that were on time, and are not unverified.
     pub on_time: u64,
@@ -73,7 +74,8 @@ pub struct Scorecard {
     /// For whole answers, and with a language model for first tokens and for later ones.
     latencies: Waits,
     token_waits: Option<[Waits; 2]>,
-    per_stage: f64,
+    /// The volunteers of one stage in each cell.
+    per_stage: Vec<f64>,
     /// By volunteer, and when all were last weighed.
     dues: Vec<Due>,
     weighed_s: f64,
@@ -86,7 +88,7 @@ pub struct Scorecard {
 struct Due {
     /// Its reasons to get less: faults, slowness, cheating or leaving.
     excuses: i32,
-    /// The pool's attempts and its own hops then.
+    /// Its cell's attempts and its own hops then.
     attempts: u64,
     hops: u32,
     speed: f64,
@@ -131,7 +133,9 @@ impl Rate {
 impl Scorecard {
     pub fn new(pool: &PoolPlan) -> Self {
         let token_waits = pool.model.is_some().then(Default::default);
-        Self { token_waits, per_stage: pool.per_stage().into(), ..Self::default() }
+        let size = |cell| pool.indices_in(cell, pool.per_stage() as usize).len() as f64;
+        let per_stage = Cell::all(pool.cells).map(size).collect();
+        Self { token_waits, per_stage, attempts: vec![0; pool.cells], ..Self::default() }
     }
 
     /// Now and then it weighs the share of each who has been due enough, so that a spell without work
@@ -205,7 +209,8 @@ impl Scorecard {
     pub fn weigh_share(&mut self, id: VolunteerId, volunteer: &Volunteer, excuses: i32) {
         self.dues.resize(self.dues.len().max(id.0 as usize + 1), Due::default());
         let (own, hops) = (&mut self.dues[id.0 as usize], volunteer.work.hops);
-        let due = own.speed * (self.attempts - own.attempts) as f64 / self.per_stage;
+        let (cell, attempts) = (volunteer.cell.index(), self.attempts[volunteer.cell.index()]);
+        let due = own.speed * (attempts - own.attempts) as f64 / self.per_stage[cell];
         let got = f64::from(hops - own.hops);
         let is_least = self.least_share.as_ref().is_none_or(|it| got / due < it.got / it.due);
         if own.excuses == 0 && due >= ENOUGH_DUE && is_least {
@@ -215,12 +220,14 @@ impl Scorecard {
                 Some(Share { whose: volunteer.name.to_string(), got, due, had_room });
         }
         let speed = volunteer.speed(volunteer.orders.is_held_in_exact());
-        *own = Due { excuses: own.excuses + excuses, attempts: self.attempts, hops, speed };
+        *own = Due { excuses: own.excuses + excuses, attempts, hops, speed };
     }
 
     fn weigh_shares(&mut self, volunteers: &Volunteers, least_due: f64) {
         for (id, volunteer) in volunteers.all.iter().enumerate() {
-            if (self.attempts - self.dues[id].attempts) as f64 >= least_due * self.per_stage {
+            let cell = volunteer.cell.index();
+            let attempts = self.attempts[cell] - self.dues[id].attempts;
+            if attempts as f64 >= least_due * self.per_stage[cell] {
                 self.weigh_share(VolunteerId(id as u32), volunteer, 0);
             }
         }
@@ -255,8 +262,12 @@ impl Scorecard {
             ("answers_checked", meter.answers_checked as f64),
             ("requests_failed", failures as f64),
             ("faults_carried_out", self.faults as f64),
-            ("attempts", self.attempts as f64),
+            ("attempts", self.attempts.iter().sum::<u64>() as f64),
             ("volunteers_enrolled", volunteers.all.len() as f64),
+            ("batches", verifiers.work.batches as f64),
+            ("progress_reports", verifiers.work.progress_reports as f64),
+            ("laggards_sent", verifiers.work.laggards_sent as f64),
+            ("roster_changes_sent", verifiers.work.roster_changes_sent as f64),
             ("verifier_replays", replays.len() as f64),
         ];
         report.figures.extend(figures.map(|(name, figure)| (name.into(), figure)));

@@ -200,7 +200,8 @@ impl Sessions {
                 job.input.rows += job.cancel_after.unwrap_or(job.input.output) - 1;
                 (attempt.request, attempt.route, attempt.exact) = (name, route, exact);
                 (attempt.job, attempt.session) = (job, number);
-                pool.scorecard.attempts += 1;
+                let cell = pool.cell_of(self.id);
+                pool.scorecard.attempts[cell.index()] += 1;
             }
             Action::Send(request, rows) => {
                 let attempt = self.open.get_mut(&request).expect("it is open");

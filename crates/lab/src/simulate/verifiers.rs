@@ -1,4 +1,4 @@
-//! The verifiers: the production judge and settlement clock, behind a model of the replicated log.
+//! The verifiers: the production judge and settlement clocks, behind a model of the replicated log.
 //!
 //! Raft itself is not run here. What is modelled is when there is a leader. A replica that restarts
 //! really does restore the judge from its snapshot and replay the log, and the pool carries on with
@@ -7,10 +7,10 @@
 use bytes::Bytes;
 use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
 use hearthmesh_judge::{Judge, Verdict};
-use hearthmesh_protocol::{Batch, LoggedDraws, Progress, Settled, decode, encode};
+use hearthmesh_protocol::{Batch, Cell, LoggedDraws, Progress, Settled, decode, encode};
 
 use super::settings::{Settings, budget_of};
-use crate::scenario::{Harm, PoolPlan};
+use crate::scenario::{Harm, Node, PoolPlan};
 
 /// A replica that is further behind than this is sent a snapshot.
 const LOG_MAX: usize = 4_096;
@@ -21,13 +21,26 @@ pub struct Verifiers<'a> {
     pub draws: LoggedDraws,
     replicas: Vec<Replica>,
     pub leader: Option<usize>,
-    clock: Clock,
+    term: u64,
+    /// One for each cell.
+    clocks: Vec<Clock>,
     /// A leader that has lost its majority still answers until its lease runs out.
     answers_until_ms: u64,
     /// The last batch saved. Its gateway may not have heard, so a new leader is given it again.
     last_saved: Option<Batch>,
     /// For each restart: whether the restored judge was the same, bit for bit.
     pub replays: Vec<bool>,
+    pub work: Work,
+}
+
+/// What the gateways have had the leader do.
+#[derive(Default)]
+pub struct Work {
+    pub batches: u64,
+    pub progress_reports: u64,
+    /// In all answers to those.
+    pub laggards_sent: u64,
+    pub roster_changes_sent: u64,
 }
 
 #[derive(Default)]
@@ -47,10 +60,12 @@ impl<'a> Verifiers<'a> {
             draws: LoggedDraws::default(),
             replicas: (0..plan.verifiers).map(|_| Replica::default()).collect(),
             leader: Some(0),
-            clock: Clock::new(1, plan.gateways, 0),
+            term: 1,
+            clocks: clocks(plan, 1, 0),
             answers_until_ms: u64::MAX,
             last_saved: None,
             replays: Vec::new(),
+            work: Work::default(),
         }
     }
 
@@ -68,12 +83,24 @@ impl<'a> Verifiers<'a> {
             return None;
         }
         let roster = self.judge.roster_since(progress.roster_version);
-        self.clock.handle(now_ms, progress, (self.judge.now_ms(), roster), &self.draws)
+        let cell = self.plan.cell_of(Node::Gateway(progress.gateway.into()));
+        self.work.progress_reports += 1;
+        self.work.roster_changes_sent +=
+            self.judge.roster().version.saturating_sub(progress.roster_version);
+        let settled = self.clocks[cell.index()].handle(
+            now_ms,
+            progress,
+            (self.judge.now_ms(), roster),
+            &self.draws,
+        )?;
+        self.work.laggards_sent += settled.marks.laggards.len() as u64;
+        Some(settled)
     }
 
     /// Only while there is a leader.
     pub fn save(&mut self, batch: Batch) -> Vec<Verdict> {
         let verdicts = self.judge.apply(&batch);
+        self.work.batches += 1;
         for (snapshot, log) in self.replicas.iter_mut().flat_map(|it| &mut it.rejoins_with) {
             log.push((batch.clone(), verdicts.len()));
             if log.len() > LOG_MAX {
@@ -98,7 +125,7 @@ impl<'a> Verifiers<'a> {
         if !self.has_majority() {
             self.leader = None;
         }
-        if self.leader_of(self.clock.term()) == index {
+        if self.leader_of(self.term) == index {
             self.answers_until_ms = self.answers_until_ms.min(now_ms);
         }
     }
@@ -126,8 +153,8 @@ impl<'a> Verifiers<'a> {
             return;
         }
         let may_lead = |term: &u64| self.replicas[self.leader_of(*term)].votes();
-        let term = (self.clock.term() + 1..).find(may_lead).expect("a majority has a member");
-        self.clock = Clock::new(term, self.plan.gateways, now_ms);
+        let term = (self.term + 1..).find(may_lead).expect("a majority has a member");
+        (self.term, self.clocks) = (term, clocks(self.plan, term, now_ms));
         (self.leader, self.answers_until_ms) = (Some(self.leader_of(term)), u64::MAX);
         if let Some(batch) = self.last_saved.take() {
             let before = self.judge.tally();
@@ -140,6 +167,11 @@ impl<'a> Verifiers<'a> {
     fn leader_of(&self, term: u64) -> usize {
         (term - 1) as usize % self.replicas.len()
     }
+}
+
+fn clocks(plan: &PoolPlan, term: u64, now_ms: u64) -> Vec<Clock> {
+    let gateways = |cell| plan.indices_in(cell, plan.gateways).map(|it| it as u16).collect();
+    Cell::all(plan.cells).map(|cell| Clock::of_cell(term, gateways(cell), now_ms)).collect()
 }
 
 impl Replica {

@@ -8,7 +8,7 @@ use std::{
 
 use hearthmesh_dispatch::{Backlog, Steps};
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_protocol::{HOPS_KEPT, Name, Orders, RequestId, VolunteerId};
+use hearthmesh_protocol::{Cell, HOPS_KEPT, Name, Orders, RequestId, VolunteerId};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -31,6 +31,7 @@ const SLOWDOWN: u64 = 10;
 pub struct Volunteer {
     /// As it asked to be called.
     pub name: Name,
+    pub cell: Cell,
     pub arithmetic: Arithmetic,
     /// As the scenario has it.
     pub machine: Machine,

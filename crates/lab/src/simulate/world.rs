@@ -133,7 +133,8 @@ impl<'a> World<'a> {
             }
             Event::Notice(id) => self.gateways.iter_mut().for_each(|it| it.notice(pool, id)),
             Event::NoticeAuditors => self.gateways.iter_mut().for_each(|it| {
-                it.sessions.dispatcher.handle_auditors(pool.events.now_ms(), pool.has_auditor())
+                let has_auditor = pool.has_auditor(it.sessions.id);
+                it.sessions.dispatcher.handle_auditors(pool.events.now_ms(), has_auditor)
             }),
             Event::GiveUpOn(id) if pool.volunteers[id].answers() => {}
             Event::GiveUpOn(id) => self.report(Report::Leave(id)),
@@ -274,7 +275,7 @@ impl<'a> World<'a> {
         let (pool, has_majority) = (&self.pool, self.pool.verifiers.has_majority());
         let recovered_us = pool.events.now_us + RECOVERY_S as u64 * SECOND;
         for Gateway { sessions, faults, .. } in &mut self.gateways {
-            let is_served = has_majority && pool.has_auditor() && *faults == 0;
+            let is_served = has_majority && pool.has_auditor(sessions.id) && *faults == 0;
             let since = |from_us: u64| if is_served { from_us.min(recovered_us) } else { u64::MAX };
             sessions.counted_from_us = since(sessions.counted_from_us);
             // The time for recovery runs from the majority's return, and covers the election.
@@ -309,7 +310,7 @@ mod tests {
     fn a_minute_without_work_is_caught_also_after_a_fault() {
         let minutes = |world: &mut World, idle_in| {
             for minute in 1..10 {
-                world.pool.scorecard.attempts += 5000;
+                world.pool.scorecard.attempts[0] += 5000;
                 world.pool.volunteers.all.iter_mut().for_each(|it| it.work.hops += 1000);
                 world.pool.volunteers.all[0].work.hops -= if minute == idle_in { 1000 } else { 0 };
                 world

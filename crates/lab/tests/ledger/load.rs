@@ -175,7 +175,7 @@ async fn report_progress(
             pace_ms: 250,
             wants_lease: true,
             waiting: Default::default(),
-            early_turns: Vec::new(),
+            ..Progress::default()
         };
         let (settled, _): (Settled, u16) = feeder.call(&ToVerifier::Progress(progress)).await;
         let (took, bytes) = (began.elapsed(), encode(&settled.roster).len());

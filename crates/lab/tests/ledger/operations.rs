@@ -80,7 +80,7 @@ fn a_gateway_that_reaches_only_a_follower_gets_its_lease_and_saves_verdicts() {
         pace_ms: 250,
         wants_lease: true,
         waiting: Default::default(),
-        early_turns: Vec::new(),
+        ..Progress::default()
     };
     // On a busy machine an election may get in between.
     wait_for(|| {

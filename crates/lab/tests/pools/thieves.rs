@@ -192,7 +192,7 @@ impl Thief {
             pace_ms: 250,
             wants_lease: true,
             waiting: Default::default(),
-            early_turns: Vec::new(),
+            ..Progress::default()
         };
         let (settled, _): (Settled, u16) = self.call_ledger(&ToVerifier::Progress(ask)).unwrap();
         let RosterUpdate::Whole(roster) = settled.roster else { panic!("it asked for all") };

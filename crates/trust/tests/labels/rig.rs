@@ -50,6 +50,7 @@ fn options(term: u32) -> LeaderOptions {
 impl Ledger {
     pub fn new() -> Self {
         let peer = |it| Peer {
+            cell: Default::default(),
             key: key(it).public_key(),
             address: format!("127.0.0.1:{}", 7000 + u16::from(it)),
             url: format!("http://127.0.0.1:{}", 8000 + u16::from(it)),

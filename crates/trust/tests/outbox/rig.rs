@@ -24,7 +24,12 @@ pub fn key(number: u8) -> Identity {
 }
 
 pub fn peer(number: u8) -> Peer {
-    Peer { key: key(number).public_key(), address: String::new(), url: String::new() }
+    Peer {
+        key: key(number).public_key(),
+        address: String::new(),
+        url: String::new(),
+        cell: Default::default(),
+    }
 }
 
 /// The ledger's state, as a verifier applies the log to it.

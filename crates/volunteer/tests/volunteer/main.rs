@@ -88,7 +88,12 @@ impl FakePeer {
 
     fn peer(&self) -> Peer {
         let Some(Address::Tcp(address)) = self.endpoint.address() else { unreachable!() };
-        Peer { key: self.identity.public_key(), address, url: String::new() }
+        Peer {
+            key: self.identity.public_key(),
+            address,
+            url: String::new(),
+            cell: Default::default(),
+        }
     }
 
     fn waypoint(&self) -> Waypoint {

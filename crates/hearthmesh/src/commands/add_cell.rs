@@ -1,0 +1,59 @@
+//! `hearthmesh add-cell`: new gateways and auditors, for volunteers of their own. No running node has to restart.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use hearthmesh_host::{
+    disk::replace,
+    operator::{Addresses, Role, write_secret},
+};
+use hearthmesh_protocol::{Cell, Peer, Pool};
+
+use super::{Outcome, init, keys};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Its gateways' hosts; links take port 7100 and HTTP 8100. They serve HTTPS if the pool's first does
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
+    gateways: Vec<String>,
+    /// Its auditors' hosts; links take port 7200 and HTTP 8200
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
+    auditors: Vec<String>,
+    #[command(flatten)]
+    signing: keys::Args,
+}
+
+pub fn run(Args { gateways, auditors, signing }: Args) -> Result<Outcome> {
+    let _lock = signing.lock_folder();
+    let (pool, dir) = (signing.pool.load()?, signing.pool.dir());
+    let (root, mut next) = (signing.root(&pool)?, Pool::clone(&pool));
+    let cell = Cell::try_from(pool.cells().count()).context("the pool can have no more cells")?;
+    let https = pool.gateways[0].url.starts_with("https:");
+    let mut added = Vec::new();
+    for (role, hosts, peers) in [
+        (Role::Gateway, gateways, &mut next.gateways),
+        (Role::Auditor, auditors, &mut next.auditors),
+    ] {
+        for Addresses { address, url } in
+            init::place(role, &hosts, peers, https && role == Role::Gateway)?
+        {
+            let (key, secrets) = role.new_key(&root);
+            let peer = Peer { key, address, url, cell };
+            added.push((role, peers.len(), peer.clone(), secrets));
+            peers.push(peer);
+        }
+    }
+    let next = next.sign(&root)?;
+    signing.check(&next)?;
+
+    fs::create_dir_all(dir.0.join("keys"))?;
+    for (role, index, peer, secrets) in added {
+        let path = dir.key_file(role, index);
+        write_secret(&path, &secrets).context("if an earlier try left that file, delete it")?;
+        init::show_node(&dir, role, index, &peer);
+    }
+    replace(&signing.pool.pool, &[next.text.as_bytes()])?;
+    println!("Start those with the new pool file, and use `hearthmesh invite --cell {cell}`.");
+    signing.send(next)
+}
