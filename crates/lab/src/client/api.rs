@@ -110,6 +110,11 @@ impl Client {
         }
     }
 
+    /// Whether `node` answers a balancer's probe in time.
+    pub async fn is_alive(&self, node: Node) -> bool {
+        self.get(node, "/healthz", None).await.is_ok()
+    }
+
     /// All verdicts, in one read.
     pub async fn verdicts(&self, from: Node) -> Result<Vec<Verdict>> {
         #[derive(Deserialize)]

@@ -22,7 +22,13 @@ use super::{
     question::{Kind, Question},
     tally::Tally,
 };
-use crate::{clock::Clock, lines::Lines, record::Exchange, rules::GIVE_UP_S, scenario::Scenario};
+use crate::{
+    clock::Clock,
+    lines::Lines,
+    record::Exchange,
+    rules::GIVE_UP_S,
+    scenario::{Node, Scenario},
+};
 
 /// A gateway that has answered nobody for this long, plus the lines' delay, may be frozen.
 const SILENCE_S: f64 = 1.0;
@@ -42,7 +48,7 @@ pub struct Failover {
     silence_s: f64,
     /// What each row of a request adds to that on the slowest uplinks.
     row_s: f64,
-    gateways: Vec<Mutex<Standing>>,
+    gateways: Vec<Arc<Mutex<Standing>>>,
     /// For each gateway, if they are balanced. Each open request holds a copy.
     open: Vec<Arc<()>>,
     tally: Arc<Tally>,
@@ -52,6 +58,9 @@ pub struct Failover {
 struct Standing {
     answered_s: f64,
     shunned_until_s: Option<f64>,
+    /// When the latest probe set out, and when the latest did that it left unanswered.
+    probed_s: f64,
+    dead_s: f64,
 }
 
 impl Failover {
@@ -69,7 +78,7 @@ impl Failover {
         let row_bits = 8.0 * Lines::new(pool, width).row_bytes(Class::Exact) as f64;
         let [least_mbit, most_mbit] = pool.uplink_mbit;
         let row_s = if most_mbit > 0.0 { stages * row_bits / (least_mbit * 1e6) } else { 0.0 };
-        let gateways = client.gateways().map(|_| Mutex::default()).collect();
+        let gateways = client.gateways().map(|_| Arc::default()).collect();
         let open = client
             .gateways()
             .filter(|_| scenario.traffic.balanced)
@@ -108,7 +117,8 @@ impl Failover {
                 });
             }
             // Neither time ever moves closer, so there is nothing to see before then.
-            let look_s = gives_up_s().min(self.last_word_s(exchange) + silence_s);
+            let doubt_s = self.last_word_s(exchange) + silence_s.min(self.stream_silence_s());
+            let look_s = gives_up_s().min(doubt_s);
             let pause_s = LOOK_PAUSE_MIN_S.max(look_s - self.clock.now_s());
             let reply = tokio::select! {
                 reply = waiting.next() => Some(reply?),
@@ -120,7 +130,7 @@ impl Failover {
                     (exchange.gateway, exchange.sent_s, exchange.outcome) =
                         (gateway, sent_s, Ok(answer));
                     *self.gateways[gateway].lock() =
-                        Standing { answered_s: exchange.done_s, shunned_until_s: None };
+                        Standing { answered_s: exchange.done_s, ..Standing::default() };
                     return values;
                 }
                 Some((gateway, sent_s, Err(why))) => {
@@ -146,8 +156,31 @@ impl Failover {
         exchange.sent_s.max(self.gateways[exchange.gateway].lock().answered_s)
     }
 
+    /// Only a long prompt explains a longer silence.
+    fn stream_silence_s(&self) -> f64 {
+        self.silence_s + STREAM_PAUSE_S
+    }
+
+    /// Whether `gateway` has failed a probe that set out after `since_s`. Sends the next if that is due.
+    fn fails_probes(&self, gateway: usize, since_s: f64) -> bool {
+        let (mut standing, now_s) = (self.gateways[gateway].lock(), self.clock.now_s());
+        if now_s > standing.probed_s + SHUN_S {
+            standing.probed_s = now_s;
+            let (client, standing) = (self.client.clone(), self.gateways[gateway].clone());
+            tokio::spawn(async move {
+                if !client.is_alive(Node::Gateway(gateway)).await {
+                    standing.lock().dead_s = now_s;
+                }
+            });
+        }
+        standing.dead_s > since_s
+    }
+
     fn has_gone_silent(&self, exchange: &Exchange, silence_s: f64) -> bool {
-        let silent = exchange.done_s > self.last_word_s(exchange) + silence_s;
+        let since_s = self.last_word_s(exchange);
+        let is_in_doubt = exchange.done_s > since_s + self.stream_silence_s();
+        let silent = exchange.done_s > since_s + silence_s
+            || is_in_doubt && self.fails_probes(exchange.gateway, since_s);
         if silent {
             self.gateways[exchange.gateway].lock().shunned_until_s = Some(exchange.done_s + SHUN_S);
         }
