@@ -8,12 +8,10 @@
 //! - Every batch takes the tokens that wait, and some rows of a prompt if one does.
 //! - Steps with a deadline get pages and rows first, the earliest first. The others still get a few rows.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    time::Instant,
-};
+use std::{collections::VecDeque, time::Instant};
 
 use hearthmesh_exact::{Chunk, DeviceError, PAGE_ROWS, Rows};
+use rustc_hash::FxHashMap;
 
 use crate::pages::Pages;
 
@@ -103,12 +101,12 @@ struct Part {
 pub struct Scheduler {
     width: usize,
     pages: Pages,
-    sessions: HashMap<u64, Session>,
+    sessions: FxHashMap<u64, Session>,
     /// Steps that lack pages, the oldest first.
     waiting: VecDeque<(StepId, Step)>,
     /// Steps that have theirs, in the order in which they get rows computed.
     running: VecDeque<Running>,
-    results: HashMap<StepId, Result<Rows, StepError>>,
+    results: FxHashMap<StepId, Result<Rows, StepError>>,
     latest: StepId,
 }
 
@@ -149,10 +147,10 @@ impl Scheduler {
         Self {
             width,
             pages: Pages::new(pages),
-            sessions: HashMap::new(),
+            sessions: FxHashMap::default(),
             waiting: VecDeque::new(),
             running: VecDeque::new(),
-            results: HashMap::new(),
+            results: FxHashMap::default(),
             latest: StepId(0),
         }
     }
@@ -243,7 +241,7 @@ impl Scheduler {
             let rows = left.min(*room);
             if rows > 0 {
                 *room -= rows;
-                batch.input.append(&step.input.slice(done..done + rows));
+                batch.input.append_some(&step.input, done..done + rows);
                 let pages = self.sessions[&step.session].pages.clone();
                 batch.parts.push(Part { step: *id, pages, position: step.position + done, rows });
             }
@@ -259,7 +257,10 @@ impl Scheduler {
             // Its session may have been closed meanwhile.
             let Some(at) = self.running.iter().position(|it| it.id == step) else { continue };
             match &output {
-                Ok(output) => self.advance(at, &output.slice(end - rows..end)),
+                Ok(output) => {
+                    self.running[at].output.append_some(output, end - rows..end);
+                    self.advance(at);
+                }
                 Err(error) => {
                     self.end(self.running[at].step.session, StepError::Device(error.to_string()));
                 }
@@ -277,10 +278,9 @@ impl Scheduler {
         self.latest
     }
 
-    /// Adds to the output of the running step `at` that place. If it has more to do, others come first.
-    fn advance(&mut self, at: usize, output: &Rows) {
-        let mut running = self.running.remove(at).expect("it was just found");
-        running.output.append(output);
+    /// The running step `at` that place has got more output. If it has more to do, others come first.
+    fn advance(&mut self, at: usize) {
+        let running = self.running.remove(at).expect("it was just found");
         if running.rows_left() > 0 {
             return self.running.push_back(running);
         }
@@ -350,7 +350,7 @@ impl Scheduler {
         });
         let mut resting = Vec::from_iter(resting);
         resting.sort_unstable_by_key(|(number, it)| (it.had_deadline, it.latest, **number));
-        let (mut releases, mut losers) = (HashMap::<u32, u32>::new(), Vec::new());
+        let (mut releases, mut losers) = (FxHashMap::<u32, u32>::default(), Vec::new());
         for (number, session) in resting {
             losers.push(*number);
             for page in &session.pages {

@@ -61,19 +61,22 @@ impl Rows {
 
     /// A copy of some of them.
     pub fn slice(&self, rows: Range<usize>) -> Self {
-        let (start, end) = (rows.start * self.width, rows.end * self.width);
-        Self {
-            width: self.width,
-            values: self.values[start..end].to_vec(),
-            scales: self.scales[start / BLOCK..end / BLOCK].to_vec(),
-        }
+        let mut copy = Self::new(self.width);
+        copy.append_some(self, rows);
+        copy
     }
 
     /// Puts `more`, of the same width, after the last.
     pub fn append(&mut self, more: &Self) {
+        self.append_some(more, 0..more.count());
+    }
+
+    /// The same for only some `rows` of `more`.
+    pub fn append_some(&mut self, more: &Self, rows: Range<usize>) {
         assert_eq!(self.width, more.width, "rows of two widths");
-        self.values.extend(&more.values);
-        self.scales.extend(&more.scales);
+        let (start, end) = (rows.start * self.width, rows.end * self.width);
+        self.values.extend(&more.values[start..end]);
+        self.scales.extend(&more.scales[start / BLOCK..end / BLOCK]);
     }
 }
 

@@ -9,7 +9,6 @@
 //! - A session that takes over a cache signs for the very rows that the cache was made of.
 
 use std::{
-    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -22,7 +21,8 @@ use hearthmesh_model::{Class, Element, Rewinds, Tensor};
 use hearthmesh_protocol::{
     Digest, MacKey, PrefixHop, RequestId, RunningDigest, Stage, Ticket, message::Resume,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
 use super::segments::{Found, KeptStep, Tensors};
@@ -177,14 +177,16 @@ struct Open {
 
 pub struct Sessions {
     booking: Booking,
-    open: Mutex<HashMap<RequestId, Open>>,
+    open: Mutex<FxHashMap<RequestId, Open>>,
+    /// How many of those are not parked, unless that may have changed. Every batch asks.
+    count: Mutex<Option<usize>>,
     /// The recent mean of the time between two steps of one session.
     gap: Mutex<Duration>,
 }
 
 impl Sessions {
     pub fn new(booking: Booking) -> Self {
-        Self { booking, open: Mutex::default(), gap: Mutex::default() }
+        Self { booking, open: Mutex::default(), count: Mutex::default(), gap: Mutex::default() }
     }
 
     /// The session of the step that `ticket` orders. None unless that is its first or its next.
@@ -209,6 +211,7 @@ impl Sessions {
         let is_new = ticket.rewinds.0.is_empty() && !all.contains_key(&request);
         let session = is_new.then(|| Arc::new(Session::new(request, class, key)))?;
         if !ticket.is_only_step {
+            *self.count.lock() = None;
             all.insert(request, Open::new(session.clone(), gateway, rows, room));
         }
         Some(session)
@@ -234,7 +237,7 @@ impl Sessions {
         sessions_max: u32,
         key: MacKey,
     ) -> Option<[Arc<Session>; 2]> {
-        let (mut all, room) = (self.open.lock(), self.booking.cache_rows(rows as usize));
+        let (mut all, room) = (self.for_change(), self.booking.cache_rows(rows as usize));
         let taken: usize = all.values().filter(|open| !open.may_go()).map(|open| open.room).sum();
         (taken + 2 * room <= sessions_max as usize * self.booking.planned_rows()).then_some(())?;
         Some([(); 2].map(|()| {
@@ -246,7 +249,7 @@ impl Sessions {
 
     /// Parks the one of those that is to hold `prefix`. False if it was closed.
     pub fn hold(&self, prefix: Prefix) -> bool {
-        let mut all = self.open.lock();
+        let mut all = self.for_change();
         let Some(open) = all.get_mut(&prefix.holder) else { return false };
         (open.prefix, open.is_parked, open.used) = (Some(prefix.into()), true, Instant::now());
         true
@@ -266,7 +269,7 @@ impl Sessions {
         (gateway, mac_key): (u16, MacKey),
         request: RequestId,
     ) -> Option<[Arc<Session>; 2]> {
-        let (mut all, rows) = (self.open.lock(), prefix.hop.rows);
+        let (mut all, rows) = (self.for_change(), prefix.hop.rows);
         (!all.contains_key(&request)).then_some(())?;
         let holder = all.get_mut(&prefix.holder)?;
         holder.used = Instant::now();
@@ -280,7 +283,7 @@ impl Sessions {
 
     /// Closes one but for its cache.
     pub fn park(&self, request: RequestId) {
-        if let Some(open) = self.open.lock().get_mut(&request) {
+        if let Some(open) = self.for_change().get_mut(&request) {
             open.session.close();
             open.is_parked = true;
         }
@@ -293,7 +296,7 @@ impl Sessions {
         (gateway, mac_key): (u16, MacKey),
         resume: Resume,
     ) -> Option<[Arc<Session>; 2]> {
-        let (Resume { earlier, request, rows, .. }, mut all) = (resume, self.open.lock());
+        let (Resume { earlier, request, rows, .. }, mut all) = (resume, self.for_change());
         all.get(&earlier).filter(|it| it.is_parked && rows >= it.shared_rows())?;
         (!all.contains_key(&request)).then_some(())?;
         // Beyond a rewind, the cache holds other rows than the transcript.
@@ -317,7 +320,7 @@ impl Sessions {
 
     /// Closes one, if it is open or parked.
     pub fn close(&self, request: RequestId) -> Option<Arc<Session>> {
-        self.open.lock().remove(&request).map(Open::close)
+        self.for_change().remove(&request).map(Open::close)
     }
 
     /// Closes those of a gateway.
@@ -346,11 +349,19 @@ impl Sessions {
     }
 
     pub fn count(&self) -> usize {
-        self.open.lock().values().filter(|open| !open.is_parked).count()
+        let all = self.open.lock();
+        *self.count.lock().get_or_insert_with(|| all.values().filter(|it| !it.is_parked).count())
+    }
+
+    /// All of them, for a caller that may open, park or close some.
+    fn for_change(&self) -> MutexGuard<'_, FxHashMap<RequestId, Open>> {
+        let all = self.open.lock();
+        *self.count.lock() = None;
+        all
     }
 
     fn close_if(&self, test: impl Fn(&Open) -> bool) -> Vec<Arc<Session>> {
-        self.open.lock().extract_if(|_, open| test(open)).map(|(_, open)| open.close()).collect()
+        self.for_change().extract_if(|_, open| test(open)).map(|(_, open)| open.close()).collect()
     }
 }
 
