@@ -56,7 +56,6 @@ def test_a_leaver_finishes_its_answer_though_the_majority_is_lost_late_in_that(t
         assert end == b"data: [DONE]"
 
 
-@pytest.mark.xfail(strict=False, reason="bug 971: no retry goes through a leaver")
 def test_a_leavers_answer_outlives_a_neighbour_that_has_a_spare(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         first, leaver = (pool.volunteer(f"v{it}", pool.invite(it), "--class", "exact", "--threads", "1") for it in (1, 2))

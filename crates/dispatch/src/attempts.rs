@@ -59,6 +59,10 @@ pub(crate) struct History<'a> {
     pub(crate) failed: &'a [VolunteerId],
     /// It has had to give up a route that did not fail.
     pub(crate) is_moved: bool,
+    /// Some of its answer has gone to its user.
+    pub(crate) is_replay: bool,
+    /// The route of its latest attempt, if that cannot go on.
+    pub(crate) latest: Option<Route>,
     /// For a route.
     pub(crate) waited_ms: u64,
 }
@@ -130,6 +134,11 @@ impl Departure {
             false => Retention::Lapsed,
         };
         self.stepped_ms = at_ms;
+    }
+
+    /// Whether every hop is in `exact`.
+    pub(crate) fn is_exact(&self) -> bool {
+        self.exact == StageSet::first(self.route.len())
     }
 
     /// Its `age`, counted up to the present.

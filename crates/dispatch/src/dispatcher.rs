@@ -28,8 +28,10 @@ mod look_backs;
 mod members;
 mod reports;
 mod room;
+mod set_aside;
 mod settling;
 mod starting;
+mod stopping;
 mod turns;
 
 use std::{
@@ -40,7 +42,7 @@ use std::{
 use hearthmesh_judge::Budget;
 use hearthmesh_protocol::{Cell, RequestId, Roster, Share, StageSet, VolunteerId};
 use rand::{SeedableRng, rngs::StdRng};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::turns::Turns;
 pub use self::turns::{HAND_ON_WITHIN_MS, MovedTurn, Unmoved};
@@ -111,6 +113,10 @@ pub struct Dispatcher {
     long_for_others: Vec<u64>,
     /// Each attempt that is out, as of its last step that has come back.
     out: FxHashMap<RequestId, Departure>,
+    /// Those of them that have been closed.
+    set_aside: FxHashSet<RequestId>,
+    /// The gateway is about to exit, so no session may go on.
+    pub(crate) is_stopping: bool,
     /// The volunteers that may be due a [`Keep`].
     keeps_due: BTreeSet<VolunteerId>,
     draws: OpenDraws,
@@ -146,6 +152,8 @@ impl Dispatcher {
             lacked_memory_ms: None,
             long_for_others: Vec::new(),
             out: FxHashMap::default(),
+            set_aside: FxHashSet::default(),
+            is_stopping: false,
             keeps_due: BTreeSet::new(),
             draws: OpenDraws::default(),
             settlement: Settlement::default(),

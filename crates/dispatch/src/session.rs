@@ -9,7 +9,7 @@
 //! Invariants:
 //! - A token is picked only from a step that came back signed, and none that was released is rewound.
 //! - An attempt from which any token was released ends at the dispatcher, and so is drawn, however
-//!   it ends. Otherwise a cheater could tamper and then hang up. If its request goes on, it is drawn for sure.
+//!   it ends. Otherwise a cheater could tamper and then hang up. Unless it ends with its request, it is drawn for sure.
 //! - An answer that nobody reads until it is whole waits for its hops in quarantine; a stream only for
 //!   those of a withholding pair. Held tokens all come from one attempt, and go with it.
 //! - The last token is released only once its attempt has ended, so requests end in the order of
@@ -29,7 +29,7 @@ mod tokens;
 
 use std::{collections::VecDeque, time::Duration};
 
-use hearthmesh_protocol::VolunteerId;
+use hearthmesh_protocol::{Route, VolunteerId};
 
 use self::attempt::{Attempt, Phase};
 pub use self::events::{Action, Event, SessionError};
@@ -55,8 +55,13 @@ pub struct Session {
     payload: Payload,
     steps: Steps,
     state: State,
+    began_ms: u64,
     /// The time of the latest event.
     now_ms: u64,
+    /// When its last token was released.
+    finished_ms: Option<u64>,
+    /// Until when that token waits for the ledger to have a leader again.
+    election_ends_ms: Option<u64>,
     picked: u32,
     released: u32,
     /// Those that are not over.
@@ -74,6 +79,8 @@ pub struct Session {
     failed: Vec<VolunteerId>,
     /// It has had to give up one that did not, and so may use the room that is kept for retries.
     is_moved: bool,
+    /// The route of its latest attempt.
+    latest: Option<Route>,
     /// When it began, or a step last came back.
     moved_ms: u64,
     /// Until a step has come back: when its user is refused, however many waits came before.
@@ -103,7 +110,10 @@ impl Session {
             payload,
             steps,
             state: State::Running,
+            began_ms: now_ms,
             now_ms,
+            finished_ms: None,
+            election_ends_ms: None,
             picked: 0,
             released: 0,
             attempts: Vec::new(),
@@ -114,6 +124,7 @@ impl Session {
             moves: 0,
             failed: Vec::new(),
             is_moved: false,
+            latest: None,
             moved_ms: now_ms,
             refused_ms: None,
             unrouted: Some((now_ms, NoRoute::Congested)),
@@ -161,7 +172,7 @@ impl Session {
     /// When it next needs a tick, whatever else happens.
     pub fn next_alarm_ms(&self) -> Option<u64> {
         let worries = self.attempts.iter().filter_map(|attempt| self.worry_at_ms(attempt));
-        worries.chain(self.deadline_ms()).min()
+        worries.chain(self.deadline_ms()).chain(self.election_ends_ms).min()
     }
 
     /// Whether it needs a tick when some volunteer may have room.
@@ -224,7 +235,7 @@ impl Session {
                 stage.inspect(|stage| dispatcher.handle_falling_out(now_ms, route, *stage));
                 self.fail(dispatcher, at, Ending::BrokenOff);
             }
-            Event::Stranded(request) => self.avoid(open(request)?).phase = Phase::Stranded,
+            Event::Stranded(request) => self.strand(dispatcher, open(request)?),
             Event::Picked { is_last } => {
                 let giver =
                     find(&|it| it.phase.is_open()).expect("a pick follows a return at once");
@@ -244,10 +255,16 @@ impl Session {
 
     /// Does all that needs no further event.
     fn advance(&mut self, dispatcher: &mut Dispatcher) {
+        self.election_ends_ms = None;
         (0..self.attempts.len()).for_each(|at| self.end(dispatcher, at));
-        if self.state == State::Running {
-            self.start_attempt(dispatcher);
+        match self.state {
+            State::Running if dispatcher.is_stopping => {
+                self.stop(dispatcher, SessionError::Stopping)
+            }
+            State::Running => self.start_attempt(dispatcher),
+            _ => {}
         }
+        (0..self.attempts.len()).for_each(|at| self.review_set_aside(dispatcher, at));
         if self.deadline_ms().is_some_and(|deadline_ms| deadline_ms <= self.now_ms) {
             self.stop(
                 dispatcher,

@@ -20,6 +20,10 @@ use crate::{attempts::Ended, log::Log};
 
 /// How long an answer from the leader is good for, counted from when it was asked for.
 pub const LEASE_MS: u64 = 1_200;
+/// Once reports have gone unanswered for so long, the leader may be gone.
+const DOUBT_AFTER_MS: u64 = 250;
+/// So long after a leader was last heard, a ledger with a majority has another.
+const ELECTION_MS: u64 = 3_500;
 /// Longer than slow openings or a lost gateway hold settlement up, and shorter than a request waits.
 pub(crate) const STUCK_AFTER_MS: u64 = 4_000;
 /// Time for word that room is short to reach the gateway of a long audit, and for its mark to come back.
@@ -82,8 +86,8 @@ pub(crate) struct Settlement {
     pub(crate) pool_waiting: Waiting,
     /// How many reports have been made.
     pub(crate) reports: u64,
-    /// The last report has had no answer.
-    is_unanswered: bool,
+    /// When the first report was made that has had no answer, if the last has had none.
+    unanswered_ms: Option<u64>,
 
     pub(crate) pressure: Pressure,
     /// When the last report was made, and the pace that it asked for.
@@ -95,6 +99,23 @@ pub(crate) struct Settlement {
 impl Settlement {
     pub(crate) fn has_lease(&self, now_ms: u64) -> bool {
         now_ms < self.lease_until_ms
+    }
+
+    /// When the latest report was made that has brought a lease.
+    fn heard_ms(&self) -> u64 {
+        self.lease_until_ms.saturating_sub(LEASE_MS)
+    }
+
+    /// Whether the lease has run out, or is likely to.
+    pub(crate) fn is_leader_in_doubt(&self, now_ms: u64) -> bool {
+        !self.has_lease(now_ms) || self.unanswered_ms.is_some_and(|it| now_ms > it + DOUBT_AFTER_MS)
+    }
+
+    /// When an election would be over, if one may be under way and a leader has been heard since `began_ms`.
+    pub(crate) fn election_ends_ms(&self, now_ms: u64, began_ms: u64) -> Option<u64> {
+        let ends_ms = self.heard_ms() + ELECTION_MS;
+        (self.is_leader_in_doubt(now_ms) && began_ms < self.heard_ms() && now_ms < ends_ms)
+            .then_some(ends_ms)
     }
 
     /// The attempts through `volunteer` that are numbered below this are settled.
@@ -180,7 +201,8 @@ impl Settlement {
         let pace_ms = pace_ms.clamp(QUICKEST_PACE_MS, SLOWEST_PACE_MS);
         self.asked = Some((now_ms, pace_ms));
         self.reports += 1;
-        let was_answered = !std::mem::replace(&mut self.is_unanswered, true);
+        let was_answered = self.unanswered_ms.is_none();
+        self.unanswered_ms.get_or_insert(now_ms);
         let wants_lease = was_answered || self.has_lease(now_ms);
         (Asked { at_ms: now_ms, cut, wants_lease, draws, has_auditor }, pace_ms)
     }
@@ -198,7 +220,7 @@ impl Settlement {
             self.cuts.clear();
         }
         (self.latest, self.judge_ms) = (settled.stamp, settled.judge_ms);
-        (self.is_unanswered, self.pool_waiting) = (false, settled.waiting);
+        (self.unanswered_ms, self.pool_waiting) = (None, settled.waiting);
         if !asked.wants_lease {
             self.pool_pace_ms = Some(QUICKEST_PACE_MS);
             return true;

@@ -60,6 +60,8 @@ pub struct Volunteer {
     pub(crate) reachable: bool,
     /// About when that last changed.
     pub(crate) changed_ms: u64,
+    /// It takes no new work, but is there to finish what it has.
+    pub(crate) is_leaving: bool,
     pub(crate) orders: Orders,
     declares_exact: bool,
     /// How much longer than in its own class it takes in `exact`, by its own word: 0 for no longer.
@@ -76,6 +78,8 @@ pub struct Volunteer {
     /// The attempts that were begun with it, and those of them that have not ended.
     pub(crate) begun: u64,
     pub(crate) in_flight: u32,
+    /// Those that have been closed and wait to end. They do not count as in flight.
+    pub(crate) set_aside: u32,
     /// The hops that it has agreed to keep, each with the first of those counts then.
     kept: FxHashMap<RequestId, u64>,
     /// How many attempts the gateway had begun at its latest.
@@ -330,6 +334,11 @@ impl Volunteers {
         self.get(id).is_some_and(|it| it.serving && it.reachable)
     }
 
+    /// Whether it is leaving, and may still finish the requests that it had.
+    pub(crate) fn can_finish(&self, id: VolunteerId) -> bool {
+        self.get(id).is_some_and(|it| it.is_leaving && (it.serving || it.is_away) && !it.is_barred)
+    }
+
     /// Whether somebody on `route` can no longer be reached, whose place another could take.
     pub(crate) fn has_lost(&self, route: &Route) -> bool {
         let lost = self.on(route, |_, it| !it.reachable);
@@ -436,6 +445,7 @@ impl Volunteers {
 
     /// Whether any attempt through `volunteer` is out, or is not below `finished_below`.
     pub(crate) fn is_needed(&self, volunteer: VolunteerId, finished_below: u64) -> bool {
-        self.get(volunteer).is_some_and(|it| it.in_flight > 0 || it.ended_below > finished_below)
+        self.get(volunteer)
+            .is_some_and(|it| it.in_flight + it.set_aside > 0 || it.ended_below > finished_below)
     }
 }

@@ -31,7 +31,7 @@ pub fn schedule(scenario: &Scenario) -> Vec<Fault> {
     faults
 }
 
-/// Those whom `target` means while these volunteers are `present`; for the leader, all who may be it.
+/// Those whom `target` means while these volunteers are `present`; for the leader or its region, all who may be meant.
 pub fn nodes(target: Target, pool: &PoolPlan, present: &[Name], rng: &mut impl Rng) -> Vec<Node> {
     let all = pool.trusted().chain(present.iter().copied().map(Node::Volunteer));
     let candidates = all.filter(|node| may_hit(target, pool, *node));
@@ -48,10 +48,20 @@ pub fn nodes(target: Target, pool: &PoolPlan, present: &[Name], rng: &mut impl R
     }
 }
 
+/// Leaves of such `nodes` those whom `target` means, now that the `leader` is known.
+pub fn narrow(nodes: &mut Vec<Node>, target: Target, pool: &PoolPlan, leader: Node) {
+    nodes.retain(|node| match target {
+        Target::Leader => *node == leader,
+        Target::LeadersRegion => pool.region_of(*node) == pool.region_of(leader),
+        _ => true,
+    });
+}
+
 /// Whether `node` can be among those whom `target` means.
 pub fn may_hit(target: Target, pool: &PoolPlan, node: Node) -> bool {
     match target {
         Target::One(only) => node == only,
+        Target::LeadersRegion => true,
         Target::Region(region) => pool.region_of(node) == region,
         Target::Leader | Target::VerifierMajority | Target::AllVerifiers => {
             matches!(node, Node::Verifier(_))

@@ -12,6 +12,11 @@ impl Dispatcher {
     /// Gives up an attempt. Nothing that comes of it may reach a user.
     pub fn abandon(&mut self, Departure { request, route, .. }: &Departure) {
         self.out.remove(request);
+        if self.set_aside.remove(request) {
+            return self
+                .volunteers
+                .update(route, |_, it| it.set_aside = it.set_aside.saturating_sub(1));
+        }
         self.router.penalties.handle_end(route);
         self.volunteers.update(route, |_, it| it.in_flight = it.in_flight.saturating_sub(1));
     }

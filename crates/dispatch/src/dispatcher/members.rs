@@ -41,6 +41,11 @@ impl Dispatcher {
         });
     }
 
+    /// Whether one that can be given no new work is still there to finish what it has.
+    pub fn handle_leaving(&mut self, volunteer: VolunteerId, is_leaving: bool) {
+        self.volunteers.update(&[volunteer], |_, it| it.is_leaving = is_leaving);
+    }
+
     /// The ledger has shown a verdict that blames `volunteer`. The majority may go before any roster does.
     pub fn handle_flag(&mut self, volunteer: PublicKey) {
         self.volunteers.bar(volunteer);

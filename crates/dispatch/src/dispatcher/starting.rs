@@ -38,7 +38,8 @@ impl Dispatcher {
         payload: &mut Payload,
         history: History<'_>,
     ) -> Result<Departure, NoRoute> {
-        let quota = self.is_auditing(now_ms).then(|| self.quota());
+        // Waiting for settlement keeps new requests out. One that has begun will end anyway, and waits then.
+        let quota = (self.is_auditing(now_ms) && !history.is_replay).then(|| self.quota());
         let user = payload.user;
         let is_ahead = quota.is_some() && self.is_ahead(user);
         let lacks_memory = quota.is_some() && self.lacks_memory(now_ms, user, payload.rows);
@@ -145,7 +146,19 @@ impl Dispatcher {
         let reused = payload.follows.map_or(0, |(_, rows)| rows);
         let rows = reused..payload.rows;
         let trip = self.timeouts.iter().map(|it| it.usual(1)).min().unwrap_or_default();
-        let wish = Wish { now_ms, rows, trip, failed, earlier, is_urgent, is_paced, has_room };
+        let History { latest, is_replay, .. } = history;
+        let wish = Wish {
+            now_ms,
+            rows,
+            trip,
+            failed,
+            earlier,
+            latest,
+            is_replay,
+            is_urgent,
+            is_paced,
+            has_room,
+        };
         self.router.choose(&mut self.volunteers, &wish, &mut self.rng)
     }
 

@@ -5,7 +5,7 @@
 //! passed over makes it cheaper, by more for each turn that it is owed.
 //!
 //! Invariants:
-//! - Only serving, reachable volunteers with room are given work.
+//! - Only serving, reachable volunteers with room are given work. A leaver gets only the retry of a request that it had.
 //! - No neighbour's word can starve a volunteer: what it is owed grows until a route through it is
 //!   the cheapest. That outweighs even a separation, if it has no other neighbour left.
 //! - While others are merely slow or full, a separated pair meets only for a request that would
@@ -47,6 +47,8 @@ const STAND_IN: i64 = 1 << 24;
 const TURN: i64 = 2 * STAND_IN;
 /// Each doubling of the milliseconds until its uplink would be done with the prompt, up to so many of those.
 const UPLINK: (i64, u128) = (16 * TURN, 30_000);
+/// The same for a replay. After a mass failure the slowest uplink sets the longest pause, and turns can be made up later.
+const REPLAY_UPLINK: i64 = 64 * TURN;
 /// A volunteer that has failed this request before.
 const TRIED: i64 = TURN << 10;
 /// A pair that has a penalty from this gateway.
@@ -78,6 +80,10 @@ pub(crate) struct Wish<'a> {
     pub(crate) failed: &'a [VolunteerId],
     /// The route of its conversation's earlier turn.
     pub(crate) earlier: Option<Route>,
+    /// That of its own latest attempt. A leaver on it serves again if nobody else of its stage can.
+    pub(crate) latest: Option<Route>,
+    /// Its user waits in mid-answer.
+    pub(crate) is_replay: bool,
     /// It has waited so long for a route that any will do.
     pub(crate) is_urgent: bool,
     /// Whether, by its own word, a volunteer is too slow to be given this attempt.
@@ -218,7 +224,11 @@ impl Router {
                 .filter(|id| (wish.has_room)(*id, &volunteers[*id]) && may_serve(*id));
             let holder = volunteers.holder(stage, pipeline);
             let laggards = (!wish.failed.is_empty()).then(|| volunteers.laggards(stage));
-            for (rank, id) in candidates.take(width).enumerate() {
+            let mut candidates = candidates.take(width).peekable();
+            let leaver = wish.latest.map(|route| route[stage.position()]);
+            let leaver =
+                leaver.filter(|id| candidates.peek().is_none() && volunteers.can_finish(*id));
+            for (rank, id) in candidates.chain(leaver).enumerate() {
                 let penalty = |last| self.penalty(volunteers, wish, stage, (last, id));
                 let Some(mut path) = cheapest(&paths, penalty) else { continue };
                 path.route.push(id);
@@ -307,7 +317,8 @@ fn uplink_cost(volunteer: &Volunteer, is_holder: bool, wish: &Wish<'_>) -> i64 {
         return 0;
     }
     let time_ms = volunteer.uplink.time_with(rows).as_millis().min(UPLINK.1);
-    (UPLINK.0 as f64 * (1.0 + time_ms as f64).log2()) as i64
+    let doubling = if wish.is_replay { REPLAY_UPLINK } else { UPLINK.0 };
+    (doubling as f64 * (1.0 + time_ms as f64).log2()) as i64
 }
 
 /// What a volunteer adds to a route's cost, once the gateway has begun so many `attempts`.

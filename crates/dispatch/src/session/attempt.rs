@@ -2,8 +2,6 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use hearthmesh_protocol::StageSet;
-
 use crate::{
     attempts::{Departure, Ending, Sent},
     dispatcher::Dispatcher,
@@ -41,7 +39,7 @@ impl Attempt {
     }
 
     pub(super) fn is_exact(&self) -> bool {
-        self.departure.exact == StageSet::first(self.departure.route.len())
+        self.departure.is_exact()
     }
 
     /// Has so many `rows` booked on its route's uplinks from now on.
@@ -64,6 +62,8 @@ pub(super) enum Phase {
     Stranded,
     /// Closed, and waiting for its volunteers to have room for one more unsettled attempt.
     Ending(Ending),
+    /// Broken off after some of its tokens were released, while the request goes on. Nobody waits for it to end.
+    SetAside,
     /// Ended under this serial, with its tokens held until a hop in quarantine has passed.
     Held(u64),
     Over,

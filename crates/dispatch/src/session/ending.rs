@@ -36,12 +36,33 @@ impl Session {
             return dispatcher.abandon(&attempt.departure);
         }
         attempt.phase = Phase::Ending(ending);
+        if attempt.departure.has_released && ending == Ending::BrokenOff {
+            attempt.phase = Phase::SetAside;
+            dispatcher.set_aside(&attempt.departure);
+        }
         // The stages after the one that broke the numbers are no longer part of its trail.
         let stages = attempt.departure.route.len();
         let is_cut = matches!(ending, Ending::NotFinite { ran } if ran < stages);
         self.is_covered &= !(attempt.departure.has_released && is_cut);
         if attempt.has_given && ending != Ending::Complete {
             self.rewind();
+        }
+    }
+
+    /// Ends an attempt that was set aside, once its request has ended or that harms nobody.
+    pub(super) fn review_set_aside(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        let attempt = &mut self.attempts[at];
+        if attempt.phase != Phase::SetAside {
+            return;
+        }
+        // A leaver stays until its attempts have ended, and the next may have to go through it.
+        let keeps_leaver = self.unrouted.is_some()
+            && attempt.departure.route.iter().any(|id| dispatcher.volunteers().can_finish(*id));
+        if matches!(self.state, State::Stopped(_))
+            || !keeps_leaver && dispatcher.may_end_early(self.now_ms, &attempt.departure)
+        {
+            attempt.phase = Phase::Ending(Ending::BrokenOff);
+            self.end(dispatcher, at);
         }
     }
 
@@ -65,8 +86,16 @@ impl Session {
         if is_replaced && dispatcher.lacks_room(self.now_ms, &attempt.departure) {
             return;
         }
+        // An answer that took many steps is worth a short wait, if that keeps it audited.
+        if ending == Ending::Complete && self.picked > 1 {
+            self.election_ends_ms = dispatcher.election_ends_ms(self.now_ms, self.began_ms);
+            if self.election_ends_ms.is_some() {
+                return;
+            }
+        }
         attempt.departure.is_early = attempt.departure.has_released
             && ending != Ending::Complete
+            && self.finished_ms != Some(self.now_ms)
             && !matches!(self.state, State::Stopped(Err(_)));
         let ended = dispatcher.end(self.now_ms, &attempt.departure, ending);
         let Some((serial, release)) = ended else { return };
@@ -82,7 +111,7 @@ impl Session {
     pub(super) fn finish(&mut self, at: usize) {
         self.release(at, self.picked);
         self.attempts[at].phase = Phase::Over;
-        self.state = State::Stopped(Ok(()));
+        (self.state, self.finished_ms) = (State::Stopped(Ok(())), Some(self.now_ms));
     }
 
     /// Drops the held tokens of an attempt that ended whole, and goes on from those released.
@@ -98,7 +127,7 @@ impl Session {
         (self.state, self.unrouted) = (State::Stopped(Err(why)), None);
         for at in 0..self.attempts.len() {
             let attempt = &mut self.attempts[at];
-            if attempt.phase == Phase::Ending(Ending::Complete) {
+            if matches!(attempt.phase, Phase::Ending(Ending::Complete) | Phase::SetAside) {
                 attempt.phase = Phase::Ending(Ending::BrokenOff);
             }
             self.end(dispatcher, at);

@@ -70,6 +70,9 @@ pub enum SessionError {
     /// Every attempt failed or was overdue.
     #[error("the request failed on every route that was tried; try again")]
     Failed,
+    /// Its gateway was asked to stop, and takes no new work or has run out of time.
+    #[error("this gateway is stopping; try again")]
+    Stopping,
     /// The user hung up.
     #[error("the request was cancelled")]
     Cancelled,

@@ -3,7 +3,12 @@
 use std::time::Duration;
 
 use super::{ATTEMPTS_OUT_MAX, Action, Attempt, Phase, Session, State};
-use crate::{attempts::Ending, dispatcher::Dispatcher, routing::NoRoute, timeouts::Steps};
+use crate::{
+    attempts::Ending,
+    dispatcher::Dispatcher,
+    routing::NoRoute,
+    timeouts::{DEADLINE, Steps},
+};
 
 /// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
 /// congested after it is overloaded. Serving it unverified would only add to the load.
@@ -32,8 +37,16 @@ impl Session {
     pub(super) fn deadline_ms(&self) -> Option<u64> {
         let deadline_ms = self.moved_ms + self.waits.deadline.as_millis() as u64;
         let deadline_ms = deadline_ms.min(self.refused_ms.unwrap_or(u64::MAX));
-        let may_refuse =
-            self.released == 0 && self.attempts.iter().all(|it| it.phase != Phase::Late);
+        let is_any_late = self.attempts.iter().any(|it| it.phase == Phase::Late);
+        // A large model's steps have longer, but a stage with nobody in it is not being slow.
+        let deadline_ms = match self.unrouted {
+            Some((since_ms, NoRoute::Unserved(_))) if !is_any_late => {
+                let usual_ms = self.moved_ms + DEADLINE.as_millis() as u64;
+                deadline_ms.min(usual_ms.max(since_ms + ROUTE_WAIT_MS))
+            }
+            _ => deadline_ms,
+        };
+        let may_refuse = self.released == 0 && !is_any_late;
         match (self.state, self.unrouted.filter(|_| may_refuse)) {
             (State::Running, Some((since_ms, NoRoute::Unserved(_)))) => {
                 Some(deadline_ms.min(since_ms + ROUTE_WAIT_MS))

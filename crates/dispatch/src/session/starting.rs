@@ -34,8 +34,13 @@ impl Session {
             return;
         }
         let since_ms = self.unrouted.map_or(self.now_ms, |(since_ms, _)| since_ms);
-        let (is_moved, waited_ms) = (self.is_moved, self.now_ms - since_ms);
-        let history = History { failed: &self.failed, is_moved, waited_ms };
+        let history = History {
+            failed: &self.failed,
+            is_moved: self.is_moved,
+            is_replay: self.released > 0,
+            latest: self.latest,
+            waited_ms: self.now_ms - since_ms,
+        };
         match dispatcher.start_after(self.now_ms, &mut self.payload, history) {
             Ok(departure) => self.open(dispatcher, departure),
             Err(why) => self.unrouted = Some((since_ms, why)),
@@ -49,7 +54,7 @@ impl Session {
 
     /// Takes an attempt off a leaver's hands, if another route has room for it now.
     pub(super) fn relieve(&mut self, dispatcher: &mut Dispatcher, at: usize) {
-        let history = History { failed: &self.failed, is_moved: true, waited_ms: 0 };
+        let history = History { failed: &self.failed, is_moved: true, ..History::default() };
         if self.may_try()
             && let Ok(departure) = dispatcher.start_after(self.now_ms, &mut self.payload, history)
         {
@@ -64,6 +69,7 @@ impl Session {
         }
         (self.tries, self.unrouted) = (self.tries + 1, None);
         self.tries_in_all += 1;
+        self.latest = Some(departure.route);
         self.actions.push_back(Action::Open(departure));
         let new_rows = self.rows() - departure.reused;
         let attempt = self.attempts.push_mut(Attempt {
@@ -106,6 +112,16 @@ impl Session {
             attempt.out.push_back(Sent { at_ms: self.now_ms, begun });
             self.actions.push_back(Action::Send(attempt.departure.request, step));
         }
+    }
+
+    /// Somebody on the route of an attempt has gone. As long as it is plain who, the others are as good as any.
+    pub(super) fn strand(&mut self, dispatcher: &Dispatcher, at: usize) {
+        if dispatcher.volunteers().has_lost(&self.attempts[at].departure.route) {
+            self.is_moved = true;
+        } else {
+            self.avoid(at);
+        }
+        self.attempts[at].phase = Phase::Stranded;
     }
 
     /// Keeps later attempts from the route of this one.

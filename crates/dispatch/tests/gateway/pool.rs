@@ -97,20 +97,8 @@ pub fn hit(stage: Stage) -> Outcome {
 impl Pool {
     pub fn new(pipelines: u32, gateways: usize, seed: u8) -> Self {
         let dispatcher = |gateway: usize| {
-            let mut seed = [seed; 32];
-            seed[0] = gateway as u8;
-            let gateway = gateway as u16;
-            let config = Config {
-                gateway,
-                gateways,
-                stages: 8,
-                incarnation: 1,
-                verification: true,
-                budget: Default::default(),
-                slow_row_time: Default::default(),
-                seed,
-            };
-            let mut dispatcher = Dispatcher::new(config, Roster::default());
+            let mut dispatcher =
+                Dispatcher::new(Self::config(gateway, gateways, seed), Roster::default());
             dispatcher.handle_auditors(0, true);
             dispatcher
         };
@@ -130,6 +118,22 @@ impl Pool {
         }
         pool.sync_all();
         pool
+    }
+
+    pub fn config(gateway: usize, gateways: usize, seed: u8) -> Config {
+        let mut seed = [seed; 32];
+        seed[0] = gateway as u8;
+        let gateway = gateway as u16;
+        Config {
+            gateway,
+            gateways,
+            stages: 8,
+            incarnation: 1,
+            verification: true,
+            budget: Default::default(),
+            slow_row_time: Default::default(),
+            seed,
+        }
     }
 
     /// Adds a member with no seat, and makes it reachable.

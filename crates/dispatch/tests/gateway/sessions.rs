@@ -1,6 +1,7 @@
 //! Sessions of many steps, through routes that fail, stall and fall under suspicion.
 
 mod long_prompts;
+mod mass_failure;
 mod uplinks;
 
 use std::collections::{BTreeMap, VecDeque};

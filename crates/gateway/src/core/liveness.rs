@@ -22,6 +22,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// One that has not answered by now is left out of new routes. When many fall silent at once, the replays
 /// for the first to be given up would otherwise go through the others.
 const SLOW_AFTER: Duration = Duration::from_millis(300);
+/// All are pinged at most this often, and never with a limit of more than this: a ping that is out stands for later ones.
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
 /// A pong that took longer tells of an outage, and not of the volunteer's line.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 
@@ -53,7 +55,7 @@ pub(super) fn lose(
 }
 
 /// Pings those on `route`. One that takes longer than `limit` is taken for gone.
-pub(super) fn ping(core: &Arc<Core>, route: &Route, limit: Duration) {
+pub(super) fn ping(core: &Arc<Core>, route: &[VolunteerId], limit: Duration) {
     let State { dispatcher, presences, .. } = &mut *core.lock();
     for id in route {
         if let Some(it) =
@@ -64,6 +66,20 @@ pub(super) fn ping(core: &Arc<Core>, route: &Route, limit: Duration) {
             tokio::spawn(await_pong(core.clone(), it.contact.link.clone(), limits));
         }
     }
+}
+
+/// One has fallen silent, and its whole region may have. Those that have no work from here would else be found out
+/// only by the replays that are sent through them, one after the other.
+fn sweep(core: &Arc<Core>, limit: Duration) {
+    let everybody = {
+        let State { dispatcher, presences, .. } = &mut *core.lock();
+        if presences.swept.is_some_and(|at| at.elapsed() < SWEEP_EVERY) {
+            return;
+        }
+        presences.swept = Some(Instant::now());
+        Vec::from_iter(dispatcher.roster().members.keys().copied())
+    };
+    ping(core, &everybody, limit);
 }
 
 /// What the lines of those on `route` add to a round trip, by their last pings. A step passes each line
@@ -93,6 +109,9 @@ async fn await_pong(core: Arc<Core>, link: Link, [slow_after, limit]: [Duration;
                 state.presences.review(&mut state.dispatcher, link.peer());
                 (ping == Ping::Overdue).then(|| lose(state, link.peer(), now_ms))
             });
+            if ping == Ping::Slow && slow_after < limit && limit <= SWEEP_EVERY {
+                sweep(&core, limit);
+            }
         }
         pending().await
     };

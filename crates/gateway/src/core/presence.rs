@@ -82,12 +82,14 @@ pub(super) struct Presences {
     ids: HashMap<PublicKey, VolunteerId>,
     /// Shared with each answer of several choices that is being made.
     choices: Arc<()>,
+    /// When all were last pinged together.
+    pub(super) swept: Option<Instant>,
 }
 
 impl Presences {
     pub(super) fn new(roster: &Roster) -> Self {
         let ids = roster.members.iter().map(|(id, member)| (member.key, *id)).collect();
-        Self { present: HashMap::new(), ids, choices: Arc::default() }
+        Self { present: HashMap::new(), ids, choices: Arc::default(), swept: None }
     }
 
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
@@ -308,12 +310,12 @@ impl Presences {
             presence.told = why;
             _ = presence.contact.link.send(encode(&ToVolunteer::Quarantine(why.map(String::from))));
         }
-        let fit = self.present.get(&key).filter(|it| {
-            let is_welcome = self.answer(dispatcher.roster(), &it.enrolment).is_ok();
-            is_welcome
-                && !it.is_revoked
-                && matches!(it.ping, Ping::Answered | Ping::Awaited)
-                && it.stay != Stay::Leaving
+        let answers =
+            |it: &&Presence| !it.is_revoked && matches!(it.ping, Ping::Answered | Ping::Awaited);
+        let there = self.present.get(&key).filter(answers);
+        dispatcher.handle_leaving(id, there.is_some_and(|it| it.stay == Stay::Leaving));
+        let fit = there.filter(|it| {
+            it.stay != Stay::Leaving && self.answer(dispatcher.roster(), &it.enrolment).is_ok()
         });
         dispatcher.handle_reachable(id, fit.is_some());
         if let Some(Presence { hello, contact, .. }) = fit {

@@ -107,9 +107,8 @@ impl<'a> Injector<'a> {
         let mut nodes = chosen.unwrap_or_else(|| self.candidates(id, fault.target));
         let hits_verifiers = nodes.iter().any(|node| matches!(node, Node::Verifier(_)));
         let leader = if hits_verifiers { self.leader(fault).await } else { None };
-        if fault.target == Target::Leader {
-            nodes = vec![leader.unwrap_or(Node::Verifier(0))];
-        }
+        let pool = &self.cluster.site.scenario.pool;
+        faults::narrow(&mut nodes, fault.target, pool, leader.unwrap_or(Node::Verifier(0)));
         let hit_leader = hits_verifiers && leader.is_none_or(|leader| nodes.contains(&leader));
         let harm = self.within_promise(fault.harm, &nodes);
         let fault = Fault { at_s: self.clock.now_s(), harm, ..fault };

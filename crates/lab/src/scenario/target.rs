@@ -40,6 +40,8 @@ pub enum Target {
     Volunteers(f64),
     /// Every node in the region with this index.
     Region(usize),
+    /// Every node in the region of the verifier that leads at that moment.
+    LeadersRegion,
 }
 
 impl Node {
@@ -80,6 +82,7 @@ impl fmt::Display for Target {
             Self::AllGateways => write!(f, "gateways:all"),
             Self::AllAuditors => write!(f, "auditors:all"),
             Self::Volunteers(percent) => write!(f, "volunteers:{percent}%"),
+            Self::LeadersRegion => write!(f, "region:leader"),
             Self::Region(index) => write!(f, "region:{index}"),
         }
     }
@@ -102,10 +105,12 @@ impl TryFrom<String> for Target {
             Self::AllGateways,
             Self::AllAuditors,
             Self::Region(index),
+            Self::LeadersRegion,
         ];
         some.or(nodes.chain(groups).find(|target| target.to_string() == text)).ok_or(format!(
             "`{text}` is no target; use one like leader, verifier:2, verifiers:majority, \
-             verifiers:all, gateway:0, auditor:0, auditors:all, volunteers:10%, region:0 or s3-0"
+             verifiers:all, gateway:0, auditor:0, auditors:all, volunteers:10%, region:0, \
+             region:leader or s3-0"
         ))
     }
 }

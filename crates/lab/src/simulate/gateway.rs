@@ -27,6 +27,8 @@ const SAVE_US: u64 = 8 * MS;
 const SAVE_AGAIN_US: u64 = 100 * MS;
 /// In a long outage, batches that decide nothing are given up.
 const CLEAN_BATCHES_MAX: usize = 32;
+/// The KV caches that a volunteer has for a small language model.
+const SESSIONS_MAX: u32 = 1_024;
 /// How long a recheck waits for volunteers that are down.
 const RECHECK_WAIT_US: u64 = 20 * SECOND;
 
@@ -296,6 +298,8 @@ impl Gateway {
         while let Some((&id, _)) = dispatcher.roster().members.range(self.met_below..).next() {
             let volunteer = &pool.volunteers[id];
             dispatcher.handle_reachable(id, volunteer.cell == cell && volunteer.takes_work());
+            dispatcher
+                .handle_sessions_max(id, pool.scenario.pool.model.as_ref().map(|_| SESSIONS_MAX));
             dispatcher.handle_exact_speed(id, volunteer.exact_speed as f32);
             self.met_below = VolunteerId(id.0 + 1);
         }

@@ -74,6 +74,7 @@ pub struct Scorecard {
     /// For whole answers, and with a language model for first tokens and for later ones.
     latencies: Waits,
     token_waits: Option<[Waits; 2]>,
+    longest_gap_us: u64,
     /// The volunteers of one stage in each cell.
     per_stage: Vec<f64>,
     /// By volunteer, and when all were last weighed.
@@ -150,6 +151,9 @@ impl Scorecard {
 
     /// The tokens at these `places` of an answer come together, after `wait_us`.
     pub fn handle_tokens(&mut self, places: Range<usize>, mut wait_us: u64) {
+        if places.start > 0 {
+            self.longest_gap_us = self.longest_gap_us.max(wait_us);
+        }
         if let Some(waits) = &mut self.token_waits {
             places.for_each(|place| waits[place.min(1)].0 += std::mem::take(&mut wait_us));
         }
@@ -261,6 +265,7 @@ impl Scorecard {
         let figures = [
             ("answers_checked", meter.answers_checked as f64),
             ("requests_failed", failures as f64),
+            ("token_gap_ms_most", self.longest_gap_us as f64 / 1e3),
             ("faults_carried_out", self.faults as f64),
             ("attempts", self.attempts.iter().sum::<u64>() as f64),
             ("volunteers_enrolled", volunteers.all.len() as f64),

@@ -58,7 +58,10 @@ impl<'a> World<'a> {
         for fault in faults::schedule(scenario) {
             pool.hop_by_hop |= matches!(
                 fault.target,
-                Target::One(Node::Volunteer(_)) | Target::Volunteers(_) | Target::Region(_)
+                Target::One(Node::Volunteer(_))
+                    | Target::Volunteers(_)
+                    | Target::Region(_)
+                    | Target::LeadersRegion
             );
             pool.events.at(moment(fault.at_s), Event::Fault(fault.into()));
         }
@@ -198,10 +201,9 @@ impl<'a> World<'a> {
     fn apply_fault(&mut self, Fault { harm, target, for_s, .. }: Fault) {
         let Pool { scenario, volunteers, verifiers, scorecard, .. } = &mut self.pool;
         let present = volunteers.all.iter().filter(|it| !it.health.is_leaving).map(|it| it.name);
-        let nodes = match target {
-            Target::Leader => vec![Node::Verifier(verifiers.leader.unwrap_or_default())],
-            _ => faults::nodes(target, &scenario.pool, &present.collect::<Vec<_>>(), &mut self.rng),
-        };
+        let (present, leader) = (Vec::from_iter(present), verifiers.leader.unwrap_or_default());
+        let mut nodes = faults::nodes(target, &scenario.pool, &present, &mut self.rng);
+        faults::narrow(&mut nodes, target, &scenario.pool, Node::Verifier(leader));
         scorecard.faults += 1;
         for node in nodes {
             if let (true, Some(for_s)) = (self.harm(node, harm), for_s) {
