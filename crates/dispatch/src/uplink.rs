@@ -22,6 +22,8 @@ const BUSY: (Duration, u32) = (Duration::from_millis(100), 4);
 const PROMPT_TIME_MAX: Duration = Duration::from_millis(1_500);
 /// With more than this booked by all gateways, new requests wait at the gateway, where any volunteer can take them.
 const FULL: Duration = Duration::from_secs(8);
+/// So they do behind this much of replays, whose users wait in mid-answer.
+const FULL_OF_REPLAYS: Duration = Duration::from_secs(1);
 /// The most that uplinks add to the time for which a step is waited.
 const ALLOWANCE_MAX: Duration = Duration::from_secs(5);
 
@@ -31,12 +33,20 @@ pub fn usual_chunk_rows(position: u32) -> u32 {
     (STEP_ROWS_MAX / (1 + position / 1_024)).max(16)
 }
 
+/// The rows that an attempt has yet to bring back, or that all on one uplink have.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Booked {
+    pub(crate) rows: u32,
+    /// Those of them that are replayed.
+    pub(crate) replayed: u32,
+}
+
 /// One volunteer's.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Uplink {
     /// What a row takes, by its own word. Zero if it has no limit.
     row_time: Duration,
-    booked_rows: u32,
+    booked: Booked,
 }
 
 impl Uplink {
@@ -45,13 +55,14 @@ impl Uplink {
     }
 
     /// An attempt that had booked so many rows `before` has so many `now`.
-    pub(crate) fn rebook(&mut self, before: u32, now: u32) {
-        self.booked_rows = self.booked_rows.saturating_sub(before) + now;
+    pub(crate) fn rebook(&mut self, before: Booked, now: Booked) {
+        self.booked.rows = self.booked.rows.saturating_sub(before.rows) + now.rows;
+        self.booked.replayed = self.booked.replayed.saturating_sub(before.replayed) + now.replayed;
     }
 
     /// When it would be done with so many more `rows`.
     pub(crate) fn time_with(&self, rows: u32) -> Duration {
-        self.row_time * (self.booked_rows + rows)
+        self.row_time * (self.booked.rows + rows)
     }
 
     /// Whether a prompt of so many `rows` had better go to whoever would be done with it soonest, in a
@@ -62,6 +73,10 @@ impl Uplink {
 
     pub(crate) fn is_full(&self, share: Share) -> bool {
         self.queue(share) > FULL
+    }
+
+    pub(crate) fn is_full_of_replays(&self, share: Share) -> bool {
+        (self.row_time * self.booked.replayed).div_f64(share.size()) > FULL_OF_REPLAYS
     }
 
     /// If what this gateway has booked is its `share` of all.

@@ -11,6 +11,7 @@ use crate::{
     audits::Kind,
     routing::{NoRoute, Wish},
     settlement::Pressure,
+    uplink::Booked,
     volunteers::{KEEP_EVERY, Volunteer},
 };
 
@@ -141,6 +142,7 @@ impl Dispatcher {
             let sessions_max = it.sessions_in(share, id);
             it.has_room(sessions_max, quota, || self.settlement.below(id), history.is_retry())
                 && (history.is_retry() || !it.uplink.is_full(share))
+                && (history.is_replay || !it.uplink.is_full_of_replays(share))
                 && !(is_audit_too_many && it.is_quarantined(self.outbox.acted_on()))
         };
         let reused = payload.follows.map_or(0, |(_, rows)| rows);
@@ -181,7 +183,7 @@ impl Dispatcher {
     }
 
     /// An attempt that had so many rows to bring back through `route` `before` has so many `now`.
-    pub(crate) fn rebook(&mut self, route: &Route, before: u32, now: u32) {
+    pub(crate) fn rebook(&mut self, route: &Route, before: Booked, now: Booked) {
         self.volunteers.update(route, |_, it| it.uplink.rebook(before, now));
     }
 }

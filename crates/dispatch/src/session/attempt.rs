@@ -6,7 +6,7 @@ use crate::{
     attempts::{Departure, Ending, Sent},
     dispatcher::Dispatcher,
     timeouts::Steps,
-    uplink::RouteUplinks,
+    uplink::{Booked, RouteUplinks},
 };
 
 #[derive(Debug)]
@@ -17,11 +17,13 @@ pub(super) struct Attempt {
     pub(super) back_rows: u32,
     pub(super) uplinks: RouteUplinks,
     /// The rows that those are known to have ahead of them.
-    pub(super) booked_rows: u32,
+    pub(super) booked: Booked,
     /// When it began to wait for its oldest step.
     pub(super) since_ms: u64,
     /// The steps that are out, oldest first.
     pub(super) out: VecDeque<Sent>,
+    /// It began in mid-answer.
+    pub(super) is_replay: bool,
     pub(super) has_given: bool,
     /// What its slow steps took beyond their time, less what later ones have made up.
     pub(super) lag: Duration,
@@ -44,9 +46,11 @@ impl Attempt {
 
     /// Has so many `rows` booked on its route's uplinks from now on.
     pub(super) fn book(&mut self, dispatcher: &mut Dispatcher, rows: u32) {
-        let before = std::mem::replace(&mut self.booked_rows, rows);
-        if before != rows {
-            dispatcher.rebook(&self.departure.route, before, rows);
+        let booked =
+            Booked { rows, replayed: if self.is_replay && !self.has_given { rows } else { 0 } };
+        let before = std::mem::replace(&mut self.booked, booked);
+        if before != booked {
+            dispatcher.rebook(&self.departure.route, before, booked);
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::{
     attempts::{Departure, Ending, History, Sent},
     dispatcher::Dispatcher,
     timeouts::Steps,
-    uplink::RouteUplinks,
+    uplink::{Booked, RouteUplinks},
 };
 
 /// Attempts in a row that may fail to get a token to the user, or more of a prompt back than any before.
@@ -78,7 +78,8 @@ impl Session {
             sent_rows: departure.reused,
             back_rows: departure.reused,
             uplinks: RouteUplinks::default(),
-            booked_rows: 0,
+            booked: Booked::default(),
+            is_replay: self.released > 0,
             since_ms: self.now_ms,
             out: VecDeque::new(),
             has_given: false,
