@@ -180,6 +180,9 @@ pub struct Pauses {
     pub pause_ms: Latency,
     /// The longest of all.
     pub pause_ms_most: f64,
+    /// The least time in which the uplinks that were left could carry the replays of those that had to move.
+    #[serde(default)]
+    pub replay_roofline_ms: f64,
     /// A first token's wait in the ten seconds before. A replay is a prompt too.
     pub first_token_before_ms: Latency,
     /// From then on, each second's p99 of all token gaps was within a fifth of what it had been.

@@ -1,6 +1,6 @@
 //! The counts and times of a report.
 
-use super::{answers, history::History, service};
+use super::{answers, history::History, replays, service};
 use crate::{
     record::{Answer, AppliedFault, Exchange, ReceiptStatus},
     report::{FaultReport, Latency, Pauses, Report, Requests, Second, Streams, Tokens},
@@ -83,8 +83,8 @@ fn enter_streams(history: &History, report: &mut Report) {
         second.tokens = gaps_s.len() as u32;
         second.token_gap_ms = Latency::of(gaps_s.into_iter().map(|it| Some(it * 1e3)));
     }
-    for fault in &mut report.faults {
-        fault.streams = Some(pauses(history, fault.fault.at_s));
+    for (fault, applied) in report.faults.iter_mut().zip(&history.record.faults) {
+        fault.streams = Some(pauses(history, applied));
     }
 
     let last_s = exchanges.iter().map(|it| it.done_s).fold(history.scenario.duration_s, f64::max);
@@ -111,7 +111,8 @@ fn enter_streams(history: &History, report: &mut Report) {
     report.figures.extend(figures.map(|(name, figure)| (name.into(), figure)));
 }
 
-fn pauses(history: &History, at_s: f64) -> Pauses {
+fn pauses(history: &History, applied: &AppliedFault) -> Pauses {
+    let at_s = applied.start_s();
     let streams = || {
         history
             .record
@@ -142,6 +143,7 @@ fn pauses(history: &History, at_s: f64) -> Pauses {
         open_streams: longest.len() as u64,
         pause_ms: Latency::of(longest.iter().copied().map(Some)),
         pause_ms_most: longest.into_iter().fold(0.0, f64::max),
+        replay_roofline_ms: replays::roofline_ms(history, applied),
         first_token_before_ms: Latency::of(firsts.map(|it| Some((it.1 - it.0) * 1e3))),
         gaps_back_after_s: last_bad.map_or(0.0, |second| f64::from(second + 1)),
     }

@@ -9,6 +9,7 @@ mod health;
 mod history;
 mod no_majority;
 mod on_time;
+mod replays;
 mod saved_verdicts;
 mod service;
 #[cfg(test)]

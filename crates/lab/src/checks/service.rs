@@ -138,7 +138,7 @@ fn may_be_catching_up(history: &History, gateway: usize, exchange: &Exchange) ->
 fn has_means(history: &History, exchange: &Exchange) -> bool {
     let shares = faults_around(history, exchange).map(|applied| match applied.fault.target {
         Target::Volunteers(percent) => percent,
-        Target::Region(_) => 100.0 / history.scenario.pool.regions as f64,
+        Target::Region(_) | Target::LeadersRegion => 100.0 / history.scenario.pool.regions as f64,
         _ => 0.0,
     });
     shares.sum::<f64>() <= BEARABLE_PERCENT && has_rest(history, exchange)
