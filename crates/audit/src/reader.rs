@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use hearthmesh_model::{Class, Element, Matrix, Model, Tensor, lanes::dot};
 use hearthmesh_protocol::{
-    BadRowProof, BadSignature, Digest, Hop, Outcome, Reading, RequestId, RoleSecret, RowProof,
-    SKETCH_LEN, Signature,
+    BadRowProof, BadSignature, Digest, Hop, HopSignature, Outcome, Reading, RequestId, RoleSecret,
+    RowProof, SKETCH_LEN,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +77,7 @@ impl Reader {
     pub fn examine(
         &self,
         block: &dyn Block,
-        (hop, signature): (&Hop, Signature),
+        (hop, signature): (&Hop, HopSignature),
         dither: u64,
         (input, output): (&Tensor, &Tensor),
         before: Option<&Residual>,
@@ -107,7 +107,7 @@ impl Reader {
     pub fn examine_hash(
         &self,
         block: &dyn Block,
-        (hop, signature): (&Hop, Signature),
+        (hop, signature): (&Hop, HopSignature),
         input: &Tensor,
     ) -> Result<(Outcome, Option<Tensor>), BadSignature> {
         let is_signed = Digest::of(input) == hop.input;

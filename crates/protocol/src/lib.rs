@@ -15,6 +15,7 @@ mod delivery;
 pub mod displaced;
 mod draws;
 mod flag;
+mod hop_signature;
 mod identity;
 mod invitation;
 mod legend;
@@ -33,6 +34,7 @@ mod seats;
 mod settlement;
 mod share;
 mod signed_hop;
+mod signer;
 mod version;
 
 pub use answers::{CheckError, Epoch, LedgerTime, SignedAnswers};
@@ -45,6 +47,7 @@ pub use cell::{CELLS_MAX, Cell, NoSuchCell, Pipeline};
 pub use delivery::{Delivered, Offered, ToLeader, ToOutbox};
 pub use draws::{DrawNews, LoggedDraws};
 pub use flag::Flag;
+pub use hop_signature::HopSignature;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};
 pub use legend::{Legend, LegendDigest};
@@ -69,6 +72,7 @@ pub use signed_hop::{
     CheckedHop, Digest, GUESSES_MAX, HOPS_KEPT, Hop, MacKey, MacTicket, REWINDS_MAX, RunningDigest,
     STEP_ROWS_MAX, SignedHop, Ticket, Trail, Waypoint,
 };
+pub use signer::{SignedRoot, Signer};
 pub use version::{
     UnknownVersion, VERSION, VERSIONS, check_version, decode_versioned, split_version,
 };
@@ -144,7 +148,7 @@ mod tests {
     #[test]
     fn a_volunteer_s_lists_are_not_decoded_beyond_any_honest_length() {
         let output = Tensor::pack(&Matrix::zeros(1, 1));
-        let signature = Identity::generate().sign(&[0; 32]);
+        let signature = HopSignature::default();
         let signed_hop = SignedHop { output: Digest::of(&output), signature, mac: [0; _] };
         for (length, is_taken) in [(STAGES_MAX, true), (1_000, false)] {
             let direct = vec![([127, 0, 0, 1], 1).into(); length];

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use hearthmesh_model::{Matrix, Rewinds, Tensor};
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckedHop, Digest, Hop, Signature, decode, encode};
+use crate::{CheckedHop, Digest, Hop, HopSignature, decode, encode};
 
 /// A row of a hop's output, with the rows that its drift depends on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,7 +21,8 @@ pub struct RowProof {
     /// What the volunteer signed.
     pub hop: Hop,
     /// Its signature.
-    pub signature: Signature,
+    #[serde(with = "crate::hop_signature::stored")]
+    pub signature: HopSignature,
     /// Those whose digest it signed.
     pub rewinds: Rewinds,
     /// The output row shown.

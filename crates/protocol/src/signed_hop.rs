@@ -18,8 +18,8 @@ use hearthmesh_model::{Class, Element, Rewinds, STAGES_MAX, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, BadSignature, Identity, PerStage, PublicKey, RequestId, Signature, Stage, at_most,
-    digest_of,
+    Address, BadSignature, HopSignature, Identity, PerStage, PublicKey, RequestId, SignedRoot,
+    Signer, Stage, at_most, digest_of,
 };
 
 /// Pins down a tensor's values; the ticket gives its shape.
@@ -195,21 +195,28 @@ impl Ticket {
 
     /// Checks a trail as a gateway does: every MAC and every signature. Fails with the last stage whose
     /// signed hop does not hold: the next one authenticated what it saw, so one of those two is at fault.
-    pub fn check_trail(
+    pub fn check_trail<'a>(
         &self,
         model: [u8; 32],
-        keys: &[MacKey],
+        volunteers: impl IntoIterator<Item = (&'a MacKey, &'a Signer)>,
         signed_hops: &[SignedHop],
     ) -> Result<(), Stage> {
-        let ran = signed_hops.len().min(keys.len());
-        for stage in Stage::all(ran).rev() {
+        let (mut claims, mut failed) = (Vec::with_capacity(signed_hops.len()), None);
+        let stages = || Stage::all(signed_hops.len().min(self.route.len()));
+        for (stage, (key, signer)) in stages().zip(volunteers) {
             let (hop, signed_hop) = self.claim(model, stage, signed_hops).ok_or(stage)?;
-            let mac =
-                keys[stage.position()].mac(&hop, &signed_hop, &signed_hops[..stage.position()]);
-            verify_slices_are_equal(&mac, &signed_hop.mac).map_err(|_| stage)?;
-            hop.check(signed_hop.signature).map_err(|_| stage)?;
+            let digest = hop.digest();
+            let mac = key.mac_hop(digest, &signed_hop, &signed_hops[..stage.position()]);
+            if verify_slices_are_equal(&mac, &signed_hop.mac).is_err() {
+                failed = Some(stage);
+            }
+            claims.push((signer, signed_hop.signature.signed_root(hop.volunteer, digest)));
         }
-        Ok(())
+        if !Signer::have_all_signed(claims) {
+            let unsigned = stages().rfind(|stage| self.check(model, *stage, signed_hops).is_err());
+            failed = failed.max(unsigned.or(Some(Stage::FIRST)));
+        }
+        failed.map_or(Ok(()), Err)
     }
 
     fn digest(&self) -> [u8; 32] {
@@ -296,12 +303,26 @@ impl Hop {
 
     /// Signs it as the volunteer. The signed hop's MAC is left blank, for [`MacKey::mac`].
     pub fn sign(&self, volunteer: &Identity) -> SignedHop {
-        SignedHop { output: self.output, signature: volunteer.sign(&self.digest()), mac: [0; _] }
+        Self::sign_all(&[*self], volunteer)[0]
+    }
+
+    /// The same for many `hops`, at little more than the cost of one. Neighbours in the list share a signature.
+    pub fn sign_all(hops: &[Self], volunteer: &Identity) -> Vec<SignedHop> {
+        let digests = Vec::from_iter(hops.iter().map(Self::digest));
+        let signed = hops.iter().zip(HopSignature::sign_all(volunteer, &digests));
+        signed
+            .map(|(hop, signature)| SignedHop { output: hop.output, signature, mac: [0; _] })
+            .collect()
+    }
+
+    /// What the volunteer must have signed, if this `signature` holds.
+    pub fn signed_root(&self, signature: &HopSignature) -> SignedRoot {
+        signature.signed_root(self.volunteer, self.digest())
     }
 
     /// Checks that the volunteer signed it.
-    pub fn check(self, signature: Signature) -> Result<CheckedHop, BadSignature> {
-        self.volunteer.verify(&self.digest(), &signature)?;
+    pub fn check(self, signature: HopSignature) -> Result<CheckedHop, BadSignature> {
+        self.signed_root(&signature).verify()?;
         Ok(CheckedHop { hop: self, signature })
     }
 
@@ -316,7 +337,7 @@ pub struct SignedHop {
     /// What the volunteer passed on.
     pub output: Digest,
     /// Its signature on the whole hop.
-    pub signature: Signature,
+    pub signature: HopSignature,
     /// A keyed hash of the same, which shows a gateway who spoilt a trail; see [`MacKey::mac`].
     pub mac: [u8; 16],
 }
@@ -333,12 +354,18 @@ impl MacKey {
 
     /// The MAC for `signed_hop`, which is about `hop` and follows `earlier` signed hops.
     pub fn mac(&self, hop: &Hop, signed_hop: &SignedHop, earlier: &[SignedHop]) -> [u8; 16] {
+        self.mac_hop(hop.digest(), signed_hop, earlier)
+    }
+
+    fn mac_hop(&self, digest: [u8; 32], signed_hop: &SignedHop, earlier: &[SignedHop]) -> [u8; 16] {
         let mut covered = Vec::with_capacity((earlier.len() + 1) * size_of::<SignedHop>());
-        covered.extend(hop.digest());
-        covered.extend(signed_hop.signature.0.as_flattened());
+        covered.extend(digest);
+        signed_hop.signature.write_to(&mut covered);
         for SignedHop { output, signature, mac } in earlier {
             covered.push(output.element as u8);
-            covered.extend(output.hash.iter().chain(signature.0.as_flattened()).chain(mac));
+            covered.extend_from_slice(&output.hash);
+            signature.write_to(&mut covered);
+            covered.extend_from_slice(mac);
         }
         self.tag(&covered)
     }
@@ -368,7 +395,7 @@ impl MacKey {
 #[derive(Clone, Copy, Debug)]
 pub struct CheckedHop {
     pub(crate) hop: Hop,
-    pub(crate) signature: Signature,
+    pub(crate) signature: HopSignature,
 }
 
 /// The record of an attempt that came back.
@@ -409,13 +436,23 @@ mod tests {
         (ticket, volunteers, keys)
     }
 
+    fn check_trail(
+        ticket: &Ticket,
+        keys: &[MacKey],
+        signed_hops: &[SignedHop],
+    ) -> Result<(), Stage> {
+        let signers = Vec::from_iter(ticket.route.iter().map(|it| Signer::new(it.key)));
+        ticket.check_trail([0; _], keys.iter().zip(&signers), signed_hops)
+    }
+
     /// The gateway parts the stage that fails from the next, so the culprit has to be one of those.
     #[test]
     fn whoever_spoils_an_earlier_signed_hop_is_one_of_the_pair_that_fails() {
         let (ticket, volunteers, keys) = ticket();
-        let spoilers: [fn(&mut SignedHop); 4] = [
+        let spoilers: [fn(&mut SignedHop); 5] = [
+            |it| it.signature.path.push([0; _]),
             |it| it.mac[0] ^= 1,
-            |it| it.signature.0[1][0] ^= 1,
+            |it| it.signature.on_root.0[1][0] ^= 1,
             |it| it.output.hash[0] ^= 1,
             |it| it.output.element = Element::F16,
         ];
@@ -438,8 +475,7 @@ mod tests {
                         spoil(&mut signed_hops[victim]);
                     }
                 }
-                let failed =
-                    ticket.check_trail([0; _], &keys, &signed_hops).unwrap_err().position();
+                let failed = check_trail(&ticket, &keys, &signed_hops).unwrap_err().position();
                 assert!(
                     [failed, failed + 1].contains(&culprit),
                     "{culprit} spoilt {victim}: {failed}"
@@ -457,11 +493,11 @@ mod tests {
             for (at, stage) in Stage::all(8).enumerate() {
                 let hop = ticket.hop([0; _], stage, &signed_hops, ticket.input.unwrap()).unwrap();
                 let mut signed_hop = hop.sign(&volunteers[at]);
-                signed_hop.signature.0[1][0] ^= u8::from(cheater == Some(at));
+                signed_hop.signature.on_root.0[1][0] ^= u8::from(cheater == Some(at));
                 signed_hop.mac = keys[at].mac(&hop, &signed_hop, &signed_hops);
                 signed_hops.push(signed_hop);
             }
-            let failed = ticket.check_trail([0; _], &keys, &signed_hops).err();
+            let failed = check_trail(&ticket, &keys, &signed_hops).err();
             assert_eq!(failed.map(|stage| stage.position()), cheater);
         }
     }

@@ -28,9 +28,9 @@ pub trait Conduct: Send + Sync + 'static {
         Some(computed)
     }
 
-    /// The signed hop to add for `hop`, right after [`Self::output`].
-    fn signed_hop(&self, hop: &Hop, identity: &Identity) -> Option<SignedHop> {
-        Some(hop.sign(identity))
+    /// The signed hop to add for `hop`, given the one that was `signed` with its batch.
+    fn signed_hop(&self, _hop: &Hop, signed: SignedHop, _: &Identity) -> Option<SignedHop> {
+        Some(signed)
     }
 
     /// An attempt begins with this input and output, which an earlier one computed.

@@ -13,10 +13,11 @@ use hearthmesh_dispatch::Steps;
 use hearthmesh_host::operator::Role;
 use hearthmesh_model::Tokens;
 use hearthmesh_protocol::{
-    MacTicket, PublicKey, STEP_ROWS_MAX, SignedPool, Ticket, decode, encode,
+    MacTicket, PublicKey, STEP_ROWS_MAX, SignedPool, SignedRoot, Ticket, decode, encode,
     message::{Failure, Job, Open, Opening, Resume, ToGateway, ToVolunteer},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
+use parking_lot::Mutex;
 
 use super::{
     Arrival, Node,
@@ -27,6 +28,7 @@ use super::{
 pub struct LinkHandler {
     node: Arc<Node>,
     own_key: PublicKey,
+    last_checked: Mutex<Option<SignedRoot>>,
 }
 
 impl Handler for LinkHandler {
@@ -100,7 +102,7 @@ impl Handler for LinkHandler {
 
 impl LinkHandler {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { own_key: node.config.identity.public_key(), node }
+        Self { own_key: node.config.identity.public_key(), last_checked: Mutex::default(), node }
     }
 
     fn is_auditor(&self, key: PublicKey) -> bool {
@@ -197,8 +199,15 @@ impl LinkHandler {
         {
             drop(endpoint.connect(next.key, &next.address));
         }
-        let is_vouched_for =
-            || tickets::is_vouched_for(pool, stage, job, &mut session.input.lock());
+        let is_vouched_for = || {
+            tickets::is_vouched_for(
+                pool,
+                stage,
+                job,
+                &mut session.input.lock(),
+                &mut self.last_checked.lock(),
+            )
+        };
         vouched.get_or_init(|| !pool.verification || is_vouched_for());
         Ok(())
     }

@@ -14,8 +14,8 @@ use std::{
 };
 
 use hearthmesh_protocol::{
-    HOPS_KEPT, MacKey, MacTicket, Pool, PublicKey, REWINDS_MAX, RequestId, RunningDigest, Stage,
-    message::Job,
+    HOPS_KEPT, MacKey, MacTicket, Pool, PublicKey, REWINDS_MAX, RequestId, RunningDigest,
+    SignedRoot, Stage, message::Job,
 };
 
 /// Far longer than any gateway waits for an attempt.
@@ -72,12 +72,26 @@ pub fn is_well_formed(pool: &Pool, stage: Stage, job: &Job, first: RequestId) ->
 }
 
 /// Whether the input, after the `earlier` steps, is the one that the stage before signed for, or that the ticket names.
-pub fn is_vouched_for(pool: &Pool, stage: Stage, job: &Job, earlier: &mut RunningDigest) -> bool {
+/// A batch's steps come one after another, so only a signature that is not the `last_checked` has to be checked.
+pub fn is_vouched_for(
+    pool: &Pool,
+    stage: Stage,
+    job: &Job,
+    earlier: &mut RunningDigest,
+    last_checked: &mut Option<SignedRoot>,
+) -> bool {
     let Job { ticket: MacTicket { ticket, .. }, signed_hops, input } = job;
+    let has_signed = |before| {
+        let Some((hop, signed_hop)) = ticket.claim(pool.model, before, signed_hops) else {
+            return false;
+        };
+        let root = hop.signed_root(&signed_hop.signature);
+        let holds = *last_checked == Some(root) || root.verify().is_ok();
+        *last_checked = holds.then_some(root);
+        holds
+    };
     earlier.add(input).is_some_and(|digest| ticket.input_of(stage, signed_hops) == Some(digest))
-        && stage
-            .previous()
-            .is_none_or(|before| ticket.check(pool.model, before, signed_hops).is_ok())
+        && stage.previous().is_none_or(has_signed)
 }
 
 /// How many attempts one gateway has begun with this volunteer since that started, or fewer.

@@ -1,4 +1,4 @@
-//! The compute thread: runs steps in batches, signs each and passes it on.
+//! The compute thread: runs steps in batches, signs each batch and passes it on.
 //!
 //! Invariants:
 //! - Nothing is signed for an input that the stage before did not sign for.
@@ -21,7 +21,7 @@ use hearthmesh_audit::Dither;
 use hearthmesh_engine::{Backend, BackendError, Computed, Step};
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    GUESSES_MAX, MacTicket, Pool, SignedHop, Ticket, encode,
+    GUESSES_MAX, Hop, MacTicket, Pool, SignedHop, Ticket, encode,
     message::{Failure, Job, ToVolunteer},
 };
 use hearthmesh_transport::Link;
@@ -93,6 +93,14 @@ type Begun = HashMap<u64, Task>;
 
 /// A step, and what the backend made of it unless its input was not finite.
 type Ended = (Task, Option<Computed>);
+
+/// A step that is kept, and has only to be signed and passed on.
+struct Concluded {
+    task: Task,
+    /// None with verification off.
+    hop: Option<Hop>,
+    output: Tensor,
+}
 
 impl Task {
     fn ticket(&self) -> &Ticket {
@@ -267,11 +275,11 @@ impl Worker<'_> {
     }
 
     fn finish(&self, ended: Vec<Ended>) {
-        let mut signed = Vec::new();
+        let mut concluded = Vec::new();
         for (task, computed) in ended {
             let (session, is_only_step) = (task.session.clone(), task.ticket().is_only_step);
             match self.conclude(&task, computed) {
-                Some((signed_hops, output)) => signed.push((task, signed_hops, output)),
+                Some((hop, output)) => concluded.push(Concluded { task, hop, output }),
                 None => {
                     // By now its name may be another session's.
                     session.close();
@@ -283,6 +291,7 @@ impl Worker<'_> {
             }
         }
         self.node.store.write_kept();
+        let signed = self.sign(concluded);
         // What was computed together arrives together, and so is one batch at the next stage too.
         let links = signed.iter().filter(|_| signed.len() > 1).flat_map(|it| self.next_link(&it.0));
         let _corks = links.map(Link::cork).collect_vec();
@@ -317,14 +326,10 @@ impl Worker<'_> {
         }
     }
 
-    /// Signs for what was `computed`, or says why not. None if the session cannot go on.
-    fn conclude(
-        &self,
-        task: &Task,
-        computed: Option<Computed>,
-    ) -> Option<(Vec<SignedHop>, Tensor)> {
+    /// Keeps what was `computed`, or says why not. None if the session cannot go on.
+    fn conclude(&self, task: &Task, computed: Option<Computed>) -> Option<(Option<Hop>, Tensor)> {
         let Node { config, membership, .. } = &*self.node;
-        let (job, ticket) = (&task.arrival.job, task.ticket());
+        let ticket = task.ticket();
         // The digests run over every row, so one that was passed over would shift all after it.
         let signed_rows = task.session.signed.lock().map_or(0, |(rows, _)| rows);
         if !task.vouched.wait() || config.pool.verification && signed_rows != ticket.position {
@@ -351,26 +356,16 @@ impl Worker<'_> {
         if !ticket.is_only_step && output.element() != element {
             output = Tensor::round(&output.unpack(), element);
         }
-        let mut signed_hops = job.signed_hops.clone();
-        self.sign_and_keep(task, &output, &mut signed_hops);
         self.node.rows_served.fetch_add(output.rows() as u64, Relaxed);
-        Some((signed_hops, output))
+        Some((self.keep(task, &output), output))
     }
 
-    /// Adds this hop, signed, to `signed_hops`, and keeps the step. With verification off it does neither.
-    fn sign_and_keep(
-        &self,
-        task: &Task,
-        output: &Tensor,
-        signed_hops: &mut Vec<SignedHop>,
-    ) -> Option<()> {
+    /// Keeps the step, and gives the hop to sign for it. With verification off it does neither.
+    fn keep(&self, task: &Task, output: &Tensor) -> Option<Hop> {
         let (Node { config, store, membership, .. }, ticket) = (&*self.node, task.ticket());
         let digest = config.pool.verification.then(|| task.session.output.lock().add(output))??;
-        let hop = ticket.hop(config.pool.model, config.stage(), signed_hops, digest)?;
-        if let Some(signed_hop) = config.conduct.signed_hop(&hop, &config.identity) {
-            let mac = task.session.mac_key.mac(&hop, &signed_hop, signed_hops);
-            signed_hops.push(SignedHop { mac, ..signed_hop });
-        }
+        let hop =
+            ticket.hop(config.pool.model, config.stage(), &task.arrival.job.signed_hops, digest)?;
         let Ticket { gateway, issued_ms, needed_ms, .. } = *ticket;
         let step = KeptStep {
             request: hop.request,
@@ -384,7 +379,28 @@ impl Worker<'_> {
             store.keep((gateway, times), step);
         }
         *task.session.signed.lock() = Some((ticket.rows, [hop.input, hop.output]));
-        Some(())
+        Some(hop)
+    }
+
+    /// Gives each of `steps` with all its signed hops so far.
+    fn sign(&self, mut steps: Vec<Concluded>) -> Vec<(Task, Vec<SignedHop>, Tensor)> {
+        let config = &self.node.config;
+        // So that each gateway has few signatures to check.
+        steps.sort_by_key(|it| it.task.ticket().gateway);
+        let hops = steps.iter().flat_map(|it| it.hop).collect_vec();
+        let mut signed = Hop::sign_all(&hops, &config.identity).into_iter();
+        let add_own = |Concluded { task, hop, output }| {
+            let mut signed_hops = task.arrival.job.signed_hops.clone();
+            if let Some(hop) = hop
+                && let Some(own) = signed.next()
+                && let Some(own) = config.conduct.signed_hop(&hop, own, &config.identity)
+            {
+                let mac = task.session.mac_key.mac(&hop, &own, &signed_hops);
+                signed_hops.push(SignedHop { mac, ..own });
+            }
+            (task, signed_hops, output)
+        };
+        steps.into_iter().map(add_own).collect()
     }
 
     fn free(&self, session: &Session) {

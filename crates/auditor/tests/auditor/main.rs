@@ -507,7 +507,7 @@ async fn a_bad_hop_with_a_bad_signature_is_no_hit_and_still_taints() {
     let tensors = rig.tensors(1.0, |at, y| scaled(y, if at == 2 { 2.0 } else { 1.0 }));
     rig.join_route(&tensors).await;
     let mut job = rig.job(&tensors);
-    job.trail.signed_hops[2].signature.0[1][0] ^= 1;
+    job.trail.signed_hops[2].signature.on_root.0[1][0] ^= 1;
     let findings = rig.call(job).await.unwrap().0;
     assert!(findings.taints() && !findings.withheld.is_empty());
     assert!(findings.hits().is_empty());

@@ -310,7 +310,8 @@ impl Exchange {
             return failed(from);
         }
         if pool.verification {
-            if let Err(stage) = ticket.check_trail(pool.model, &transcript.mac_keys, &signed_hops) {
+            let volunteers = self.contacts.iter().map(|it| (&it.mac_key, &*it.signer));
+            if let Err(stage) = ticket.check_trail(pool.model, volunteers, &signed_hops) {
                 return failed(stage);
             }
             let digest =

@@ -11,8 +11,8 @@ use hearthmesh_dispatch::{Asked, Departure, Dispatcher};
 use hearthmesh_host::revocations::Revocations;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Enrolment, MacKey, Orders, PublicKey, Report, Roster, RosterUpdate, Serial, Settled, Standing,
-    VolunteerId, Waypoint, encode,
+    Enrolment, MacKey, Orders, PublicKey, Report, Roster, RosterUpdate, Serial, Settled, Signer,
+    Standing, VolunteerId, Waypoint, encode,
     message::{Hello, Line, Refusal, ToVolunteer, Welcome},
 };
 use hearthmesh_transport::Link;
@@ -28,6 +28,7 @@ pub(super) struct Contact {
     pub(super) link: Link,
     pub(super) waypoint: Arc<Waypoint>,
     pub(super) mac_key: MacKey,
+    pub(super) signer: Arc<Signer>,
     pub(super) line: Line,
 }
 
@@ -158,8 +159,13 @@ impl Presences {
         let (Enrolment { key, class, .. }, address) = (&enrolment, enrolment.address.clone());
         let (key, class) = (*key, *class);
         let waypoint = Arc::new(Waypoint { key, class, address, link: hello.link });
-        let contact =
-            Contact { link: link.clone(), waypoint, mac_key: hello.mac_key, line: Line::default() };
+        let contact = Contact {
+            link: link.clone(),
+            waypoint,
+            mac_key: hello.mac_key,
+            signer: Signer::new(key).into(),
+            line: Line::default(),
+        };
         let (ping, round_trip, since, stay) =
             (Ping::Answered, Duration::ZERO, Instant::now(), Stay::Staying);
         let (asked_ms, is_revoked, told) = (None, false, None);

@@ -4,7 +4,7 @@
 //! later turn is logged as altered if any row that it took over was, whatever is decided for it.
 
 use std::{
-    collections::{VecDeque, hash_map::Entry},
+    collections::{HashSet, VecDeque, hash_map::Entry},
     io,
     os::{
         linux::net::SocketAddrExt,
@@ -90,8 +90,8 @@ struct State {
     honest_results: VecDeque<(RequestId, Vec<Tensor>)>,
     /// Of the attempts that have ended, and those that are resumed and have yet to take a step.
     legacies: VecDeque<(RequestId, Legacy)>,
-    /// The attempt whose signed hop is to be spoilt.
-    spoils: Option<RequestId>,
+    /// The attempts whose first signed hops are to be spoilt.
+    spoils: HashSet<RequestId>,
 }
 
 /// Whoever has an attempt first tells the other whether it altered it.
@@ -120,7 +120,7 @@ impl Cheating {
             partner: partner.transpose()?,
             honest_results: VecDeque::new(),
             legacies: VecDeque::new(),
-            spoils: None,
+            spoils: HashSet::new(),
         };
         let mut tamperer = Tamperer::new(model, position, arithmetic, secret).with_bits(plan.bits);
         tamperer.prepare(plan.attack);
@@ -188,7 +188,7 @@ impl Cheating {
             state.honest_results.push_front((request, tensors[1].clone()));
             state.honest_results.truncate(HONEST_RESULTS_KEPT);
         }
-        state.spoils = (alters && self.plan.attack == Attack::BadReceipt).then_some(request);
+        state.spoils.extend((alters && self.plan.attack == Attack::BadReceipt).then_some(request));
         let (gateway, altered) = (ticket.gateway.into(), altered_from.is_some());
         Attempt {
             hop: LoggedHop {
@@ -338,9 +338,9 @@ impl Conduct for Cheating {
         self.log.as_ref().inspect(|log| log.write_hop(hop, attempt.tensors));
     }
 
-    fn signed_hop(&self, hop: &Hop, identity: &Identity) -> Option<SignedHop> {
-        if self.state.lock().spoils != Some(hop.request) {
-            return Some(hop.sign(identity));
+    fn signed_hop(&self, hop: &Hop, signed: SignedHop, identity: &Identity) -> Option<SignedHop> {
+        if !self.state.lock().spoils.remove(&hop.request) {
+            return Some(signed);
         }
         let other_bytes = Digest { hash: hop.output.hash.map(|byte| !byte), ..hop.output };
         match hop.request.0[0] % 3 {

@@ -86,8 +86,8 @@ impl Conduct for Scripted {
         self.conduct().resumed(resume, tensors);
     }
 
-    fn signed_hop(&self, hop: &Hop, identity: &Identity) -> Option<SignedHop> {
-        self.conduct().signed_hop(hop, identity)
+    fn signed_hop(&self, hop: &Hop, signed: SignedHop, identity: &Identity) -> Option<SignedHop> {
+        self.conduct().signed_hop(hop, signed, identity)
     }
 
     fn closed(&self, request: RequestId) {
