@@ -10,6 +10,8 @@
 //!   gateway, is finished.
 //! - A gateway that has lost its lease asks for another only once an answer has reached it. All others
 //!   wait for one that asks, and would wait for ever if its reports arrived and the answers did not.
+//! - Nor does it ask while it has open draws and no auditor, unless it has just heard that no other gateway
+//!   has one. The leader then hands those draws on, however seldom its answers get through.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -188,12 +190,14 @@ impl Settlement {
     }
 
     /// Starts a report, and gives the pace to ask for: quicker under pressure, and easing off otherwise.
+    /// A gateway asks for a new lease only if it `keeps_draws`.
     pub(crate) fn ask(
         &mut self,
         now_ms: u64,
         cut: u64,
         draws: u64,
         has_auditor: bool,
+        keeps_draws: bool,
     ) -> (Asked, u32) {
         let last_ms = self.asked.map_or(SLOWEST_PACE_MS, |(_, pace_ms)| pace_ms);
         let is_calm = std::mem::take(&mut self.pressure) == Pressure::Calm;
@@ -203,7 +207,7 @@ impl Settlement {
         self.reports += 1;
         let was_answered = self.unanswered_ms.is_none();
         self.unanswered_ms.get_or_insert(now_ms);
-        let wants_lease = was_answered || self.has_lease(now_ms);
+        let wants_lease = was_answered && keeps_draws || self.has_lease(now_ms);
         (Asked { at_ms: now_ms, cut, wants_lease, draws, has_auditor }, pace_ms)
     }
 

@@ -12,6 +12,9 @@ use hearthmesh_protocol::{Settled, Share};
 
 /// Spread over all gateways, so that a few requests in a quiet cell move no share far.
 const IDLE_LOAD: f64 = 4.0;
+/// All loads above this part of the highest count alike. A quota is of no use while it changes hands, so
+/// gateways that are about equally busy keep even shares.
+const ALIKE_FROM: f64 = 0.8;
 /// A gateway's load is its mean over about so long.
 const LOAD_MEAN_MS: f64 = 2_000.0;
 
@@ -45,20 +48,17 @@ pub(crate) struct Claims {
 impl Claims {
     /// A gateway that is down has no share: using too much room for a moment costs only a retry.
     pub(crate) fn share(&self) -> Share {
-        let (floor, all_load) = (floor(self.live.len()), self.all_load());
+        let (floor, (before, part)) = (floor(self.live.len()), self.by_load());
         let dealt = 1.0 - floor * self.live.len() as f64;
-        let size = |claim: &Claim| floor + dealt * self.weight(claim) / all_load;
-        Share::new(self.live[..self.own].iter().map(size).sum(), size(&self.live[self.own]))
+        Share::new(floor * self.own as f64 + dealt * before, floor + dealt * part)
     }
 
     /// A gateway that is down keeps its least quota, so that it can serve as soon as it is back.
     pub(crate) fn quota(&self) -> u32 {
         let (least, own) = (least_quota(self.gateways), self.live[self.own]);
         let dealt = UNSETTLED_MAX.saturating_sub(least * self.gateways as u32);
-        let (all_load, before) = (self.all_load(), &self.live[..self.own]);
-        let load_before: f64 = before.iter().map(|claim| self.weight(claim)).sum();
-        let due =
-            Share::new(load_before / all_load, self.weight(&own) / all_load).of_places(dealt, 1);
+        let (before, part) = self.by_load();
+        let due = Share::new(before, part).of_places(dealt, 1);
         let extra = |claim: &Claim| Some(claim.quota_held?.saturating_sub(least).min(dealt));
         let others = self.live[..self.own].iter().chain(&self.live[self.own + 1..]);
         let free = match others.map(extra).sum::<Option<u32>>() {
@@ -68,12 +68,15 @@ impl Claims {
         least + due.min(free)
     }
 
-    fn all_load(&self) -> f64 {
-        self.live.iter().map(|claim| self.weight(claim)).sum()
-    }
-
-    fn weight(&self, claim: &Claim) -> f64 {
-        f64::from(claim.load) + IDLE_LOAD / self.live.len() as f64
+    /// The part of all load that the gateways before the one that asks have, and its own part.
+    fn by_load(&self) -> (f64, f64) {
+        let highest = f64::from(self.live.iter().map(|it| it.load).max().unwrap_or(0));
+        let weight = |claim: &Claim| {
+            f64::from(claim.load).min(ALIKE_FROM * highest) + IDLE_LOAD / self.live.len() as f64
+        };
+        let sum = |claims: &[Claim]| claims.iter().map(weight).sum::<f64>();
+        let all = sum(&self.live);
+        (sum(&self.live[..self.own]) / all, weight(&self.live[self.own]) / all)
     }
 }
 

@@ -134,6 +134,10 @@ impl OpenDraws {
         }
     }
 
+    pub(crate) fn has_own(&self) -> bool {
+        !self.own.is_empty()
+    }
+
     pub(crate) fn is_unlogged(&self, serial: u64) -> bool {
         self.own.get(&serial).is_some_and(|it| it.number > self.logged.count)
     }

@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use super::{Config, Dispatcher};
 use crate::{
     audits::Kind,
-    settlement::{Asked, Pressure},
+    settlement::{Asked, LEASE_MS, Pressure},
 };
 
 /// Attempts are remembered for look-back: this many for each pipeline, over all gateways.
@@ -123,7 +123,13 @@ impl Dispatcher {
         if self.settlement.pressure == Pressure::Congested {
             self.volunteers.all_mut().for_each(|it| it.pace.pause_if_slow_to_open(now_ms));
         }
-        let (asked, pace_ms) = self.settlement.ask(now_ms, end, self.draws.count, self.has_auditor);
+        let (asked, pace_ms) = self.settlement.ask(
+            now_ms,
+            end,
+            self.draws.count,
+            self.has_auditor,
+            self.keeps_draws(now_ms),
+        );
         let (Config { gateway, incarnation, .. }, roster_version) =
             (self.config, self.roster().version);
         let waiting = Some(self.settlement.waiting).filter(|_| self.is_short_of_room(now_ms));
@@ -147,6 +153,13 @@ impl Dispatcher {
                 quota_held: self.quota.held(self.settlement.all_below),
             },
         )
+    }
+
+    /// Whether its open draws are as well off here as at any other gateway.
+    fn keeps_draws(&self, now_ms: u64) -> bool {
+        let has_just_asked = now_ms < self.settlement.asked_at_ms() + LEASE_MS;
+        let has_no_heir = has_just_asked && self.draws.cut_off_ms.is_none();
+        self.has_auditor || !self.draws.has_own() || has_no_heir
     }
 
     /// Takes the leader's answer: the lease, the marks and the roster's changes.

@@ -285,14 +285,13 @@ fn beside_a_gateway_that_hears_seldom(tenths: u64, phase: u64) -> usize {
 fn however_seldom_it_hears_the_leader_its_draw_holds_the_other_only_for_some_seconds() {
     for (tenths, phase) in (1..=45).flat_map(|it| (0..it).map(move |at| (it, at))) {
         let unverified = beside_a_gateway_that_hears_seldom(tenths, phase);
-        assert!(tenths > 9 || unverified == 0, "{unverified} for {tenths} and {phase}");
+        assert_eq!(unverified, 0, "for {tenths} and {phase}");
     }
 }
 
-/// It takes three answers to report the draw, and to learn that every gateway has acted on that.
+/// It would take three answers to report the draw, and to learn that every gateway has acted on that.
 #[test]
-#[should_panic(expected = "the other's answers are unverified")]
-fn known_issue_711_if_it_hears_once_in_a_second_and_a_half_the_hold_outlasts_the_others_patience() {
+fn if_it_hears_once_in_a_second_and_a_half_the_other_takes_its_draw_in_time() {
     assert_eq!(beside_a_gateway_that_hears_seldom(15, 0), 0, "the other's answers are unverified");
 }
 

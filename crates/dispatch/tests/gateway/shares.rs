@@ -7,6 +7,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{Pool, REAL};
 
+/// Three, and one more where merged marks are used several times.
+const ROUNDS_TO_SETTLE: usize = 4;
+
 /// Has a gateway end all the attempts that it has room for, and gives their serials.
 fn fill(pool: &mut Pool, gateway: usize) -> Vec<u64> {
     std::iter::from_fn(|| Some(pool.attempt(gateway, REAL).ok()?.serial)).take(200).collect()
@@ -16,7 +19,7 @@ fn fill(pool: &mut Pool, gateway: usize) -> Vec<u64> {
 fn room_of_the_busy(pool: &mut Pool, busy: &[usize]) -> usize {
     let round = |_| {
         pool.now_ms += 100;
-        (0..3).for_each(|_| pool.sync_all());
+        (0..ROUNDS_TO_SETTLE).for_each(|_| pool.sync_all());
         let room = busy.iter().map(|it| fill(pool, *it).len()).sum();
         busy.iter().for_each(|it| _ = pool.clear_audits(*it));
         room
@@ -40,7 +43,7 @@ fn the_quota_follows_the_load_and_is_even_when_all_are_busy() {
     assert!(room_of_the_busy(&mut pool, &[9]) >= 60);
     let all = Vec::from_iter(0..16);
     (0..4).for_each(|_| _ = room_of_the_busy(&mut pool, &all));
-    (0..3).for_each(|_| pool.sync_all());
+    (0..ROUNDS_TO_SETTLE).for_each(|_| pool.sync_all());
     let room = Vec::from_iter(all.into_iter().map(|gateway| fill(&mut pool, gateway).len()));
     assert!(room.iter().all(|it| (8..=11).contains(it)), "{room:?}");
 }
