@@ -14,7 +14,7 @@ from workload import path_of
 from attacks import in_the_backend
 from common import WIDTH
 from models import stand_in
-from spy import Spy
+from spy import Spy, unit
 
 CHEATS: list[dict[str, Any]] = [
     dict(attack="repeats_only"),
@@ -72,17 +72,17 @@ class Backends(Guests):
         """Sends rows that might take honest volunteers beyond their bounds, within the documented 60,000."""
         rng, (gate, up, _) = np.random.default_rng(self.rng.getrandbits(32)), self.stages[0]
         while self.it.now() < self.until:
-            unit, size = rng.integers(gate.shape[1], size=2), 10 ** rng.uniform(-44, 4.7)
+            inner, size = rng.integers(gate.shape[1], size=2), 10 ** rng.uniform(-44, 4.7)
             normal = rng.standard_normal((2, WIDTH))
             shapes = [
                 normal * 0,
                 normal * 0 + size,
-                np.eye(WIDTH)[unit % WIDTH] * size,
+                np.eye(WIDTH)[inner % WIDTH] * size,
                 np.sign(normal) * 60_000,
                 normal * size,
                 normal * 10 ** rng.uniform(-30, 4, normal.shape),
-                11 * (gate[:, unit] + up[:, unit]).T + 1e-3 * normal,
-                np.sign(gate[:, unit].T) * size,
+                11 * (gate[:, inner] + up[:, inner]).T + 1e-3 * normal,
+                np.sign(gate[:, inner].T) * size,
             ]
             x = np.clip(self.rng.choice(shapes), -60_000, 60_000).astype("f4")
             body = {"inputs": [{"name": "x", "datatype": "FP32", "shape": x.shape, "data": x.ravel().tolist()}]}
@@ -106,12 +106,13 @@ class Backends(Guests):
             return step
 
         await asyncio.gather(*(self.serve(1, step_of(number)) for number in range(SPIES)))
-        sent = {stand_in.fingerprint(np.array(body["inputs"][0]["data"])) for body in self.it.rows.bodies}
+        # Rounding and dither leave a row's direction as it is, though they may change the sign of a small value.
+        first_rows = np.array([unit(np.array(body["inputs"][0]["data"][:WIDTH])) for body in self.it.rows.bodies])
 
         def describe() -> list[dict[str, Any]]:
             spy = Spy()
             return [
-                dict(at=at, is_canary=stand_in.fingerprint(x) not in sent, features=spy.features(at, number, x))
+                dict(at=at, is_canary=bool(max(first_rows @ unit(x[0])) < 0.9), features=spy.features(at, number, x))
                 for at, number, x in sorted(seen, key=lambda sight: sight[0])
             ]
 

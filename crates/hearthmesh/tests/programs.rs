@@ -9,7 +9,7 @@ fn hearthmesh_depends_on_no_part_of_the_lab() {
     assert!(listed.status.success(), "{}", String::from_utf8_lossy(&listed.stderr));
     let listed = String::from_utf8(listed.stdout).unwrap();
     let crates: Vec<_> = listed.lines().filter_map(|line| line.split(' ').next()).collect();
-    assert!(crates.contains(&"hearthmesh-node"), "{listed}");
+    assert!(crates.contains(&"hearthmesh-volunteer"), "{listed}");
     for part in ["hearthmesh-lab", "hearthmesh-emulator", "hearthmesh-fuzz"] {
         assert!(!crates.contains(&part), "{part} would ship to volunteers");
     }
