@@ -9,7 +9,8 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from common import eventually, fetch, normal
+import requests
+from common import eventually, fetch, get, normal
 from pool import CHEATER, HONEST, Pool, ailments
 
 MAJORITY = ("verifier:0", "verifier:1")
@@ -25,6 +26,20 @@ def signal_all(pool, names, number):
 def metric(pool, name):
     lines = pool.gateways[0].call("GET", "/metrics", pool.operator).text.splitlines()
     return next(float(line.split()[1]) for line in lines if line.startswith(f"hearthmesh_{name} "))
+
+
+def findings_on_disk(pool, node):
+    text = requests.get(pool.nodes[node]["url"] + "/metrics", headers={"Authorization": f"Bearer {pool.operator}"}, timeout=30).text
+    return int(re.search(r"^hearthmesh_findings_waiting (\d+)", text, re.M)[1])
+
+
+def has_copied(pool, carrier):
+    """Whether the disk of `carrier` has as many findings as the first gateway's, and some."""
+    return findings_on_disk(pool, carrier) >= findings_on_disk(pool, "gateway:0") > 0
+
+
+def outbox(pool, node):
+    return Path(pool.nodes[node]["data_dir"], "outbox.redb")
 
 
 def test_a_verdict_that_was_earned_without_a_majority_comes_with_no_further_request(tmp_path):
@@ -138,18 +153,11 @@ def test_hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gatew
         if peer == "has restarted":
             pool.kill("gateway:1")
             pool.restart("gateway:1")
-        # Nothing shows when a copy has been made. One is due ten times a second.
-        time.sleep(0 if peer == "is down" else 5)
+        eventually(lambda: peer == "is down" or has_copied(pool, "gateway:1"), "the copies are on disk")
         pool.kill("gateway:0")
         shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
         pool.restart(*pool.named("verifier"), "gateway:0")
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 3 if peer == "is down" else 30)
-
-
-def has_copied(pool, keeper):
-    """Whether the disk of `keeper` has as many copies as the first gateway's has batches. Each has a piece at least."""
-    copies, spool = (Path(pool.nodes[name]["data_dir"], file) for name, file in [(keeper, "spool-copies/0"), ("gateway:0", "spool")])
-    return sum(it.is_file() for it in copies.glob("?" * 16)) >= len(list(spool.iterdir()))
 
 
 @pytest.mark.parametrize("model, keeper", [("stand-in", "auditor:0"), ("stand-in", "gateway:1"), ("tiny", "auditor:0")])
@@ -172,7 +180,7 @@ def test_hits_outlive_a_stop_of_every_node_if_one_other_disk_is_left(tmp_path, m
         [pool.start(name) for name in holders]
         pool.restart(*pool.named("verifier"))
         eventually(lambda: pool.blamed() == {cheater}, "the cheater is flagged")
-        eventually(lambda: not Path(pool.nodes[keeper]["data_dir"], "spool-copies/0").exists(), "the copies are gone")
+        eventually(lambda: findings_on_disk(pool, keeper) == 0, "the copies are gone")
 
 
 LOGS_HITS = ["env", "HEARTHMESH_LOG=info,hearthmesh_gateway::core::auditing=debug"]
@@ -194,11 +202,10 @@ def find_one_more_hit(pool):
 
 @pytest.mark.parametrize("fault", ["hung", "damaged"])
 def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault):
-    """Either no disk took the hits, or the gateway's has only the last, which so overtakes the others."""
+    """Either no disk took the hits, or the gateway's file is damaged."""
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         pool.nodes["gateway:0"]["command"][:0] = LOGS_HITS
-        source = ailments.HUNG_SPOOL.replace("/spool/", "/spool")
-        switches = [ailments.restart_with(pool, name, source) for name in ("auditor:0", "gateway:1", "gateway:0")]
+        switches = [ailments.restart_with(pool, name, ailments.HUNG_OUTBOX) for name in ("auditor:0", "gateway:1", "gateway:0")]
         pool.kill(*pool.named("verifier"))
         eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"] and it["reachable"][2] > 1, "only the ledger is away")
         [switch.touch() for switch in switches if fault == "hung"]
@@ -209,8 +216,7 @@ def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault)
         time.sleep(5)
         pool.kill("gateway:0")
         if fault == "damaged":
-            files = sorted(Path(pool.nodes["gateway:0"]["data_dir"], "spool").iterdir(), key=lambda it: int(it.stem))
-            [file.write_bytes(b"damage") for file in files[:-1]]
+            outbox(pool, "gateway:0").write_bytes(b"damage")
         else:
             switches[-1].unlink()
         pool.restart(*pool.named("verifier"), "gateway:0")
@@ -220,63 +226,18 @@ def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault)
         assert saved() == hits_found(pool) == 2
 
 
-def test_hits_whose_files_are_gone_are_taken_back(tmp_path):
-    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        spool = Path(pool.nodes["gateway:0"]["data_dir"], "spool")
-        earn_a_verdict_without_a_majority(pool)
-        time.sleep(5)
-        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
-        pool.kill("gateway:0")
-        [file.unlink() for file in sorted(spool.iterdir(), key=lambda it: int(it.stem))[:-1]]
-        pool.restart(*pool.named("verifier"))
-        eventually(lambda: pool.gateways[1].get("/v1/status")["majority"], "the ledger is back")
-        pool.restart("gateway:0")
-        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
-
-
-@pytest.mark.parametrize("keeper", ["is away", "has only the later ones"])
-def test_hits_count_that_come_back_after_later_ones_are_saved(tmp_path, keeper):
-    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        pool.nodes["gateway:0"]["command"][:0] = LOGS_HITS
-        pool.kill("gateway:0")
-        pool.restart("gateway:0")
-        pool.kill(*pool.named("verifier"))
-        eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"] and it["reachable"][2] > 1, "only the ledger is away")
-        spool, copies = Path(pool.nodes["gateway:0"]["data_dir"], "spool"), Path(pool.nodes["gateway:1"]["data_dir"], "spool-copies/0")
-        requests = lambda: re.findall(r"a hit is confirmed.*request\W+(\w{32})", pool.log("gateway:0").read_text())
-        batches = lambda: [it.read_bytes() for it in spool.glob("*") if not it.suffix]
-        on_disk = lambda: sum(any(bytes.fromhex(it) in batch for batch in batches()) for it in requests())
-        for hits in range(1, 6):
-            earlier = [*spool.glob("*"), *copies.glob("*")]
-            find_one_more_hit(pool)
-            eventually(lambda: on_disk() == hits and has_copied(pool, "gateway:1") and has_copied(pool, "auditor:0"), "the copies are on disk")
-        pool.kill(CHEATER, "gateway:0", "gateway:1", "auditor:0")
-        if keeper == "is away":
-            [file.unlink(missing_ok=True) for file in earlier if file.parent == spool]
-        else:
-            shutil.rmtree(spool)
-            [file.unlink(missing_ok=True) for file in earlier]
-            pool.start("gateway:1")
-        pool.restart(*pool.named("verifier"))
-        pool.start("gateway:0")
-        saved = lambda: pool.gateways[0].call("GET", f"/v1/cases/{CHEATER}", pool.operator).json().get("hits")
-        eventually(lambda: pool.get("/v1/status").get("majority") and saved() == 1, "the last hit is saved")
-        pool.start("auditor:0")
-        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
-
-
-def test_a_node_keeps_copies_beside_files_that_it_cannot_read(tmp_path):
+def test_hits_count_though_their_gateway_never_comes_back_and_their_carriers_file_was_damaged(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         pool.kill("auditor:0", "gateway:1")
-        Path(pool.nodes["auditor:0"]["data_dir"], "spool-copies/0", "0" * 16).mkdir(parents=True)
-        Path(pool.nodes["auditor:0"]["data_dir"], "spool-copies/1").write_text("no folder")
+        outbox(pool, "auditor:0").write_bytes(b"damage")
         pool.restart("auditor:0")
+        pool.await_audits()
         earn_a_verdict_without_a_majority(pool)
-        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
+        eventually(lambda: findings_on_disk(pool, "auditor:0") >= 3, "enough copies are on disk")
         pool.kill("gateway:0", "auditor:0")
-        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
-        pool.restart(*pool.named("verifier"), "auditor:0", "gateway:0")
-        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
+        pool.restart(*pool.named("verifier"), "auditor:0")
+        verdicts = lambda: get(pool.nodes["verifier:0"]["url"] + "/v1/verdicts").get("verdicts")
+        assert [(it["kind"], it["volunteer"]) for it in eventually(verdicts, "the verdict is saved")] == [("flagged", CHEATER)]
 
 
 def test_hits_outlive_the_disk_and_the_key_of_their_gateway(tmp_path):
@@ -291,41 +252,22 @@ def test_hits_outlive_the_disk_and_the_key_of_their_gateway(tmp_path):
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 15)
 
 
-@pytest.mark.parametrize("days_later", [6, 8])
-def test_the_secret_of_a_replaced_key_opens_copies_for_a_week(tmp_path, days_later):
-    """Its thief can seal anything, and hand that over through any keeper that it steals later. The key is replaced twice."""
-    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        earn_a_verdict_without_a_majority(pool)
-        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
-        pool.kill(CHEATER, "gateway:0")
-        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
-        [pool.command("rotate", "gateway-0", "--offline") for _ in range(2)]
-        lines = (key := pool.files / "keys/gateway-0.key").read_text().split()
-        lines[4::2] = [f"{int(end_ms, 16) - days_later * 86_400_000:064x}" for end_ms in lines[4::2]]
-        key.write_text("\n".join(lines))
-        pool.restart(*pool.named("verifier"), "gateway:0")
-        is_refused = lambda: "a copy of the spool is forged" in pool.log("gateway:0").read_text()
-        eventually(lambda: is_refused() or pool.blamed(), "the copies come back")
-        assert (is_refused(), pool.blamed()) == ((False, {CHEATER}) if days_later < 7 else (True, set()))
-
-
-def test_nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_sealed(tmp_path):
-    """The copies stand for a thief's, which are sealed alike. Forged ones are played in crates/lab/tests/pools/thieves.rs."""
+def test_nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_signed(tmp_path):
+    """The copies stand for a thief's, which are signed alike. Forged ones are played in crates/lab/tests/pools/thieves.rs."""
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         earn_a_verdict_without_a_majority(pool)
         eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
         pool.kill("gateway:0", "gateway:1", "auditor:0")
-        copies = Path(pool.nodes["auditor:0"]["data_dir"], "spool-copies/0")
+        copies = outbox(pool, "auditor:0")
         kept_back = copies.rename(tmp_path / "kept-back")
         [shutil.rmtree(pool.nodes[name]["data_dir"]) for name in ("gateway:0", "gateway:1")]
         pool.command("rotate", "gateway-0", "--offline")
         pool.restart(*pool.named("verifier"), "auditor:0", "gateway:0", "gateway:1")
         eventually(lambda: pool.get("/v1/status").get("auditing"), "the new key serves")
         pool.kill("gateway:0", "auditor:0")
-        shutil.rmtree(copies, ignore_errors=True)
         kept_back.rename(copies)
         pool.restart("auditor:0", "gateway:0")
-        eventually(lambda: "a copy of the spool is forged" in pool.log("gateway:0").read_text() or pool.blamed(), "the copies come back")
+        eventually(pool.blamed, "the copies come back")
         assert pool.blamed() == {CHEATER}
         steps = pool.gateways[0].get("/v1/verdicts/1", pool.operator)["steps"]
         # The copies also give each hit's route and cause, which nobody can recompute.
@@ -350,9 +292,9 @@ def test_a_key_file_of_two_lines_will_do_but_a_folder_from_before_the_first_rele
         pool.await_audits()
 
 
-def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
+def test_a_gateway_whose_outbox_hangs_says_so_and_goes_on_reporting(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        switch = ailments.restart_with(pool, "gateway:0", ailments.HUNG_SPOOL)
+        switch = ailments.restart_with(pool, "gateway:0", ailments.HUNG_OUTBOX)
         eventually(lambda: pool.get("/v1/status")["reachable"][2] > 1, "the cheater is back")
         signal_all(pool, MAJORITY, signal.SIGSTOP)
         switch.touch()
@@ -364,14 +306,13 @@ def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
         pool.await_audits()
         switch.unlink()
-        spool = Path(pool.nodes["gateway:0"]["data_dir"]) / "spool"
-        eventually(lambda: not metric(pool, "disk_failing") and not any(spool.iterdir()), "the spool is empty again")
+        eventually(lambda: not metric(pool, "disk_failing") and not metric(pool, "findings_waiting"), "no finding waits")
         eventually(lambda: fetch(pool.url + "/readyz", 10), "it is ready again")
 
 
-def test_a_gateway_is_ready_again_once_the_ledger_has_what_its_full_spool_refused(tmp_path):
+def test_a_gateway_is_ready_again_once_the_ledger_has_what_its_full_outbox_refused(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        switch = ailments.restart_with(pool, "gateway:0", ailments.FULL_SPOOL)
+        switch = ailments.restart_with(pool, "gateway:0", ailments.FULL_OUTBOX)
         eventually(lambda: pool.get("/v1/status")["reachable"][2] > 1, "the cheater is back")
         signal_all(pool, MAJORITY, signal.SIGSTOP)
         switch.touch()

@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import pytest
 from common import eventually
 from pool import Pool
 
@@ -125,3 +127,28 @@ def test_a_gateways_restart_does_not_let_an_absent_pair_keep_its_past(tmp_path: 
             pool.start(name)
         eventually(lambda: pool.get("/v1/status")["reachable"] == [2] * 3, "all are back")
         eventually(lambda: set(map(gateway.status, theirs)) == {"unverified"}, "their past is doubted")
+
+
+@pytest.mark.parametrize("hops", ["kept", "lost"])
+def test_a_recheck_outlives_its_gateway_and_undoes_the_term_or_publishes_it(tmp_path: Path, hops: str) -> None:
+    with Pool.up(tmp_path, POOL.replace("pipelines = 1", "pipelines = 2") % "q8") as pool:
+        eventually(lambda: complete(pool)["integrity"] == "audited", "it audits")
+        with stream(pool) as answer:
+            pair = route(pool, answer)[:2]
+            for name in pair:
+                pool.signal(name, signal.SIGSTOP)
+            eventually(lambda: cases(pool) >= set(pair), "both are in quarantine")
+        pool.kill("gateway:0", "auditor:0")
+        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        if hops == "lost":
+            pool.kill(*pair)
+            lose_hops(pool, *pair)
+        for name in pair:
+            pool.start(name) if hops == "lost" else pool.signal(name, signal.SIGCONT)
+        pool.restart("auditor:0", "gateway:0")
+        if hops == "lost":
+            stopped = {("stopped", name) for name in pair}
+            eventually(lambda: {(it["kind"], it["volunteer"]) for it in pool.ledger()} == stopped, "both are stopped")
+        else:
+            eventually(lambda: not complete(pool)["exact"] and not cases(pool), "their terms are undone")
+            assert not pool.ledger()

@@ -97,6 +97,8 @@ def test_hits_that_waited_count_though_a_gateway_with_no_disk_enrols_somebody_fi
     """Bug 864."""
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
         name, cheater = catch_a_newcomer_in_an_outage(pool, tmp_path / "backup")
+        # It would deliver its copies of the hits before anybody can join.
+        pool.kill("auditor:0")
         restore(pool, tmp_path / "backup", "gateway:1", emptied=True)
         for who in first_back:
             if who == "cheater":
@@ -150,6 +152,8 @@ def test_hits_that_waited_count_though_the_cheater_is_back_first_with_a_new_key(
         scale[0] = 1.5
         catch_often(pool.gateways[0])
         cheater.stop()
+        # It would deliver its copies of the hits before anybody can join.
+        pool.kill("auditor:0")
         restore(pool, tmp_path / "backup", "gateway:1")
         options = ("--pool", pool.cluster["pool"], "--invitation", cheater.invitation, "--listen", f"{pool.nodes['gateway:1']['host']}:0")
         new_key = pool.run("new-key", BINARY, "volunteer", *options)

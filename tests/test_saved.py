@@ -98,13 +98,12 @@ def test_the_runbooks_restore_loses_nothing_unseen_with_lagging_survivors_a_revo
         assert eventually(lambda: status(pool, leaked), "the gateway runs") == 401
         eventually(lambda: {status(pool, leaked, name) for name in [*verifiers, "auditor:0"]} == {401}, "every node refuses the token")
 
+        eventually(lambda: get(f"{gateway.url}/v1/volunteers/{cheater_name}").get("standing") == "flagged", "the ledger has the flag again")
         cheater.start()
-        # Its hits may still have been in the gateway's spool, and then they have flagged it again by now.
-        assert cheater.says(r"(?:Joined|was flagged) as (s2-\d+)") == cheater_name
+        assert cheater.says(r"(Joined|was flagged) as " + cheater_name) == "was flagged"
         honest.start()
         assert joined(honest) == honest_name
         pool.await_audits()
-        catch(cheater_name)
         assert gateway.get(f"/v1/receipts/{right['receipt']}")["flagged"] == []
 
 
@@ -203,11 +202,9 @@ def from_a_snapshot_of_a_pool_that_is_no_longer_new(pool):
 
 
 def restore(pool, backup):
-    """The gateway has lost its bindings too, or it would give each volunteer its name back."""
     pool.kill("gateway:0", "verifier:0")
     shutil.rmtree(disk(pool, "verifier:0"))
     hearthmesh("restore", backup, "--data-dir", disk(pool, "verifier:0"))
-    (disk(pool, "gateway:0") / "bindings").unlink(missing_ok=True)
     pool.restart("verifier:0", "gateway:0")
 
 

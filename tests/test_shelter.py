@@ -80,7 +80,7 @@ def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_f
 
 
 def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_checked(tmp_path):
-    """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell, and its copies cannot be opened."""
+    """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell, and it was given no copy."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         stage, push = Llama(pool, 1), 0
         cheater, _ = join(pool, [(1, "fp32", lambda x, _: stage(x) + push), (2, "fp32", None)])
@@ -95,7 +95,7 @@ def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_che
         eventually(is_found, "an audit finds a hit", 60)
         push = 0
         pool.kill("gateway:0")
-        [shutil.rmtree(it) for it in tmp_path.rglob("spool")]
+        [it.unlink() for it in tmp_path.rglob("outbox.redb")]
         [key] = tmp_path.rglob("gateway-0.key")
         key.write_text("\n".join([*key.read_text().split()[:2], "0" * 64]))
         [pool.start(it) for it in [*verifiers, "gateway:0"]]

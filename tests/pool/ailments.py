@@ -17,27 +17,21 @@ PRELUDE = """
 #include <unistd.h>
 static void stall() { while (access(getenv("SWITCH"), F_OK) == 0) usleep(20000); }
 """
-# While the switch exists, no file of the spool is opened or removed.
-HUNG_SPOOL = """
-#include <string.h>
-extern "C" int open64(const char *path, int flags, int mode) {
-    if (strstr(path, "/spool/")) stall();
-    return syscall(SYS_openat, -100, path, flags, mode);
-}
-extern "C" int unlink(const char *path) noexcept {
-    if (strstr(path, "/spool/")) stall();
-    return syscall(SYS_unlinkat, -100, path, 0);
-}
-"""
-# While it exists, the spool has no room for a file.
-FULL_SPOOL = """
+ON_WRITE_TO_OUTBOX = """
 #include <errno.h>
+#include <stdio.h>
 #include <string.h>
-extern "C" int open64(const char *path, int flags, int mode) {
-    if (strstr(path, "/spool/") && access(getenv("SWITCH"), F_OK) == 0) return errno = ENOSPC, -1;
-    return syscall(SYS_openat, -100, path, flags, mode);
+extern "C" ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
+    char link[64], path[4096] = {};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/outbox.redb")) { FAULT }
+    return syscall(SYS_pwrite64, file, bytes, count, at);
 }
 """
+# While the switch exists, no write to the outbox ends.
+HUNG_OUTBOX = ON_WRITE_TO_OUTBOX.replace("FAULT", "stall();")
+# While it exists, the outbox has no room.
+FULL_OUTBOX = ON_WRITE_TO_OUTBOX.replace("FAULT", 'if (access(getenv("SWITCH"), F_OK) == 0) return errno = ENOSPC, -1;')
 # While it exists, no thread gets to work that was started after the node took port PORT.
 HUNG_THREADS = """
 static bool is_serving;

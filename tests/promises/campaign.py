@@ -1,7 +1,7 @@
 """Random faults on real processes under load. No verdict, hit or revocation may be lost, and the pool has to resume unaided.
 
     campaign.py [--seeds 1 2 ..] [--jobs N]    each seed is a pool of its own and 210 faults; the five usual ones take 10 minutes
-    campaign.py --plant spool|past|cut         proves the checks: it must exit with 1
+    campaign.py --plant outbox|past|cut         proves the checks: it must exit with 1
 
 A round is ten faults that overlap: kills and pauses; cut, slow and late links; and hung, full, old, empty and damaged disks. They hit
 volunteers, auditors, gateways and any number of verifiers. Only one verifier loses its state in a round, as promise 3 has it. Then
@@ -333,7 +333,7 @@ class Campaign:
         await self.rewire("cut")
         await asyncio.sleep(3)
 
-    async def plant_spool(self):
+    async def plant_outbox(self):
         """As if hits and their copies were kept in memory alone."""
         self.rig.kill(*VERIFIERS)
         while not self.found:
@@ -341,8 +341,7 @@ class Campaign:
             self.read_logs()
         self.rig.kill(*GATEWAYS, *AUDITORS)
         for name in GATEWAYS + AUDITORS:
-            for folder in Path(self.rig.nodes[name]["data_dir"]).glob("spool*"):
-                shutil.rmtree(folder)
+            Path(self.rig.nodes[name]["data_dir"], "outbox.redb").unlink(missing_ok=True)
         self.rig.start(*TRUSTED)
 
     async def plant_past(self):
@@ -403,7 +402,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=3, help="pools at once; each takes about one core")
     # Shows that the checks can fail: each of the three faults was found. Off, since the run then has to fail. Turn it
     # on after changing a check. See journal/fault-campaign.md.
-    parser.add_argument("--plant", choices=["spool", "past", "cut"])
+    parser.add_argument("--plant", choices=["outbox", "past", "cut"])
     parser.add_argument("--one", type=int, help=argparse.SUPPRESS)
     args = parser.parse_args()
     if args.one:

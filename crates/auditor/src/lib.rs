@@ -32,11 +32,10 @@ use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Expected, Reader};
 use hearthmesh_dispatch::Passes;
 use hearthmesh_host::{
-    Trusted,
+    Courier, Trusted,
     http::{self, Monitored, Registry},
     keeper::{self, Keeper},
     operator::Role,
-    spool_copies::SpoolCopies,
 };
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
@@ -94,8 +93,8 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         volunteers: Volunteers::default(),
         cores: Cores::new(),
         memory: Memory::new(spare_bytes),
-        keeper: Keeper::start(&node.data_dir, node.keyring.clone())?,
-        spool_copies: SpoolCopies::start(&node.data_dir, node.pool.gateways.len())?,
+        keeper: Keeper::start(&node.data_dir)?,
+        courier: Courier::start(&node, Role::Auditor, &endpoint, Box::new(|_| {}))?,
         orphans: Orphans::default(),
         passes: Default::default(),
         kept_jobs: Default::default(),
@@ -125,6 +124,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         ended = http::serve(node, http::monitoring(&node.keyring, auditor.clone())) => ended,
         never = node.keyring.follow_verifiers(endpoint, review) => never,
         () = node.keyring.keep_telling(|| volunteers.any(usize::MAX)) => Ok(()),
+        never = auditor.courier.keep_through_any_verifier() => never,
         never = auditor.keep_house() => never,
     }
 }
@@ -139,7 +139,7 @@ struct Auditor {
     cores: Cores,
     memory: Memory,
     keeper: Keeper,
-    spool_copies: SpoolCopies,
+    courier: Arc<Courier>,
     orphans: Orphans,
     passes: Mutex<Passes>,
     kept_jobs: Mutex<KeptJobs>,
@@ -302,6 +302,7 @@ impl Monitored for Auditor {
                 "Those that its cache spared",
                 self.rows_cached.load(Relaxed),
             ),
+            self.courier.metric(),
             ("auditor_volunteers", "Volunteers with a link to it", self.volunteers.count() as u64),
         ];
         http::publish(registry, self.endpoint.traffic(), &own);
@@ -382,10 +383,9 @@ impl Handler for LinkHandler {
                 let answer = auditor.keeper.answer(call);
                 tokio::spawn(async move { reply.send(answer.await) });
             }
-            (ToAuditor::Copies(errand), true) => {
-                let owner = auditor.node.keyring.seat(Role::Gateway, link.peer());
-                let answer = owner.and_then(|it| auditor.spool_copies.reply(it, &errand));
-                reply.send(answer.unwrap_or_default());
+            (ToAuditor::Outbox(call), true) => {
+                let gateway = auditor.node.keyring.seat(Role::Gateway, link.peer());
+                auditor.courier.answer(gateway, call, reply);
             }
             (ToAuditor::Ping, true) => {
                 let ready = auditor.trouble().map_or(auditor.stages, |_| StageSet::NONE);

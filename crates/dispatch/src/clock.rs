@@ -121,6 +121,14 @@ impl Clock {
         })
     }
 
+    /// Whether this is a `run` of one of its gateways that is known to hold no lease.
+    pub fn is_gone(&self, now_ms: u64, gateway: u16, run: u64) -> bool {
+        let heard = self.indices.iter().zip(&self.gateways).find(|(index, _)| **index == gateway);
+        heard.is_some_and(|(_, Heard { at_ms, progress, .. })| {
+            now_ms >= at_ms + GIVE_UP_MS || progress.wants_lease && progress.incarnation != run
+        })
+    }
+
     /// The `draws` of runs that hold no lease.
     fn orphans(&self, now_ms: u64, draws: &LoggedDraws) -> Vec<OpenDraw> {
         let of_gateway = |(gateway, heard): (u16, &Heard)| {

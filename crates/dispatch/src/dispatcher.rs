@@ -25,6 +25,7 @@ mod findings;
 mod keeping;
 mod long_sessions;
 mod look_backs;
+mod lost_rechecks;
 mod members;
 mod reports;
 mod room;
@@ -130,6 +131,9 @@ pub struct Dispatcher {
     /// The hops that a stop has cast doubt on, and that have yet to pass, by attempt.
     doubted: BTreeMap<u64, StageSet>,
     postponed: Postponed,
+    /// The hops of the recheck that the latest findings have called for, and whether it can stop anybody.
+    new_recheck: Option<(StageSet, bool)>,
+    lost_rechecks: lost_rechecks::LostRechecks,
     turns: Turns,
 }
 
@@ -164,13 +168,10 @@ impl Dispatcher {
             written_off: Vec::new(),
             doubted: BTreeMap::new(),
             postponed: Postponed::default(),
+            new_recheck: None,
+            lost_rechecks: Default::default(),
             turns: Turns::default(),
         }
-    }
-
-    /// The id of the gateway's present run.
-    pub fn incarnation(&self) -> u64 {
-        self.config.incarnation
     }
 
     /// Has it route through the volunteers of `cell`, and not those of the first.

@@ -7,7 +7,7 @@ use hearthmesh_gateway::{
     api::{Briefing, CheckRefusal, List, Question, UsagePage},
 };
 use hearthmesh_host::operator::UserId;
-use hearthmesh_judge::{Evidence, HITS_MIN, Judge, vet};
+use hearthmesh_judge::{Evidence, HITS_MIN, Judge};
 use hearthmesh_ledger::wire::{Reply, Request, Stamped};
 use hearthmesh_model::{Class, Element, Embedding, Matrix, Tensor, Tokens};
 use hearthmesh_protocol::{message::*, *};
@@ -86,11 +86,15 @@ fn vet_batches(call: ToVerifier) {
         judge.apply(&Batch { id: BatchId { gateway: 9, ..first.id }, ..first });
         judge
     });
-    let (ToVerifier::Submit(batches), mut judge) = (call, JUDGE.clone()) else { return };
-    for mut batch in batches {
-        judge.resolve(&mut batch);
-        vet(key(), judge.roster(), &mut batch);
-        judge.apply(&batch);
+    let (mut judge, mut intake) = (JUDGE.clone(), hearthmesh_trust::Intake::default());
+    match call {
+        ToVerifier::Submit(batches) => {
+            batches.into_iter().for_each(|it| _ = intake.take_batch(&mut judge, it, (key(), None)));
+        }
+        ToVerifier::Leader(hearthmesh_protocol::ToLeader::Deliver(records)) => {
+            records.iter().for_each(|it| _ = intake.take_record(&mut judge, it));
+        }
+        _ => {}
     }
 }
 

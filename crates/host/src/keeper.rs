@@ -7,24 +7,23 @@
 //! - A disk that hangs holds one thread, and no caller for longer than [`WAIT_MAX`].
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::mpsc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    AnswerUpdate, AnswerUpdates, Bar, Pool, encode,
+    AnswerUpdate, AnswerUpdates, encode,
     message::{KeeperRun, ToKeeper},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
-    Keyring,
     checksum::{pack, unpack},
     disk,
 };
@@ -54,9 +53,9 @@ pub struct Keeper(mpsc::SyncSender<Call>);
 
 impl Keeper {
     /// Its files in `dir` are first read when a call comes.
-    pub fn start(dir: &Path, keyring: Arc<Keyring>) -> io::Result<Self> {
+    pub fn start(dir: &Path) -> io::Result<Self> {
         let (calls, called) = mpsc::sync_channel::<Call>(CALLS_WAITING_MAX);
-        let (path, bars, mut open) = (dir.join("answer-updates"), dir.join("bars"), None);
+        let (path, mut open) = (dir.join("answer-updates"), None);
         let (run, mut runs) = (rand::random(), Runs::default());
         std::thread::Builder::new().name("keeper".into()).spawn(move || {
             // Those who have stopped waiting call again.
@@ -67,8 +66,6 @@ impl Keeper {
                         encode(&open.as_mut().and_then(|it| it.keep(&updates, recent_from).ok()))
                     }
                     ToKeeper::Page(after) => encode(&open.as_ref().map(|it| it.kept.page(after))),
-                    ToKeeper::KeepBars(new) => encode(&keep_bars(&bars, new, &keyring.pool()).ok()),
-                    ToKeeper::Bars => encode(&known_bars(&bars, &keyring).ok()),
                     ToKeeper::Run(gateway, it) => encode(&Some(runs.reply(run, gateway, it))),
                 });
             }
@@ -85,23 +82,6 @@ impl Keeper {
             reply.unwrap_or_else(|| encode(&None::<()>))
         }
     }
-}
-
-fn keep_bars(path: &Path, new: Vec<Bar>, pool: &Pool) -> io::Result<()> {
-    let mut kept = HashSet::<Bar>::from_iter(lines_of(path)?.into_iter().flatten());
-    for bar in new {
-        if !kept.contains(&bar) && bar.is_from(pool) {
-            kept.insert(bar);
-        }
-    }
-    disk::replace(path, &[text_of(kept.iter()).as_bytes()])
-}
-
-/// With the revocations that it has from the ledger.
-fn known_bars(path: &Path, keyring: &Keyring) -> io::Result<HashSet<Bar>> {
-    let revoked = keyring.revocations.all().into_iter();
-    let revoked = revoked.map(|(serial, signature)| Bar::Revocation(serial, signature));
-    Ok(lines_of(path)?.into_iter().flatten().chain(revoked).collect())
 }
 
 struct Copies {
@@ -152,25 +132,7 @@ fn text_of<'a, T: Serialize + 'a>(items: impl Iterator<Item = &'a T>) -> String 
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_protocol::{Flag, Holder, Identity, Serial};
-
     use super::*;
-
-    #[test]
-    fn it_keeps_every_bar_that_is_rightly_signed_and_no_other() {
-        let (dir, evidence) = (tempfile::tempdir().unwrap(), Identity::generate());
-        let (evidence_key, issuer) = (evidence.public_key(), Identity::generate().public_key());
-        let pool = Arc::new(Pool { evidence: evidence_key, issuer, ..Pool::default() });
-        let flag = |signer: &Identity, invitation| {
-            let holder = Holder { name: "s2-0".parse().unwrap(), invitation };
-            Bar::Flag(Flag::new(signer, holder, Default::default()))
-        };
-        let (path, real) = (dir.path().join("bars"), [1, 2].map(|it| flag(&evidence, it)));
-        let made_up = Bar::Revocation(Serial::Token(7), Default::default());
-        keep_bars(&path, vec![real[0], flag(&Identity::generate(), 3)], &pool).unwrap();
-        keep_bars(&path, vec![made_up, real[1]], &pool).unwrap();
-        assert_eq!(known_bars(&path, &Keyring::new(pool, None)).unwrap(), real.into());
-    }
 
     #[test]
     fn what_it_confirmed_outlives_a_crash_a_torn_write_and_the_files_compaction() {

@@ -34,7 +34,6 @@ use crate::{
 
 /// How soon auditors and the relay hear of a revocation.
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
-const REPORT_EVERY: Duration = Duration::from_secs(1);
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(5);
 /// Four times the users that a pool is built for, in 4 MB.
 const TOKENS_KEPT: usize = 1 << 17;
@@ -167,17 +166,6 @@ impl Keyring {
             self.revocations.extend(&register.revoked);
             // Volunteers are told again, now that it is saved.
             self.pool.send_if_modified(|_| before.pool != register.pool);
-        }
-    }
-
-    /// Returns once the ledger lacks some revocations, as after an outage or a restore.
-    pub async fn revocations_to_report(&self) -> Vec<Notice> {
-        loop {
-            sleep(REPORT_EVERY).await;
-            let missing = self.revocations.missing_from(&self.register());
-            if !missing.is_empty() {
-                return missing;
-            }
         }
     }
 
@@ -373,7 +361,7 @@ mod tests {
             keyring.follow(&Arc::default());
             assert_eq!(keyring.grant(&ADA.sign(&issuer).unwrap()), Err(BadToken::Revoked));
             assert_eq!(keyring.admit(&invitation, None), Err(Refusal::Revoked));
-            assert_eq!(keyring.revocations.missing_from(&keyring.register()).len(), 2);
+            assert_eq!(keyring.revocations.count(), 2);
         }
     }
 }

@@ -1,6 +1,8 @@
 //! What every role needs: keys, the pool's folder, files that outlast a crash, and HTTP.
 
 pub mod checksum;
+mod client;
+pub mod courier;
 mod date;
 pub mod disk;
 pub mod draft_model;
@@ -11,8 +13,9 @@ pub mod keyring;
 pub mod operator;
 pub mod revocations;
 mod setup;
-pub mod spool_copies;
 
+pub use client::Client;
+pub use courier::Courier;
 pub use date::date_ms;
 pub use keyring::Keyring;
 pub use revocations::Revocations;

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use hearthmesh_protocol::{Notice, Register, Serial, Signature, decode, encode};
+use hearthmesh_protocol::{Serial, Signature, decode, encode};
 use parking_lot::RwLock;
 use tokio::{sync::watch, time::timeout};
 
@@ -97,12 +97,5 @@ impl Revocations {
         };
         let mut synced = synced.clone();
         timeout(SAVE_TIMEOUT, synced.wait_for(|it| *it >= count)).await.is_ok_and(|it| it.is_ok())
-    }
-
-    /// Those that `register` lacks.
-    pub fn missing_from(&self, register: &Register) -> Vec<Notice> {
-        let all = self.all.read();
-        let missing = all.iter().filter(|(serial, _)| !register.revoked.contains_key(serial));
-        missing.map(|(serial, signature)| Notice::Revoke(*serial, *signature)).collect()
     }
 }

@@ -26,8 +26,8 @@ pub struct Delivered {
     pub edition: u64,
     /// Of a roster that shows all that came of the others.
     pub roster_version: u64,
-    /// Which ledger this is, and what has expired there.
-    pub ledger: LedgerTime,
+    /// Which ledger this is, and what has expired there. A new or restored one cannot say at first.
+    pub ledger: Option<LedgerTime>,
 }
 
 /// A call from any trusted node's outbox to the leader. Each reply is a `Result<_, Unavailable>`.

@@ -1,7 +1,4 @@
 //! Whom the ids in a batch stand for.
-//!
-//! An id is short, but means something only in the ledger that gave it out, and a restore makes another ledger.
-//! So a batch keeps the key behind each of its ids for as long as it waits.
 
 use std::collections::BTreeMap;
 

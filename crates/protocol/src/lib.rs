@@ -9,7 +9,6 @@ mod admission;
 mod answers;
 mod audit;
 mod ban;
-mod bar;
 mod cell;
 mod delivery;
 pub mod displaced;
@@ -42,7 +41,6 @@ pub use audit::{
     Attestation, Audit, Cause, DIVERGENCE_MAX, Finding, Findings, Outcome, Reading, SKETCH_LEN,
 };
 pub use ban::Ban;
-pub use bar::Bar;
 pub use cell::{CELLS_MAX, Cell, NoSuchCell, Pipeline};
 pub use delivery::{Delivered, Offered, ToLeader, ToOutbox};
 pub use draws::{DrawNews, LoggedDraws};

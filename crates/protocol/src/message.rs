@@ -1,16 +1,16 @@
 //! Everything that crosses a link, but for the verifiers' traffic among themselves. Each enum is
 //! named for its receiver; a variant that is a call names its reply.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor, Tokens};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, AnswerUpdate, Bar, Batch, BatchId, Binding, Finding, Findings, Invitation,
-    LegendDigest, MacKey, MacTicket, Name, Progress, PublicKey, RequestId, SignedHop, StageSet,
-    Standing, Trail, VolunteerId, at_most,
+    Address, AnswerUpdate, Batch, BatchId, Binding, Finding, Findings, Invitation, MacKey,
+    MacTicket, Name, Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, ToLeader,
+    ToOutbox, Trail, VolunteerId, at_most,
 };
 
 /// To a volunteer.
@@ -116,8 +116,10 @@ pub enum ToGateway {
     Line(Line),
     /// A call that a volunteer times, to learn its line's speed; the reply is empty.
     Probe(Bytes),
-    /// A call from another gateway, about the copies of its unsaved batches that this one holds.
-    Copies(Bytes),
+    /// A call from any trusted node.
+    Outbox(ToOutbox),
+    /// A call from one that the relay does not let in, as after a restore that has lost its binding. The reply is empty.
+    Binding(Box<Binding>),
     /// A call from another gateway, about conversations whose caches one of the two has.
     Turns(Bytes),
 }
@@ -258,8 +260,8 @@ pub enum ToAuditor {
     Passed(Vec<RequestId>),
     /// A gateway's call.
     Keeper(ToKeeper),
-    /// A gateway's call, as [`ToGateway::Copies`].
-    Copies(Bytes),
+    /// A gateway's call.
+    Outbox(ToOutbox),
     /// A gateway's call, to gather this job's tensors for another auditor, and recompute nothing. The reply
     /// is an `Option<Shown>`.
     Fetch(Box<AuditJob>),
@@ -280,10 +282,6 @@ pub enum ToKeeper {
     Keep(Vec<AnswerUpdate>, u64),
     /// Gives the page after this answer, a `Vec<AnswerUpdate>`.
     Page((u64, u64)),
-    /// Gives `()` once those that are rightly signed are synced.
-    KeepBars(Vec<Bar>),
-    /// Gives all that it knows of, a `HashSet<Bar>`.
-    Bars,
     /// From the gateway with this index, which has given the keeper's [run](KeeperRun::id) all that it lacked,
     /// if it names one. Gives a [`KeeperRun`].
     Run(u16, Option<u64>),
@@ -405,29 +403,26 @@ pub enum ToVerifier {
     Progress(Progress),
     /// For the leader. Once the batches are saved, gives the roster's version after them, a `u64`.
     Submit(Vec<Batch>),
-    /// For the leader, ahead of batches that name these attachments. Gives those that it lacks.
-    Lacks(Vec<[u8; 32]>),
-    /// For the leader: one of those. Gives `()` once it is synced.
-    Attach(Bytes),
+    /// For the leader, from an auditor too.
+    Leader(ToLeader),
+    /// For any replica, with or without a majority.
+    Outbox(ToOutbox),
+    /// For the leader, with the volunteers in a term for silence who are in reach, in order. Gives a
+    /// `Vec<LostRecheck>`: the next few after this attempt.
+    LostRechecks(Vec<VolunteerId>, Option<RequestId>),
     /// For the leader. Gives its index, a `u16`, if it has a majority.
     Ping,
     /// For any replica: a linearizable read, as the path and query of its HTTP API. Gives a
     /// [`Page`].
     Read(String),
-    /// For any replica, and the one call of auditors and the relay. Gives an `Option<Register>`:
+    /// For any replica, from auditors and the relay. Gives an `Option<Register>`:
     /// none if it still has this version.
     Register(u64),
     /// For the leader, before batches are sent again. Gives an `Option<u64>`: the roster's version, if
     /// all of these are saved.
     HasSaved(Vec<BatchId>),
-    /// For the leader, before hits are sent again: the gateway's pool file. Gives an `Option<String>`: its
-    /// own, if that is later.
-    Pool(String),
     /// For any replica, with or without a majority. Its reply is no `Result`.
     Keeper(ToKeeper),
-    /// For the leader, before batches are sent again: the ids of each, and the digest of its legend. Gives
-    /// a `bool`: whether the ledger has the same keys for all of them.
-    Agrees(Vec<(BTreeSet<VolunteerId>, LegendDigest)>),
     /// For the leader. Gives the median of the verifiers' dates, a `u64` of milliseconds since 1970.
     Date,
     /// For the leader. Gives a `trust::Commit` once the record is saved.

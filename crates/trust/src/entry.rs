@@ -2,7 +2,9 @@
 
 use std::error::Error;
 
-use hearthmesh_protocol::{Batch, Epoch, SignedAnswers, VERSION, decode, encode, split_version};
+use hearthmesh_protocol::{
+    Batch, Epoch, Record, SignedAnswers, VERSION, decode, encode, split_version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::RunId;
@@ -12,6 +14,8 @@ use crate::RunId;
 pub struct Entry {
     /// For the judge. They come first, since one may bring the pool file that lists the key of a record.
     pub batches: Vec<Batch>,
+    /// Findings, counts and bans, from any trusted node's outbox.
+    pub records: Vec<Record>,
     /// For the table of answers.
     pub answers: Vec<SignedAnswers>,
     /// The leader's own words.
@@ -32,8 +36,9 @@ pub struct Tick {
 impl Entry {
     /// Takes in one that has come `later`.
     pub fn merge(&mut self, later: Self) {
-        let Self { batches, answers, ticks } = later;
+        let Self { batches, records, answers, ticks } = later;
         self.batches.extend(batches);
+        self.records.extend(records);
         self.answers.extend(answers);
         self.ticks.extend(ticks);
     }

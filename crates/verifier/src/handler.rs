@@ -1,8 +1,8 @@
 //! Calls that come over links: the other verifiers' for the ledger, and the gateways'.
 //!
 //! Invariants:
-//! - Only keys that the pool file lists now are heard. A gateway speaks only for itself, and auditors
-//!   and the relay only read the register.
+//! - Only keys that the pool file lists now are heard. A gateway speaks only for itself. Auditors and
+//!   the relay read the register, and auditors deliver records, which prove themselves.
 //! - A gateway's lease is renewed only by a leader that a majority has lately acknowledged.
 //! - Each kind of call has its own bound, so a flood of public reads cannot hold up a commit.
 
@@ -11,10 +11,13 @@ use std::{sync::Arc, time::Duration};
 use axum::{Router, body::Body, extract::Request, http::header::CONTENT_TYPE};
 use bytes::Bytes;
 use hearthmesh_dispatch::MAJORITY_LEASE_MS;
-use hearthmesh_host::{Keyring, Trusted, date_ms, keeper::Keeper, operator::Role};
+use hearthmesh_host::{
+    Courier, Keyring, Trusted, courier, date_ms, keeper::Keeper, operator::Role,
+};
 use hearthmesh_ledger::{Ledger, Seat};
 use hearthmesh_protocol::{
-    Identity, Progress, PublicKey, Register, Settled, decode, encode,
+    Identity, LostRecheck, Progress, PublicKey, Register, RequestId, Settled, ToLeader,
+    VolunteerId, decode, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -25,6 +28,7 @@ use tower_service::Service;
 use super::{
     StateMachine,
     clocks::Clocks,
+    deliveries::Sender,
     leading::Leading,
     network::{ToPeer, Verifiers},
     proposer::Proposer,
@@ -48,10 +52,12 @@ pub struct LinkHandler {
     runs: Arc<Leading>,
     router: Router,
     keeper: Keeper,
+    courier: Arc<Courier>,
     clocks: Clocks,
     ledger_calls: Arc<Semaphore>,
     submissions: Arc<Semaphore>,
     answers: Arc<Semaphore>,
+    deliveries: Arc<Semaphore>,
     relays: Arc<Semaphore>,
     reads: Arc<Semaphore>,
     copies: Arc<Semaphore>,
@@ -64,6 +70,7 @@ impl LinkHandler {
         runs: Arc<Leading>,
         router: Router,
         keeper: Keeper,
+        courier: Arc<Courier>,
     ) -> Self {
         let room = || Arc::new(Semaphore::new(CALLS_MAX));
         let Proposer { ledger, keyring, seat, peers, .. } = proposer.clone();
@@ -78,9 +85,11 @@ impl LinkHandler {
             ledger,
             router: router.with_state(()),
             keeper,
+            courier,
             ledger_calls: room(),
             submissions: room(),
             answers: room(),
+            deliveries: room(),
             relays: room(),
             reads: room(),
             copies: room(),
@@ -97,6 +106,10 @@ impl LinkHandler {
             }
             (Ok(ToVerifier::Keeper(call)), _) => {
                 answer_later(&self.copies, reply, self.keeper.answer(call));
+            }
+            (Ok(ToVerifier::Leader(call)), _) => self.on_delivery(call, reply),
+            (Ok(ToVerifier::Outbox(call)), _) => {
+                self.courier.answer(Some(gateway.into()), call, reply)
             }
             (Ok(_), Some(leader)) if self.ledger.is_in_touch() => {
                 let peers = self.peers.clone();
@@ -119,8 +132,8 @@ impl LinkHandler {
                 });
                 reply.send(told(missed));
             }
-            (Ok(ToVerifier::Lacks(attachments)), _) => {
-                reply.send(told(self.leading().and(self.ledger.lacks(&attachments).ok())));
+            (Ok(ToVerifier::LostRechecks(in_reach, after)), _) => {
+                reply.send(told(self.lost_rechecks(gateway, &in_reach, after)));
             }
             (Ok(ToVerifier::HasSaved(batches)), _) => {
                 let version = self.ledger.peek(|StateMachine { judge, .. }, _| {
@@ -128,25 +141,9 @@ impl LinkHandler {
                 });
                 reply.send(told(self.leading().and(version.ok())));
             }
-            (Ok(ToVerifier::Agrees(legends)), _) => {
-                let agrees = self.ledger.peek(|StateMachine { judge, .. }, _| {
-                    legends.into_iter().all(|(ids, it)| it.agrees_with(judge.roster(), ids))
-                });
-                reply.send(told(self.leading().and(agrees.ok())));
-            }
             (Ok(ToVerifier::Date), _) => {
                 let (peers, seat) = (self.peers.clone(), self.seat);
                 answer_later(&self.reads, reply, async move { told(peers.date_ms(seat).await) });
-            }
-            (Ok(ToVerifier::Pool(theirs)), _) => {
-                let own = self.keyring.swap_pool(theirs);
-                reply.send(told(Some(own)));
-            }
-            (Ok(ToVerifier::Attach(bytes)), _) => {
-                let ledger = self.ledger.clone();
-                answer_later(&self.submissions, reply, async move {
-                    told(ledger.attach(bytes).await.ok())
-                });
             }
             (Ok(ToVerifier::Answers(record)), _) => {
                 let proposer = self.proposer.clone();
@@ -171,6 +168,29 @@ impl LinkHandler {
         }
     }
 
+    fn on_delivery(&self, call: ToLeader, reply: Reply) {
+        let proposer = self.proposer.clone();
+        answer_later(&self.deliveries, reply, async move {
+            proposer.ask_leader(call, Sender::Other).await.unwrap_or_else(|| told(None::<()>))
+        });
+    }
+
+    fn lost_rechecks(
+        &self,
+        gateway: u16,
+        in_reach: &[VolunteerId],
+        after: Option<RequestId>,
+    ) -> Option<Vec<LostRecheck>> {
+        let term = self.leading()?;
+        let lost = self.ledger.peek(|StateMachine { judge, intake, .. }, _| {
+            self.clocks.with(term, gateway, |clock, now_ms| {
+                let is_gone = |gateway, run| clock.is_gone(now_ms, gateway, run);
+                intake.lost_rechecks(judge, (in_reach, after), is_gone)
+            })
+        });
+        lost.ok()?
+    }
+
     fn is_follower(&self, key: PublicKey) -> bool {
         let pool = self.keyring.pool();
         pool.auditors
@@ -188,9 +208,14 @@ impl LinkHandler {
     fn settle(&self, progress: Progress) -> Option<Settled> {
         let term = self.leading()?;
         let (time, version) = (self.runs.admit(&progress)?, progress.roster_version);
-        let settled = self.ledger.peek(|StateMachine { judge, draws, .. }, _| {
+        let settled = self.ledger.peek(|StateMachine { judge, intake, .. }, _| {
             self.clocks.with(term, progress.gateway, |clock, now_ms| {
-                clock.handle(now_ms, progress, (judge.now_ms(), judge.roster_since(version)), draws)
+                clock.handle(
+                    now_ms,
+                    progress,
+                    (judge.now_ms(), judge.roster_since(version)),
+                    intake.draws(),
+                )
             })
         });
         let mut settled = settled.ok().flatten()??;
@@ -205,6 +230,9 @@ impl Handler for LinkHandler {
         let sits = |role| self.keyring.seat(role, *peer).is_some();
         match sits(Role::Verifier) || sits(Role::Gateway) {
             true => Admission::Member { frame_limit_bytes: FRAME_BYTES_MAX },
+            _ if sits(Role::Auditor) => {
+                Admission::Member { frame_limit_bytes: courier::CALL_BYTES_MAX }
+            }
             _ if self.is_follower(*peer) => {
                 Admission::Member { frame_limit_bytes: FOLLOWER_BYTES_MAX }
             }
@@ -216,6 +244,11 @@ impl Handler for LinkHandler {
         let Some(reply) = reply else { return };
         if let Some(gateway) = self.keyring.seat(Role::Gateway, link.peer()) {
             return self.on_gateway_call(gateway as u16, body, reply, true);
+        }
+        if self.keyring.seat(Role::Auditor, link.peer()).is_some()
+            && let Ok(ToVerifier::Leader(call)) = decode(&body)
+        {
+            return self.on_delivery(call, reply);
         }
         if self.keyring.seat(Role::Verifier, link.peer()).is_none() {
             let (true, Ok(ToVerifier::Register(has))) =
@@ -235,10 +268,10 @@ impl Handler for LinkHandler {
                 answer_later(&self.ledger_calls, reply, async move { ledger.handle(&call).await });
             }
             Ok(ToPeer::Relayed(gateway, call)) => self.on_gateway_call(gateway, call, reply, false),
-            Ok(ToPeer::Notices(notices)) => {
+            Ok(ToPeer::Leader(call, sender)) => {
                 let proposer = self.proposer.clone();
-                answer_later(&self.submissions, reply, async move {
-                    told(proposer.submit(notices, Vec::new()).await.ok().flatten())
+                answer_later(&self.deliveries, reply, async move {
+                    proposer.answer_outbox(call, sender).await
                 });
             }
             Ok(ToPeer::Date) => reply.send(encode(&date_ms())),
@@ -265,7 +298,7 @@ fn answer_later(
 }
 
 /// A reply to a gateway; with no answer, that this replica cannot give one.
-fn told(answer: Option<impl Serialize>) -> Bytes {
+pub fn told(answer: Option<impl Serialize>) -> Bytes {
     encode(&answer.ok_or(Unavailable))
 }
 

@@ -6,6 +6,7 @@
 mod appender;
 mod clocks;
 mod dates;
+mod deliveries;
 mod handler;
 mod http;
 mod leading;
@@ -20,7 +21,7 @@ mod witness;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_host::{Trusted, date_ms, keeper::Keeper};
+use hearthmesh_host::{Courier, Trusted, date_ms, keeper::Keeper, operator::Role};
 use hearthmesh_judge::Budget;
 use hearthmesh_ledger::{Directory, Ledger, Settings};
 use hearthmesh_protocol::Peer;
@@ -33,8 +34,8 @@ pub use state_machine::StateMachine;
 pub use witness::Sighting;
 
 use self::{
-    appender::Appender, handler::LinkHandler, leading::Leading, network::Verifiers,
-    proposer::Proposer,
+    appender::Appender, deliveries::Sender, handler::LinkHandler, leading::Leading,
+    network::Verifiers, proposer::Proposer,
 };
 
 /// Short, so that a healed partition is noticed well within promise 4's 5 s.
@@ -72,17 +73,19 @@ pub async fn run(node: Trusted) -> Result<()> {
     let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
     let for_gateways = for_gateways.merge(witness::router(&node, ledger.clone()));
     let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
-    let keeper = Keeper::start(&node.data_dir, node.keyring.clone())?;
+    let keeper = Keeper::start(&node.data_dir)?;
+    let courier = Courier::start(&node, Role::Verifier, &endpoint, Box::new(|_| {}))?;
     endpoint.serve(Arc::new(LinkHandler::new(
         &node,
         proposer.clone(),
         leading.clone(),
         for_gateways,
         keeper,
+        courier.clone(),
     )));
     tokio::select! {
         never = replica => match never {},
-        never = proposer.report_revocations() => never,
+        never = courier.keep(|call| proposer.ask_leader(call, Sender::Verifier)) => never,
         never = proposer.appender.keep() => never,
         never = leading.keep_ticking() => never,
         never = proposer.follow_pool_file() => never,

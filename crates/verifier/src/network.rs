@@ -6,13 +6,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use hearthmesh_host::{Keyring, Trusted, operator::Role};
 use hearthmesh_ledger::{Network, Seat, call_timeout};
-use hearthmesh_protocol::{Notice, decode, encode};
+use hearthmesh_protocol::{ToLeader, decode, encode};
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::dates::Dates;
+use super::{dates::Dates, deliveries::Sender};
 
 /// A link that has answered nothing for this much longer than its calls could take is replaced.
 /// TCP doubles its wait with every loss, so after a long partition the old one stays silent for
@@ -29,8 +29,8 @@ pub enum ToPeer {
     Ledger(Bytes),
     /// The call of the gateway at this index, for the leader.
     Relayed(u16, Bytes),
-    /// What the operator has signed and the ledger lacks, for the leader.
-    Notices(Vec<Notice>),
+    /// An outbox's call, for the leader.
+    Leader(ToLeader, Sender),
     /// Asks for the pool file, if it is later than this edition.
     PoolAfter(u64),
     /// Asks for its date, in milliseconds since 1970.

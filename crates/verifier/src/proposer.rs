@@ -7,7 +7,9 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use hearthmesh_host::{Keyring, date_ms};
 use hearthmesh_ledger::{Ledger, Refusal, Seat};
-use hearthmesh_protocol::{Batch, BatchId, Notice, Report, SignedAnswers, SignedPool, decode};
+use hearthmesh_protocol::{
+    Batch, BatchId, Notice, Record, Report, SignedAnswers, SignedPool, decode,
+};
 use hearthmesh_trust::{Commit, Entry};
 use tokio::time::sleep;
 
@@ -48,46 +50,36 @@ impl Proposer {
         }
     }
 
-    /// Gives the ledger the revocations that it has lost, for ever. A verifier keeps only those that the
-    /// ledger once took, so they need not be the present issuer's.
-    pub async fn report_revocations(&self) -> ! {
-        loop {
-            let missing = self.keyring.revocations_to_report().await;
-            match self.ledger.leader().filter(|_| self.ledger.is_in_touch()) {
-                Some(leader) if leader == self.seat => _ = self.submit(missing, Vec::new()).await,
-                Some(leader) => _ = self.peers.relay(leader, ToPeer::Notices(missing)).await,
-                None => {}
-            }
-        }
-    }
-
     /// On the leader: saves `notices` and `batches`. Gives the version of a roster that shows all that came of
-    /// them, unless some [must wait](hearthmesh_judge::must_wait).
-    /// A pool file that is later than the ledger's goes first, and so does the first.
+    /// them.
     pub async fn submit(
         &self,
-        mut notices: Vec<Notice>,
+        notices: Vec<Notice>,
         mut batches: Vec<Batch>,
     ) -> Result<Option<u64>, Refusal> {
         if self.date_enrolments(&mut batches).await.is_none() {
             return Ok(None);
         }
-        let own = self.keyring.pool();
-        if self.keyring.register().pool.as_ref().is_none_or(|saved| own.succeeds(saved)) {
-            notices.splice(..0, SignedPool::try_from(own.text.clone()).map(Notice::Pool));
-        }
-        if !notices.is_empty() {
-            let id =
-                BatchId { gateway: BatchId::VERIFIER, incarnation: rand::random(), sequence: 1 };
-            let time_ms = batches.first().map_or_else(date_ms, |batch| batch.time_ms);
-            let reports = notices.into_iter().map(Report::Notice).collect();
-            batches.insert(0, Batch { id, time_ms, entropy: rand::random(), reports });
-        }
+        let first = self.batch_of(notices, batches.first().map(|batch| batch.time_ms));
+        batches.splice(..0, first);
         let ids = Vec::from_iter(batches.iter().map(|it| it.id));
         let outcome = |StateMachine { judge, .. }: &StateMachine| {
             ids.iter().all(|id| judge.has_applied(*id)).then(|| judge.roster().version)
         };
         self.propose(Entry { batches, ..Entry::default() }, outcome).await
+    }
+
+    /// The batch of these `notices`, if any is needed, dated `time_ms` or else now. A pool file that is later than the
+    /// ledger's goes first in it, and so does the first.
+    pub fn batch_of(&self, mut notices: Vec<Notice>, time_ms: Option<u64>) -> Option<Batch> {
+        let own = self.keyring.pool();
+        if self.keyring.register().pool.as_ref().is_none_or(|saved| own.succeeds(saved)) {
+            notices.splice(..0, SignedPool::try_from(own.text.clone()).map(Notice::Pool));
+        }
+        let id = BatchId { gateway: BatchId::VERIFIER, incarnation: rand::random(), sequence: 1 };
+        let (time_ms, entropy) = (time_ms.unwrap_or_else(date_ms), rand::random());
+        let reports = Vec::from_iter(notices.into_iter().map(Report::Notice));
+        (!reports.is_empty()).then_some(Batch { id, time_ms, entropy, reports })
     }
 
     /// On the leader: saves a gateway's `record`. None if that fails, or the record is refused.
@@ -110,7 +102,9 @@ impl Proposer {
         look: impl FnOnce(&StateMachine) -> T,
     ) -> Result<T, Refusal> {
         let proofs = entry.batches.iter_mut().flat_map(Batch::row_proofs_mut);
-        let attachments = proofs.flat_map(|it| &it.attachments).map(|it| it.hash).collect();
+        let of_records = entry.records.iter().flat_map(Record::attachments);
+        let attachments =
+            proofs.flat_map(|it| &it.attachments).chain(of_records).map(|it| it.hash).collect();
         self.appender.append(entry, attachments).await?;
         self.ledger.peek(|state, _| look(state))
     }

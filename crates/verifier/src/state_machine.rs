@@ -7,12 +7,12 @@
 use std::{collections::BTreeSet, error::Error, sync::Arc};
 
 use hearthmesh_host::Keyring;
-use hearthmesh_judge::{Budget, Judge, Verdict, must_wait, vet};
+use hearthmesh_judge::{Budget, Judge, Verdict};
 use hearthmesh_ledger::{Draft, Hash, Machine};
 use hearthmesh_protocol::{
     AnswerUpdates, Batch, Identity, Report, VERSIONS, decode, encode, split_version,
 };
-use hearthmesh_trust::{Entry, Table};
+use hearthmesh_trust::{Entry, Intake, Table};
 
 use super::Decision;
 
@@ -28,8 +28,8 @@ pub struct StateMachine {
     pub updates: AnswerUpdates,
     /// The date of the first enrolment. No answer is older.
     pub founded_ms: Option<u64>,
-    /// The draws that are open.
-    pub draws: hearthmesh_protocol::LoggedDraws,
+    /// What stands between the log and the judge.
+    pub intake: Intake,
     /// Those that verdicts name.
     attachments: BTreeSet<Hash>,
     /// Is told of each change to the register.
@@ -49,7 +49,7 @@ impl StateMachine {
             answers,
             updates,
             founded_ms: None,
-            draws: Default::default(),
+            intake: Intake::default(),
             attachments,
             keyring,
             signer,
@@ -80,29 +80,22 @@ impl StateMachine {
 
 impl Machine for StateMachine {
     fn apply(&mut self, command: &[u8]) -> Result<Vec<Draft>, Box<dyn Error + Send + Sync>> {
-        let (version, Entry { batches, answers, ticks }) = Entry::decode(command)?;
+        let (version, Entry { batches, records, answers, ticks }) = Entry::decode(command)?;
         if self.version == 1 && version > 1 {
             self.answers = Table::from_v1(&self.updates, self.judge.roster());
         }
         self.version = self.version.max(version);
-        let (mut verdicts, mut held_up) = (Vec::new(), Vec::new());
+        let mut verdicts = Vec::new();
         let roster_version = self.judge.roster().version;
-        for mut batch in batches {
-            if !self.judge.has_applied(batch.id) && must_wait(self.judge.roster(), &batch) {
-                held_up.push(batch.id.gateway);
-            }
-            if held_up.contains(&batch.id.gateway) {
-                continue;
-            }
-            if let Some(Report::Draws(news)) = batch.reports.first()
-                && !self.judge.has_applied(batch.id)
-            {
-                self.draws.apply(batch.id.gateway, batch.id.incarnation, news);
-            }
+        let ledger = (self.keyring.pool().root, self.answers.epoch());
+        for batch in batches {
             self.keep_updates(&batch);
-            verdicts.extend(self.judge.resolve(&mut batch));
-            vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
-            verdicts.extend(self.judge.apply(&batch));
+            verdicts.extend(
+                self.intake.take_batch(&mut self.judge, batch, ledger).into_iter().flatten(),
+            );
+        }
+        for record in &records {
+            verdicts.extend(self.intake.take_record(&mut self.judge, record));
         }
         self.judge.sign(&verdicts, &self.signer);
         let roster = self.judge.roster();
@@ -126,6 +119,8 @@ impl Machine for StateMachine {
 
     fn handle_loss(&mut self) {
         self.judge.handle_loss();
+        self.intake.handle_loss();
+        self.answers.handle_loss();
     }
 
     fn snapshot(&self) -> Vec<u8> {
@@ -140,7 +135,7 @@ impl Machine for StateMachine {
             .into();
         }
         let state = (&self.judge, &self.answers, &self.updates, self.founded_ms, &self.attachments);
-        encode(&(self.version, state, &self.draws)).into()
+        encode(&(self.version, state, &self.intake)).into()
     }
 
     fn attachments(&self) -> Vec<Hash> {
@@ -152,14 +147,14 @@ impl Machine for StateMachine {
         match split_version(snapshot)? {
             (1, state) => {
                 (self.judge, self.updates, self.founded_ms, self.attachments) = decode(state)?;
-                (self.version, self.answers, self.draws) =
+                (self.version, self.answers, self.intake) =
                     (1, Table::default(), Default::default());
             }
             (version, state) => {
                 self.version = version;
                 (
                     (self.judge, self.answers, self.updates, self.founded_ms, self.attachments),
-                    self.draws,
+                    self.intake,
                 ) = decode(state)?;
             }
         }

@@ -278,7 +278,11 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
     if timeout(HELLO_TIMEOUT / 2, node.endpoint.reachable()).await.is_err() && is_first {
         tracing::warn!("the pool's relay is down, or refuses this invitation; still trying");
     }
-    node.endpoint.reachable().await;
+    tokio::select! {
+     biased;
+     () = node.endpoint.reachable() => {}
+     never = show_binding(&node, index) => never,
+    }
     let mut retry = Retry::new();
     loop {
         let link = dial(&node, (Role::Gateway, index), &mut retry).await;
@@ -312,6 +316,19 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
             None => link.close(),
         }
         retry.pause().await;
+    }
+}
+
+/// Keeps showing its binding to a gateway. If a restore has lost that, the relay may not let it in until it is back.
+async fn show_binding(node: &Node, index: usize) -> ! {
+    let mut retry = Retry::new();
+    loop {
+        if let Some(binding) = node.membership.binding.get() {
+            let link = dial(node, (Role::Gateway, index), &mut retry).await;
+            _ = link.call(encode(&ToGateway::Binding(Box::new(*binding))), HELLO_TIMEOUT).await;
+            link.close();
+        }
+        sleep(HELLO_TIMEOUT / 2).await;
     }
 }
 

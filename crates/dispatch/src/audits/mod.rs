@@ -19,4 +19,4 @@ pub(crate) use order::{Kind, unseen};
 pub use postponed::ABSENCE_MAX_MS;
 pub(crate) use postponed::Postponed;
 pub(crate) use queue::Queue;
-pub(crate) use recheck::Missing;
+pub(crate) use recheck::{Missing, RETURNS_MAX, neighbours};

@@ -5,7 +5,7 @@ use hearthmesh_protocol::{Cause, StageSet};
 use crate::{attempts::Ended, volunteers::Volunteers};
 
 /// So often a recheck may begin with all its volunteers back, and still be excused by their absence.
-const RETURNS_MAX: u8 = 3;
+pub(crate) const RETURNS_MAX: u8 = 3;
 
 /// What a recheck knows of the silence that led to it.
 #[derive(Clone, Copy, Debug)]
@@ -78,7 +78,7 @@ impl Recheck {
 
 /// The other holders of the tensors of `stages`, in a pool that has `count` of them. A cheater that saw
 /// more openings than usual would lie low, and never be flagged.
-pub(super) fn neighbours(stages: StageSet, count: usize) -> StageSet {
+pub(crate) fn neighbours(stages: StageSet, count: usize) -> StageSet {
     let around =
         stages.iter().flat_map(|stage| stage.previous().into_iter().chain(stage.next(count)));
     around.collect::<StageSet>().without(stages)

@@ -17,6 +17,7 @@ impl Dispatcher {
         mut findings: Option<Findings>,
     ) -> Conclusion {
         self.queue.end(order);
+        self.new_recheck = None;
         self.long_for_others.retain(|serial| *serial != order.serial || !order.scope.due);
         self.is_auditing(now_ms);
         let Some(attempt) = self.attempts.get_mut(order.serial) else {
@@ -54,6 +55,7 @@ impl Dispatcher {
             self.queue.push(sequel, &mut self.attempts);
         }
         if let Some(recheck) = findings.as_ref().and_then(|it| order.next_recheck(it)) {
+            self.new_recheck = recheck.recheck.map(|it| (recheck.scope.hops, it.stops()));
             self.queue_recheck(now_ms, recheck);
         }
         let withheld = self.end_recheck(now_ms, order, findings.as_ref(), &mut conclusion);

@@ -27,6 +27,11 @@ impl Dispatcher {
         due.then(|| self.outbox.take_batch(time_ms, self.rng.random()))
     }
 
+    /// The ledger has been restored, so the versions at which earlier batches were saved may never come again.
+    pub fn handle_restore(&mut self) {
+        self.outbox.handle_everyone_has(u64::MAX);
+    }
+
     /// The ledger saved a batch, after which the roster had this version. False if an earlier
     /// incarnation made the batch.
     pub fn handle_saved(&mut self, batch: BatchId, roster_version: u64) -> bool {

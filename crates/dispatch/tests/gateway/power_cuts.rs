@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use hearthmesh_dispatch::{ABSENCE_MAX_MS, AuditOrder};
-use hearthmesh_protocol::{Findings, Outcome, Report, Stage, StageSet, VolunteerId};
+use hearthmesh_protocol::{
+    Finding, Findings, LostRecheck, Outcome, Recheck, Report, RequestId, Stage, StageSet,
+    VolunteerId,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{CANARY, Pool, REAL, clean, seat, stage};
@@ -253,5 +256,41 @@ fn whatever_the_order_only_a_drawn_answer_whose_tensor_is_lost_for_good_is_taint
         assert!(street.withheld().iter().all(is_blank), "seed {seed}");
         assert!(street.in_a_term().iter().all(is_blank), "seed {seed}");
         assert_eq!(street.withheld().is_empty(), !is_lost, "seed {seed}");
+    }
+}
+
+impl Street {
+    /// The leader offers the recheck of stages 3 and 4, whose gateway has gone. Gives what is reported, if it is made.
+    fn inherit(&mut self) -> Option<Vec<Report>> {
+        self.pool.now_ms += 100;
+        self.pool.sync_all();
+        let (hops, route) = (StageSet::at(2..4), (1..=8).map(|it| seat(it, 0)).collect());
+        let recheck =
+            Recheck { request: RequestId([7; 16]), hops, stops: true, job: Default::default() };
+        let (lost, gateway) =
+            (LostRecheck { route, unshown: hops, recheck }, &mut self.pool.gateways[0]);
+        gateway.begin_lost_recheck(&lost).then_some(())?;
+        let outcome = match hops.without(self.away.union(self.blank)).is_empty() {
+            true => Outcome::Unseen,
+            false => Outcome::Within(Default::default()),
+        };
+        let hops = hops.iter().map(|stage| Finding { stage, outcome: outcome.clone() }).collect();
+        gateway.end_lost_recheck(0, &lost, Some(Findings { hops, ..Findings::default() }));
+        Some(gateway.poll_batch(u64::MAX, 0).map_or(Vec::new(), |it| it.reports))
+    }
+}
+
+#[test]
+fn the_heir_of_a_recheck_waits_for_both_holders_and_then_clears_or_stops_them() {
+    let (pair, fourth) = ([seat(3, 0), seat(4, 0)], StageSet::at(3..4));
+    let shown = pair.map(|id| Report::Shown(id, RequestId([7; 16])));
+    for (blank, expected) in [(2..3, shown), (2..4, pair.map(Report::Withheld))] {
+        let mut street = Street { blank: StageSet::at(blank), ..Street::new(1) };
+        street.set_away(StageSet::at(2..4));
+        assert_eq!(street.inherit(), None);
+        street.set_away(fourth);
+        assert_eq!([street.inherit(), street.inherit()], [Some(Vec::new()), None]);
+        street.set_away(StageSet::NONE);
+        assert_eq!([street.inherit(), street.inherit()], [Some(expected.into()), None]);
     }
 }

@@ -7,7 +7,12 @@
 //! A peer's word is taken for no flag and no revocation, and for the rest of its roster only until the
 //! ledger is heard. From then on it takes from peers only what the verifiers have signed.
 
-use std::{future::pending, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     extract::Request,
@@ -18,8 +23,9 @@ use axum::{
 use futures::future::join_all;
 use hearthmesh_dispatch::GIVE_UP_MS;
 use hearthmesh_host::http::Problem;
+use hearthmesh_host::revocations::Signed;
 use hearthmesh_protocol::{
-    AnswerUpdate, Report, Roster, SignedUpdate, Standing, decode, message::ToKeeper,
+    AnswerUpdate, Ban, Report, Roster, SignedUpdate, Standing, decode, message::ToKeeper,
 };
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -40,6 +46,8 @@ const LEDGER_FIRST: Duration = Duration::from_millis(300);
 const ASK_WAIT: Duration = Duration::from_secs(8);
 /// A look-up may be waiting for an auditor or a verifier.
 const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
+/// Enough for tens of thousands of signatures.
+const CHECKING_WAIT: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// Refuses whatever depends on the roster while that cannot be believed.
@@ -110,13 +118,7 @@ impl Peers {
         };
         let ask_usage = |peer, after| self.ask(peer, Question::Usage(after));
         let usage = self.admission.usage.keep(&data_dir, self.others().collect(), ask_usage);
-        tokio::join!(
-            usage,
-            catch_up,
-            join_all(keepers),
-            self.share_bars(),
-            self.witness.keep(&self.core)
-        );
+        tokio::join!(usage, catch_up, join_all(keepers), self.witness.keep(&self.core));
     }
 
     /// The other gateways' seats.
@@ -144,6 +146,31 @@ impl Peers {
             self.core.adopt(roster);
             self.core.ledger.believe_roster();
         }
+    }
+
+    /// Takes those that a peer has `said`, or has on its `roster`, and that are rightly signed. The roster is
+    /// left with none but this gateway's own. False if they are too many to check at once, as a thief's may be.
+    async fn take_revocations(&self, said: Signed, roster: Option<&mut Roster>) -> bool {
+        let mut listed = roster.map(|it| &mut Arc::make_mut(&mut it.register).revoked);
+        let said = said.into_iter().chain(listed.as_deref().cloned().unwrap_or_default());
+        let (keyring, began) = (self.keyring.clone(), Instant::now());
+        let check = move || {
+            let (pool, known) = (keyring.pool(), &keyring.revocations);
+            said.filter(|(serial, _)| !known.contains(*serial)).all(|(serial, signature)| {
+                if Ban::Revocation(serial, signature).is_from(&pool) {
+                    known.extend(&[(serial, signature)].into());
+                }
+                began.elapsed() < CHECKING_WAIT
+            })
+        };
+        let are_checked = spawn_blocking(check).await.is_ok_and(|it| it);
+        if let Some(listed) = &mut listed {
+            let mut own = self.keyring.revocations.all();
+            own.retain(|serial, _| listed.contains_key(serial));
+            **listed = own;
+        }
+        self.core.adopt(None);
+        are_checked
     }
 
     /// In each outage, takes what only `peer` has heard from the ledger, such as that somebody has joined.

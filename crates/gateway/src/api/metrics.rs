@@ -57,6 +57,7 @@ pub fn register(registry: &mut Registry, core: &Gateway, disk_failing: bool, tal
         ("majority", "1 while a majority of verifiers is reached", health.lease.into()),
         ("auditors", "Auditors that are ready", health.auditors as u64),
         ("batches_waiting", "Batches that are not yet saved", health.batches_waiting as u64),
+        core.ledger.courier.metric(),
         ("audits_pending", "Audits that are not yet finished", counts.audits_pending),
         ("disk_failing", "1 while answers or findings cannot be saved", disk_failing.into()),
         ("flagged_volunteers", "Volunteers flagged", flagged as u64),

@@ -4,7 +4,6 @@
 //! or seats.
 
 mod admission;
-mod bars;
 mod body;
 mod catch_up;
 mod dashboard;

@@ -11,7 +11,7 @@ use axum::{
 };
 use bytes::Bytes;
 use hearthmesh_host::http::{Path, Problem, operator_only};
-use hearthmesh_protocol::{Bar, Name};
+use hearthmesh_protocol::Name;
 
 use super::{
     state::{Api, Shared},
@@ -36,7 +36,7 @@ async fn revoke(api: Shared, body: Bytes) -> Result<String, Problem> {
     api.node.keyring.revocations.extend(&[signed].into());
     api.peers.core.adopt(None);
     // In an outage these copies are what brings it to the ledger later. No confirmation rests on them.
-    let copied = api.peers.offer_bar(Bar::Revocation(signed.0, signed.1));
+    let copied = api.core.spread_revocations();
     tokio::join!(api.node.keyring.revocations.are_saved(), copied);
     Ok(api.peers.run.to_string())
 }

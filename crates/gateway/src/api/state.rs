@@ -109,7 +109,7 @@ impl Api {
 
     /// Whether answers or findings cannot be saved.
     pub fn is_disk_failing(&self) -> bool {
-        self.book.disk_failing() || self.core.ledger.is_disk_failing()
+        self.book.disk_failing() || self.core.ledger.courier.is_disk_failing()
     }
 
     pub fn caller<'a>(&self, headers: &'a HeaderMap) -> Result<Grant<'a>, Problem> {

@@ -15,7 +15,7 @@ use super::{
 };
 
 /// Half of the time for which a recheck or a full check waits.
-const ABSENT_AFTER: Duration = Duration::from_secs(10);
+pub(super) const ABSENT_AFTER: Duration = Duration::from_secs(10);
 
 impl Core {
     /// Takes what an auditor knows of the draws of gateways that have gone, and sees their audits through.
@@ -65,6 +65,7 @@ impl Core {
                 counters.hops_recomputed +=
                     findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
                 records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
+                dispatcher.keep_recheck(now_ms, &order, || Some(records.job(&order)?.job));
             });
         })
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use hearthmesh_host::{Trusted, operator::Role};
+use hearthmesh_host::{Client, Trusted, operator::Role};
 use hearthmesh_model::{Tensor, Tokens};
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
@@ -18,8 +18,6 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
 };
-
-use super::client::Client;
 
 /// Together, well within the 2 s in which results have to be marked.
 const PING_EVERY: Duration = Duration::from_millis(400);

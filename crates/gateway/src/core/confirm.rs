@@ -13,7 +13,7 @@ use hearthmesh_audit::is_hit;
 use hearthmesh_host::Trusted;
 use hearthmesh_model::{Model, ModelError};
 use hearthmesh_protocol::{
-    Attestation, Finding, Findings, Outcome, Peer, Pool,
+    Attestation, Finding, Findings, Outcome, Pool,
     message::{AuditJob, Part, Scope, Shown, ToAuditor},
 };
 use tokio::{sync::Semaphore, task::spawn_blocking, time::Instant};
@@ -118,43 +118,26 @@ async fn second_opinion(
     auditors.ask(others, hit.stage.position(), |_| ToAuditor::Confirm(hit.clone())).await?.0
 }
 
-/// Those of `signed` that the ledger counts for a `hit` whose attachments are detached, each with its seat.
-pub(super) fn that_count(
-    pool: &Pool,
-    hit: &Finding,
-    signed: &[Attestation],
-) -> Vec<(usize, Attestation)> {
-    let Outcome::Beyond { row_proof, .. } = &hit.outcome else { return Vec::new() };
-    let of_seat = |(seat, auditor): (usize, &Peer)| {
-        let first = signed.iter().find(|it| (it.stage, it.auditor) == (hit.stage, auditor.key))?;
-        first.covers(hit, row_proof.hop.request, row_proof.hop.volunteer).then_some((seat, *first))
-    };
-    pool.auditors.iter().enumerate().filter_map(of_seat).collect()
-}
-
-/// A hit that the ledger would not count.
-pub(super) struct Unsigned {
-    /// As the ledger is sent it, and with its attachments.
-    pub(super) hit: Finding,
-    pub(super) whole: Finding,
-    pub(super) signed: Vec<(usize, Attestation)>,
-}
-
 /// The signatures that a hit has in `pool` once they are enough, or it is given up. None while it has to
 /// wait for an auditor. `first_refusal` is the latest edition in which one was refused, and since when.
 pub(super) async fn sign_again(
     auditors: &Auditors,
     pool: &Pool,
-    Unsigned { hit, whole, mut signed }: Unsigned,
+    (whole, mut signed): (Finding, Vec<(usize, Attestation)>),
     first_refusal: &mut Option<(u64, Instant)>,
 ) -> Option<Vec<Attestation>> {
+    // Auditors sign a hit in the form that the ledger keeps.
+    let mut hit = whole.clone();
+    if let Outcome::Beyond { row_proof, .. } = &mut hit.outcome {
+        row_proof.detach();
+    }
     let mut asked = Vec::from_iter(signed.iter().map(|(seat, _)| *seat));
     while signed.len() < pool.auditors_needed() {
         let confirm = |_| ToAuditor::Confirm(whole.clone());
         match auditors.ask::<Option<Attestation>>((0, &asked), hit.stage.position(), confirm).await
         {
             Some((signature, _, seat)) => {
-                let good = that_count(pool, &hit, signature.as_slice());
+                let good = hit.attested_by(pool, signature.as_slice());
                 signed.extend(good.into_iter().filter(|it| it.0 == seat));
                 asked.push(seat);
             }

@@ -7,10 +7,10 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use hearthmesh_host::{operator::Role, spool_copies::SpoolCopies};
+use hearthmesh_host::{courier, operator::Role};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Enrolment, PublicKey, Report, decode, encode,
+    Binding, Enrolment, PublicKey, Report, Terms, decode, encode,
     message::{Hello, Refusal, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -43,7 +43,6 @@ pub(super) type Replier = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send 
 pub(super) struct GatewayHandler {
     core: Arc<Core>,
     ledger: Arc<Ledger>,
-    copies: SpoolCopies,
     moves: Arc<Moves>,
     replier: Replier,
     /// When each invitation may next enrol. Grows only with the invitations that were issued.
@@ -56,6 +55,9 @@ impl Handler for GatewayHandler {
             true => Admission::Member {
                 frame_limit_bytes: QUESTION_BYTES_MAX + self.core.node.pool.max_message_bytes(1),
             },
+            false if self.is_trusted(*peer) => {
+                Admission::Member { frame_limit_bytes: courier::CALL_BYTES_MAX }
+            }
             false => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
         }
     }
@@ -82,13 +84,15 @@ impl Handler for GatewayHandler {
             {
                 reply.send(self.moves.reply(from, &call).unwrap_or_default());
             }
-            (Ok(ToGateway::Copies(errand)), Some(reply)) => {
-                match self.core.node.keyring.seat(Role::Gateway, link.peer()) {
-                    Some(owner) => {
-                        reply.send(self.copies.reply(owner, &errand).unwrap_or_default())
-                    }
-                    None => link.close(),
+            (Ok(ToGateway::Outbox(call)), Some(reply)) if self.is_trusted(link.peer()) => {
+                let gateway = self.core.node.keyring.seat(Role::Gateway, link.peer());
+                self.ledger.courier.answer(gateway, call, reply);
+            }
+            (Ok(ToGateway::Binding(binding)), Some(reply)) if link.is_stranger() => {
+                if binding.key == link.peer() && is_lost(&self.core, &binding) {
+                    self.give_back(*binding);
                 }
+                reply.send(Bytes::new());
             }
             _ => link.close(),
         }
@@ -106,15 +110,19 @@ impl GatewayHandler {
     pub(super) fn new(
         core: Arc<Core>,
         ledger: Arc<Ledger>,
-        copies: SpoolCopies,
         moves: Arc<Moves>,
         replier: Replier,
     ) -> Self {
-        Self { core, ledger, copies, moves, replier, next_enrolment: Mutex::default() }
+        Self { core, ledger, moves, replier, next_enrolment: Mutex::default() }
     }
 
     fn is_gateway(&self, key: PublicKey) -> bool {
         self.core.node.keyring.seat(Role::Gateway, key).is_some()
+    }
+
+    fn is_trusted(&self, key: PublicKey) -> bool {
+        let roles = [Role::Gateway, Role::Auditor, Role::Verifier];
+        roles.into_iter().any(|role| self.core.node.keyring.seat(role, key).is_some())
     }
 
     /// Takes a volunteer's word of its work.
@@ -155,6 +163,13 @@ impl GatewayHandler {
             }
             // Catching up may have shown it to be a member.
             let is_new = is_new && is_newcomer(&core.lock(), &enrolment);
+            // That goes first, so that it has its old name back.
+            if is_new
+                && let Some(lost) = lost_binding(&core, &link, &hello)
+                && ledger.submit(Report::Bindings(vec![lost])).await.is_err()
+            {
+                return reply.send(encode(&Err::<Welcome, _>(Refusal::NotYet)));
+            }
             let is_saved = is_new && ledger.submit(Report::Enrol(enrolment.clone())).await.is_ok();
             let is_turned_down = is_saved && core.lock().presences.id_of(&enrolment.key).is_none();
             if is_turned_down {
@@ -194,18 +209,20 @@ impl GatewayHandler {
         let (pool, class) = (&self.core.node.pool, hello.class);
         let invitation = hello.invitation;
         let has_lease = self.core.lock().dispatcher.has_lease(self.core.now_ms());
-        let bindings = &self.ledger.bindings;
-        hello.binding.as_ref().filter(|it| it.key == link.peer()).inspect(|it| bindings.learn(it));
-        let is_bound = bindings.has(invitation.terms, link.peer());
+        let lost = lost_binding(&self.core, link, hello);
         let terms = match self.core.node.keyring.admit(&invitation, Some(link.peer())) {
-            // It may be bound to this key by now, or soon be so again, and a refusal is final.
+            Err(Refusal::Expired | Refusal::ForeignInvitation | Refusal::SpentInvitation)
+                if let Some(lost) = lost =>
+            {
+                self.give_back(lost);
+                Err(Refusal::NotYet)
+            }
+            // It may be bound to this key by now, and a refusal is final.
             Err(Refusal::Expired | Refusal::ForeignInvitation)
-                if invitation.root == pool.root && (!has_lease || is_bound) =>
+                if invitation.root == pool.root && !has_lease =>
             {
                 Err(Refusal::NotYet)
             }
-            // The ledger is about to hear of the second key.
-            Err(Refusal::SpentInvitation) if is_bound => Err(Refusal::NotYet),
             terms => terms,
         }?;
         if terms.cell() != self.core.node.cell() {
@@ -221,16 +238,30 @@ impl GatewayHandler {
         let enrolment =
             Enrolment { invitation, key: link.peer(), class, address: hello.address.clone() };
         let is_new = is_newcomer(&self.core.lock(), &enrolment);
-        if is_new && bindings.are_owed() {
-            // Lost members go first, so that nobody takes their invitations or names.
+        if is_new && !self.may_write(terms) {
             return Err(Refusal::NotYet);
         }
-        if is_new {
-            let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
-            let next = next_enrolment.entry(terms.ration()).or_insert(now);
-            *next = (*next <= now).then_some(now + ENROL_EVERY).ok_or(Refusal::NotYet)?;
-        }
         Ok((enrolment, is_new))
+    }
+
+    /// Whether the holder of an invitation on these `terms` may cost the ledger a write now.
+    fn may_write(&self, terms: Terms) -> bool {
+        let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
+        let next = next_enrolment.entry(terms.ration()).or_insert(now);
+        let is_due = *next <= now;
+        if is_due {
+            *next = now + ENROL_EVERY;
+        }
+        is_due
+    }
+
+    /// Tells the ledger of a binding that it has `lost`.
+    fn give_back(&self, lost: Binding) {
+        self.core.decide(|State { dispatcher, .. }, now_ms| {
+            if dispatcher.has_lease(now_ms) && self.may_write(lost.terms) {
+                dispatcher.report(now_ms, Report::Bindings(vec![lost]));
+            }
+        });
     }
 
     /// Replies at once, so that a leaver can tell a gateway that needs it from one that hangs.
@@ -277,4 +308,14 @@ fn can_drain(core: &Core, link: &Link) -> Option<bool> {
 /// Whether the ledger has yet to take `enrolment`.
 fn is_newcomer(state: &State, enrolment: &Enrolment) -> bool {
     state.presences.answer(state.dispatcher.roster(), enrolment).err() == Some(Refusal::NotYet)
+}
+
+/// The binding that a volunteer carries in its `hello`, if that is its own and the ledger has lost it in a restore.
+fn lost_binding(core: &Core, link: &Link, hello: &Hello) -> Option<Binding> {
+    let is_own = |it: &Binding| (it.key, it.terms) == (link.peer(), hello.invitation.terms);
+    hello.binding.as_deref().copied().filter(|it| is_own(it) && is_lost(core, it))
+}
+
+fn is_lost(core: &Core, binding: &Binding) -> bool {
+    core.node.keyring.register().lacks(binding) && binding.is_from(core.node.pool.evidence)
 }

@@ -7,6 +7,7 @@ use std::{future::pending, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use hearthmesh_host::Client;
 use hearthmesh_ledger::call_timeout;
 use hearthmesh_protocol::{
     Progress, Settled, decode, encode,
@@ -17,8 +18,6 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout_at},
 };
-
-use super::client::Client;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PING_RETRY: Duration = Duration::from_millis(50);
@@ -71,9 +70,25 @@ impl LeaderClient {
         message: Bytes,
         limit: Duration,
     ) -> Option<T> {
+        let limit = limit + self.expect_upload(&message);
+        self.call(message, limit).await
+    }
+
+    /// An upload whose reply is left for the caller to read. It is given up as soon as there is a better way.
+    pub(super) async fn pass_on(&self, message: Bytes, limit: Duration) -> Option<Bytes> {
+        let limit = limit + self.expect_upload(&message);
+        let index = *self.index.borrow();
+        tokio::select! {
+            biased;
+            reply = self.verifiers[index].call(message, limit) => reply,
+            () = self.replaced() => None,
+        }
+    }
+
+    fn expect_upload(&self, message: &Bytes) -> Duration {
         let crossing = call_timeout(message.len()) - call_timeout(0);
         self.verifiers[*self.index.borrow()].expect_silence(crossing);
-        self.call(message, limit + 3 * crossing).await
+        3 * crossing
     }
 
     /// A gateway that has no lease to lose gives the report up as soon as there is a better way.

@@ -6,27 +6,26 @@
 mod absences;
 mod auditing;
 mod auditors;
-mod bindings;
+mod bans;
 mod canaries;
-mod client;
 mod confirm;
-mod copies;
 mod driver;
 mod exchange;
 mod flights;
+mod format_1;
 mod handler;
-mod hashed_file;
 mod held;
 mod leader;
 mod ledger;
 mod liveness;
+mod lost_rechecks;
 mod moved_taints;
 mod moves;
 mod prefix;
 mod prefixes;
 mod presence;
 mod records;
-mod spool;
+mod reporting;
 mod state;
 mod turns;
 mod updates;
@@ -41,9 +40,8 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError, canary::Bursts};
 use hearthmesh_host::{
-    Trusted,
+    Client, Trusted,
     operator::{Role, UserId},
-    spool_copies::SpoolCopies,
 };
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -56,8 +54,6 @@ use serde::de::DeserializeOwned;
 
 use self::{
     canaries::Canaries,
-    client::Client,
-    copies::Copies,
     driver::{Output, Request},
     handler::{GatewayHandler, Replier},
     ledger::Ledger,
@@ -105,7 +101,7 @@ impl Gateway {
         let core = Core::new(node, (index, incarnation), Roster::default(), &endpoint, book);
         let canaries = Canaries::new(core.clone(), (canary_share, bursts), completions.clone())?;
         let gateway = Arc::new(Self {
-            ledger: Ledger::new(core.clone(), &endpoint),
+            ledger: Ledger::new(core.clone(), incarnation, &endpoint)?,
             prefixes: Prefixes::new(core.clone(), completions, canaries.reference.clone()),
             canaries,
             moves: Moves::new(core.clone(), &endpoint, canary_share),
@@ -125,17 +121,14 @@ impl Gateway {
     /// Takes links, and begins its standing work.
     pub(super) fn start(self: &Arc<Self>, replier: Replier) -> Result<()> {
         let (core, ledger) = (self.core.clone(), self.ledger.clone());
-        let (this, copies) = (self.clone(), Copies::new(core.clone(), ledger.spool.clone()));
-        let held = SpoolCopies::start(&core.node.data_dir, self.gateways.len())?;
+        let this = self.clone();
         let handler =
-            GatewayHandler::new(core.clone(), ledger.clone(), held, self.moves.clone(), replier);
+            GatewayHandler::new(core.clone(), ledger.clone(), self.moves.clone(), replier);
         self.endpoint.serve(Arc::new(handler));
         tokio::spawn(async move {
-            let auditors = &this.lone_keepers[..core.node.pool.auditors.len()];
-            let copying = copies.keep(auditors, &this.gateways);
             tokio::join!(
                 ledger.keep(),
-                copying,
+                this.keep_bans(),
                 this.canaries.keep_calling_rolls(),
                 this.moves.keep_telling(),
                 core.watch_auditors(),

@@ -22,7 +22,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_dispatch::{Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Unmoved};
-use hearthmesh_host::operator::Role;
+use hearthmesh_host::{Client, operator::Role};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{RequestId, decode, encode, message::ToGateway};
 use hearthmesh_transport::Endpoint;
@@ -34,7 +34,6 @@ use tokio::{
 };
 
 use super::{
-    client::Client,
     exchange::Exchange,
     moved_taints::MovedTaints,
     state::{Core, State},

@@ -59,7 +59,7 @@ struct Record {
 
 /// An audit's job, and the tokens that stand in for its input once that has been dropped.
 pub(super) struct Job {
-    job: AuditJob,
+    pub(super) job: AuditJob,
     tokens: Arc<[u32]>,
 }
 

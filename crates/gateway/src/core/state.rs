@@ -48,8 +48,8 @@ pub(super) struct Core {
     pub(super) progress_due: Notify,
     /// Draws have been committed, or a progress report has been answered or has failed.
     pub(super) reported: Notify,
-    /// The spool's disk has work to do.
-    pub(super) write_due: Notify,
+    /// There may be a numbered batch to submit.
+    pub(super) submit_due: Notify,
     pub(super) started: Instant,
     /// The date at `started`, so that tickets' times never step back.
     pub(super) started_ms: u64,
@@ -86,7 +86,7 @@ impl Core {
             slow_row_time: node.model.slow_row_time(),
             seed: rand::random(),
         };
-        let (turn, room, vacancy, batch_due, write_due, flights, counters) = Default::default();
+        let (turn, room, vacancy, batch_due, submit_due, flights, counters) = Default::default();
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow_stops(&roster);
         let mut dispatcher = Dispatcher::new(config, roster);
@@ -121,7 +121,7 @@ impl Core {
             batch_due,
             progress_due: Notify::new(),
             reported: Notify::new(),
-            write_due,
+            submit_due,
             started,
             started_ms,
             state,
@@ -166,13 +166,10 @@ impl Core {
             self.batch_due.notify_one();
         }
         if dispatcher.next_draws_ms() != draws_were_due {
-            self.batch_due.notify_one();
+            self.submit_due.notify_one();
         }
         if dispatcher.wants_leave() {
             self.progress_due.notify_one();
-        }
-        if dispatcher.has_urgent_report() {
-            self.write_due.notify_one();
         }
         (result, audits)
     }

@@ -9,9 +9,10 @@ use hearthmesh_host::operator::{Role, read_secret};
 use hearthmesh_lab::cluster::Site;
 use hearthmesh_model::{Class, Matrix, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{
-    Address, Attestation, Audit, Batch, BatchId, Cause, Digest, Enrolment, Finding, Findings, Hop,
-    Identity, Invitation, Outcome, Peer, PublicKey, Reading, Report, RequestId, RowProof, Stage,
-    Terms, VolunteerId, decode, encode,
+    Address, Attachment, Attestation, Audit, Author, Batch, BatchId, Cause, Delivered, Digest,
+    Enrolment, Finding, Findings, Found, Hop, Identity, Invitation, Observation, Offered, Outcome,
+    Parcel, Peer, PublicKey, Reading, Report, RequestId, RowProof, Stage, Terms, ToLeader,
+    VolunteerId, decode, encode,
     message::{ToVerifier, Unavailable},
 };
 use hearthmesh_transport::{Config, Endpoint, Listen};
@@ -88,7 +89,7 @@ impl Feeder {
         let mut batch = Batch { id: *id, time_ms, entropy: rand::random(), reports };
         let pieces: Vec<_> = batch.row_proofs_mut().flat_map(RowProof::detach).collect();
         for piece in &pieces {
-            self.call::<()>(&ToVerifier::Attach(piece.clone())).await;
+            self.call::<()>(&ToVerifier::Leader(ToLeader::Piece(piece.clone()))).await;
         }
         self.call::<u64>(&ToVerifier::Submit(vec![batch])).await;
         pieces.iter().map(|piece| blake3::hash(piece).into()).collect()
@@ -121,6 +122,21 @@ impl Feeder {
     pub async fn accuse(&self, volunteer: u32, signer: u32) {
         for _ in 0..hearthmesh_judge::HITS_MIN {
             self.save(vec![hit(&self.auditor, volunteer, &key_of(signer), 1)]).await;
+        }
+    }
+
+    /// Those of the attachments with these `hashes` that the leader asks for. It takes nothing that no gateway signed.
+    pub async fn lacking(&self, hashes: &[[u8; 32]]) -> Vec<[u8; 32]> {
+        let Report::Audit(mut audit) = hit(&self.auditor, 0, &key_of(0), 1) else { panic!() };
+        let attachments = hashes.iter().map(|hash| Attachment { hash: *hash, bytes: 1 });
+        audit.row_proofs_mut().next().unwrap().attachments = attachments.collect();
+        let observation = Observation::Audit(audit.into());
+        let found = Found { number: 0, edition: 0, subjects: Vec::new(), observation };
+        let parcel =
+            Parcel::of_finding(Author { gateway: 0, run: 0, time_ms: 0 }, found, &self.auditor);
+        match self.call(&ToVerifier::Leader(ToLeader::Deliver(vec![parcel.record]))).await {
+            Offered::<Delivered>::Lacks(hashes) => hashes,
+            Offered::Taken(_) => Vec::new(),
         }
     }
 

@@ -328,7 +328,7 @@ fn tensors_that_no_verdict_can_need_are_deleted_and_the_others_are_not() {
     let ledger = Ledger::start(3);
     let hit = |volunteer| ledger.runtime.block_on(ledger.feeder.save_long_hit(volunteer, ROWS));
     let lacking = |hashes: &[[u8; 32]]| -> Vec<[u8; 32]> {
-        ledger.runtime.block_on(ledger.feeder.call(&ToVerifier::Lacks(hashes.to_vec())))
+        ledger.runtime.block_on(ledger.feeder.lacking(hashes))
     };
     let in_verdict: Vec<_> = (0..hearthmesh_judge::HITS_MIN).flat_map(|_| hit(9)).collect();
     let (after_verdict, in_open_case) = (hit(9), hit(10));

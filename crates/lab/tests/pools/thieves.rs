@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use hearthmesh_host::{
     date_ms, http,
-    operator::{CopySecrets, Grant, PoolDir, Rights, Role, read_secrets},
+    operator::{Grant, PoolDir, Rights, Role, read_secrets},
 };
 use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::{message::*, *};
@@ -45,8 +45,6 @@ struct Loot {
     lies: AtomicUsize,
     /// What it says to another gateway, by the kind of question.
     replies: Mutex<BTreeMap<u8, Bytes>>,
-    /// What it says to a gateway that asks for flags and revocations.
-    bars: Mutex<Bytes>,
     /// Whether it pretends to confirm other auditors' hits.
     pretends: AtomicBool,
 }
@@ -80,7 +78,6 @@ impl Handler for Impostor {
             }
             (Role::Auditor, _, Ok(ToAuditor::Hello(_))) => encode(&Ok::<_, Refusal>(())),
             (Role::Auditor, _, Ok(ToAuditor::Ping)) => encode(&(StageSet::first(2), u64::MAX)),
-            (Role::Auditor, _, Ok(ToAuditor::Keeper(ToKeeper::Bars))) => loot.bars.lock().clone(),
             (Role::Auditor, _, Ok(ToAuditor::Confirm(hit))) => {
                 let worthless = Attestation::new(key, &hit, RequestId(rand::random()), link.peer());
                 encode(&Some(loot.pretends.load(Relaxed).then_some(worthless)))
@@ -518,7 +515,7 @@ fn a_stolen_auditor_key_flags_nobody_mints_nothing_and_shields_no_cheater_from_t
     });
 }
 
-/// Checking them all takes a core half a minute, and a start asks twice.
+/// Checking them all takes a core half a minute.
 #[test]
 fn a_stolen_auditors_forged_revocations_hold_up_no_start() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
@@ -526,14 +523,28 @@ fn a_stolen_auditors_forged_revocations_hold_up_no_start() {
     let cluster = read_json(&thief.files.0.join("cluster.json"));
     let process = |name| thief.processes.iter().find(|it| it["name"] == name).unwrap();
     let [Notice::Revoke(_, signature), _] = thief.forged_notices(&thief.keys[0]) else { panic!() };
-    let forged = (0..900_000).map(|it| Bar::Revocation(Serial::Token(it), signature));
-    *thief.loot.bars.lock() = encode(&Some(Vec::from_iter(forged)));
+    let forged = (0..2_000).map(|it| Record::Ban(Ban::Revocation(Serial::Token(it), signature)));
+    let call = encode(&ToGateway::Outbox(ToOutbox::Carry(forged.collect())));
+    let (endpoint, target) = (thief.endpoint.clone(), thief.pool.gateways[0].clone());
+    let flood = async move {
+        let link = loop {
+            match endpoint.connect(target.key, &target.link_address()).await {
+                Ok(link) => break link,
+                Err(_) => tokio::time::sleep(Duration::from_millis(5)).await,
+            }
+        };
+        for _ in 0..450 {
+            let (link, call) = (link.clone(), call.clone());
+            tokio::spawn(async move { link.call(call, LONG).await });
+        }
+    };
 
-    // It has to ask the other gateway for its roster, and the auditors meanwhile.
+    // It has to ask the other gateway for its roster, and hears from the auditor meanwhile.
     for name in ["gateway:0", "verifier:0", "verifier:1", "verifier:2"] {
         end(&thief.processes, name);
     }
     let (_gateway, began) = (again(process("gateway:0")), Instant::now());
+    thief.runtime.block_on(flood);
     let url = format!("{}/v1/tainted", thief.pool.gateways[0].url);
     eventually("it takes tokens", || http::get(&url, cluster["token"].as_str()).is_ok());
     assert!(began.elapsed() < Duration::from_secs(25), "it took {:?}", began.elapsed());
@@ -631,20 +642,8 @@ fn a_stolen_gateway_spoils_no_revocations_signature() {
     assert_eq!(Notice::Revoke(serial, revoked[&serial]), real);
 }
 
-/// The one piece that a gateway with this `secret` makes of a small batch, and its id.
-fn seal(secret: [u8; 32], batch: &Batch) -> ([u8; 8], Bytes) {
-    let [mac_key, cipher_key] = ["hearthmesh spool copies", "hearthmesh spool cipher"]
-        .map(|purpose| blake3::derive_key(purpose, &secret));
-    let copy = encode(&(batch, Vec::<()>::new()));
-    let (mac, mut sealed) = (*blake3::keyed_hash(&mac_key, &copy).as_bytes(), vec![0; copy.len()]);
-    blake3::Hasher::new_keyed(&cipher_key).update(&mac).finalize_xof().fill(&mut sealed);
-    sealed.iter_mut().zip(copy).for_each(|(mask, byte)| *mask ^= byte);
-    let piece = [&mac[..8], &[0, 0, 0, 1], &sealed, &mac].concat();
-    (*blake3::hash(&piece).as_bytes().first_chunk().unwrap(), piece.into())
-}
-
 #[test]
-fn a_replaced_gateway_key_and_an_auditors_flag_nobody_through_copies_of_the_spool() {
+fn a_replaced_gateway_key_and_an_auditors_flag_nobody_through_a_carrier() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let mut thief = Thief::of(Role::Gateway, dir.path(), POOL);
     let roster = thief.roster();
@@ -666,7 +665,7 @@ fn a_replaced_gateway_key_and_an_auditors_flag_nobody_through_copies_of_the_spoo
 }
 
 #[test]
-fn a_replaced_gateway_key_quarantines_nobody_through_copies_of_the_spool() {
+fn a_replaced_gateway_key_quarantines_nobody_through_a_carrier() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let mut thief = Thief::of(Role::Gateway, dir.path(), POOL);
     let before = thief.roster();
@@ -687,26 +686,47 @@ fn a_replaced_gateway_key_quarantines_nobody_through_copies_of_the_spool() {
     assert!(after.separated.is_empty() && after.stops.is_empty());
 }
 
-/// Leaves `reports` at a keeper under the stolen key, and starts its gateway with a new one. Returns once that has
+/// Leaves `reports` at a carrier under the stolen key, and starts its gateway with a new one. Returns once that has
 /// saved whatever it takes from them.
 fn replace_after_leaving_a_copy(thief: &mut Thief, reports: Vec<Report>) -> Running {
-    let id = BatchId { gateway: 1, incarnation: rand::random(), sequence: 1 };
-    let secret = CopySecrets::read(&thief.files.key_file(Role::Gateway, 1)).unwrap().own;
-    let (id, piece) = seal(secret, &Batch { id, time_ms: date_ms(), entropy: [0; 32], reports });
-    let (to_hold, keeper) = (0u8, &thief.pool.auditors[0]);
-    let errand = ToAuditor::Copies(encode(&(to_hold, vec![id], vec![piece])));
-    assert_eq!(thief.call(keeper, &errand), Some(Some(1usize)));
+    let author = Author { gateway: 1, run: rand::random(), time_ms: date_ms() };
+    let roster = thief.roster();
+    let subject =
+        |id| Some(Subject { key: roster.members[&id].key, binding: None, begun: Some(1) });
+    let sign = |(number, report)| {
+        let (ids, observation) = match report {
+            Report::Audit(audit) => (audit.route.to_vec(), Observation::Audit(audit.into())),
+            Report::Withheld(id) => (vec![id], Observation::Withheld),
+            Report::Erased(id) => (vec![id], Observation::Erased),
+            _ => panic!("it is no finding"),
+        };
+        // A later edition keeps the ledger from taking it before the key is replaced.
+        let (edition, subjects) = (thief.pool.edition + 1, ids.into_iter().map(subject).collect());
+        Parcel::of_finding(author, Found { number, edition, subjects, observation }, &thief.keys[0])
+            .record
+    };
+    let call = ToAuditor::Outbox(ToOutbox::Carry((0..).zip(reports).map(sign).collect()));
     let process = |name| thief.processes.iter().find(|it| it["name"] == name).unwrap().clone();
-    let kept = Path::new(process("auditor:0")["data_dir"].as_str().unwrap()).join("spool-copies/1");
-    let is_kept = || kept.read_dir().is_ok_and(|mut it| it.next().is_some());
-    eventually("the keeper has it", is_kept);
+    let taken = Ok::<_, Unavailable>(Offered::Taken(()));
+    eventually("the carrier has it", || {
+        thief.call(&thief.pool.auditors[0], &call).as_ref() == Some(&taken)
+    });
 
+    signal(&process("auditor:0")["pid"], libc::SIGSTOP);
     thief.rotate("gateway-1");
+    signal(&process("auditor:0")["pid"], libc::SIGCONT);
     let (gateway, address) = (process("gateway:1"), &thief.pool.gateways[1].address);
     drop(std::mem::replace(&mut thief.runtime, Runtime::new().unwrap()));
     eventually("its port is free", || std::net::TcpListener::bind(address).is_ok());
     let gateway = again(&gateway);
-    eventually("it is saved, or left out", || !is_kept());
+    let operator = Grant { rights: Rights::Operator, ..Grant::unlimited("ada", 9) };
+    let token = operator.sign(&thief.files.open().unwrap().1.key).unwrap();
+    for holder in thief.pool.auditors.iter().chain(&thief.pool.gateways) {
+        eventually("it is saved, or left out", || {
+            let metrics = http::get(&format!("{}/metrics", holder.url), Some(&token));
+            metrics.is_ok_and(|mut it| it.read_to_string().unwrap().contains("findings_waiting 0"))
+        });
+    }
     gateway
 }
 

@@ -73,7 +73,12 @@ impl Intake {
     }
 
     /// The leader's answer to an offer of `records`, once the log has been given those that it lacked.
-    pub fn answer(&self, judge: &Judge, records: &[Record], ledger: LedgerTime) -> Delivered {
+    pub fn answer(
+        &self,
+        judge: &Judge,
+        records: &[Record],
+        ledger: impl Into<Option<LedgerTime>>,
+    ) -> Delivered {
         let (roster, can_tell) =
             (judge.roster(), |it: &&Record| it.finding().is_some() || it.ban().is_some());
         let refused = records.iter().filter(can_tell).filter(|it| !self.has(judge, it));
@@ -81,7 +86,7 @@ impl Intake {
             refused: refused.map(Record::id).collect(),
             edition: roster.register.pool.as_ref().map_or(0, |it| it.edition),
             roster_version: roster.version,
-            ledger,
+            ledger: ledger.into(),
         }
     }
 

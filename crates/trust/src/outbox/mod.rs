@@ -313,7 +313,8 @@ impl Outbox {
 
     /// Takes the leader's answer. If this node's pool file has another `edition`, the two have to exchange theirs.
     pub fn handle_delivered(&mut self, now_ms: u64, answer: &Delivered, edition: u64) {
-        if self.epoch.replace(answer.ledger.epoch) != Some(answer.ledger.epoch) {
+        let epoch = answer.ledger.map(|it| it.epoch);
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
             for held in std::mem::take(&mut self.kept).into_values() {
                 self.waiting.insert(self.next_place, held);
                 self.next_place += 1;
@@ -336,7 +337,7 @@ impl Outbox {
                 self.delete(&held);
             }
         }
-        let unexpired = self.kept.split_off(&(answer.ledger.horizon_ms, 0));
+        let unexpired = self.kept.split_off(&(answer.ledger.map_or(0, |it| it.horizon_ms), 0));
         for held in std::mem::replace(&mut self.kept, unexpired).values() {
             self.delete(held);
         }
@@ -377,8 +378,11 @@ fn sign_anew(record: &mut Record, key: &Identity) {
         Record::Finding(it) => **it = FromRun::sign(it.author, it.body.clone(), key),
         Record::Counts(it) => *it = FromRun::sign(it.author, it.body.clone(), key),
         Record::Answers(signed) => {
-            if let Some(answers) = Answers::open(signed) {
-                *signed = answers.sign(key);
+            if signed.key != key.public_key()
+                && let Some(answers) = Answers::open(signed)
+            {
+                // The old key may have been stolen, so the new one vouches for none of its answers.
+                *signed = Answers { rows: answers.rows.bad_news(), ..answers }.sign(key);
             }
         }
         Record::Ban(_) => {}

@@ -109,10 +109,15 @@ impl Reporter {
         }
     }
 
-    /// The gateway follows the roster of the ledger that has this `epoch`.
-    pub fn handle_epoch(&mut self, epoch: Epoch) {
-        self.epoch = Some(epoch);
+    /// The leader has answered in this `epoch`. Gives whether the ledger has been restored since the last answer, so
+    /// that the versions of its roster have begun anew.
+    pub fn handle_epoch(&mut self, epoch: Epoch) -> bool {
         self.batch_epoch.get_or_insert(epoch);
+        let is_restored = self.epoch.replace(epoch).is_some_and(|before| before != epoch);
+        if is_restored {
+            self.committed.1 = 0;
+        }
+        is_restored
     }
 
     /// Takes the dispatcher's next `batch`, with its `roster` and the `edition` of the gateway's pool file.

@@ -1,25 +1,28 @@
-//! A trusted node that the gateway calls.
+//! A trusted node that this one calls.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hearthmesh_host::{Keyring, Trusted, operator::Role};
 use hearthmesh_protocol::{encode, message::ToAuditor};
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::{Keyring, Trusted, operator::Role};
+
 /// A link that answers nothing for this long is replaced. TCP doubles its wait with every loss, so
 /// after a partition the old one would stay silent for about as long again.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 
-pub(super) struct Client {
+/// The way to whoever has one seat of the pool file.
+pub struct Client {
     endpoint: Endpoint,
     keyring: Arc<Keyring>,
-    role: Role,
+    /// That node's.
+    pub role: Role,
     seat: usize,
     /// It is an auditor of another cell. No volunteer of this one dials it, so it is never called.
-    pub(super) is_foreign: bool,
+    pub is_foreign: bool,
     /// The model that each call names, as [`ToAuditor::Of`] asks.
     later_model: Option<[u8; 32]>,
     /// When the first call was made that has timed out since the last answer, or is large. Later by the
@@ -28,7 +31,8 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub(super) fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
+    /// One for each seat of `role`.
+    pub fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
         let later_model = Some(node.pool.model)
             .filter(|it| role == Role::Auditor && *it != node.pool.first_model());
         let one = |seat: usize| {
@@ -55,12 +59,12 @@ impl Client {
     }
 
     /// A large message is about to keep the link busy for so long, which is no stall.
-    pub(super) fn expect_silence(&self, time: Duration) {
+    pub fn expect_silence(&self, time: Duration) {
         *self.silent_since.lock().get_or_insert_with(Instant::now) += time;
     }
 
     /// A call on the link that is there, which fails only once its reply stops coming.
-    pub(super) async fn fetch(&self, message: Bytes) -> Option<Bytes> {
+    pub async fn fetch(&self, message: Bytes) -> Option<Bytes> {
         let link = self.endpoint.connected(&self.keyring.peer(self.role, self.seat)?.key)?;
         let stalled = async {
             let mut pieces = None;
@@ -76,7 +80,7 @@ impl Client {
     }
 
     /// Dials if need be, within the same `limit`.
-    pub(super) async fn call(&self, message: Bytes, limit: Duration) -> Option<Bytes> {
+    pub async fn call(&self, message: Bytes, limit: Duration) -> Option<Bytes> {
         if self.is_foreign {
             return None;
         }

@@ -1,0 +1,112 @@
+//! Rechecks whose gateway has gone. The log has what they need, so another gateway sees them through, and a pair's
+//! term for silence is undone or published just as it would have been.
+//!
+//! Their answers are beyond this gateway's reach. The leader has doubted those, or a stop does.
+
+use hearthmesh_protocol::{
+    Findings, LostRecheck, Recheck, Report, RequestId, VolunteerId, encode, message::AuditJob,
+};
+use rustc_hash::FxHashMap;
+
+use super::Dispatcher;
+use crate::audits::{AuditOrder, RETURNS_MAX, neighbours};
+
+/// The latest try at each.
+#[derive(Debug, Default)]
+pub(super) struct LostRechecks(FxHashMap<RequestId, Try>);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Try {
+    began_ms: u64,
+    /// How many have begun with all of the holders there.
+    returns: u8,
+}
+
+impl Dispatcher {
+    /// If the findings of `order` have just called for a recheck, has the log keep that. It takes the signed hashes
+    /// from the order's `job`.
+    pub fn keep_recheck(
+        &mut self,
+        now_ms: u64,
+        order: &AuditOrder,
+        job: impl FnOnce() -> Option<AuditJob>,
+    ) {
+        if let Some((hops, stops)) = self.new_recheck.take()
+            && let Some((job, attempt)) = job().zip(self.attempts.get(order.serial))
+        {
+            let job = encode(&AuditJob {
+                input: None,
+                output: None,
+                part: Default::default(),
+                scope: Default::default(),
+                ..job
+            });
+            let recheck = Recheck { request: attempt.departure.request, hops, stops, job };
+            self.outbox.push(now_ms, Report::Recheck(attempt.departure.route, recheck));
+        }
+    }
+
+    /// Those in a term for silence who can be asked. The leader knows of the lost rechecks that wait for them.
+    pub fn silent_in_reach(&mut self) -> Vec<VolunteerId> {
+        let silent = self.roster().members.iter().filter(|(_, it)| it.orders.withheld);
+        let is_there = |id: &VolunteerId| self.volunteers.get(*id).is_some_and(|it| it.reachable);
+        let ids = Vec::from_iter(silent.map(|(id, _)| *id).filter(is_there));
+        if ids.is_empty() {
+            self.lost_rechecks.0.clear();
+        }
+        ids
+    }
+
+    /// Whether to have a `lost` recheck made now: it has not been, or a holder has come back since. It then has to
+    /// come to [`end_lost_recheck`](Self::end_lost_recheck).
+    pub fn begin_lost_recheck(&mut self, lost: &LostRecheck) -> bool {
+        let last = self.lost_rechecks.0.get(&lost.recheck.request).copied();
+        let there = self.volunteers.on(&lost.route, |_, it| it.reachable);
+        let back = self.volunteers.on(&lost.route, |_, it| {
+            it.reachable && last.is_none_or(|last| it.changed_ms >= last.began_ms)
+        });
+        if !self.has_auditor || back.intersection(lost.unshown).is_empty() {
+            return false;
+        }
+        let are_all_there = lost.unshown.without(there).is_empty();
+        let returns = last.unwrap_or_default().returns.saturating_add(are_all_there.into());
+        // A volunteer's coming and going is dated by the last progress report.
+        let began_ms = self.settlement.asked_at_ms();
+        self.lost_rechecks.0.insert(lost.recheck.request, Try { began_ms, returns });
+        true
+    }
+
+    /// Reports what has come of it, with no `findings` if no auditor could make it.
+    pub fn end_lost_recheck(
+        &mut self,
+        now_ms: u64,
+        lost: &LostRecheck,
+        findings: Option<Findings>,
+    ) {
+        let LostRecheck { route, unshown, recheck } = lost;
+        let Some((findings, &Try { began_ms, returns })) =
+            findings.zip(self.lost_rechecks.0.get(&recheck.request))
+        else {
+            self.lost_rechecks.0.remove(&recheck.request);
+            return;
+        };
+        let (cleared, hits) = (findings.cleared(), findings.hits());
+        let shown = if recheck.hops.without(cleared).is_empty() { *unshown } else { cleared };
+        for stage in shown.intersection(*unshown).iter() {
+            self.outbox.push(now_ms, Report::Shown(route[stage.position()], recheck.request));
+        }
+        // This run cannot say among how many hops a hit stands, so that only ends the volunteer's try.
+        for stage in hits.iter() {
+            self.outbox.push(now_ms, Report::Erased(route[stage.position()]));
+        }
+        let was_away = self.volunteers.on(route, |_, it| {
+            returns <= RETURNS_MAX && (!it.reachable || it.changed_ms >= began_ms)
+        });
+        let away = was_away.intersection(*unshown).without(cleared);
+        let excused = away.union(neighbours(away, route.len()));
+        let withheld = recheck.hops.without(findings.recomputed()).without(excused).union(hits);
+        for stage in withheld.intersection(*unshown).iter().filter(|_| recheck.stops) {
+            self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Asks the leader for the rechecks of gateways that have gone, and has them made.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use hearthmesh_protocol::{
+    LostRecheck, StageSet, decode, encode,
+    message::{AuditJob, Scope, ToVerifier},
+};
+use tokio::time::sleep;
+
+use super::{auditing::ABSENT_AFTER, confirm, ledger::Ledger, liveness, reporting::SUBMIT_TIMEOUT};
+
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+impl Ledger {
+    /// For ever.
+    pub(super) async fn adopt_rechecks(&self) {
+        loop {
+            sleep(ASK_EVERY).await;
+            let (in_reach, mut after) = (self.core.lock().dispatcher.silent_in_reach(), None);
+            while !in_reach.is_empty() {
+                let call = encode(&ToVerifier::LostRechecks(in_reach.clone(), after));
+                let page: Vec<LostRecheck> =
+                    self.leader.call(call, SUBMIT_TIMEOUT).await.unwrap_or_default();
+                let Some(last) = page.last() else { break };
+                after = Some(last.recheck.request);
+                join_all(page.iter().map(|lost| self.recheck(lost))).await;
+            }
+        }
+    }
+
+    async fn recheck(&self, lost: &LostRecheck) {
+        let (core, hops) = (&self.core, lost.recheck.hops);
+        let Ok(mut job) = decode::<AuditJob>(&lost.recheck.job) else { return };
+        let ran = StageSet::first(lost.route.len().min(job.trail.signed_hops.len()));
+        let is_sound = !hops.is_empty() && hops.without(ran).is_empty();
+        if !is_sound || !core.lock().dispatcher.begin_lost_recheck(lost) {
+            return;
+        }
+        job.scope = Scope { patient: true, ..Scope::new(hops, hops, false) };
+        liveness::ping(core, &lost.route, ABSENT_AFTER);
+        let turn = lost.recheck.request.0[0].into();
+        let findings = confirm::audit(&core.node, &core.auditors, turn, job).await;
+        core.decide(|state, now_ms| state.dispatcher.end_lost_recheck(now_ms, lost, findings));
+    }
+}

@@ -1,0 +1,198 @@
+//! The shell around this run's [`Reporter`](hearthmesh_trust::reporter::Reporter): it gathers the dispatcher's
+//! reports, submits the numbered batches, and has refused hits repaired.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use hearthmesh_host::date_ms;
+use hearthmesh_protocol::{Outcome, Pool, encode, message::ToVerifier};
+use hearthmesh_trust::{outbox::Repair, reporter::Submission};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{confirm, ledger::Ledger};
+
+pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// A leader that saves nothing for this long is as good as none: the gateway lets its lease go.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// A crowd that joins at once is enrolled in few batches.
+const BATCH_GAP: Duration = Duration::from_millis(5);
+const REPAIR_EVERY: Duration = Duration::from_millis(250);
+
+impl Ledger {
+    /// Reports to the ledger, for ever.
+    pub(super) async fn keep_reporting(&self) {
+        tokio::join!(
+            self.courier.keep(|call| self
+                .leader
+                .pass_on(encode(&ToVerifier::Leader(call)), SUBMIT_TIMEOUT)),
+            self.keep_gathering(),
+            self.keep_submitting(),
+            self.follow_outbox(),
+            self.keep_repairing()
+        );
+    }
+
+    /// The dispatcher's batches that are not saved yet, and the findings of other runs that wait here.
+    pub(super) fn batches_waiting(&self) -> usize {
+        let reporter = self.reporter.lock();
+        self.courier.look(|outbox| reporter.backlog(outbox))
+    }
+
+    /// Writes what has been found and is not saved yet, for a gateway that is about to stop. Blocks.
+    pub(crate) fn flush(&self) {
+        self.gather();
+        let mut reporter = self.reporter.lock();
+        self.courier.change(|outbox, _| reporter.keep_counts(date_ms(), outbox));
+        self.courier.flush();
+    }
+
+    /// Takes the dispatcher's batch if that is due, so that its findings go to the disk, the leader and other nodes.
+    fn gather(&self) {
+        let (core, mut reporter) = (&self.core, self.reporter.lock());
+        let mut state = core.lock();
+        let Some(batch) = state.dispatcher.poll_batch(core.now_ms(), date_ms()) else { return };
+        let roster = state.dispatcher.roster().clone();
+        drop(state);
+        let known = (&*roster, core.node.keyring.pool().edition);
+        if !self.courier.change(|outbox, _| reporter.handle_batch(batch, known, outbox)) {
+            tracing::error!("the outbox is full; findings are lost until a majority is back");
+        }
+        core.submit_due.notify_one();
+    }
+
+    async fn keep_gathering(&self) {
+        let core = &self.core;
+        loop {
+            self.gather();
+            let due_ms = core.lock().dispatcher.next_batch_ms();
+            self.wait(due_ms, core.batch_due.notified()).await;
+        }
+    }
+
+    async fn keep_submitting(&self) {
+        let (core, mut failing_since) = (&self.core, None);
+        loop {
+            let Some(submission) = self.next_submission() else {
+                let due_ms = core.lock().dispatcher.next_draws_ms();
+                self.wait(due_ms, core.submit_due.notified()).await;
+                continue;
+            };
+            let version = tokio::select! {
+                biased;
+                version = self.send(submission) => version,
+                () = self.leader.replaced() => None,
+            };
+            failing_since = version.is_none().then(|| failing_since.unwrap_or_else(Instant::now));
+            self.is_stuck
+                .store(failing_since.is_some_and(|it| it.elapsed() > STUCK_AFTER), Relaxed);
+            let Some(version) = version else {
+                sleep(RETRY_AFTER).await;
+                continue;
+            };
+            let had_draws = self.reporter.lock().handle_committed(version);
+            if had_draws {
+                core.decide(|state, _| state.dispatcher.handle_draws_committed());
+                core.reported.notify_waiters();
+            }
+            if self.note_saved() {
+                sleep(BATCH_GAP).await;
+            }
+        }
+    }
+
+    fn next_submission(&self) -> Option<Submission> {
+        let (mut reporter, now_ms) = (self.reporter.lock(), self.core.now_ms());
+        let mut state = self.core.lock();
+        if state.dispatcher.next_draws_ms().is_some_and(|due_ms| due_ms <= now_ms)
+            && let Some(news) = state.dispatcher.poll_draws(now_ms)
+        {
+            reporter.handle_draws(news);
+        }
+        drop(state);
+        reporter.poll_batch(date_ms(), rand::random())
+    }
+
+    /// Gives the roster's version once the batch is committed. If only its reply was lost, it does not go again:
+    /// a link that is too slow for it would be so every time.
+    async fn send(&self, Submission { batch, is_repeat }: Submission) -> Option<u64> {
+        let (leader, has_saved) = (&self.leader, ToVerifier::HasSaved(vec![batch.id]));
+        if is_repeat
+            && let saved @ Some(_) = leader.call(encode(&has_saved), SUBMIT_TIMEOUT).await?
+        {
+            return saved;
+        }
+        leader.upload(encode(&ToVerifier::Submit(vec![batch])), SUBMIT_TIMEOUT).await
+    }
+
+    async fn follow_outbox(&self) {
+        let mut changes = self.courier.changes();
+        while changes.changed().await.is_ok() {
+            self.note_saved();
+        }
+    }
+
+    /// Tells the dispatcher of the batches that have become saved. Gives whether they have changed the roster.
+    fn note_saved(&self) -> bool {
+        let mut reporter = self.reporter.lock();
+        let Some((id, version)) = self.courier.look(|it| reporter.poll_saved(it)) else {
+            return false;
+        };
+        self.core.lock().dispatcher.handle_saved(id, version);
+        self.saved.send_replace((id.sequence, version));
+        let is_behind = version > *self.roster_version.borrow();
+        if is_behind {
+            self.roster_due.notify_one();
+        }
+        is_behind
+    }
+
+    async fn keep_repairing(&self) {
+        let (keyring, mut first_refusal) = (&self.core.node.keyring, None);
+        loop {
+            let (pool, now_ms) = (keyring.pool(), self.courier.now_ms());
+            let repair = self.courier.look(|it| it.poll_repair(now_ms, self.core.index, &pool));
+            let repaired = match repair {
+                Some(repair) => self.repair(&repair, &pool, &mut first_refusal).await,
+                None => None,
+            };
+            if repaired.is_none() {
+                sleep(REPAIR_EVERY).await;
+            }
+        }
+    }
+
+    /// None if it has to wait for an auditor.
+    async fn repair(
+        &self,
+        repair: &Repair,
+        pool: &Pool,
+        first_refusal: &mut Option<(u64, Instant)>,
+    ) -> Option<()> {
+        let (core, mut attestations) = (&self.core, Vec::new());
+        for (hit, signed) in repair.hits(pool) {
+            if !repair.is_own
+                && confirm::recheck(&core.node, hit.outcome.clone()).await? == Outcome::Unseen
+            {
+                tracing::warn!("a hit that another key has signed is false, and is left out");
+                break;
+            }
+            let signing = confirm::sign_again(&core.auditors, pool, (hit, signed), first_refusal);
+            attestations.extend(signing.await?);
+        }
+        // Under a later edition, a good signature may have looked like a refusal.
+        (core.node.keyring.pool().edition == pool.edition).then_some(())?;
+        let mut reporter = self.reporter.lock();
+        self.courier.change(|outbox, _| {
+            reporter.handle_repair(date_ms(), (repair, &attestations), pool, outbox);
+        });
+        Some(())
+    }
+
+    /// Returns at `due_ms` on the dispatcher's clock, or once it is `woken`.
+    async fn wait(&self, due_ms: Option<u64>, woken: impl Future<Output = ()>) {
+        match due_ms {
+            Some(due_ms) => _ = timeout_at(self.core.instant(due_ms), woken).await,
+            None => woken.await,
+        }
+    }
+}

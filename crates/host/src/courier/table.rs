@@ -1,0 +1,103 @@
+//! The outbox on disk: one redb table of records, by their ids. Everything here blocks.
+//!
+//! Invariant: a damaged row costs no other. A damaged file is set aside, and counts as lost.
+
+use std::{fs, io::ErrorKind, path::PathBuf};
+
+use anyhow::Result;
+use hearthmesh_trust::outbox::{Changes, Stored};
+use redb::{
+    Builder, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError,
+    TableDefinition, TableError,
+};
+
+use crate::{
+    checksum::{pack, unpack},
+    disk,
+};
+
+const RECORDS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("records");
+/// Memory has every record anyway.
+const CACHE_BYTES: usize = 1 << 20;
+
+pub(super) struct Table {
+    path: PathBuf,
+    /// None until it is first needed, and after a failure, when redb has to be opened again.
+    open: Option<Database>,
+}
+
+impl Table {
+    pub(super) fn new(path: PathBuf) -> Self {
+        Self { path, open: None }
+    }
+
+    /// All that an earlier start left.
+    pub(super) fn read(&mut self) -> Result<Vec<Stored>> {
+        if !fs::exists(&self.path)? {
+            return Ok(Vec::new());
+        }
+        self.with_database(|database| {
+            let table = match database.begin_read()?.open_table(RECORDS) {
+                Err(TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
+                table => table?,
+            };
+            let mut all = Vec::new();
+            for row in table.iter()? {
+                match unpack(row?.1.value()) {
+                    Some(stored) => all.push(stored),
+                    None => tracing::warn!("a record in the outbox is damaged, and is left out"),
+                }
+            }
+            Ok(all)
+        })
+    }
+
+    /// Makes all of these `changes` or none, and syncs that.
+    pub(super) fn write(&mut self, changes: &Changes) -> Result<()> {
+        self.with_database(|database| {
+            let transaction = database.begin_write()?;
+            let mut table = transaction.open_table(RECORDS)?;
+            for (id, stored) in changes {
+                match stored {
+                    Some(stored) => table.insert(id.0, &*pack(stored))?,
+                    None => table.remove(id.0)?,
+                };
+            }
+            drop(table);
+            Ok(transaction.commit()?)
+        })
+    }
+
+    fn with_database<T>(&mut self, work: impl FnOnce(&Database) -> Result<T>) -> Result<T> {
+        let database = self.open.take().map_or_else(|| self.reopen(), Ok)?;
+        let outcome = work(&database)?;
+        self.open = Some(database);
+        Ok(outcome)
+    }
+
+    fn reopen(&self) -> Result<Database> {
+        let mut builder = Builder::new();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let mut opened = builder.create(&self.path);
+        if opened.as_ref().is_err_and(is_damage) {
+            tracing::error!("the outbox is damaged; other nodes may have copies of its records");
+            fs::rename(&self.path, self.path.with_extension("corrupt"))?;
+            opened = builder.create(&self.path);
+        }
+        disk::sync_name(&self.path)?;
+        Ok(opened?)
+    }
+}
+
+fn is_damage(error: &DatabaseError) -> bool {
+    match error {
+        // The folder's mark has shown that no other version wrote it.
+        DatabaseError::Storage(StorageError::Corrupted(_)) | DatabaseError::UpgradeRequired(_) => {
+            true
+        }
+        DatabaseError::Storage(StorageError::Io(error)) => {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,73 @@
+//! The leader's side of the outboxes: it takes records from any trusted node, and logs those that are news.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hearthmesh_dispatch::MAJORITY_LEASE_MS;
+use hearthmesh_protocol::{Ban, Delivered, LedgerTime, Notice, Offered, Record, ToLeader};
+use hearthmesh_trust::Entry;
+use serde::{Deserialize, Serialize};
+
+use super::{StateMachine, handler::told, network::ToPeer, proposer::Proposer};
+
+/// Whose outbox a call comes from.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Sender {
+    /// A verifier checks a revocation as it comes, so its own count even if their issuer has been replaced since.
+    Verifier,
+    /// A gateway or an auditor.
+    Other,
+}
+
+impl Proposer {
+    /// The leader's reply to an outbox's `call`. A follower passes it on.
+    pub async fn ask_leader(&self, call: ToLeader, sender: Sender) -> Option<Bytes> {
+        match self.ledger.leader().filter(|_| self.ledger.is_in_touch())? {
+            leader if leader == self.seat => Some(self.answer_outbox(call, sender).await),
+            leader => self.peers.relay(leader, ToPeer::Leader(call, sender)).await,
+        }
+    }
+
+    /// On the leader: the reply to an outbox's `call`.
+    pub async fn answer_outbox(&self, call: ToLeader, sender: Sender) -> Bytes {
+        match call {
+            ToLeader::Deliver(records) => told(self.take(records, sender).await),
+            ToLeader::Piece(piece) => told(self.ledger.attach(piece).await.ok()),
+            ToLeader::Pool(theirs) => told(Some(self.keyring.swap_pool(theirs))),
+        }
+    }
+
+    async fn take(&self, mut records: Vec<Record>, sender: Sender) -> Option<Offered<Delivered>> {
+        self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))?;
+        let drop_known = |StateMachine { judge, intake, .. }: &StateMachine, _: &_| {
+            records.retain(|it| !intake.has(judge, it));
+        };
+        self.ledger.peek(drop_known).ok()?;
+        let hashes = Vec::from_iter(records.iter().flat_map(Record::attachments).map(|it| it.hash));
+        let lacking = self.ledger.lacks(&hashes).ok()?;
+        if !lacking.is_empty() {
+            return Some(Offered::Lacks(lacking));
+        }
+        // A refusal must not be put down to a pool file that has come only afterwards.
+        let edition = self.keyring.register().pool.as_ref().map_or(0, |it| it.edition);
+        if !records.is_empty() {
+            let (mut entry, mut notices) = (Entry::default(), Vec::new());
+            for record in records.clone() {
+                match record {
+                    Record::Answers(signed) => entry.answers.push(signed),
+                    Record::Ban(Ban::Revocation(serial, by)) if sender == Sender::Verifier => {
+                        notices.push(Notice::Revoke(serial, by));
+                    }
+                    record => entry.records.push(record),
+                }
+            }
+            entry.batches.extend(self.batch_of(notices, None));
+            self.propose(entry, |_| ()).await.ok()?;
+        }
+        let answer = self.ledger.peek(|StateMachine { judge, intake, answers, .. }, _| {
+            let time = LedgerTime { epoch: answers.epoch()?, horizon_ms: answers.horizon_ms() };
+            Some(Delivered { edition, ..intake.answer(judge, &records, time) })
+        });
+        answer.ok()?.map(Offered::Taken)
+    }
+}
