@@ -150,5 +150,5 @@ def test_a_recheck_outlives_its_gateway_and_undoes_the_term_or_publishes_it(tmp_
             stopped = {("stopped", name) for name in pair}
             eventually(lambda: {(it["kind"], it["volunteer"]) for it in pool.ledger()} == stopped, "both are stopped")
         else:
-            eventually(lambda: not complete(pool)["exact"] and not cases(pool), "their terms are undone")
+            eventually(lambda: not cases(pool), "their terms are undone")
             assert not pool.ledger()

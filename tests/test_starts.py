@@ -182,7 +182,7 @@ def test_a_revocation_in_an_outage_holds_at_once_and_reaches_the_ledger_though_b
 def test_a_revocation_overtakes_a_hello_that_is_being_answered(story: Story) -> None:
     volunteer, _ = story.guest("oscar")
     volunteer.stop()
-    file, earlier = story.disk(FIRST) / "revoked", len(story.revoked())
+    file = story.disk(FIRST) / "revoked"
     for name in PEER, *VERIFIERS:
         story.pool.signal(name, signal.SIGSTOP)
     story.come_back(FIRST, "empty")
@@ -190,7 +190,7 @@ def test_a_revocation_overtakes_a_hello_that_is_being_answered(story: Story) -> 
     time.sleep(1)  # Its hello is then waiting, unless the machine is busy.
     # It waits for the peer, and so tells no verifier.
     revoke = story.pool.run("revoke", BINARY, "revoke", "invitation", "oscar", "--pool", story.pool.cluster["pool"])
-    eventually(lambda: file.exists() and len(file.read_text().split()) > earlier, "the gateway has it")
+    eventually(lambda: file.exists() and file.read_text(), "the gateway has it, and nobody can tell it of another")
     revoke.stop()
     story.pool.kill(PEER)
     for name in VERIFIERS:

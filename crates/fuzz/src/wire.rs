@@ -91,7 +91,7 @@ fn vet_batches(call: ToVerifier) {
         ToVerifier::Submit(batches) => {
             batches.into_iter().for_each(|it| _ = intake.take_batch(&mut judge, it, (key(), None)));
         }
-        ToVerifier::Leader(hearthmesh_protocol::ToLeader::Deliver(records)) => {
+        ToVerifier::Leader(hearthmesh_protocol::ToLeader::Deliver(records, _)) => {
             records.iter().for_each(|it| _ = intake.take_record(&mut judge, it));
         }
         _ => {}

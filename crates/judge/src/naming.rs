@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use hearthmesh_protocol::{
-    Audit, Ban, Batch, Binding, Finding, Hops, Legend, Notice, Outcome, PublicKey, Report,
+    Audit, Ban, Batch, Binding, Finding, Hop, Hops, Legend, Notice, Outcome, PublicKey, Report,
     RequestId, VolunteerId,
 };
 
@@ -55,6 +55,16 @@ impl Judge {
             !hits.latest.hits.iter().any(|it| it.row_proof.hop.first == audit.first)
         };
         if self.records.get(volunteer).is_some_and(is_news) { UNCOUNTED_HOPS } else { 0 }
+    }
+
+    /// Whether it has the hit in this `hop`, or has no use for it since its signer is flagged.
+    pub fn has_hit(&self, hop: &Hop) -> bool {
+        let roster = self.roster();
+        let signer = roster.members.iter().find(|(_, it)| it.key == hop.volunteer);
+        signer.is_some_and(|(id, _)| {
+            let mut hits = self.records.get(*id).into_iter().flat_map(|it| &it.hits.latest.hits);
+            roster.is_flagged(*id) || hits.any(|it| it.row_proof.hop.request == hop.request)
+        })
     }
 
     /// Whether the term of `volunteer` for silence may yet be undone or published because of its hop in `request`.

@@ -33,8 +33,9 @@ pub struct Delivered {
 /// A call from any trusted node's outbox to the leader. Each reply is a `Result<_, Unavailable>`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToLeader {
-    /// Gives an `Offered<Delivered>`. With no record it only asks for the epoch.
-    Deliver(Vec<Record>),
+    /// With the edition of the caller's pool file. Gives an `Offered<Delivered>`.
+    /// With no record it only asks for the epoch.
+    Deliver(Vec<Record>, u64),
     /// A piece that it lacks. Gives `()` once that is synced.
     Piece(Bytes),
     /// The caller's pool file. Gives an `Option<String>`: the leader's own, if that is later.

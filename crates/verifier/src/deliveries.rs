@@ -31,13 +31,13 @@ impl Proposer {
     /// On the leader: the reply to an outbox's `call`.
     pub async fn answer_outbox(&self, call: ToLeader, sender: Sender) -> Bytes {
         match call {
-            ToLeader::Deliver(records) => told(self.take(records, sender).await),
+            ToLeader::Deliver(records, edition) => told(self.take(records, edition, sender).await),
             ToLeader::Piece(piece) => told(self.ledger.attach(piece).await.ok()),
             ToLeader::Pool(theirs) => told(Some(self.keyring.swap_pool(theirs))),
         }
     }
 
-    async fn take(&self, mut records: Vec<Record>, sender: Sender) -> Option<Offered<Delivered>> {
+    async fn take(&self, mut records: Vec<Record>, senders_edition: u64, sender: Sender) -> Option<Offered<Delivered>> {
         self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))?;
         let drop_known = |StateMachine { judge, intake, .. }: &StateMachine, _: &_| {
             records.retain(|it| !intake.has(judge, it));
@@ -58,14 +58,16 @@ impl Proposer {
                     Record::Ban(Ban::Revocation(serial, by)) if sender == Sender::Verifier => {
                         notices.push(Notice::Revoke(serial, by));
                     }
+                    // The sender's later pool file may have replaced a key that signed it.
+                    Record::Finding(_) if senders_edition > self.keyring.pool().edition => {}
                     record => entry.records.push(record),
                 }
             }
             entry.batches.extend(self.batch_of(notices, None));
-            self.propose(entry, |_| ()).await.ok()?;
+if entry != Entry::default() { self.propose(entry, |_| ()).await.ok()?; }
         }
         let answer = self.ledger.peek(|StateMachine { judge, intake, answers, .. }, _| {
-            let time = LedgerTime { epoch: answers.epoch()?, horizon_ms: answers.horizon_ms() };
+            let time = answers.epoch().map(|epoch| LedgerTime { epoch, horizon_ms: answers.horizon_ms() });
             Some(Delivered { edition, ..intake.answer(judge, &records, time) })
         });
         answer.ok()?.map(Offered::Taken)

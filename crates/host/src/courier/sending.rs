@@ -85,7 +85,7 @@ impl Courier {
             // Records are large, so they are offered again only once there is a leader.
             while !is_there {
                 sleep(DELIVER_AGAIN_AFTER).await;
-                let probe = heard::<Offered<Delivered>>(ask(ToLeader::Deliver(Vec::new())));
+                let probe = heard::<Offered<Delivered>>(ask(ToLeader::Deliver(Vec::new(), 0)));
                 is_there = probe.await.is_some();
             }
         }
@@ -99,7 +99,7 @@ impl Courier {
         let (keyring, pool) = (&self.node.keyring, self.node.keyring.pool());
         let answer: Delivered = offer(
             parcels,
-            |records| heard(ask(ToLeader::Deliver(records))),
+            |records| heard(ask(ToLeader::Deliver(records, pool.edition))),
             |piece| heard(ask(ToLeader::Piece(piece))),
         )
         .await?;

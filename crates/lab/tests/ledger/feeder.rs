@@ -134,7 +134,7 @@ impl Feeder {
         let found = Found { number: 0, edition: 0, subjects: Vec::new(), observation };
         let parcel =
             Parcel::of_finding(Author { gateway: 0, run: 0, time_ms: 0 }, found, &self.auditor);
-        match self.call(&ToVerifier::Leader(ToLeader::Deliver(vec![parcel.record]))).await {
+        match self.call(&ToVerifier::Leader(ToLeader::Deliver(vec![parcel.record], 0))).await {
             Offered::<Delivered>::Lacks(hashes) => hashes,
             Offered::Taken(_) => Vec::new(),
         }

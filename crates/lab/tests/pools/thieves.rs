@@ -691,6 +691,7 @@ fn a_replaced_gateway_key_quarantines_nobody_through_a_carrier() {
 fn replace_after_leaving_a_copy(thief: &mut Thief, reports: Vec<Report>) -> Running {
     let author = Author { gateway: 1, run: rand::random(), time_ms: date_ms() };
     let roster = thief.roster();
+    let has_hits = reports.iter().any(|it| matches!(it, Report::Audit(it) if !it.findings.hits().is_empty()));
     let subject =
         |id| Some(Subject { key: roster.members[&id].key, binding: None, begun: Some(1) });
     let sign = |(number, report)| {
@@ -721,7 +722,11 @@ fn replace_after_leaving_a_copy(thief: &mut Thief, reports: Vec<Report>) -> Runn
     let gateway = again(&gateway);
     let operator = Grant { rights: Rights::Operator, ..Grant::unlimited("ada", 9) };
     let token = operator.sign(&thief.files.open().unwrap().1.key).unwrap();
-    for holder in thief.pool.auditors.iter().chain(&thief.pool.gateways) {
+    // A carrier keeps false hits for hours, so the gateway that they are handed to has to tell.
+    let log = thief.files.0.join("logs/gateway-0.log");
+    let refuted = || std::fs::read_to_string(&log).unwrap().matches("has signed is false").count();
+    eventually("its hits are recomputed", || !has_hits || refuted() >= TRIES);
+    for holder in thief.pool.auditors.iter().filter(|_| !has_hits).chain(&thief.pool.gateways) {
         eventually("it is saved, or left out", || {
             let metrics = http::get(&format!("{}/metrics", holder.url), Some(&token));
             metrics.is_ok_and(|mut it| it.read_to_string().unwrap().contains("findings_waiting 0"))

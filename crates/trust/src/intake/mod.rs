@@ -82,6 +82,12 @@ impl Intake {
         let (roster, can_tell) =
             (judge.roster(), |it: &&Record| it.finding().is_some() || it.ban().is_some());
         let refused = records.iter().filter(can_tell).filter(|it| !self.has(judge, it));
+        // Another record has brought its hits, so it needs no repair.
+        let is_moot = |record: &Record| {
+            let mut hits = record.finding().into_iter().flat_map(|it| it.body.hits()).peekable();
+            hits.peek().is_some() && hits.all(|(_, row_proof)| judge.has_hit(&row_proof.hop))
+        };
+        let refused = refused.filter(|it| !is_moot(it));
         Delivered {
             refused: refused.map(Record::id).collect(),
             edition: roster.register.pool.as_ref().map_or(0, |it| it.edition),

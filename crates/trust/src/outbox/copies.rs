@@ -2,7 +2,8 @@
 //!
 //! - A node's own findings and taints go to two, if any are in reach, so that they outlive its disk in an outage.
 //! - A gateway gives its bans to all, so that they outlive a restore of the ledger.
-//! - A hit that the ledger has refused goes to a gateway, since no other node can repair it.
+//! - A hit that the ledger has refused goes to a gateway, since no other node can repair it. Its carrier keeps it
+//!   until the ledger has the hit, since that gateway may lose its disk.
 
 use std::sync::Arc;
 
@@ -13,6 +14,10 @@ use super::{Held, Origin, Outbox, Step, one_call, pieces::Pieces};
 const COPIES_WANTED: usize = 2;
 /// A carrier that has failed is passed over for this long, and is the last choice afterwards.
 const REST_MS: u64 = 1_000;
+/// A gateway gets this long for a repair, and twice as long each further time.
+const REPAIR_WAIT_MS: u64 = 2_000;
+/// Some nine hours in all. A hit that the ledger still lacks then is taken for a thief's.
+const REPAIRS_ASKED_MAX: u32 = 15;
 /// Some 50 kB.
 const BANS_PER_CALL: usize = 512;
 
@@ -87,8 +92,12 @@ impl Outbox {
                     held.copied_to.insert(peer);
                     let needs_repair = matches!(held.step, Step::Repair(_));
                     if needs_repair && is_gateway && self.kind == NodeKind::Other {
-                        let id = held.id;
-                        self.withdraw(id);
+                        held.step = Step::Delivery(now_ms + (REPAIR_WAIT_MS << held.repairs_asked));
+                        held.repairs_asked += 1;
+                        if held.repairs_asked == REPAIRS_ASKED_MAX {
+                            let id = held.id;
+                            self.withdraw(id);
+                        }
                     }
                 }
             }

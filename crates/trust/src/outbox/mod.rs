@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A record is written, delivered and copied at once, and none of the three waits for another.
-//! - It is deleted only once the ledger has it, a gateway has taken it over for repair, or a later one covers it.
+//! - It is deleted only once the ledger has it, will never take it, or a later one covers it.
 //! - Bans stay for ever and taints until they expire. Those are delivered again in each new epoch. Findings are not:
 //!   a restored ledger lacks the other runs' counts, so their volunteer would look worse than it was.
 //! - A record that the ledger refuses holds up no other.
@@ -103,6 +103,8 @@ struct Held {
     step: Step,
     /// The carriers that have it on their disks.
     copied_to: BTreeSet<usize>,
+    /// How often it has been given to a gateway for repair.
+    repairs_asked: u32,
 }
 
 /// What a waiting record needs next.
@@ -197,7 +199,7 @@ impl Outbox {
         self.ids.insert(id);
         self.unwritten.insert(id, Some(stored.clone()));
         let (kept_until_ms, step) = (kept_until_ms(record), Step::Delivery(due_ms));
-        let held = Held { id, stored, record_bytes, kept_until_ms, step, copied_to: [].into() };
+        let held = Held { id, stored, record_bytes, kept_until_ms, step, copied_to: [].into(), repairs_asked: 0 };
         self.bytes[held.stored.origin as usize] += held.bytes();
         self.waiting.insert(self.next_place, held);
         self.next_place += 1;

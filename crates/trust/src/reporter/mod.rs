@@ -120,6 +120,11 @@ impl Reporter {
         is_restored
     }
 
+    /// The gateway's `roster` is about to be replaced, by one that may lack volunteers who have yet to be reported.
+    pub fn remember_members(&mut self, roster: &Roster) {
+        roster.members.keys().for_each(|id| self.served.look_up(*id, roster));
+    }
+
     /// Takes the dispatcher's next `batch`, with its `roster` and the `edition` of the gateway's pool file.
     /// False if the outbox had no room for a finding.
     pub fn handle_batch(

@@ -63,6 +63,16 @@ fn a_hit_falls_on_its_signer_though_its_id_has_changed_hands_at_its_gateway() {
     assert_eq!(ledger.blamed(), Some(three_hits().1));
 }
 
+#[test]
+fn so_does_one_whose_volunteer_a_restore_has_lost_before_its_first_hop_was_reported() {
+    let (mut run, mut ledger) = (Run::new(&Ledger::new(), 0, 7), Ledger::empty());
+    run.reporter.remember_members(&run.roster);
+    run.roster = ledger.judge.roster().clone();
+    run.gather(vec![begun(77_000), hit(1), hit(2), hit(3)]);
+    ledger.serve(0, &mut run.outbox);
+    assert_eq!(ledger.blamed(), Some(three_hits().1));
+}
+
 /// One run, as far as the first stage goes.
 struct Tracked {
     run: Run,

@@ -51,10 +51,12 @@ fn nothing_counts_that_a_replaced_gateway_has_signed_but_its_hits_once_another_h
     ledger.serve(1_000, &mut auditor);
     assert_eq!(hand_over(1_000, &mut auditor, &mut heir.outbox), 1);
     ledger.serve(2_000, &mut heir.outbox);
-    assert!(ledger.judge == before && auditor.records().count() == 0);
+    assert!(ledger.judge == before && auditor.records().count() == 3);
 
     repair(&mut heir, &ledger, AUDITOR);
     ledger.serve(5_000, &mut heir.outbox);
+    ledger.serve(5_000, &mut auditor);
+    assert_eq!(auditor.records().count(), 0);
     let [salvaged, counted] = [&ledger, &counted].map(|it| it.blamed().unwrap());
     assert!(salvaged.0 == counted.0 && salvaged.1 < counted.1, "the old key's count was taken");
     assert_eq!(ledger.member(PAIR[1]).unwrap().orders, Orders::default());
