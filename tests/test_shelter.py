@@ -1,6 +1,5 @@
 """Far inputs, diluted hits and long conversations shelter no cheater. The longer runs are commands in tests/attacks."""
 
-import shutil
 import signal
 import threading
 import time
@@ -11,7 +10,7 @@ from attacks import dilution, far_inputs
 from attacks.hostile import complete, join, status
 from common import eventually, normal
 from models.llama import Llama, distance, embeddings
-from pool import Pool
+from pool import Pool, ailments
 
 
 def test_a_cheater_behind_a_user_s_far_inputs_is_flagged_and_all_that_it_altered_is_tainted(tmp_path):
@@ -80,24 +79,19 @@ def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_f
 
 
 def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_checked(tmp_path):
-    """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell, and it was given no copy."""
+    """No verifier is up to take the hits, and the gateway dies before it hears of them. Only the auditor is left to tell."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         stage, push = Llama(pool, 1), 0
         cheater, _ = join(pool, [(1, "fp32", lambda x, _: stage(x) + push), (2, "fp32", None)])
-        verifiers, answers = pool.named("verifier"), []
+        verifiers, hang = pool.named("verifier"), ailments.restart_hung(pool, "auditor:0")
         pool.kill(*verifiers)
+        eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"], "only the ledger is away")
         push = 1
-
-        def is_found():
-            answers.extend(filter(None, [complete(pool, [5, 6, 7])]))
-            return any(pool.gateways[0].warns_of(it) for it in answers)
-
-        eventually(is_found, "an audit finds a hit", 60)
+        # That none of them is drawn has a chance of two in a million.
+        [complete(pool, [5, 6, 7]) for _ in range(60)]
         push = 0
         pool.kill("gateway:0")
-        [it.unlink() for it in tmp_path.rglob("outbox.redb")]
-        [key] = tmp_path.rglob("gateway-0.key")
-        key.write_text("\n".join([*key.read_text().split()[:2], "0" * 64]))
+        hang.unlink()
         [pool.start(it) for it in [*verifiers, "gateway:0"]]
         profile = lambda: pool.gateways[0].get(f"/v1/cases/{cheater}", pool.operator)
         eventually(lambda: pool.get("/v1/status").get("auditing") and complete(pool, [5, 6, 7]), "it audits again", 60)

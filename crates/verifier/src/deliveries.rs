@@ -37,7 +37,12 @@ impl Proposer {
         }
     }
 
-    async fn take(&self, mut records: Vec<Record>, senders_edition: u64, sender: Sender) -> Option<Offered<Delivered>> {
+    async fn take(
+        &self,
+        mut records: Vec<Record>,
+        senders_edition: u64,
+        sender: Sender,
+    ) -> Option<Offered<Delivered>> {
         self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))?;
         let drop_known = |StateMachine { judge, intake, .. }: &StateMachine, _: &_| {
             records.retain(|it| !intake.has(judge, it));
@@ -64,10 +69,13 @@ impl Proposer {
                 }
             }
             entry.batches.extend(self.batch_of(notices, None));
-if entry != Entry::default() { self.propose(entry, |_| ()).await.ok()?; }
+            if entry != Entry::default() {
+                self.propose(entry, |_| ()).await.ok()?;
+            }
         }
         let answer = self.ledger.peek(|StateMachine { judge, intake, answers, .. }, _| {
-            let time = answers.epoch().map(|epoch| LedgerTime { epoch, horizon_ms: answers.horizon_ms() });
+            let time =
+                answers.epoch().map(|epoch| LedgerTime { epoch, horizon_ms: answers.horizon_ms() });
             Some(Delivered { edition, ..intake.answer(judge, &records, time) })
         });
         answer.ok()?.map(Offered::Taken)

@@ -187,7 +187,7 @@ impl Thief {
             roster_version: 0,
             marks: Marks::default(),
             pace_ms: 250,
-            wants_lease: true,
+            wants_lease: false,
             waiting: Default::default(),
             ..Progress::default()
         };
@@ -691,7 +691,8 @@ fn a_replaced_gateway_key_quarantines_nobody_through_a_carrier() {
 fn replace_after_leaving_a_copy(thief: &mut Thief, reports: Vec<Report>) -> Running {
     let author = Author { gateway: 1, run: rand::random(), time_ms: date_ms() };
     let roster = thief.roster();
-    let has_hits = reports.iter().any(|it| matches!(it, Report::Audit(it) if !it.findings.hits().is_empty()));
+    let has_hits =
+        reports.iter().any(|it| matches!(it, Report::Audit(it) if !it.findings.hits().is_empty()));
     let subject =
         |id| Some(Subject { key: roster.members[&id].key, binding: None, begun: Some(1) });
     let sign = |(number, report)| {

@@ -199,7 +199,15 @@ impl Outbox {
         self.ids.insert(id);
         self.unwritten.insert(id, Some(stored.clone()));
         let (kept_until_ms, step) = (kept_until_ms(record), Step::Delivery(due_ms));
-        let held = Held { id, stored, record_bytes, kept_until_ms, step, copied_to: [].into(), repairs_asked: 0 };
+        let held = Held {
+            id,
+            stored,
+            record_bytes,
+            kept_until_ms,
+            step,
+            copied_to: [].into(),
+            repairs_asked: 0,
+        };
         self.bytes[held.stored.origin as usize] += held.bytes();
         self.waiting.insert(self.next_place, held);
         self.next_place += 1;
