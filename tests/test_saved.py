@@ -70,6 +70,8 @@ def test_the_runbooks_restore_loses_nothing_unseen_with_lagging_survivors_a_revo
         operate("hearthmesh verdicts --pin pin.json")
         eventually(lambda: len(pins(lost)) == 3, "the verdict is pinned")
         honest.stop(), cheater.stop()
+        metrics = lambda: requests.get(pool.nodes["auditor:0"]["url"] + "/metrics", headers={"Authorization": f"Bearer {pool.operator}"}, timeout=30).text
+        eventually(lambda: "findings_waiting 0" in metrics(), "no copy of a hit is left that would bring the verdict back")
 
         pool.kill("gateway:0", *lost)
         for name in lost:

@@ -4,20 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hearthmesh_dispatch::MAJORITY_LEASE_MS;
+use hearthmesh_host::courier::told;
 use hearthmesh_protocol::{Ban, Delivered, LedgerTime, Notice, Offered, Record, ToLeader};
 use hearthmesh_trust::Entry;
-use serde::{Deserialize, Serialize};
 
-use super::{StateMachine, handler::told, network::ToPeer, proposer::Proposer};
-
-/// Whose outbox a call comes from.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Sender {
-    /// A verifier checks a revocation as it comes, so its own count even if their issuer has been replaced since.
-    Verifier,
-    /// A gateway or an auditor.
-    Other,
-}
+use super::{
+    StateMachine,
+    network::{Sender, ToPeer},
+    proposer::Proposer,
+};
 
 impl Proposer {
     /// The leader's reply to an outbox's `call`. A follower passes it on.

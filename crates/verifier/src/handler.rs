@@ -12,25 +12,27 @@ use axum::{Router, body::Body, extract::Request, http::header::CONTENT_TYPE};
 use bytes::Bytes;
 use hearthmesh_dispatch::MAJORITY_LEASE_MS;
 use hearthmesh_host::{
-    Courier, Keyring, Trusted, courier, date_ms, keeper::Keeper, operator::Role,
+    Courier, Keyring, Trusted,
+    courier::{self, told},
+    date_ms,
+    keeper::Keeper,
+    operator::Role,
 };
 use hearthmesh_ledger::{Ledger, Seat};
 use hearthmesh_protocol::{
     Identity, LostRecheck, Progress, PublicKey, Register, RequestId, Settled, ToLeader,
     VolunteerId, decode, encode,
-    message::{Page, ToVerifier, Unavailable},
+    message::{Page, ToVerifier},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
-use serde::Serialize;
 use tokio::sync::Semaphore;
 use tower_service::Service;
 
 use super::{
     StateMachine,
     clocks::Clocks,
-    deliveries::Sender,
     leading::Leading,
-    network::{ToPeer, Verifiers},
+    network::{Sender, ToPeer, Verifiers},
     proposer::Proposer,
 };
 
@@ -295,11 +297,6 @@ fn answer_later(
         reply.send(answer.await);
         drop(place);
     });
-}
-
-/// A reply to a gateway; with no answer, that this replica cannot give one.
-pub fn told(answer: Option<impl Serialize>) -> Bytes {
-    encode(&answer.ok_or(Unavailable))
 }
 
 /// `None` if this replica refuses, so that the gateway tries another.

@@ -34,8 +34,11 @@ pub use state_machine::StateMachine;
 pub use witness::Sighting;
 
 use self::{
-    appender::Appender, deliveries::Sender, handler::LinkHandler, leading::Leading,
-    network::Verifiers, proposer::Proposer,
+    appender::Appender,
+    handler::LinkHandler,
+    leading::Leading,
+    network::{Sender, Verifiers},
+    proposer::Proposer,
 };
 
 /// Short, so that a healed partition is noticed well within promise 4's 5 s.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{dates::Dates, deliveries::Sender};
+use super::dates::Dates;
 
 /// A link that has answered nothing for this much longer than its calls could take is replaced.
 /// TCP doubles its wait with every loss, so after a long partition the old one stays silent for
@@ -35,6 +35,15 @@ pub enum ToPeer {
     PoolAfter(u64),
     /// Asks for its date, in milliseconds since 1970.
     Date,
+}
+
+/// Whose outbox a call comes from.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Sender {
+    /// A verifier checks a revocation as it comes, so its own count even if their issuer has been replaced since.
+    Verifier,
+    /// A gateway or an auditor.
+    Other,
 }
 
 pub struct Verifiers {

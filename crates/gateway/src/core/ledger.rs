@@ -24,13 +24,13 @@ use tokio::{
 
 use super::{
     leader::LeaderClient,
-    reporting::SUBMIT_TIMEOUT,
     state::{Core, State},
     updates::Updates,
 };
 
 /// Two tries fit in a lease.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(550);
+pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const VOUCH_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);

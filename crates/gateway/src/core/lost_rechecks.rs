@@ -9,7 +9,12 @@ use hearthmesh_protocol::{
 };
 use tokio::time::sleep;
 
-use super::{auditing::ABSENT_AFTER, confirm, ledger::Ledger, liveness, reporting::SUBMIT_TIMEOUT};
+use super::{
+    auditing::ABSENT_AFTER,
+    confirm,
+    ledger::{Ledger, SUBMIT_TIMEOUT},
+    liveness,
+};
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 

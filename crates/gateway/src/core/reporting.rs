@@ -8,9 +8,11 @@ use hearthmesh_protocol::{Outcome, Pool, encode, message::ToVerifier};
 use hearthmesh_trust::{outbox::Repair, reporter::Submission};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{confirm, ledger::Ledger};
+use super::{
+    confirm,
+    ledger::{Ledger, SUBMIT_TIMEOUT},
+};
 
-pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// A leader that saves nothing for this long is as good as none: the gateway lets its lease go.
 const STUCK_AFTER: Duration = Duration::from_secs(3);

@@ -213,6 +213,7 @@ fn peers_in_order(node: &Trusted, own_role: Role, endpoint: &Endpoint) -> Vec<Cl
     ranked.into_iter().map(|(_, client)| client).collect()
 }
 
-fn told(answer: Option<impl Serialize>) -> Bytes {
+/// A reply that is a `Result<_, Unavailable>`. With no `answer`, it says that this node cannot give one.
+pub fn told(answer: Option<impl Serialize>) -> Bytes {
     encode(&answer.ok_or(Unavailable))
 }
