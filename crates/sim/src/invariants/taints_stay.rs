@@ -1,0 +1,19 @@
+//! An answer that was once called `tainted` is never called good. If the ledger said so, it stays `tainted` until it
+//! expires or the ledger is restored.
+
+use hearthmesh_trust::Label;
+
+use crate::history::{History, Source, is_good};
+
+pub fn check(history: &History) -> Result<(), String> {
+    for (earlier, later, at) in history.successive_labels() {
+        if earlier.label != Label::Tainted || matches!(later.label, Label::Tainted | Label::Expired)
+        {
+            continue;
+        }
+        let may_be_lost =
+            earlier.source == Source::Response || history.has_restore_between(earlier.asked, at);
+        require!(may_be_lost && !is_good(later.label), "{earlier:?}, and then {later:?}");
+    }
+    Ok(())
+}
