@@ -65,6 +65,10 @@ impl Stages for Core {
         self.auditors.held()
     }
 
+    fn gateways(&self) -> usize {
+        self.node.pool.gateways_in(self.node.cell()).count()
+    }
+
     async fn step(&self, seat: usize, step: AnswerStep, limit: Duration) -> Option<Tensor> {
         let output: Tensor = self.auditors.call_one(seat, ToAuditor::Step(step), limit).await?;
         (output.width() == self.node.pool.width && output.rows() > 0).then_some(output)

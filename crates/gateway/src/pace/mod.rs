@@ -67,6 +67,9 @@ const WAIT_SHARES: [f64; 2] = [0.8, 0.5];
 const CROWDED: f64 = 2.0;
 /// A user who may be choosing its answers is remembered this long, and for as long as it then has sessions.
 const CHOOSER_KEPT: Duration = Duration::from_secs(600);
+/// Among many users, one may have so many answers computed at once for each of them. At the usual share of
+/// canaries that is half of the least that they ask for together.
+const OWN_ANSWERS_PER_USER: f64 = 0.01;
 /// Less is an error of rounding.
 const NOTHING: f64 = 1e-6;
 
@@ -81,6 +84,8 @@ struct Clock {
     read: (f64, Instant),
     /// How many answers the reference works on at the speed of one.
     at_once: usize,
+    /// See [`Pace::of_streams`].
+    own_answers_per_user: f64,
     /// The answers that each of those places is taken to be shared by, at least 1.
     crowd: f64,
     /// When it was last overloaded, or would have been with a session that asked for room.
@@ -145,6 +150,7 @@ impl Pace {
         let clock = Clock {
             read,
             at_once,
+            own_answers_per_user: 0.0,
             crowd,
             overloaded,
             slack,
@@ -157,6 +163,19 @@ impl Pace {
         }
         .into();
         Arc::new(Self { clock })
+    }
+
+    /// The same, but what one user may ask for grows with the crowd. Streams stay for long, so there may be
+    /// thousands, and a busy user's clock would be slowed by its own sessions times everybody's.
+    pub(super) fn of_streams(share: f64, at_once: usize) -> Arc<Self> {
+        let pace = Self::new(share, at_once);
+        pace.clock.lock().own_answers_per_user = OWN_ANSWERS_PER_USER.min(share / 2.0);
+        pace
+    }
+
+    /// How many times its work a session is allowed, if its user has few.
+    pub(super) fn slowness(&self) -> f64 {
+        self.clock.lock().slowness()
     }
 
     /// Takes effect when a session next begins or ends.
@@ -275,7 +294,7 @@ impl Clock {
 
     /// What one user's displaced answers may ask for.
     fn own_at_once(&self) -> f64 {
-        (self.at_once / 2) as f64
+        ((self.at_once / 2) as f64).max(self.own_answers_per_user * self.users.len() as f64)
     }
 
     fn slowness(&self) -> f64 {
@@ -453,6 +472,20 @@ mod tests {
                 drop((flood, others));
                 assert!(slowness(&pace) == SLACK && pace.clock.lock().users.is_empty());
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_a_crowd_of_streams_a_busy_user_keeps_up_and_a_flood_slows_the_others_by_half_at_most()
+     {
+        for (share, users) in [(0.005, 4_000), (0.02, 300), (0.02, 4_000), (0.3, 300)] {
+            let pace = Pace::of_streams(share, 2);
+            let _others = Vec::from_iter((1..=users).map(|user| pace.enter(user)));
+            let before = pace.slowness();
+            let mut own = Vec::from_iter((0..1_000).map(|_| pace.enter(0)));
+            assert!(users < 4_000 || weight(&own[0]) > 0.7, "{}", weight(&own[0]));
+            own.extend((0..4_000).map(|_| pace.enter(0)));
+            assert!(pace.slowness() <= 1.5 * before, "{users} users at {share}");
         }
     }
 

@@ -68,6 +68,9 @@ pub(super) trait Stages: Send + Sync {
     /// The stages that each is ready for.
     fn held(&self) -> Vec<StageSet>;
 
+    /// How many gateways they work for.
+    fn gateways(&self) -> usize;
+
     /// None if the one at that `seat` fails, or takes over `limit`.
     async fn step(&self, seat: usize, step: AnswerStep, limit: Duration) -> Option<Tensor>;
 
@@ -127,7 +130,7 @@ impl Reference {
             known: vec![Known::default(); auditors.held().len()].into(),
             auditors,
             prompts: Pace::new(share, PROMPTS_AT_ONCE),
-            tokens: Pace::new(share, PROMPTS_AT_ONCE),
+            tokens: Pace::of_streams(share, PROMPTS_AT_ONCE),
             room: ROOM_ROWS.max(CONTEXTS_MIN * context),
             seats: Mutex::default(),
             freed: Notify::new(),
@@ -242,8 +245,23 @@ impl Reference {
             self.prompts.note_probe(SLOWNESS_SHARE * speed.slowness);
             self.tokens.note_probe(SLOWNESS_SHARE * speed.slowness);
         }
-        let at_once = ready.iter().map(|it| it.1.tokens_at_once).min();
-        self.tokens.set_at_once(at_once.unwrap_or(0).max(PROMPTS_AT_ONCE));
+        // A trip delays an answer, but keeps no auditor busy.
+        let costs = self.costs().unwrap_or_default();
+        let in_a_batch = ready.iter().map(|it| it.1.tokens_at_once).min().unwrap_or(0);
+        let holders = |stage| ready.iter().filter(|it| it.0.contains(stage)).count();
+        let auditors = Stage::all(self.stages).map(holders).min().unwrap_or(0);
+        let own_share = (auditors as f64 / self.auditors.gateways() as f64).min(1.0);
+        let on_their_way = (own_share * costs.tokens_in_a_trip()) as usize;
+        self.tokens.set_at_once(in_a_batch.max(PROMPTS_AT_ONCE) + on_their_way);
+        let floor_s = costs.tokens(0, 1) * self.tokens.slowness();
+        tracing::debug!(
+            floor_s,
+            in_a_batch,
+            on_their_way,
+            speed.slowness,
+            ?costs,
+            "a token's floor"
+        );
     }
 
     /// The stages, speed and round trip of each auditor that is ready.

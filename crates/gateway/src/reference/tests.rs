@@ -12,6 +12,7 @@ pub struct Echo {
     model: Model,
     pub is_dead: AtomicBool,
     pub step_time: Mutex<Duration>,
+    trip: Mutex<Duration>,
     steps: Mutex<Vec<AnswerStep>>,
 }
 
@@ -19,6 +20,10 @@ pub struct Echo {
 impl Stages for Echo {
     fn held(&self) -> Vec<StageSet> {
         vec![if self.is_dead.load(Relaxed) { StageSet::NONE } else { StageSet::first(2) }]
+    }
+
+    fn gateways(&self) -> usize {
+        1
     }
 
     async fn step(&self, _: usize, step: AnswerStep, _: Duration) -> Option<Tensor> {
@@ -32,6 +37,10 @@ impl Stages for Echo {
     }
 
     async fn call_roll(&self, _: usize, _: RollCall, _: Duration) -> Option<Roll> {
+        let trip = *self.trip.lock();
+        if !trip.is_zero() {
+            tokio::time::sleep(trip).await;
+        }
         let speed = Speed { row: 1e-4, lone_row: 1e-3, slowness: 1.0, ..Speed::default() };
         (!self.is_dead.load(Relaxed)).then(|| Roll { lost: Vec::new(), speed })
     }
@@ -39,8 +48,8 @@ impl Stages for Echo {
 
 /// A reference of the tiny model, on an [`Echo`].
 pub fn open(context: usize, share: f64) -> (Arc<Reference>, Arc<Echo>) {
-    let (is_dead, step_time, steps) = Default::default();
-    let echo = Arc::new(Echo { model: Model::tiny(2), is_dead, step_time, steps });
+    let (is_dead, step_time, trip, steps) = Default::default();
+    let echo = Arc::new(Echo { model: Model::tiny(2), is_dead, step_time, trip, steps });
     let reference = Reference::new(echo.clone(), echo.model.language().unwrap(), context, share);
     reference.call_roll(0).now_or_never().unwrap();
     (reference, echo)
@@ -149,4 +158,18 @@ async fn one_users_many_answers_are_due_after_anothers_one() {
     join_all(seats.iter_mut().map(|seat| seat.begin(&[5; 48], 0, false))).await;
     let steps = echo.steps.lock();
     assert!(steps.len() == 17 && steps[..16].iter().all(|it| it.due_in > 4 * steps[16].due_in));
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_crowd_a_distant_auditor_sets_no_higher_floor_than_its_arithmetic_needs() {
+    let (reference, echo) = open(4_096, 0.02);
+    *echo.trip.lock() = Duration::from_millis(20);
+    reference.known.lock()[0].speed = None;
+    reference.call_roll(0).await;
+    let _places = Vec::from_iter((0..5_000).map(|user| reference.tokens.enter(user)));
+    let costs = reference.costs().unwrap();
+    let floor_s = costs.tokens(0, 1) * reference.tokens.slowness();
+    // A hundred answers are displaced on average, and the pace allows twice their time.
+    let needed_s = 2.0 * 100.0 * costs.lone_row;
+    assert!((needed_s..1.6 * needed_s).contains(&floor_s), "{floor_s} s for {needed_s}");
 }
