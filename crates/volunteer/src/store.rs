@@ -245,11 +245,13 @@ mod tests {
         let store = Store::open(Some(dir.path().into()), 1 << 30, 1).unwrap();
         let ((go_on, held), rows) = (mpsc::channel::<()>(), 5 << 10);
         store.keep((0, Times::default()), step(1, 1));
+        store.write_kept();
         let earlier = (RequestId([1; _]), 1, 40 << 20);
         store.copy((0, 0), earlier, move |_| held.recv().ok().map(|()| step(2, rows))).unwrap();
         assert!(store.copy((0, 0), earlier, |_| None).is_none());
         store.keep((0, Times::default()), step(3, rows));
         store.keep((0, Times::default()), step(4, 1));
+        store.write_kept();
         go_on.send(()).unwrap();
         for name in [2, 3] {
             let (tell, found) = oneshot::channel();
