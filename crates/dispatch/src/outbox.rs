@@ -11,8 +11,8 @@ const LINGER_MS: u64 = 1_000;
 const ATTEMPTS_WAITED_MAX: u64 = 48;
 /// A batch this long goes without waiting.
 const FULL_REPORTS: usize = 1_024;
-/// A crash leaves a settled answer unverified until the gateway's disk has it, which takes far less.
-const ON_DISK_WITHIN_MS: u64 = 2_000;
+/// A crash leaves a settled answer unverified until the ledger has it, which mostly takes far less.
+const COMMITTED_WITHIN_MS: u64 = 2_000;
 
 #[derive(Debug)]
 pub(crate) struct Outbox {
@@ -22,6 +22,8 @@ pub(crate) struct Outbox {
     begun: FxHashMap<VolunteerId, Hops>,
     /// Requests that have yet to be counted, each with when it settled and the judge's time from before it ended.
     settled: VecDeque<(u64, u64, Route)>,
+    /// The ledger has the labels of all that settled before this. None until the gateway says so.
+    labels_committed_ms: Option<u64>,
     /// The earliest such time of those that `begun` counts.
     ended_after_ms: Option<u64>,
     due_ms: Option<u64>,
@@ -35,8 +37,19 @@ impl Outbox {
     pub(crate) fn new(gateway: u16, incarnation: u64) -> Self {
         let next = BatchId { gateway, incarnation, sequence: 1 };
         let (reports, begun, due_ms, is_urgent, saved, acted_on) = Default::default();
-        let (settled, ended_after_ms) = Default::default();
-        Self { next, reports, begun, settled, ended_after_ms, due_ms, is_urgent, saved, acted_on }
+        let (settled, labels_committed_ms, ended_after_ms) = Default::default();
+        Self {
+            next,
+            reports,
+            begun,
+            settled,
+            labels_committed_ms,
+            ended_after_ms,
+            due_ms,
+            is_urgent,
+            saved,
+            acted_on,
+        }
     }
 
     /// Gives the number of the batch that will carry `report`.
@@ -67,9 +80,10 @@ impl Outbox {
         requests: impl Iterator<Item = (u64, Route)>,
     ) {
         self.settled.extend(requests.map(|(after_ms, route)| (now_ms, after_ms, route)));
-        while let Some((_, after_ms, route)) =
-            self.settled.pop_front_if(|(at_ms, ..)| now_ms >= *at_ms + ON_DISK_WITHIN_MS)
-        {
+        while let Some((_, after_ms, route)) = self.settled.pop_front_if(|(at_ms, ..)| {
+            now_ms >= *at_ms + COMMITTED_WITHIN_MS
+                && self.labels_committed_ms.is_none_or(|it| *at_ms < it)
+        }) {
             self.ended_after_ms = Some(self.ended_after_ms.map_or(after_ms, |it| it.min(after_ms)));
             route.iter().for_each(|id| self.begun.entry(*id).or_default().ended += 1);
         }
@@ -77,6 +91,13 @@ impl Outbox {
 
     pub(crate) fn next_sequence(&self) -> u64 {
         self.next.sequence
+    }
+
+    pub(crate) fn handle_labels_committed(&mut self, at_ms: u64, are_overruled: bool) {
+        let since_ms = self.labels_committed_ms.replace(at_ms).unwrap_or(0);
+        if are_overruled {
+            self.settled.retain(|(settled_ms, ..)| *settled_ms < since_ms);
+        }
     }
 
     pub(crate) fn due_ms(&self) -> Option<u64> {
@@ -111,5 +132,26 @@ impl Outbox {
     /// The last batch that is saved, and whose orders every gateway follows.
     pub(crate) fn acted_on(&self) -> u64 {
         self.acted_on
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_counts_as_ended_only_once_the_ledger_has_it_as_settled() {
+        let (mut outbox, route) = (Outbox::new(0, 1), Route::from_iter([VolunteerId(0)]));
+        let counted = |outbox: &mut Outbox| {
+            outbox.count_ended(9_000, [].into_iter());
+            outbox.begun.values().map(|it| it.ended).sum::<u64>()
+        };
+        outbox.handle_labels_committed(0, false);
+        [10, 20].into_iter().for_each(|at_ms| outbox.count_ended(at_ms, [(0, route)].into_iter()));
+        assert_eq!(counted(&mut outbox), 0);
+        outbox.handle_labels_committed(15, false);
+        assert_eq!(counted(&mut outbox), 1);
+        outbox.handle_labels_committed(25, true);
+        assert_eq!(counted(&mut outbox), 1);
     }
 }

@@ -4,10 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use hearthmesh_engine::read_backend_answer;
-use hearthmesh_gateway::{
-    answers::ReceiptKey,
-    api::{Endpoint, inference_request},
-};
+use hearthmesh_gateway::api::{Endpoint, inference_request};
 use hearthmesh_host::operator::{Grant, Rights};
 use hearthmesh_ledger::Head;
 use hearthmesh_model::{
@@ -69,7 +66,7 @@ fn words() -> Decoder {
             | word.parse::<Name>().is_ok()
             | word.parse::<Pass>().is_ok_and(|it| it.holder().is_some())
             | Grant::check(&word, key()).is_ok()
-            | ReceiptKey::new(&SECRET).decrypt(&word).is_some()
+            | hearthmesh_trust::ReceiptKey::new(&SECRET, 0).decrypt(&word).is_some()
     })
 }
 

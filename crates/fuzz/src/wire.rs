@@ -2,16 +2,14 @@
 
 use std::sync::{Arc, LazyLock};
 
-use hearthmesh_gateway::{
-    answers::{Known, NewsPage, Status, Unsure},
-    api::{Briefing, CheckRefusal, List, Question, UsagePage},
-};
+use hearthmesh_gateway::api::{Briefing, CheckRefusal, List, Question, UsagePage};
 use hearthmesh_host::operator::UserId;
 use hearthmesh_judge::{Evidence, HITS_MIN, Judge};
 use hearthmesh_ledger::wire::{Reply, Request, Stamped};
 use hearthmesh_model::{Class, Element, Embedding, Matrix, Tensor, Tokens};
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::frame::{Deframer, Frame, Kind};
+use hearthmesh_trust::{AnswerId, Answers, Fact, Row, RunId};
 use hearthmesh_verifier::ToPeer;
 
 use crate::{Decoder, SECRET, WIDTH, http::pool, invitation, key, message, raw, use_tensor};
@@ -36,15 +34,10 @@ pub fn decoders() -> Vec<Decoder> {
     let page = Page { status: 200, content_type: "text/plain".into(), body: "text".into() };
     let evidence =
         Judge::default().apply(&batch((0..HITS_MIN as u8).map(findings))).remove(0).evidence;
-    let known = Known {
-        status: Status::Tainted,
-        later: vec![Holder { name: Name { stage: Stage::FIRST, index: 1 }, invitation: 9 }],
-        route_complete: true,
-        exact: false,
-        by_gateway: true,
-        until_ms: 1 << 40,
-        check: None,
-    };
+    let mut row = Row::default();
+    row.later.push(Holder { name: Name { stage: Stage::FIRST, index: 1 }, invitation: 9 });
+    [Fact::Ended, Fact::Tainted].into_iter().for_each(|fact| row.set(fact, true));
+    let answers = Answers::of_one(AnswerId { run: RunId(1), number: 7, expires_ms: 1 << 40 }, &row);
     vec![
         raw("frames", &[stream], read_frames),
         to_volunteer(),
@@ -59,10 +52,9 @@ pub fn decoders() -> Vec<Decoder> {
         message::<Stamped<Reply>>(&[], drop),
         message::<ToPeer>(&[], drop),
         message(&[Question::Tainted(UserId(1), 2)], drop),
-        message::<NewsPage>(&[], drop),
         message::<Briefing>(&[], drop),
         message::<UsagePage>(&[], drop),
-        message(&[Ok::<_, Unsure>(known)], drop),
+        message(&[answers], |it| it.rows.bad_news().merge(&it.rows)),
         message::<List>(&[], drop),
         message::<Result<(), CheckRefusal>>(&[], drop),
         message(&[Opening { input, output }], |it| {

@@ -2,12 +2,12 @@
 
 pub mod answers;
 pub mod api;
+mod bookkeeping;
 mod core;
 pub mod generator;
 pub mod language;
 mod literals;
 mod pace;
-pub mod pin;
 mod reference;
 mod served;
 pub mod signed_receipt;
@@ -28,7 +28,6 @@ use self::{
     answers::AnswerBook,
     core::Gateway,
     language::{Completions, Drafter, Guessing},
-    pin::Pin,
 };
 
 /// Runs a gateway, on the HTTP `port` that was reserved for it, until it cannot listen.
@@ -61,30 +60,23 @@ pub async fn run(
     let endpoint = Endpoint::bind(Config { queue_bytes, frame_limit_bytes, ..node.links() }).await;
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
 
-    let (incarnation, pool) = (rand::random(), &node.pool);
-    let book = AnswerBook::new(
-        (&node.data_dir.join("answers"), Pin::open(node.key_file.with_extension("pin"))),
-        (&node.secret, &node.identity),
-        (index, incarnation),
-        (pool.gateways.len() as u16, pool.auditors.len() as u16, pool.verifiers.len() as u16),
-        retention,
-    );
-    book.await_disk().await;
+    let book = AnswerBook::new(&node, index, retention);
     let gateway = Gateway::new(
         node.clone(),
-        (index, incarnation),
+        (index, book.run.0),
         endpoint,
         book.clone(),
         (canary_share, bursts, completions.clone()),
     )?;
+    bookkeeping::start(node.clone(), gateway.clone(), book.clone()).await;
     let api = api::Api::new(&node, gateway.clone(), book.clone());
     let peers = api.peers.clone();
     gateway.start(Box::new(move |question| peers.clone().reply(question).boxed()))?;
     gateway.share_prefixes(shared_prefixes);
-    tokio::spawn(book.keep());
     tokio::spawn(api.peers.clone().keep(node.data_dir.clone()));
     tokio::spawn(api.feed.clone().keep());
     scopeguard::defer!(gateway.ledger.flush());
+    scopeguard::defer!(book.flush(|record| gateway.save_answers(record)));
 
     http::serve_on(tokio::net::TcpListener::from_std(port)?, &node, api::router(api, completions))
         .await

@@ -44,7 +44,7 @@ impl From<Caller> for Payload {
 }
 
 /// How an answer was made.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Served {
     /// Its line in the answer book.
     pub entry: Entry,

@@ -222,7 +222,7 @@ impl Keyring {
     }
 
     /// The verifiers' date if it has been heard, and otherwise this machine's.
-    fn date_ms(&self) -> u64 {
+    pub fn date_ms(&self) -> u64 {
         let now = |(ms, at): (u64, Instant)| ms.saturating_add(at.elapsed().as_millis() as u64);
         self.ledgers_date.lock().map_or_else(date_ms, now)
     }

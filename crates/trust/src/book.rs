@@ -173,7 +173,7 @@ impl Book {
 
 // What it hears.
 impl Book {
-    /// The leader has told its `time`, or a peer has passed that on. Call [`follow`](Self::follow) next.
+    /// The leader has told its `time`. Call [`follow`](Self::follow) next.
     pub fn handle_ledger_time(&mut self, now_ms: u64, time: LedgerTime) {
         if self.ledger.replace((time, now_ms)).is_some_and(|(it, _)| it.epoch != time.epoch) {
             // A restored ledger gives the roster's versions out again.
@@ -182,6 +182,12 @@ impl Book {
         self.own.expire(time.horizon_ms);
         self.heard.retain(|_, window| window.expire(time.horizon_ms));
         self.committed_checks.remove_range(..self.own.rows.first().unwrap_or(u64::MAX));
+    }
+
+    /// A serving peer has passed its `time` on, to a gateway that starts in an outage. If that is false, this
+    /// run's answers until the leader is heard are `unverified` or `expired`, and no worse.
+    pub fn handle_peers_time(&mut self, now_ms: u64, time: LedgerTime) {
+        self.ledger.get_or_insert((time, now_ms));
     }
 
     /// Routes are picked from this `roster` from now on.

@@ -23,7 +23,7 @@ use hearthmesh_host::{
 };
 use hearthmesh_judge::{Evidence, Profile, Watched};
 use hearthmesh_ledger::{Hash, Ledger, Phase, Record, Refusal};
-use hearthmesh_protocol::{Flag, Identity, Notice, Pool, PublicKey, SignedPool, decode, encode};
+use hearthmesh_protocol::{Identity, Notice, Pool, PublicKey, SignedPool, encode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -95,20 +95,6 @@ pub fn router(node: &Trusted, proposer: Proposer) -> Router {
 /// Served over gateways' links only; a gateway shows it to operators.
 pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
     let holder = ledger.clone();
-    let keeper = ledger.clone();
-    let updates = async move |Path(after): Path<(u64, u64)>| {
-        let own = move |state: &StateMachine| (state.updates.page(after), state.founded_ms);
-        Ok::<_, Problem>(encode(&keeper.read(move |state, _| own(state)).await?))
-    };
-    let book = ledger.clone();
-    let answers = async move |Path(keys): Path<String>| {
-        let keys = hex::decode(keys).map_err(Problem::bad_request)?;
-        let keys: Vec<(u64, u64)> = decode(&keys).map_err(Problem::bad_request)?;
-        let rows = book.read(move |state, _| {
-            encode(&Vec::from_iter(keys.iter().filter_map(|key| state.updates.get(*key))))
-        });
-        Ok::<_, Problem>(rows.await?)
-    };
     let attachment = async move |Path(hash): Path<String>| {
         let hash = hex::FromHex::from_hex(hash).map_err(Problem::bad_request)?;
         Ok::<_, Problem>(holder.attachment(hash).await?)
@@ -117,11 +103,10 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
     let feed = async move |Path(after): Path<usize>| {
         let news = move |state: &StateMachine, all: &[Record]| {
             let verdicts = Vec::from_iter(all.iter().skip(after).map(Verdict::of));
-            let is_new =
-                |flag: &&Flag| verdicts.iter().any(|it| it.decision.volunteer == flag.holder.name);
-            let flags: Vec<Flag> =
-                state.judge.roster().flags.iter().filter(is_new).copied().collect();
-            (verdicts, flags)
+            // A verdict names one volunteer, and flags all names of its machine.
+            let flags =
+                if verdicts.is_empty() { Vec::new() } else { state.judge.roster().flags.clone() };
+            (verdicts, flags, state.answers.taint_count())
         };
         Ok::<_, Problem>(Json(teller.read(news).await?))
     };
@@ -138,8 +123,6 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
         .route("/v1/cases/{name}", get(profile))
         .route("/v1/feed/{after}", get(feed))
         .route("/v1/attachments/{hash}", get(attachment))
-        .route("/v1/answers/{keys}", get(answers))
-        .route("/v1/answer-updates/{serial}/{incarnation}", get(updates))
 }
 
 #[derive(Deserialize)]

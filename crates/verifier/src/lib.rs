@@ -3,6 +3,7 @@
 //! Its links carry the ledger's own calls (`network`) and the gateways' (`handler`). Its HTTP API shows
 //! the verdicts to anyone, and a [`Reader`] checks that they never change.
 
+mod answers;
 mod appender;
 mod clocks;
 mod dates;
@@ -20,6 +21,7 @@ mod witness;
 
 use std::{sync::Arc, time::Duration};
 
+pub use answers::Taints;
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{Courier, Trusted, date_ms, keeper::Keeper, operator::Role};
 use hearthmesh_judge::Budget;
@@ -75,6 +77,7 @@ pub async fn run(node: Trusted) -> Result<()> {
     ));
     let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
     let for_gateways = for_gateways.merge(witness::router(&node, ledger.clone()));
+    let for_gateways = for_gateways.merge(answers::router(ledger.clone()));
     let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
     let keeper = Keeper::start(&node.data_dir)?;
     let courier = Courier::start(&node, Role::Verifier, &endpoint, Box::new(|_| {}))?;

@@ -24,8 +24,8 @@ pub struct StateMachine {
     pub judge: Judge,
     /// What is known of the answers in the retention window.
     pub answers: Table,
-    /// What gateways may lose with their disks.
-    pub updates: AnswerUpdates,
+    /// What format 1 kept in place of that. Empty from the first entry of a later one.
+    updates: AnswerUpdates,
     /// The date of the first enrolment. No answer is older.
     pub founded_ms: Option<u64>,
     /// What stands between the log and the judge.
@@ -60,18 +60,10 @@ impl StateMachine {
         for report in &batch.reports {
             match report {
                 Report::Enrol(_) => _ = self.founded_ms.get_or_insert(batch.time_ms),
-                Report::AnswerUpdates(updates, recent_from) => {
-                    if self.version > 1 {
-                        self.answers.handle_v1_updates(updates);
-                    }
-                    let mut updates = updates.clone();
-                    if let Some(pool) = &self.judge.roster().register.pool {
-                        for update in &mut updates {
-                            update.passed.retain(|it| !it.is_by_replaced_key(pool));
-                        }
-                    }
-                    self.updates.add(&updates, *recent_from)
+                Report::AnswerUpdates(updates, recent_from) if self.version == 1 => {
+                    self.updates.add(updates, *recent_from)
                 }
+                Report::AnswerUpdates(updates, _) => self.answers.handle_v1_updates(updates),
                 _ => {}
             }
         }
@@ -82,7 +74,7 @@ impl Machine for StateMachine {
     fn apply(&mut self, command: &[u8]) -> Result<Vec<Draft>, Box<dyn Error + Send + Sync>> {
         let (version, Entry { batches, records, answers, ticks }) = Entry::decode(command)?;
         if self.version == 1 && version > 1 {
-            self.answers = Table::from_v1(&self.updates, self.judge.roster());
+            self.answers = Table::from_v1(&std::mem::take(&mut self.updates), self.judge.roster());
         }
         self.version = self.version.max(version);
         let mut verdicts = Vec::new();

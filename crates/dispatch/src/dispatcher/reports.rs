@@ -32,6 +32,12 @@ impl Dispatcher {
         self.outbox.handle_everyone_has(u64::MAX);
     }
 
+    /// The ledger has all that the gateway knew of its answers at `at_ms`. If the leader had doubted some that
+    /// were settled, they `are_overruled`, and promise 2 counts none of the requests since the last such call.
+    pub fn handle_labels_committed(&mut self, at_ms: u64, are_overruled: bool) {
+        self.outbox.handle_labels_committed(at_ms, are_overruled);
+    }
+
     /// The ledger saved a batch, after which the roster had this version. False if an earlier
     /// incarnation made the batch.
     pub fn handle_saved(&mut self, batch: BatchId, roster_version: u64) -> bool {

@@ -1,406 +1,266 @@
-//! The answer book: what is known by now of each answer that this gateway gave.
+//! The shell around this run's [`Book`]: its lock and clock, the records that go to the ledger and to the outbox,
+//! and the [index](index) from which lists are made. Labels are decided in the crate `trust`.
 //!
-//! An answer is opened with its first token, may move to other routes, and is closed with its last.
-//! Audits then move its [`Trust`]. The newest answers are in memory, and the retention window is on disk.
-//! Every label comes from [`AnswerBook::describe`]: a response's, a receipt's and a list's. A response says what
-//! memory has, and a [look-up](look_up) only what a majority has committed.
-//!
-//! Invariants:
-//! - Opening, marking, closing and labelling a response touch memory only. A disk that is slow or full stops no inference.
-//! - `checked` is said only once the ledger has it.
-//! - Bad news goes to the disk, the ledger and the other [keepers](copies) at once.
-//! - A disk that may have lost such news vouches for no answer by sampling.
-//! - Only what this incarnation has seen saved is known to be on disk, and a list says since when.
+//! Invariant: opening, marking and labelling an answer touch memory only, so no disk and no verifier holds one up.
 
-mod answer;
-mod calendar;
-mod checked;
-mod copies;
-mod database;
-mod look_up;
-mod memory;
-mod receipt_id;
-mod saving;
-mod stops;
-#[cfg(test)]
-mod tests;
+mod format1;
+mod index;
 
 use std::{
+    fmt,
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-pub use answer::{Answer, Check, Status, Trust};
-pub use copies::{News, NewsPage, as_updates};
-pub use database::Key;
-use hearthmesh_dispatch::CheckError;
-use hearthmesh_host::operator::UserId;
-use hearthmesh_protocol::{Flag, Holder, Identity, RoleSecret};
-pub use look_up::{Committed, Listed, Obstacle, Unsure};
-use parking_lot::Mutex;
-pub use receipt_id::{ReceiptKey, Stub};
-use serde::{Deserialize, Serialize};
-
-use self::{
-    calendar::{Calendars, Dates},
-    checked::CheckKey,
-    copies::Copies,
-    database::Database,
-    memory::{Memory, Row},
-    receipt_id::SERIALS_PER_MS,
-    saving::{PIN_DATE_EVERY_MS, Saving},
+pub(crate) use format1::OldBook;
+use hearthmesh_host::{Keyring, Trusted, date_ms, operator::UserId};
+use hearthmesh_protocol::{Flag, Holder, Identity, LedgerTime, RoleSecret, Roster, SignedAnswers};
+use hearthmesh_trust::{
+    Answers, Book, BookOptions, Commit, Fact, Label, Receipt, ReceiptKey, RunId,
 };
-use super::{date_ms, pin::Pin};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, watch},
+    time::{sleep, timeout_at},
+};
 
-/// A look-up waits so long for a disk, or for other nodes.
-const WAIT_MAX: Duration = Duration::from_secs(2);
-/// Long enough for the verifiers to elect a new leader meanwhile.
-const COMMIT_WAIT_MAX: Duration = Duration::from_secs(5);
-/// A list is worth a longer wait.
-const SCAN_WAIT_MAX: Duration = Duration::from_secs(10);
-/// Two gateways' dates that differ by more are not both right.
-const SKEW_MAX_MS: u64 = 10_000;
+use self::index::Index;
 
-/// An answer's line in the book.
-#[derive(Clone, Debug)]
-pub struct Entry {
-    /// What its receipt id holds, the serial for marks among it.
-    pub stub: Stub,
-    /// The id for the user.
-    pub receipt: String,
-    /// The label with which it was found fit, if it was held back until then.
-    pub label: Option<Status>,
-}
-
-/// What one gateway knows of an answer, beside what its [`Stub`] says.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Known {
-    /// What its receipt says.
-    pub status: Status,
-    /// Who served it beside its first route, in the order in which they joined.
-    pub later: Vec<Holder>,
-    /// Whether it has ended, and nothing that happened to it can have been forgotten.
-    pub route_complete: bool,
-    /// Whether every hop of it is known to have been in `exact`.
-    pub exact: bool,
-    /// Whether the gateway is known to have computed some or all of it.
-    pub by_gateway: bool,
-    /// Until when it may have been under way.
-    pub until_ms: u64,
-    /// Its latest full check.
-    pub check: Option<Check>,
-}
-
-impl Known {
-    /// All who are known to have served the answer with this `stub`.
-    pub fn route(&self, stub: &Stub) -> Vec<Holder> {
-        stub.route().chain(self.later.iter().copied()).collect()
-    }
-}
+const SEND_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// When a failure moves thousands of answers, they share few records.
+const BAD_NEWS_GAP: Duration = Duration::from_millis(20);
+/// A machine whose date is further from the verifiers' has it wrong.
+const SKEW_MAX_MS: u64 = 2_000;
 
 /// One gateway's answers.
-pub struct AnswerBook {
+pub(crate) struct AnswerBook {
     /// The index of its gateway.
     pub gateway: u16,
-    /// How long it keeps an answer after its end.
+    pub run: RunId,
+    /// How long an answer can be looked up.
     pub retention: Duration,
-    /// Turns stubs into receipt ids and back.
     pub key: ReceiptKey,
-    /// Its gateway's.
-    pub pin: Arc<Pin>,
-    /// Who has been stopped.
-    pub stops: stops::Stops,
-    check_key: CheckKey,
-    copies_key: [u8; 32],
-    incarnation: u64,
-    started_ms: u64,
-    calendars: Mutex<Calendars>,
-    memory: Mutex<Memory>,
-    database: Database,
-    saving: Saving,
-    copies: Copies,
+    pub index: Arc<Index>,
+    /// Whether the ledger has what format 1 left on this gateway's disk.
+    pub is_imported: watch::Sender<bool>,
+    book: Mutex<Book>,
+    identity: Identity,
+    keyring: Arc<Keyring>,
+    started: Instant,
+    record_due: Notify,
+    bad_news_due: Notify,
 }
 
-// What happens to answers.
+struct Keys<'a> {
+    secret: &'a RoleSecret,
+    identity: &'a Identity,
+    keyring: &'a Arc<Keyring>,
+}
+
+/// An answer that has begun. It ends when it is handed over, or else when this is dropped.
+pub struct Entry {
+    /// Which answer it is.
+    pub receipt: Receipt,
+    /// That receipt's id, for the user.
+    pub id: String,
+    /// Whether it was held back, and then found fit to go out.
+    pub(crate) was_found_fit: bool,
+    book: Arc<AnswerBook>,
+}
+
+impl Entry {
+    /// Its number in the book.
+    pub fn number(&self) -> u64 {
+        self.receipt.id.number
+    }
+}
+
+impl fmt::Debug for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.receipt.fmt(f)
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.book.mark(self.number(), Fact::Ended);
+    }
+}
+
 impl AnswerBook {
-    /// The book in `dir`, among so many gateways, auditors and verifiers. `incarnation` must be new. Run
-    /// [`keep`](Self::keep) with it, and for each keeper [`copy_to`](Self::copy_to) and
-    /// [`recover_from`](Self::recover_from).
-    pub fn new(
-        (dir, pin): (&Path, Arc<Pin>),
-        (secret, identity): (&RoleSecret, &Identity),
-        (gateway, incarnation): (u16, u64),
-        keepers: (u16, u16, u16),
-        retention: Duration,
-    ) -> Arc<Self> {
-        let database = Database::new(dir, pin.clone(), (incarnation, identity.public_key()));
-        let (started_ms, pinned_ms) = (date_ms(), pin.at_start.date_ms);
-        let calendars = Calendars::new((started_ms, Instant::now()), pinned_ms, retention);
-        // If the date has gone back, answers may have been lost that are later than this start.
-        let dropped_ms =
-            pinned_ms.filter(|it| *it > started_ms).map_or(0, |it| it + PIN_DATE_EVERY_MS);
-        let mut memory = Memory { dropped_ms, ..Memory::default() };
-        let untold =
-            NewsPage::from(pin.at_start.untold.as_ref().unwrap_or(&pin.at_start.unshared).clone());
-        untold.news.iter().for_each(|(key, news)| _ = memory.spread(*key, news));
+    /// For a new run of the gateway with this index.
+    pub fn new(node: &Trusted, gateway: u16, retention: Duration) -> Arc<Self> {
+        let Trusted { secret, identity, keyring, data_dir, .. } = node;
+        Self::with_keys(Keys { secret, identity, keyring }, data_dir, gateway, retention)
+    }
+
+    #[cfg(test)]
+    pub fn for_tests() -> Arc<Self> {
+        let (secret, identity) = (&RoleSecret([7; 32]), &Identity::generate());
+        let keys = Keys { secret, identity, keyring: &Keyring::new(Arc::default(), None) };
+        Self::with_keys(keys, Path::new("never written"), 0, Duration::MAX)
+    }
+
+    fn with_keys(node: Keys, data_dir: &Path, gateway: u16, retention: Duration) -> Arc<Self> {
+        let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
+        let run = RunId(rand::random());
         Arc::new(Self {
             gateway,
+            run,
             retention,
-            key: ReceiptKey::new(secret),
-            stops: Default::default(),
-            check_key: CheckKey(identity.clone()),
-            copies_key: secret.derive("hearthmesh lone copies"),
-            incarnation,
-            started_ms,
-            calendars: Mutex::new(calendars),
-            saving: Saving::new(),
-            copies: Copies::new(gateway, keepers, retention),
-            memory: Mutex::new(memory),
-            database,
-            pin,
+            key: ReceiptKey::new(node.secret, retention_ms),
+            index: Index::new(&data_dir.join("answers")),
+            is_imported: watch::Sender::new(false),
+            book: Book::new(BookOptions { gateway, run, retention_ms }).into(),
+            identity: node.identity.clone(),
+            keyring: node.keyring.clone(),
+            started: Instant::now(),
+            record_due: Notify::new(),
+            bad_news_due: Notify::new(),
         })
     }
 
-    /// New answers are dated no earlier than the verifiers' `date_ms`, or other gateways would call them expired.
-    pub fn hear_date(&self, date_ms: u64) {
-        self.calendars.lock().hear(date_ms, Instant::now());
+    /// Reads or changes the book at the present time, and wakes whoever has to tell of that.
+    pub fn with<T>(&self, work: impl FnOnce(&mut Book, u64) -> T) -> T {
+        let mut book = self.book.lock();
+        let was_due_ms = book.next_record_ms();
+        let result = work(&mut book, self.started.elapsed().as_millis() as u64);
+        if book.next_record_ms() != was_due_ms {
+            self.record_due.notify_one();
+        }
+        if book.has_bad_news() {
+            self.bad_news_due.notify_one();
+        }
+        result
     }
 
-    /// Enters an answer whose first part is about to be released, with a name for each stage in
-    /// order, or none if that part is the gateway's own. Every answer has to be closed.
-    pub fn open(&self, user: UserId, route: &[Holder]) -> Entry {
-        let mut memory = self.memory.lock();
-        memory.last_serial = (memory.last_serial + 1).max(self.now_ms() * SERIALS_PER_MS);
-        let (serial, indices) =
-            (memory.last_serial, route.iter().map(|it| (it.name.index, it.invitation)).collect());
-        let stub =
-            Stub { gateway: self.gateway, incarnation: self.incarnation, serial, user, indices };
-        let row = memory.change(stub.key());
-        (row.answer.stub, row.is_whole) = (Some(stub), true);
-        row.answer.after_stops = self.stops.of(route);
-        drop(memory);
-        Entry { receipt: self.key.encrypt(&stub), stub, label: None }
+    /// See [`Book::open`].
+    pub fn open(self: &Arc<Self>, user: UserId, route: &[Holder]) -> Entry {
+        let time_ms = self.date_ms();
+        let receipt = self.with(|book, now_ms| book.open(now_ms, time_ms, user.0, route));
+        self.index.put(receipt, Vec::new());
+        Entry { id: self.key.encrypt(&receipt), receipt, was_found_fit: false, book: self.clone() }
     }
 
-    /// An open answer goes on through `route`. Call it before anything from there is released.
-    pub fn add_route(&self, stub: &Stub, route: &[Holder]) {
-        let earlier = self.memory.lock().recall(stub.key()).0.later;
-        let is_new = |name: &Holder| !earlier.contains(name) && !stub.route().any(|it| it == *name);
-        let later: Vec<_> = route.iter().copied().filter(is_new).collect();
-        let after_stops = self.stops.of(&later);
-        self.tell(stub.key(), &Answer { later, after_stops, ..Answer::default() });
-    }
-
-    /// Every hop of an answer that is about to be closed was in `exact`.
-    pub fn note_exact(&self, serial: u64) {
-        self.memory.lock().change((serial, self.incarnation)).answer.is_exact = true;
-    }
-
-    /// The gateway computes some of an open answer itself.
-    pub fn note_by_gateway(&self, serial: u64) {
-        self.memory.lock().change((serial, self.incarnation)).answer.by_gateway = true;
-    }
-
-    /// The answer has ended, and came back under live sampling throughout if `audited`. Only the
-    /// first call counts.
-    pub fn close(&self, serial: u64, audited: bool) {
-        let mut memory = self.memory.lock();
-        let Row { answer, was_unverified, .. } = memory.change((serial, self.incarnation));
-        if answer.is_open() {
-            *was_unverified |= !audited;
-            let trust = if audited { Trust::Unsettled } else { Trust::Unverified };
-            answer.merge(&Answer { ended_ms: Some(self.now_ms()), trust, ..Answer::default() });
+    /// See [`Book::add_route`].
+    pub fn add_route(&self, receipt: &Receipt, route: &[Holder]) {
+        if self.with(|book, now_ms| book.add_route(now_ms, receipt, route)) {
+            self.index.put(*receipt, self.with(|book, _| book.row(receipt.id).later));
         }
     }
 
-    /// Notes what audits found. Good news counts only of an answer that has ended.
-    pub fn mark(&self, serial: u64, trust: Trust) {
-        let key = (serial, self.incarnation);
-        let mut memory = self.memory.lock();
-        let row = memory.change(key);
-        let is_open = row.is_whole && row.answer.is_open();
-        row.was_unverified |= trust == Trust::Unverified;
-        let news = match trust {
-            Trust::Tainted => Answer::bad_news(true, false),
-            // Some copy of the disk may vouch for it.
-            Trust::Unverified if !row.is_whole || row.answer.trust == Trust::Settled => {
-                Answer::bad_news(false, true)
+    pub fn mark(&self, number: u64, fact: Fact) {
+        self.with(|book, now_ms| book.mark(now_ms, number, fact));
+    }
+
+    /// Takes the `time` that came with the leader's news for this `roster`, which it has replaced if it `is_whole`.
+    /// False if the whole one is needed first: in a new epoch, changes are to another history.
+    pub fn hear_leader(&self, time: LedgerTime, roster: &Roster, is_whole: bool) -> bool {
+        self.with(|book, now_ms| {
+            let fits =
+                is_whole || book.ledger_time(now_ms).is_some_and(|it| it.epoch == time.epoch);
+            if fits {
+                book.handle_ledger_time(now_ms, time);
+                book.follow(roster);
             }
-            Trust::Unsettled | Trust::Settled | Trust::Checked if is_open => return,
-            _ => {
-                // The disk may have it as it ended, and a later `Settled` would vouch for that.
-                row.is_urgent |= trust == Trust::Unverified && row.answer.trust < trust && !is_open;
-                row.answer.trust = row.answer.trust.max(trust);
-                return;
-            }
-        };
-        drop(memory);
-        self.tell(key, &news);
+            fits
+        })
     }
 
-    /// Its user gets another answer in its place, so no list is to have it.
-    pub fn withdraw(&self, serial: u64) {
-        self.memory.lock().change((serial, self.incarnation)).answer.is_withdrawn = true;
+    /// See [`Book::peek`].
+    pub fn peek(&self, receipt: &Receipt) -> Label {
+        self.book.lock().peek(receipt)
     }
 
-    fn tell(&self, key: Key, news: &Answer) {
-        let mut memory = self.memory.lock();
-        if !memory.recall(key).0.has_news_of(news) {
-            memory.spread(key, news);
-            drop(memory);
-            self.wake_for_news();
-        }
-    }
-
-    fn wake_for_news(&self) {
-        self.saving.urgent.notify_one();
-        self.copies.wake();
-    }
-
-    /// The pool gave no answer before this time.
-    pub fn note_founding(&self, founded_ms: u64) {
-        self.memory.lock().founded_ms = founded_ms;
-    }
-
-    /// Notes how a full check stands. A mark of `Checked` or `Tainted` hides that.
-    pub fn note_check(&self, serial: u64, check: Check) {
-        self.memory.lock().change((serial, self.incarnation)).answer.check = Some(check);
-    }
-
-    /// Notes `flags` that came from the ledger, or whose signatures have been checked.
+    /// See [`Book::add_flags`].
     pub fn add_flags(&self, flags: &[Flag]) {
-        let mut memory = self.memory.lock();
-        let before = memory.taints.len();
-        memory.taints.extend(flags);
-        if memory.taints.len() > before {
-            self.saving.urgent.notify_one();
-        }
+        self.book.lock().add_flags(flags);
     }
-}
 
-// What is said of them.
-impl AnswerBook {
-    /// All that it knows of.
     pub fn flags(&self) -> Vec<Flag> {
-        self.memory.lock().taints.iter().copied().collect()
+        self.book.lock().flags().to_vec()
     }
 
-    /// A number that changes with each start, each flag and each answer that an audit taints.
-    pub fn taint_count(&self) -> u64 {
-        let memory = self.memory.lock();
-        self.incarnation.wrapping_add(memory.taints.len() as u64 + memory.taint_count)
+    pub fn sign(&self, record: &Answers) -> SignedAnswers {
+        record.sign(&self.identity)
     }
 
-    /// Those against any of `holders`, under whatever name.
-    pub fn flags_of(&self, holders: &[Holder]) -> Vec<Flag> {
-        let is_against =
-            |flag: &&Flag| holders.iter().any(|it| it.identity() == flag.holder.identity());
-        self.memory.lock().taints.iter().filter(is_against).copied().collect()
-    }
-
-    /// The label of an answer that is open, or has lately been closed, for its response.
-    pub fn peek(&self, stub: &Stub) -> Status {
-        let memory = self.memory.lock();
-        let (mut answer, is_whole) = memory.recall(stub.key());
-        // Any drawn answer may have passed by now. Until the ledger has that, it reads as it did before.
-        if let Some(row) = memory.rows.get(&stub.key())
-            && answer.trust == Trust::Checked
-            && !row.is_check_committed
-        {
-            answer.trust = if row.was_unverified { Trust::Unverified } else { Trust::Unsettled };
-        }
-        drop(memory);
-        self.describe(stub, (answer, is_whole)).status
-    }
-
-    /// Lists that were made until now lack no answer that began at this time or later. 0 if they lack
-    /// none in the window, and `u64::MAX` if there is no telling.
-    pub fn complete_from_ms(&self) -> u64 {
-        let (memory, dates) = (self.memory.lock(), self.dates());
-        // A date from well before the pool's founding is wrong, and says nothing of what was lost.
-        if dates.now_ms + SKEW_MAX_MS < memory.founded_ms {
-            return u64::MAX;
-        }
-        let opened_ms = self.database.opened_ms.load(Relaxed);
-        let lost_ms = memory.dropped_ms.max(opened_ms).max(dates.doubted_ms);
-        if lost_ms < memory.founded_ms.max(self.window_start_ms()) { 0 } else { lost_ms + 1 }
-    }
-
-    /// Decides the label of an `answer`, whose row `is_whole` if it has never left memory.
-    fn describe(&self, stub: &Stub, (answer, is_whole): (Answer, bool)) -> Known {
-        let (start_ms, is_live) = (self.window_start_ms(), self.gave(stub));
-        let is_vouched_for = stub.gateway == self.gateway
-            && (is_whole || self.database.is_whole_for(stub.incarnation));
-        let may_lack_news = !is_vouched_for && answer.trust != Trust::Checked;
-        let status = match stub.time_ms() >= start_ms || self.is_in_window(&answer, start_ms) {
-            true if may_lack_news && answer.trust != Trust::Tainted => Status::Unverified,
-            true => answer.status(is_live),
-            false => Status::Expired,
-        };
-        let until_ms = answer.ended_ms.unwrap_or(match answer.is_open() {
-            true if is_live => u64::MAX,
-            true if stub.gateway == self.gateway => self.started_ms.max(stub.time_ms()),
-            _ => stub.time_ms(),
-        });
-        let check = match answer.check.filter(|_| answer.trust < Trust::Checked) {
-            Some(Check::Running) if !is_live => Some(Check::Failed(CheckError::TooOld)),
-            check => check,
-        };
-        let route_complete = answer.ended_ms.is_some() && !may_lack_news;
-        let by_gateway = answer.by_gateway || stub.indices.is_empty();
-        let Answer { later, after_stops, is_exact: exact, .. } = answer;
-        let known = Known { status, later, route_complete, exact, by_gateway, until_ms, check };
-        let is_tainted = self.is_tainted_by_verdict(stub, &known);
-        let is_doubted = status == Status::Audited
-            && self.stops.doubt(stub, &known.route(stub), &after_stops, is_live);
-        let status = if is_doubted { Status::Unverified } else { status };
-        Known { status: if is_tainted { Status::Tainted } else { status }, ..known }
-    }
-
-    fn is_tainted_by_verdict(&self, stub: &Stub, known: &Known) -> bool {
-        !self.flags_of(&known.route(stub)).is_empty()
-    }
-
-    /// An answer is kept while this incarnation gives it, and for the window after its end. Of a copy
-    /// that end may be unknown.
-    fn is_in_window(&self, answer: &Answer, start_ms: u64) -> bool {
-        answer.stub.is_some_and(|stub| match answer.ended_ms {
-            Some(ended_ms) => ended_ms >= start_ms,
-            None => self.gave(&stub) || stub.time_ms() >= start_ms,
-        })
-    }
-
-    /// Whether news of this answer is still worth copying.
-    fn is_recent(&self, (serial, _): Key) -> bool {
-        serial >= self.recent_from()
-    }
-
-    /// The lowest serial of which that holds, with room for an answer that lasted as long as the window.
-    pub fn recent_from(&self) -> u64 {
-        self.window_start_ms().saturating_sub(self.retention.as_millis() as u64) * SERIALS_PER_MS
-    }
-
-    /// Whether this very incarnation gave the answer.
-    pub fn gave(&self, stub: &Stub) -> bool {
-        (stub.gateway, stub.incarnation) == (self.gateway, self.incarnation)
-    }
-
-    /// Whether it is still giving that answer, and what was last noted of a full check.
-    pub fn progress(&self, stub: &Stub) -> (bool, Option<Check>) {
-        let progress = |row: &Row| (row.is_whole && row.answer.is_open(), row.check());
-        self.memory.lock().rows.get(&stub.key()).map(progress).unwrap_or_default()
-    }
-
-    fn dates(&self) -> Dates {
-        self.calendars.lock().read(date_ms(), Instant::now())
-    }
-
-    fn now_ms(&self) -> u64 {
-        self.dates().now_ms
+    /// This machine's date, unless the verifiers' shows that to be wrong.
+    fn date_ms(&self) -> u64 {
+        let (own_ms, theirs_ms) = (date_ms(), self.keyring.date_ms());
+        if own_ms.abs_diff(theirs_ms) > SKEW_MAX_MS { theirs_ms } else { own_ms }
     }
 
     fn window_start_ms(&self) -> u64 {
-        self.dates().earliest_ms.saturating_sub(self.retention.as_millis() as u64)
+        self.date_ms().saturating_sub(self.retention.as_millis() as u64)
+    }
+
+    /// The index lacks no answer that began at this date or later, in a pool that gave none before `founded_ms`.
+    /// 0 if it lacks none in the window, and `u64::MAX` if there is no telling.
+    pub fn complete_from_ms(&self, founded_ms: Option<u64>) -> u64 {
+        let (Some(founded_ms), now_ms) = (founded_ms, self.date_ms()) else { return 0 };
+        if now_ms + SKEW_MAX_MS < founded_ms {
+            return u64::MAX;
+        }
+        let lost_ms = now_ms.saturating_sub(self.index.last_loss().elapsed().as_millis() as u64);
+        if lost_ms < founded_ms.max(self.window_start_ms()) { 0 } else { lost_ms + 1 }
+    }
+
+    /// Has the ledger `commit` each record that is due, for ever. Whenever the ledger has all that was known at some
+    /// moment, `caught_up` is told that moment.
+    pub async fn keep_committing<F: Future<Output = Option<Commit>>>(
+        &self,
+        commit: impl Fn(SignedAnswers) -> F,
+        caught_up: impl Fn(Instant, Commit),
+    ) {
+        loop {
+            let made = Instant::now();
+            let (record, due_ms) =
+                self.with(|book, now_ms| (book.poll_record(now_ms), book.next_record_ms()));
+            match (record, due_ms) {
+                (Some(record), _) => match commit(self.sign(&record)).await {
+                    Some(outcome) => {
+                        let is_whole = self.with(|book, _| book.handle_committed(&record));
+                        if is_whole || outcome == Commit::Overruled {
+                            caught_up(made, outcome);
+                        }
+                    }
+                    None => sleep(SEND_AGAIN_AFTER).await,
+                },
+                (None, Some(due_ms)) => {
+                    let due = self.started + Duration::from_millis(due_ms);
+                    _ = timeout_at(due.into(), self.record_due.notified()).await;
+                }
+                (None, None) => self.record_due.notified().await,
+            }
+        }
+    }
+
+    /// Gives the outbox all bad news to `save`, for ever.
+    pub async fn keep_saving(&self, save: impl Fn(SignedAnswers)) {
+        loop {
+            self.bad_news_due.notified().await;
+            if let Some(record) = self.with(|book, _| book.poll_bad_news()) {
+                save(self.sign(&record));
+                sleep(BAD_NEWS_GAP).await;
+            }
+        }
+    }
+
+    /// Writes the index, and drops from it what has expired, for ever.
+    pub async fn keep_indexing(&self) {
+        let window = || {
+            let time = self.with(|book, now_ms| book.ledger_time(now_ms))?;
+            Some(index::Window { start_ms: self.window_start_ms(), horizon_ms: time.horizon_ms })
+        };
+        self.index.keep(window).await;
+    }
+
+    /// For a gateway that is about to stop: gives the outbox all that the ledger lacks to `save`. Blocks briefly.
+    pub fn flush(&self, save: impl Fn(SignedAnswers)) {
+        let records = self.with(|book, _| [book.poll_bad_news(), book.poll_record(u64::MAX)]);
+        records.iter().flatten().for_each(|record| save(self.sign(record)));
+        self.index.save_before_exit();
     }
 }

@@ -1,4 +1,4 @@
-//! How a gateway catches up after a start, and where its answer book's news is copied.
+//! How a gateway catches up after a start.
 //!
 //! Invariant: it takes no token and welcomes no volunteer until it has the roster, the flags and the
 //! revocations from a majority of verifiers, or from a peer that is serving. Its own disk is never enough:
@@ -14,19 +14,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{
-    extract::Request,
-    http::{StatusCode, header::AUTHORIZATION},
-    middleware::Next,
-    response::Response,
-};
+use axum::{extract::Request, http::header::AUTHORIZATION, middleware::Next, response::Response};
 use futures::future::join_all;
 use hearthmesh_dispatch::GIVE_UP_MS;
 use hearthmesh_host::http::Problem;
 use hearthmesh_host::revocations::Signed;
-use hearthmesh_protocol::{
-    AnswerUpdate, Ban, Report, Roster, SignedUpdate, Standing, decode, message::ToKeeper,
-};
+use hearthmesh_protocol::{Ban, Roster, SignedUpdate, Standing};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
@@ -34,18 +27,11 @@ use super::{
     peers::{BEHIND, Briefing, Peers, Question},
     state::Shared,
 };
-use crate::{
-    answers::{Key, News, NewsPage, as_updates},
-    date_ms,
-};
 
 /// So long a request waits for a gateway that has just started.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
 /// The ledger's word is better, and mostly comes within this.
 const LEDGER_FIRST: Duration = Duration::from_millis(300);
-const ASK_WAIT: Duration = Duration::from_secs(8);
-/// A look-up may be waiting for an auditor or a verifier.
-const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
 /// Enough for tens of thousands of signatures.
 const CHECKING_WAIT: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -65,37 +51,8 @@ pub async fn hold_back(api: Shared, request: Request, next: Next) -> Response {
 }
 
 impl Peers {
-    /// Catches up, and keeps the copies of the book and of users' usage, for ever.
+    /// Catches up, and keeps the copies of users' usage, for ever.
     pub async fn keep(self: Arc<Self>, data_dir: PathBuf) {
-        let this = &self;
-        let keepers = (0..self.book.keepers()).map(async |keeper| {
-            let is_ledger = keeper == this.book.gateway;
-            let lone = keeper.checked_sub(this.gateways).map(usize::from);
-            let send = async |news| match lone {
-                Some(at) => {
-                    let call =
-                        ToKeeper::Keep(this.book.for_lone_keeper(&news), this.book.recent_from());
-                    this.core.ask_keeper::<()>(at, call, KEEPER_WAIT).await.is_some()
-                }
-                None if is_ledger => this.tell_ledger(news).await,
-                None => this.ask(keeper, Question::Keep(news)).await == Some(true),
-            };
-            let fetch = async |after| match lone {
-                Some(at) => {
-                    let limit = if after == (0, 0) { KEEPER_WAIT } else { ASK_WAIT };
-                    let page = this.core.ask_keeper(at, ToKeeper::Page(after), limit).await?;
-                    Some(this.book.read_lone_page(page))
-                }
-                None if is_ledger => this.ask_ledger(after).await,
-                None => this.ask(keeper, Question::News(after)).await,
-            };
-            let (book, own) = (&this.book, this.book.gateway);
-            let run = async |it| match lone {
-                Some(at) => this.core.ask_keeper(at, ToKeeper::Run(own, it), KEEPER_WAIT).await,
-                None => this.ask(keeper, Question::Run(own, it)).await,
-            };
-            tokio::join!(book.copy_to(keeper, send), book.recover_from(keeper, fetch, run))
-        });
         let catch_up = async {
             let from_ledger = async {
                 self.witness.testified().await;
@@ -118,7 +75,7 @@ impl Peers {
         };
         let ask_usage = |peer, after| self.ask(peer, Question::Usage(after));
         let usage = self.admission.usage.keep(&data_dir, self.others().collect(), ask_usage);
-        tokio::join!(usage, catch_up, join_all(keepers), self.witness.keep(&self.core));
+        tokio::join!(usage, catch_up, self.witness.keep(&self.core));
     }
 
     /// The other gateways' seats.
@@ -137,12 +94,14 @@ impl Peers {
         }
     }
 
-    async fn take_briefing(&self, Briefing { is_serving, mut roster, flags, revoked }: Briefing) {
+    async fn take_briefing(&self, briefing: Briefing) {
+        let Briefing { is_serving, mut roster, time, flags, revoked } = briefing;
         if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
             tracing::error!(
                 "another gateway tells of flags that no verifier signed; replace its key"
             );
         } else if self.take_revocations(revoked, roster.as_mut()).await && is_serving {
+            time.inspect(|it| self.book.with(|book, now_ms| book.handle_peers_time(now_ms, *it)));
             self.core.adopt(roster);
             self.core.ledger.believe_roster();
         }
@@ -201,21 +160,8 @@ impl Peers {
     fn proves_flags(&self, roster: &Roster) -> bool {
         let mut flagged = roster.members.values().filter(|it| it.standing == Standing::Flagged);
         self.heed(&roster.flags)
-            && flagged.all(|it| self.book.flags_of(&[it.holder()]).iter().any(|flag| it.has(flag)))
-    }
-
-    async fn tell_ledger(&self, news: News) -> bool {
-        let report = Report::AnswerUpdates(as_updates(&news), self.book.recent_from());
-        self.core.ledger.submit(report).await.is_ok()
-    }
-
-    async fn ask_ledger(&self, (serial, incarnation): Key) -> Option<NewsPage> {
-        let (path, asked_ms) = (format!("/v1/answer-updates/{serial}/{incarnation}"), date_ms());
-        let page =
-            self.core.ledger.read(path).await.ok().filter(|it| it.status == StatusCode::OK)?;
-        let (updates, founded_ms): (Vec<AnswerUpdate>, Option<u64>) = decode(&page.body).ok()?;
-        // A pool that has had no volunteer yet has given no answer yet.
-        self.book.note_founding(founded_ms.unwrap_or(asked_ms));
-        Some(updates.into())
+            && self
+                .book
+                .with(|book, _| flagged.all(|it| book.flags().iter().any(|flag| it.has(flag))))
     }
 }

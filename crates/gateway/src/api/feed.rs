@@ -1,37 +1,23 @@
-//! What a gateway reads from the ledger: its copy of the verdicts and the rows of answers, read afresh
-//! when somebody asks.
-//!
-//! The roster lags the ledger by a fraction of a second, which is too long for receipts: someone
-//! who has seen a verdict must not then be told that an answer through that volunteer is fine.
+//! What a gateway reads from the ledger: its copy of the verdicts, read afresh when somebody asks.
 //!
 //! Invariant: once `catch_up(since)` has succeeded, the copy and the answer book know of every
 //! verdict that any reader could have seen at `since`.
 
 use std::{
-    collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
-use hearthmesh_host::{
-    Keyring,
-    http::{Problem, SharedReads},
-};
-use hearthmesh_protocol::{AnswerUpdate, Flag, decode, encode, message::Page};
+use hearthmesh_host::http::{Problem, SharedReads};
+use hearthmesh_protocol::{Flag, message::Page};
 use hearthmesh_verifier::Verdict;
 use parking_lot::{Mutex, RwLock};
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
-use crate::{
-    answers::{Answer, AnswerBook, Committed, Key, NewsPage},
-    core::Gateway,
-};
+use crate::{answers::AnswerBook, core::Gateway};
 
 const MAX_READ_WAIT: Duration = Duration::from_secs(5);
 /// After this a read counts as failed.
@@ -40,14 +26,10 @@ const MAX_WAIT: Duration = Duration::from_millis(1500);
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 /// A look-up tries for so long after the ledger has fallen silent, since that may be only an election.
 const ELECTION_MAX: Duration = Duration::from_secs(3);
-const TRY_AGAIN_AFTER: Duration = Duration::from_millis(50);
-/// Their keys have to fit into a path.
-const ROWS_A_READ: usize = 1_024;
 
 pub struct Feed {
     core: Arc<Gateway>,
     book: Arc<AnswerBook>,
-    keyring: Arc<Keyring>,
     /// Verdict `n` is at `n - 1`.
     verdicts: RwLock<Vec<Verdict>>,
     /// When the last read began, and whether it succeeded.
@@ -57,65 +39,31 @@ pub struct Feed {
     /// When the first of the reads began that have failed since the last good one.
     failing_since: Mutex<Option<Instant>>,
     reads: SharedReads<(), bool>,
-    /// Those who wait for the next read of rows.
-    wanted: Mutex<Vec<(Key, oneshot::Sender<Answer>)>>,
-    row_reads: SharedReads<(), ()>,
+    /// How many answers the ledger has ever had tainted by an audit.
+    pub taint_count: AtomicU64,
 }
 
 impl Feed {
-    pub fn new(core: Arc<Gateway>, book: Arc<AnswerBook>, keyring: Arc<Keyring>) -> Arc<Self> {
+    pub fn new(core: Arc<Gateway>, book: Arc<AnswerBook>) -> Arc<Self> {
         Arc::new(Self {
             core,
             book,
-            keyring,
             verdicts: RwLock::default(),
             last_read: Mutex::default(),
             has_read: false.into(),
             failing_since: Mutex::default(),
             reads: SharedReads::default(),
-            wanted: Mutex::default(),
-            row_reads: SharedReads::default(),
+            taint_count: 0.into(),
         })
     }
 
-    /// What a majority has committed by now about an answer. None if there is no majority to ask.
-    pub async fn committed(self: &Arc<Self>, key: Key) -> Option<Committed> {
-        let asked = Instant::now();
-        loop {
-            let (reply, row) = oneshot::channel();
-            self.wanted.lock().push((key, reply));
-            let rows = self.row_reads.share((), self.clone().read_wanted());
-            if let (true, (), Ok(answer)) = tokio::join!(self.catch_up(Instant::now()), rows, row) {
-                return Some(Committed { answer, pool: self.keyring.pool() });
-            }
-            if self.failing_since.lock().unwrap_or(asked).min(asked).elapsed() > ELECTION_MAX {
-                return None;
-            }
-            sleep(TRY_AGAIN_AFTER).await;
-        }
-    }
-
-    async fn read_wanted(self: Arc<Self>) {
-        let mut wanted = std::mem::take(&mut *self.wanted.lock());
-        while !wanted.is_empty() && self.is_worth_asking() {
-            let part = wanted.split_off(wanted.len().saturating_sub(ROWS_A_READ));
-            let keys = Vec::from_iter(part.iter().map(|(key, _)| *key));
-            let Ok(Some(rows)) = timeout(MAX_WAIT, self.read_rows(&keys)).await else { return };
-            for (key, reply) in part {
-                _ = reply.send(rows.get(&key).cloned().unwrap_or_default());
-            }
-        }
-    }
-
-    async fn read_rows(&self, keys: &[Key]) -> Option<HashMap<Key, Answer>> {
-        let path = format!("/v1/answers/{}", hex::encode(encode(keys)));
-        let page = self.core.ledger.read(path).await.ok().filter(|it| it.status == 200)?;
-        let updates: Vec<AnswerUpdate> = decode(&page.body).ok()?;
-        Some(NewsPage::from(updates).news.into_iter().collect())
+    /// Whether a read that was first `asked` for then, and has failed, is worth another try.
+    pub fn may_be_an_election(&self, asked: Instant) -> bool {
+        self.failing_since.lock().unwrap_or(asked).min(asked).elapsed() <= ELECTION_MAX
     }
 
     /// Just after a start there is no lease yet, though the verifiers may well be there.
-    fn is_worth_asking(&self) -> bool {
+    pub fn is_worth_asking(&self) -> bool {
         self.core.has_lease() || !self.has_read.load(Relaxed)
     }
 
@@ -164,10 +112,11 @@ impl Feed {
     async fn read_new_verdicts(&self) -> Option<()> {
         let after = self.verdicts.read().len();
         let page = self.core.ledger.read(format!("/v1/feed/{after}")).await.ok()?;
-        let (verdicts, flags): (Vec<Verdict>, Vec<Flag>) =
+        let (verdicts, flags, taint_count): (Vec<Verdict>, Vec<Flag>, u64) =
             serde_json::from_slice(&page.body).ok()?;
         flags.iter().for_each(|flag| self.core.bar(flag.key));
         self.book.add_flags(&flags);
+        self.taint_count.store(taint_count, Relaxed);
         self.verdicts.write().extend(verdicts);
         Some(())
     }

@@ -4,11 +4,12 @@ use std::{sync::atomic::AtomicU64, time::Duration};
 
 use hearthmesh_host::http::{Problem, Registry, publish};
 use hearthmesh_protocol::{Stage, Standing};
+use hearthmesh_trust::Label;
 use prometheus_client::metrics::{
     counter::Counter, family::Family, gauge::Gauge, histogram::Histogram,
 };
 
-use crate::{answers::Status, core::Gateway};
+use crate::core::Gateway;
 
 const OUTCOMES: [&str; 5] = ["audited", "unverified", "invalid", "rate_limited", "failed"];
 const BUCKETS_S: [f64; 11] = [0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
@@ -31,8 +32,8 @@ impl Tally {
         tally
     }
 
-    pub fn answered(&self, label: Status, wait: Duration) {
-        let is_vouched_for = matches!(label, Status::Audited | Status::Checked);
+    pub fn answered(&self, label: Label, wait: Duration) {
+        let is_vouched_for = matches!(label, Label::Audited | Label::Checked);
         self.count(if is_vouched_for { "audited" } else { "unverified" }, 1);
         self.waits.observe(wait.as_secs_f64());
     }

@@ -14,6 +14,7 @@ mod joining;
 mod kept_responses;
 mod language;
 mod limits;
+mod look_up;
 mod metrics;
 mod offers;
 mod operators;
@@ -43,7 +44,8 @@ pub use self::{
     files::Files,
     inference::request as inference_request,
     language::Endpoint,
-    peers::{Briefing, CheckRefusal, List, Question},
+    look_up::List,
+    peers::{Briefing, CheckRefusal, Question},
     usage::{Page as UsagePage, Report as UsageReport, UserUsage},
 };
 use super::language::Completions;

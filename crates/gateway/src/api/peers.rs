@@ -2,20 +2,16 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
-    future::pending,
-    pin::pin,
-    sync::Arc,
-    time::{Duration, Instant},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{join_all, maybe_done},
-};
+use futures::future::join_all;
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_host::{Keyring, operator::UserId};
-use hearthmesh_protocol::{Flag, Roster, Serial, Signature, decode, encode};
+use hearthmesh_protocol::{Flag, LedgerTime, Roster, Serial, Signature, decode, encode};
+use hearthmesh_trust::Receipt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
@@ -23,38 +19,26 @@ use super::{
     admission::{Admission, FULL_CHECKS},
     feed::Feed,
     kept_responses::Store,
+    look_up::LookUps,
     usage::Cursor,
     witness::Witness,
 };
-use crate::{
-    answers::{AnswerBook, Check, Key, Known, Listed, News, Obstacle, Status, Stub, Unsure},
-    core::Gateway,
-};
+use crate::{answers::AnswerBook, core::Gateway};
 
 pub const BEHIND: &str = "this gateway is catching up after a start, and needs a majority of verifiers \
                           or a running gateway for that; try another, or again shortly";
 pub const ANSWERS_PER_LIST: usize = 500;
-/// How long a taint or a refusal waits for what the answer's own gateway can add.
-const DETAILS_WAIT: Duration = Duration::from_millis(500);
-const SCAN_TURN_WAIT: Duration = Duration::from_secs(20);
+const CHECK_COMMIT_WAIT: Duration = Duration::from_secs(2);
 
 /// What one gateway asks another.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
-    /// The reply is a `Result<Known, Unsure>`.
-    Status(Stub),
-    /// The reply is a [`List`] of the user's tainted answers from that time on.
+    /// The reply is a [`List`](super::List) of the user's tainted answers from that time on.
     Tainted(UserId, u64),
     /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
-    Check(Stub),
+    Check(Box<Receipt>),
     /// The reply is a number that changes whenever those lists may have grown.
     TaintCount,
-    /// It is to keep a copy of this. The reply is whether it has saved that.
-    Keep(News),
-    /// The reply is a page of the news that it keeps, after this key.
-    News(Key),
-    /// As [`ToKeeper::Run`](hearthmesh_protocol::message::ToKeeper::Run).
-    Run(u16, Option<u64>),
     /// From one that is catching up, and whose roster has this version. The reply is a
     /// [`Briefing`].
     Roster(u64),
@@ -70,32 +54,16 @@ pub enum Question {
 impl Question {
     fn max_wait(&self) -> Duration {
         match self {
-            // A look-up may be waiting for these.
-            Self::Keep(_) | Self::News((0, 0)) | Self::Run(..) | Self::TaintCount => {
-                Duration::from_millis(1_500)
-            }
-            // It may have to wait out an election, to scan its book, or to finish the answer's own audits.
-            Self::Status(_)
-            | Self::Tainted(..)
+            Self::TaintCount => Duration::from_millis(1_500),
+            // It may have to wait out an election, or to scan its index.
+            Self::Tainted(..)
             | Self::Check(_)
-            | Self::News(_)
             | Self::Roster(_)
             | Self::Usage(_)
             | Self::Response(..)
             | Self::Updates(_) => Duration::from_secs(8),
         }
     }
-}
-
-/// One gateway's tainted answers.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct List {
-    /// The earliest: one more than fit a page, if there are so many.
-    pub answers: Vec<Listed>,
-    /// None that began from this time on is missing. `u64::MAX` if there is no telling.
-    pub complete_from_ms: u64,
-    /// Whether it takes in every verdict that was saved when the question was asked.
-    pub is_current: bool,
 }
 
 /// Why a gateway will not check its answer in full.
@@ -114,6 +82,8 @@ pub struct Briefing {
     pub is_serving: bool,
     /// Its roster, if it is later than the asker's.
     pub roster: Option<Roster>,
+    /// The epoch of that roster, and the ledger's time.
+    pub time: Option<LedgerTime>,
     /// Those that it knows of, which may be more than that roster has.
     pub flags: Vec<Flag>,
     /// What it knows to be revoked, which may be more than the ledger does.
@@ -129,8 +99,7 @@ pub(crate) struct Peers {
     pub feed: Arc<Feed>,
     pub admission: Arc<Admission>,
     pub(super) responses: Arc<Store>,
-    /// One scan of the answer book at a time.
-    pub scan: tokio::sync::Mutex<()>,
+    pub(super) look_ups: Arc<LookUps>,
     pub(super) witness: Witness,
     /// Tells this process from the gateway's earlier and later ones.
     pub(super) run: u64,
@@ -139,23 +108,13 @@ pub(crate) struct Peers {
 impl Peers {
     /// The reply to another gateway's question; empty if it is not one, or the disk has failed.
     pub async fn reply(self: Arc<Self>, question: Bytes) -> Bytes {
-        let (book, asked) = (&self.book, Instant::now());
         let reply = async {
             Some(match decode(&question).ok()? {
-                Question::Status(stub) => encode(&self.look_up(&stub).await),
                 Question::Tainted(user, from_ms) => {
-                    let is_current = self.feed.catch_up(asked).await;
-                    let _turn = timeout(SCAN_TURN_WAIT, self.scan.lock()).await.ok()?;
-                    let read =
-                        async |key| if is_current { self.feed.committed(key).await } else { None };
-                    let answers = book.tainted(user, (from_ms, ANSWERS_PER_LIST + 1), read).await?;
-                    encode(&List { answers, complete_from_ms: book.complete_from_ms(), is_current })
+                    encode(&self.look_ups.tainted(user, from_ms, ANSWERS_PER_LIST + 1).await?)
                 }
-                Question::TaintCount => encode(&book.taint_count()),
-                Question::Check(stub) => encode(&self.check_own(stub).await),
-                Question::Keep(news) => encode(&book.keep_copies(news).await),
-                Question::News(after) => encode(&book.news_page(after).await?),
-                Question::Run(gateway, caught_up) => encode(&book.run_for(gateway, caught_up)),
+                Question::TaintCount => encode(&self.taint_count()),
+                Question::Check(receipt) => encode(&self.check_own(&receipt).await),
                 Question::Usage(after) => encode(&self.admission.usage.page(after)),
                 Question::Response(user, id) => encode(&&*self.responses.shelf(user).recall(&id)?),
                 Question::Roster(version) => encode(&self.brief(version)),
@@ -192,31 +151,42 @@ impl Peers {
         Briefing {
             is_serving,
             roster,
+            time: self.book.with(|book, now_ms| book.ledger_time(now_ms)),
             flags: self.book.flags(),
             revoked: self.keyring.revocations.all(),
         }
     }
 
-    async fn check_own(&self, stub: Stub) -> Result<(), CheckRefusal> {
-        if !self.book.gave(&stub) {
+    /// A number that changes with each start, each flag and each answer that an audit taints.
+    fn taint_count(&self) -> u64 {
+        let own = self.book.with(|book, _| {
+            book.flags().len() as u64 + book.taints().map(|(_, it)| it.len()).sum::<u64>()
+        });
+        self.book.run.0.wrapping_add(own + self.feed.taint_count.load(Relaxed))
+    }
+
+    async fn check_own(&self, receipt: &Receipt) -> Result<(), CheckRefusal> {
+        let (user, number) = (UserId(receipt.user), receipt.id.number);
+        let row = self.book.with(|book, _| book.row(receipt.id));
+        let failure = row.check.map(|it| it.failure);
+        if receipt.id.run != self.book.run || failure == Some(Some(CheckError::TooOld)) {
             return Err(CheckRefusal::Core(CheckError::TooOld));
-        }
-        match self.book.progress(&stub) {
-            (_, Some(Check::Running)) => return Ok(()),
-            (_, Some(Check::Failed(why @ CheckError::TooOld))) => {
-                return Err(CheckRefusal::Core(why));
-            }
-            (true, _) => return Err(CheckRefusal::Core(CheckError::NotEnded)),
-            (false, _) => {}
-        }
-        if self.admission.spend(stub.user, FULL_CHECKS, 1).is_err() {
+        } else if failure == Some(None) {
+            return Ok(());
+        } else if !row.is_route_complete() {
+            return Err(CheckRefusal::Core(CheckError::NotEnded));
+        } else if self.admission.spend(user, FULL_CHECKS, 1).is_err() {
             return Err(CheckRefusal::OverQuota);
         }
-        self.core.check_in_full(stub.serial).await.map_err(|why| {
-            self.admission.correct(stub.user, FULL_CHECKS, 1, 0);
-            self.book.note_check(stub.serial, Check::Failed(why));
-            CheckRefusal::Core(why)
-        })
+        let begun = self.core.check_in_full(number);
+        if begun.is_err() {
+            self.admission.correct(user, FULL_CHECKS, 1, 0);
+        }
+        if self.core.has_lease() {
+            // That commits how the check stands, so that every gateway shows it from now on.
+            _ = timeout(CHECK_COMMIT_WAIT, self.look_ups.look_up(receipt)).await;
+        }
+        begun.map_err(CheckRefusal::Core)
     }
 
     /// Asks one gateway, which may be this one.
@@ -239,76 +209,5 @@ impl Peers {
         what: Question,
     ) -> Vec<Option<T>> {
         join_all((0..self.gateways).map(|index| self.ask(index, what.clone()))).await
-    }
-
-    async fn look_up(&self, stub: &Stub) -> Result<Known, Unsure> {
-        self.book.look_up(stub, self.feed.committed(stub.key())).await
-    }
-
-    /// What the pool knows of an answer.
-    pub(super) async fn status(self: &Arc<Self>, stub: Stub) -> Result<Known, Unsure> {
-        if stub.gateway == self.book.gateway {
-            return self.look_up(&stub).await;
-        }
-        let mut owners = pin!(maybe_done(self.ask(stub.gateway, Question::Status(stub))));
-        let here = tokio::select! {
-            here = self.look_up(&stub) => here,
-            never = owners.as_mut().then(|()| pending()) => never,
-        };
-        match here.as_ref().map(|it| it.status) {
-            Ok(Status::Tainted) | Err(_) => _ = timeout(DETAILS_WAIT, owners.as_mut()).await,
-            Ok(_) => owners.as_mut().await,
-        }
-        combine(owners.take_output().flatten(), here)
-    }
-}
-
-/// What is known `here` of another gateway's answer, with that gateway's own word, unless it is silent.
-fn combine(
-    owners: Option<Result<Known, Unsure>>,
-    here: Result<Known, Unsure>,
-) -> Result<Known, Unsure> {
-    let warns = |it: &Result<Known, Unsure>| {
-        it.as_ref().map_or_else(|it| it.is_tainted, |it| it.status == Status::Tainted)
-    };
-    let is_tainted = warns(&here) || owners.as_ref().is_some_and(warns);
-    let here = here.map_err(|unsure| Unsure { is_tainted, ..unsure })?;
-    match owners.unwrap_or(Err(Unsure { cause: Obstacle::Silence, is_tainted })) {
-        Ok(known) if is_tainted => Ok(Known { status: Status::Tainted, ..known }),
-        Ok(known) => Ok(known),
-        Err(_) if here.status == Status::Tainted => Ok(here),
-        Err(_) if here.status >= Status::Checked && !is_tainted => Ok(here),
-        Err(unsure) => Err(unsure),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_label_takes_a_majority_here_and_no_taint_that_either_gateway_knows_goes_unsaid() {
-        use Status::*;
-        let labels = [Unverified, Audited, Checked, Expired, Tainted];
-        let labels = labels.map(|status| Ok(Known { status, ..Known::default() }));
-        let refusals =
-            [false, true].map(|is_tainted| Err(Unsure { cause: Obstacle::NoMajority, is_tainted }));
-        let words = Vec::from_iter(labels.into_iter().chain(refusals));
-        let warns = |it: &Result<Known, Unsure>| *it == words[4] || *it == words[6];
-        for here in &words {
-            for owners in words.iter().map(Some).chain([None]) {
-                let said = combine(owners.cloned(), here.clone());
-                let is_told =
-                    said.as_ref().map_or_else(|it| it.is_tainted, |it| it.status == Tainted);
-                assert_eq!(
-                    is_told,
-                    warns(here) || owners.is_some_and(warns),
-                    "{here:?} {owners:?}"
-                );
-                assert!(here.is_ok() || said.is_err());
-                assert!(said != words[1] || owners == Some(&words[1]));
-                assert!(said.is_ok() || here.is_err() || !owners.is_some_and(Result::is_ok));
-            }
-        }
     }
 }

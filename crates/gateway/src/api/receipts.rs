@@ -16,24 +16,25 @@ use hearthmesh_host::{
     http::{Path, Problem, Query},
     operator::Rights,
 };
+use hearthmesh_trust::{Check, Label, Receipt, label};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::{
     admission::{FULL_CHECKS, LISTS, Meter},
+    look_up::{Listed, Obstacle, Unsure},
     peers::{CheckRefusal, Question},
     shown::{Page, describe, failure, signed},
     state::{Api, Shared},
     taint_stream,
 };
-use crate::answers::{Check, Known, Listed, Obstacle, Status, Stub, Unsure};
 
 const CHECK_POLL: Duration = Duration::from_millis(25);
 
 pub fn routes() -> Router<Arc<Api>> {
     Router::new()
-        .route("/v1/receipts/{id}", get(receipt))
+        .route("/v1/receipts/{id}", get(look_up))
         .route("/v1/receipts/{id}/check", post(check_in_full))
         .route("/v1/tainted", get(tainted))
 }
@@ -69,20 +70,20 @@ impl IntoResponse for Refusal {
                 let error = format!(
                     "Do not trust this answer: it is known to be tainted. Its receipt cannot be shown yet, since {cause}"
                 );
-                let body = Json(json!({ "error": error, "warning": Status::Tainted }));
+                let body = Json(json!({ "error": error, "warning": Label::Tainted }));
                 (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, 1)], body).into_response()
             }
         }
     }
 }
 
-async fn receipt(
+async fn look_up(
     api: Shared,
     id: Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, Refusal> {
-    let stub = own_stub(&api, &id.0, &headers)?;
-    Ok(Json(signed(&api, &stub, &api.peers.status(stub).await?)))
+    let receipt = own_receipt(&api, &id.0, &headers)?;
+    Ok(Json(signed(&api, &receipt, &api.peers.look_ups.look_up(&receipt).await?)))
 }
 
 /// Accepts the wish; the receipt turns `checked` or `tainted` once an auditor is done, or says why not.
@@ -91,11 +92,12 @@ async fn check_in_full(
     id: Path<String>,
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Value>), Refusal> {
-    let stub = own_stub(&api, &id.0, &headers)?;
-    let body = match api.peers.status(stub).await {
-        Ok(known) => {
-            let is_decided = matches!(known.status, Status::Checked | Status::Tainted);
-            let body = signed(&api, &stub, &Known { check: Some(Check::Running), ..known });
+    let receipt = own_receipt(&api, &id.0, &headers)?;
+    let body = match api.peers.look_ups.look_up(&receipt).await {
+        Ok(mut reading) => {
+            let is_decided = matches!(label(&receipt, &reading), Label::Checked | Label::Tainted);
+            reading.row.check = Some(Check { earlier: 0, failure: None });
+            let body = signed(&api, &receipt, &reading);
             if is_decided {
                 return Ok((StatusCode::OK, Json(body)));
             }
@@ -107,8 +109,17 @@ async fn check_in_full(
         }
         Err(unsure) => return Err(unsure.into()),
     };
-    let silence = Unsure { cause: Obstacle::Silence, is_tainted: false };
-    let refusal = match api.peers.ask(stub.gateway, Question::Check(stub)).await.ok_or(silence)? {
+    let silence = || {
+        Problem::unavailable(
+            "only the gateway that gave this answer can check it, and it cannot be reached",
+        )
+    };
+    let refusal = match api
+        .peers
+        .ask(receipt.gateway, Question::Check(receipt.into()))
+        .await
+        .ok_or_else(silence)?
+    {
         Ok(()) => return Ok((StatusCode::ACCEPTED, Json(body))),
         Err(CheckRefusal::OverQuota) => Problem::too_many(format!(
             "your quota of full checks is spent; it grows by one every {} s, up to {}",
@@ -123,21 +134,17 @@ async fn check_in_full(
 
 /// Checks an answer that this gateway has just given, and gives its receipt's `check`. The
 /// caller charges for that.
-pub(super) async fn await_check(api: &Arc<Api>, stub: Stub) -> Value {
-    if let Err(why) = api.core.check_in_full(stub.serial).await {
-        api.book.note_check(stub.serial, Check::Failed(why));
-    }
-    while api.book.progress(&stub).1 == Some(Check::Running) {
+pub(super) async fn await_check(api: &Arc<Api>, receipt: Receipt) -> Value {
+    _ = api.core.check_in_full(receipt.id.number);
+    let check = || api.book.with(|book, _| book.row(receipt.id).check);
+    while check().is_some_and(|it| it.failure.is_none()) {
         sleep(CHECK_POLL).await;
     }
     // This commits what the check has found, and brings any verdict that this gateway has yet to hear of.
-    match api.peers.status(stub).await {
-        Ok(known) => describe(api, &stub, &known)["check"].take(),
+    match api.peers.look_ups.look_up(&receipt).await {
+        Ok(reading) => describe(api, &receipt, &reading)["check"].take(),
         Err(Unsure { is_tainted: true, .. }) => Value::Null,
-        Err(_) => match api.book.progress(&stub).1 {
-            Some(Check::Failed(why)) => failure(why),
-            _ => failure(CheckError::Unsaved),
-        },
+        Err(_) => failure(check().and_then(|it| it.failure).unwrap_or(CheckError::Unsaved)),
     }
 }
 
@@ -162,8 +169,8 @@ async fn tainted(
     }
     let Page { answers, next_from_ms, complete_from_ms, .. } =
         Page::read(&api, user, from_ms).await;
-    let answers = answers.iter().map(|Listed { stub, known, is_committed }| {
-        let mut answer = describe(&api, stub, known);
+    let answers = answers.iter().map(|Listed { receipt, reading, is_committed }| {
+        let mut answer = describe(&api, receipt, reading);
         answer["current"] = json!(is_committed);
         answer
     });
@@ -178,14 +185,15 @@ async fn tainted(
 }
 
 /// Another user's receipt gets the same refusal as one that never existed.
-fn own_stub(api: &Api, id: &str, headers: &HeaderMap) -> Result<Stub, Problem> {
+fn own_receipt(api: &Api, id: &str, headers: &HeaderMap) -> Result<Receipt, Problem> {
     let grant = api.caller(headers)?;
     let user = grant.user_id();
     api.admission.pace(Meter::Lookups, user, grant.requests_per_s)?;
-    let stub = api
+    let receipt = api
         .book
         .key
         .decrypt(id)
-        .filter(|stub| stub.user == user || grant.rights == Rights::Operator);
-    stub.ok_or_else(|| Problem::not_found("no answer of yours has this receipt; paste all of it"))
+        .filter(|receipt| receipt.user == user.0 || grant.rights == Rights::Operator);
+    receipt
+        .ok_or_else(|| Problem::not_found("no answer of yours has this receipt; paste all of it"))
 }

@@ -2,16 +2,16 @@
 
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_host::{date_ms, operator::UserId};
+use hearthmesh_protocol::Holder;
+use hearthmesh_trust::{Fact, Label, Reading, Receipt, label};
 use serde_json::{Value, json};
 
 use super::{
-    peers::{ANSWERS_PER_LIST, List, Question},
+    look_up::{List, Listed},
+    peers::{ANSWERS_PER_LIST, Question},
     state::{Api, BY_GATEWAY},
 };
-use crate::{
-    answers::{Check, Known, Listed, Status, Stub},
-    signed_receipt,
-};
+use crate::signed_receipt;
 
 /// Some of a user's tainted answers, from all gateways.
 pub(super) struct Page {
@@ -35,13 +35,13 @@ impl Page {
         let latest_ms = current.iter().map(|it| it.complete_from_ms).max();
         let complete_from_ms = latest_ms.filter(|it| are_all && *it < u64::MAX);
         let mut answers = Vec::from_iter(lists.into_iter().flatten().flat_map(|it| it.answers));
-        answers.sort_by_key(|it| it.stub.time_ms());
+        answers.sort_by_key(|it| it.receipt.time_ms);
 
         // A list ends between two milliseconds, so that the next neither repeats nor skips an answer.
         let first_left_out = answers.get(ANSWERS_PER_LIST);
         let next_from_ms =
-            first_left_out.map(|it| it.stub.time_ms().max(from_ms.saturating_add(1)));
-        answers.retain(|it| next_from_ms.is_none_or(|next_ms| it.stub.time_ms() < next_ms));
+            first_left_out.map(|it| it.receipt.time_ms.max(from_ms.saturating_add(1)));
+        answers.retain(|it| next_from_ms.is_none_or(|next_ms| it.receipt.time_ms < next_ms));
         Self { answers, next_from_ms, complete_from_ms, current_gateways }
     }
 }
@@ -51,31 +51,28 @@ pub(super) fn failure(why: CheckError) -> Value {
 }
 
 /// A receipt, as a look-up gives it.
-pub(super) fn signed(api: &Api, stub: &Stub, known: &Known) -> Value {
-    signed_receipt::sign(describe(api, stub, known), &api.node.identity, date_ms())
+pub(super) fn signed(api: &Api, receipt: &Receipt, reading: &Reading) -> Value {
+    signed_receipt::sign(describe(api, receipt, reading), &api.node.identity, date_ms())
 }
 
-pub(super) fn describe(api: &Api, stub: &Stub, known: &Known) -> Value {
-    let route = known.route(stub);
-    let check = match known.check {
-        _ if matches!(known.status, Status::Checked | Status::Tainted) => None,
-        None => None,
-        Some(Check::Running) => Some(json!({ "state": "running" })),
-        Some(Check::Failed(why)) => Some(failure(why)),
-    };
-    let flagged = route.iter().filter(|it| !api.book.flags_of(&[**it]).is_empty());
-    let flagged = Vec::from_iter(flagged.map(|it| it.name));
+pub(super) fn describe(api: &Api, receipt: &Receipt, reading: &Reading) -> Value {
+    let (status, row) = (label(receipt, reading), &reading.row);
+    let check = row.check.filter(|_| !matches!(status, Label::Checked | Label::Tainted));
+    let check = check.map(|it| it.failure.map_or_else(|| json!({ "state": "running" }), failure));
+    let names = |holders: &[Holder]| Vec::from_iter(holders.iter().map(|it| it.name));
+    let by_gateway = row.has(Fact::ByGateway) || receipt.first_route.is_empty();
     json!({
-        "receipt": api.book.key.encrypt(stub),
-        "status": known.status,
-        "exact": known.exact,
+        "receipt": api.book.key.encrypt(receipt),
+        "status": status,
+        "ended": row.is_route_complete() || status == Label::Expired,
+        "exact": row.has(Fact::Exact),
         "check": check,
         "current": true,
-        "time_ms": stub.time_ms(),
-        "route": Vec::from_iter(route.iter().map(|it| it.name)),
-        "served_by": known.by_gateway.then_some(BY_GATEWAY),
-        "route_complete": known.route_complete,
-        "flagged": flagged,
+        "time_ms": receipt.time_ms,
+        "route": names(&receipt.route(&row.later)),
+        "served_by": by_gateway.then_some(BY_GATEWAY),
+        "route_complete": row.is_route_complete(),
+        "flagged": names(&reading.flagged),
         "retention_s": api.book.retention.as_secs(),
     })
 }
@@ -83,7 +80,7 @@ pub(super) fn describe(api: &Api, stub: &Stub, known: &Known) -> Value {
 /// Gives the reason in a response's `about`, if its check has passed and yet it is `unverified`. Its
 /// label is taken after its check, and the lease may be lacking just then.
 pub(super) fn explain_check(about: &mut Value) {
-    if about.get("check") == Some(&Value::Null) && about["integrity"] == json!(Status::Unverified) {
+    if about.get("check") == Some(&Value::Null) && about["integrity"] == json!(Label::Unverified) {
         about["check"] = failure(CheckError::Unsaved);
     }
 }

@@ -15,6 +15,7 @@ use hearthmesh_host::{
     http::{Excess, Monitored, Problem, Registry, bearer},
     operator::Grant,
 };
+use hearthmesh_trust::Label;
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -22,17 +23,14 @@ use super::{
     admission::{Admission, Resource, Room, Slot},
     body,
     feed::Feed,
+    look_up::LookUps,
     metrics::{self, Tally},
     offers::Offers,
     peers::{BEHIND, Peers},
     places::Places,
     witness::Witness,
 };
-use crate::{
-    answers::{AnswerBook, Status},
-    core::Gateway,
-    served::Served,
-};
+use crate::{answers::AnswerBook, core::Gateway, served::Served};
 
 /// An answer's receipt is in this header too, for clients that drop fields they do not know.
 pub const RECEIPT: HeaderName = HeaderName::from_static("hearthmesh-receipt");
@@ -81,7 +79,7 @@ impl Api {
             let sessions = health.sessions_max;
             Room { pipelines: seated, volunteers, sessions, booking, input_bytes, machine_bytes }
         });
-        let feed = Feed::new(core.clone(), book.clone(), node.keyring.clone());
+        let feed = Feed::new(core.clone(), book.clone());
         let peers = Arc::new(Peers {
             gateways: node.pool.gateways.len() as u16,
             core: core.clone(),
@@ -90,7 +88,7 @@ impl Api {
             feed: feed.clone(),
             admission: admission.clone(),
             responses: Arc::default(),
-            scan: Default::default(),
+            look_ups: LookUps::new(core.clone(), book.clone(), feed.clone()),
             witness: Witness::new(&node.data_dir),
             run: rand::random(),
         });
@@ -109,7 +107,7 @@ impl Api {
 
     /// Whether answers or findings cannot be saved.
     pub fn is_disk_failing(&self) -> bool {
-        self.book.disk_failing() || self.core.ledger.courier.is_disk_failing()
+        self.book.index.is_disk_failing() || self.core.ledger.courier.is_disk_failing()
     }
 
     pub fn caller<'a>(&self, headers: &'a HeaderMap) -> Result<Grant<'a>, Problem> {
@@ -145,7 +143,7 @@ impl Api {
 /// What a response says of its answer: the stand-in's `parameters`, a completion's `hearthmesh`.
 #[derive(Serialize)]
 pub struct About<'a> {
-    integrity: Status,
+    integrity: Label,
     route: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     served_by: Option<&'static str>,
@@ -157,10 +155,10 @@ pub struct About<'a> {
 impl<'a> About<'a> {
     /// To be taken just as the answer is handed over.
     pub async fn of(api: &Api, Served { entry, route, by_gateway, exact, .. }: &'a Served) -> Self {
-        let integrity = api.core.label(entry);
+        let integrity = api.core.hand_over(entry);
         let route = Vec::from_iter(route.iter().map(ToString::to_string)).join(",");
         let served_by = by_gateway.then_some(BY_GATEWAY);
-        Self { integrity, route, served_by, receipt: &entry.receipt, exact: *exact }
+        Self { integrity, route, served_by, receipt: &entry.id, exact: *exact }
     }
 }
 

@@ -4,7 +4,7 @@
 //! - An event comes only once a majority has its taint. In an outage the stream stays open, and waits.
 //! - One stream tells of each answer once. A new one begins again, so nothing is missed in between: a verdict
 //!   taints old answers, and no time or number could say where a reader left off.
-//! - The books are scanned only after some gateway has had a new taint or flag, or a scan has fallen short.
+//! - The indexes are scanned only after some gateway has had a new taint or flag, or a scan has fallen short.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -21,15 +21,16 @@ use axum::{
 };
 use futures::stream;
 use hearthmesh_host::{http::Problem, operator::UserId};
+use hearthmesh_trust::AnswerId;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use super::{
+    look_up::Listed,
     peers::Question,
     places::Place,
     shown::{Page, signed},
     state::Api,
 };
-use crate::answers::{Key, Listed};
 
 /// More than one, since a stream that broke off may take a while to end.
 const STREAMS_MAX: usize = 8;
@@ -47,7 +48,7 @@ struct Follower {
     counts: Vec<Option<u64>>,
     /// Where the scan that is under way goes on.
     next_from_ms: Option<u64>,
-    told: HashSet<Key>,
+    told: HashSet<AnswerId>,
     waiting: VecDeque<Listed>,
     _place: Place,
 }
@@ -89,8 +90,8 @@ impl Follower {
     async fn next(&mut self) -> Option<Result<Event, axum::Error>> {
         loop {
             self.api.caller(&self.headers).ok()?;
-            if let Some(Listed { stub, known, .. }) = self.waiting.pop_front() {
-                let receipt = signed(&self.api, &stub, &known);
+            if let Some(Listed { receipt, reading, .. }) = self.waiting.pop_front() {
+                let receipt = signed(&self.api, &receipt, &reading);
                 return Some(Event::default().event("tainted").json_data(receipt));
             }
             match self.next_from_ms.take() {
@@ -104,8 +105,6 @@ impl Follower {
         self.ticks.tick().await;
         let counts = self.api.peers.ask_all(Question::TaintCount).await;
         if counts != self.counts && self.api.core.has_lease() {
-            let recent_from = self.api.book.recent_from();
-            self.told.retain(|(serial, _)| *serial >= recent_from);
             (self.counts, self.next_from_ms) = (counts, Some(self.from_ms));
         }
     }
@@ -117,8 +116,10 @@ impl Follower {
         if is_short || page.answers.iter().any(|it| !it.is_committed) {
             self.counts.clear();
         }
+        let horizon_ms = page.answers.iter().map(|it| it.reading.horizon_ms).min().unwrap_or(0);
+        self.told.retain(|it| it.expires_ms >= horizon_ms);
         self.next_from_ms = page.next_from_ms;
-        let is_new = |it: &Listed| it.is_committed && self.told.insert(it.stub.key());
+        let is_new = |it: &Listed| it.is_committed && self.told.insert(it.receipt.id);
         self.waiting.extend(page.answers.into_iter().filter(is_new));
     }
 }

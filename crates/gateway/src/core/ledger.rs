@@ -11,11 +11,11 @@ use std::{
 use hearthmesh_dispatch::QUICKEST_PACE_MS;
 use hearthmesh_host::{Client, Courier, operator::Role};
 use hearthmesh_protocol::{
-    Ban, PublicKey, Record, Report, Roster, VolunteerId, encode,
+    Ban, PublicKey, Record, Report, Roster, SignedAnswers, VolunteerId, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
-use hearthmesh_trust::reporter::Reporter;
+use hearthmesh_trust::{Commit, reporter::Reporter};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -151,6 +151,15 @@ impl Ledger {
         self.leader.call(call, SUBMIT_TIMEOUT).await.unwrap_or_default()
     }
 
+    /// Returns once the ledger has saved a `record` of answers. None if that fails.
+    pub(crate) async fn commit(&self, record: SignedAnswers) -> Option<Commit> {
+        tokio::select! {
+            biased;
+            commit = self.leader.upload(encode(&ToVerifier::Answers(record)), SUBMIT_TIMEOUT) => commit,
+            () = self.leader.replaced() => None,
+        }
+    }
+
     /// Only a recheck's own run counts how long its volunteers have been absent. A start cannot know whose count it has
     /// lost, so it casts doubt on the past of everybody who is in a term for silence.
     async fn doubt_the_silent(&self) {
@@ -176,11 +185,10 @@ impl Ledger {
         }
     }
 
-    /// Learns the verifiers' date, by which invitations, tokens and answers expire, if a leader answers.
+    /// Learns the verifiers' date, by which invitations and tokens expire, if a leader answers.
     pub(super) async fn hear_date(&self) {
         if let Some(date_ms) = self.leader.call(encode(&ToVerifier::Date), SUBMIT_TIMEOUT).await {
             self.core.node.keyring.follow_date(date_ms);
-            self.core.book.hear_date(date_ms);
         }
     }
 
@@ -260,6 +268,7 @@ impl Ledger {
             let (next_ms, has_lease) =
                 core.decide(|State { dispatcher, presences, has_ledgers_roster, .. }, now_ms| {
                     let had = (!is_ledgers).then(|| dispatcher.roster().clone());
+                    let time = settled.iter().chain(&slow).find_map(|it| it.ledger);
                     match (settled, slow) {
                         // A peer's roster may have been taken meanwhile.
                         _ if dispatcher.roster().version != had_version => {}
@@ -270,6 +279,9 @@ impl Ledger {
                     let Roster { version, ref register, ref flags, .. } = **dispatcher.roster();
                     let is_replaced = had.is_some_and(|it| !Arc::ptr_eq(&it, dispatcher.roster()));
                     *has_ledgers_roster |= is_replaced;
+                    *has_ledgers_roster &= time.is_none_or(|it| {
+                        core.book.hear_leader(it, dispatcher.roster(), is_replaced)
+                    });
                     if is_replaced || version != *self.roster_version.borrow() {
                         core.node.keyring.follow(register);
                         core.book.add_flags(flags);

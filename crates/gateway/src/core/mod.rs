@@ -32,7 +32,7 @@ mod updates;
 
 use std::{
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -49,6 +49,7 @@ use hearthmesh_protocol::{
     message::{ToAuditor, ToGateway, ToKeeper, ToVerifier},
 };
 use hearthmesh_transport::Endpoint;
+use hearthmesh_trust::{Commit, Fact, Label};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -63,7 +64,7 @@ use self::{
     state::{Core, State},
 };
 use super::{
-    answers::{AnswerBook, Check, Entry, Status, Trust},
+    answers::{AnswerBook, Entry},
     generator::Generator,
     language::{Completion, Completions},
     served::{Caller, Counters, Health, Served},
@@ -95,9 +96,6 @@ impl Gateway {
         book: Arc<AnswerBook>,
         (canary_share, bursts, completions): (f64, Bursts, Option<Arc<Completions>>),
     ) -> Result<Arc<Self>> {
-        // A pin of format 1 may hold some that are nowhere else.
-        node.keyring.revocations.extend(&book.pin.at_start.revocations);
-        book.add_flags(&Vec::from_iter(book.pin.at_start.flags.iter().copied()));
         let core = Core::new(node, (index, incarnation), Roster::default(), &endpoint, book);
         let canaries = Canaries::new(core.clone(), (canary_share, bursts), completions.clone())?;
         let gateway = Arc::new(Self {
@@ -275,40 +273,52 @@ impl Gateway {
     /// Labels a closed answer that nobody has seen, and says whether it may go out. If not, it is withdrawn.
     /// That is one step, so no verdict can come between the two.
     fn accept(&self, entry: &mut Entry, is_fit: bool) -> bool {
-        let label = self.core.book.peek(&entry.stub);
-        entry.label = Some(label).filter(|it| is_fit && *it != Status::Tainted);
-        if entry.label.is_none() {
-            self.core.book.withdraw(entry.stub.serial);
+        entry.was_found_fit = is_fit && self.core.book.peek(&entry.receipt) != Label::Tainted;
+        if !entry.was_found_fit {
+            self.core.book.index.withdraw(&entry.receipt);
         }
-        entry.label.is_some()
+        entry.was_found_fit
     }
 
-    /// The label for the response that hands an answer over. However long ago that ended, nothing vouches
+    /// Ends an answer, and gives the label for its response. However long ago it was computed, nothing vouches
     /// for it in an outage, which nothing else may have noticed yet if the gateway has stalled.
-    pub(super) fn label(&self, Entry { stub, label, .. }: &Entry) -> Status {
-        let (core, book) = (&self.core, &self.core.book);
-        match label.unwrap_or_else(|| book.peek(stub)) {
-            Status::Checked if !self.has_lease() => Status::Unverified,
-            Status::Audited if !core.decide(|it, now_ms| it.dispatcher.is_auditing(now_ms)) => {
-                book.mark(stub.serial, Trust::Unverified);
-                Status::Unverified
+    pub(super) fn hand_over(&self, entry: &Entry) -> Label {
+        self.core.decide(|State { dispatcher, .. }, now_ms| {
+            let is_auditing = dispatcher.is_auditing(now_ms);
+            match self
+                .core
+                .book
+                .with(|it, now_ms| it.hand_over(now_ms, &entry.receipt, is_auditing))
+            {
+                Label::Checked if !dispatcher.has_lease(now_ms) => Label::Unverified,
+                // The taint has come just too late to have the answer made again.
+                Label::Tainted if entry.was_found_fit => Label::Unverified,
+                label => label,
             }
-            label => label,
-        }
+        })
     }
 
-    /// Starts to recompute every hop of an answer. The outcome goes into the answer book.
-    pub(super) async fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
+    pub(super) fn save_answers(&self, _record: hearthmesh_protocol::SignedAnswers) {}
+
+    /// The ledger has all that the answer book knew `at` that moment.
+    pub(super) fn note_committed(&self, at: Instant, commit: Commit) {
+        let at_ms = at.saturating_duration_since(self.core.started.into_std()).as_millis() as u64;
+        self.core.lock().dispatcher.handle_labels_committed(at_ms, commit == Commit::Overruled);
+    }
+
+    /// Starts to recompute every hop of an answer. The outcome goes into the answer book, and so does a refusal.
+    pub(super) fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
         let core = self.core.clone();
         let serials = core.decide(|state, _| {
             let serials = state.records.attempts_of(answer).ok_or(CheckError::TooOld)?.to_vec();
             core.auditors.suffice().then_some(()).ok_or(CheckError::Unable)?;
             serials.iter().try_for_each(|it| state.dispatcher.check_in_full(*it)).map(|()| serials)
-        })?;
-        core.book.note_check(answer, Check::Running);
+        });
+        core.book.with(|book, now_ms| book.note_check(now_ms, answer, serials.clone().err()));
+        let serials = serials?;
         if serials.is_empty() {
             // The reference itself computed all of it.
-            core.book.mark(answer, Trust::Checked);
+            core.book.mark(answer, Fact::Checked);
         }
         tokio::spawn(async move {
             let endings = loop {
@@ -319,8 +329,8 @@ impl Gateway {
                 }
             };
             // A mark hides this. If all passed and there is none, an early attempt was forgotten meanwhile.
-            core.book
-                .note_check(answer, Check::Failed(endings.err().unwrap_or(CheckError::TooOld)));
+            let failure = endings.err().or(Some(CheckError::TooOld));
+            core.book.with(|book, now_ms| book.note_check(now_ms, answer, failure));
         });
         Ok(())
     }

@@ -7,10 +7,8 @@
 //!   Those that no audit needs any more are dropped first if one unfinished attempt keeps many back.
 //! - A language model's tokens are kept for as long as their attempt is remembered. They give its input
 //!   again, so the check of an answer in `exact` needs no volunteer.
-//! - An answer is as bad as its worst attempt, and is checked or settled only when all of them are.
 //! - A taint reaches every later attempt on the same KV caches, ended or not.
 //! - Of a canary, the answer that it displaced takes only whether sampling was live.
-//! - A mark made before an attempt is linked to its answer is applied when it is.
 
 use std::{
     collections::BTreeMap,
@@ -28,18 +26,15 @@ use hearthmesh_protocol::{
     Cause, Digest, Holder, Roster,
     message::{AuditJob, Scope},
 };
+use hearthmesh_trust::{Attempts, Fact, Label, Links, Tidying};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::task::spawn_blocking;
 
 use super::{
     exchange::Transcript,
     flights::{Listener, News},
 };
-use crate::{
-    answers::{AnswerBook, Status, Trust},
-    served::Served,
-};
+use crate::{answers::AnswerBook, served::Served};
 
 const SPARE_TENSOR_BYTES_MAX: usize = 32 << 20;
 /// Of the attempts that are not finished. Only those that settlement allows can exceed it.
@@ -53,8 +48,6 @@ struct Record {
     tokens: Arc<[u32]>,
     /// Its session, which may be waiting for an audit, even after earlier tokens were released.
     listener: Option<Listener>,
-    answer: Option<u64>,
-    mark: Option<Trust>,
 }
 
 /// An audit's job, and the tokens that stand in for its input once that has been dropped.
@@ -93,20 +86,13 @@ pub(super) struct Records {
     /// The later ones that still have theirs, with those sizes.
     unfinished: BTreeMap<u64, usize>,
     unfinished_bytes: usize,
-    /// The attempts of each answer that is closed, while all of them are remembered.
-    attempts: FxHashMap<u64, Vec<u64>>,
-    /// Those of them that have none, by the last of the canaries that took their place.
-    displaced: BTreeMap<u64, u64>,
-    /// The answers that are closed and not yet settled, by their last attempts.
-    unsettled: BTreeMap<u64, u64>,
-    /// No answer from this serial on has an attempt that is forgotten.
-    remembered_from: u64,
+    links: Links,
     roster_version: u64,
 }
 
 impl Records {
     pub(super) fn new(book: Arc<AnswerBook>) -> Self {
-        let (log, spare, spare_bytes, attempts, unsettled) = Default::default();
+        let (log, spare, spare_bytes, links) = Default::default();
         let (unfinished, unfinished_bytes) = Default::default();
         Self {
             book,
@@ -115,22 +101,21 @@ impl Records {
             spare_bytes,
             unfinished,
             unfinished_bytes,
-            attempts,
-            unsettled,
-            remembered_from: 0,
+            links,
             roster_version: 0,
-            displaced: BTreeMap::new(),
         }
     }
 
     /// For the attempt that the dispatcher has just ended.
     pub(super) fn push(&mut self, transcript: Transcript, listener: Listener) {
-        let mark = transcript.taint.load(Relaxed).then_some(Trust::Tainted);
+        if transcript.taint.load(Relaxed) {
+            self.mark(self.log.serials().end, Fact::Tainted);
+        }
         let bytes = PINNED_BYTES + transcript.tensor_bytes();
         self.unfinished.insert(self.log.serials().end, bytes);
         self.unfinished_bytes += bytes;
         let (tokens, listener) = (Arc::default(), Some(listener));
-        self.log.push(Record { transcript, tokens, listener, answer: None, mark });
+        self.log.push(Record { transcript, tokens, listener });
     }
 
     /// Notes the `tokens` of the session that an attempt was part of.
@@ -147,14 +132,14 @@ impl Records {
     }
 
     pub(super) fn attempts_of(&self, answer: u64) -> Option<&[u64]> {
-        self.attempts.get(&answer).map(Vec::as_slice)
+        self.links.attempts_of(answer)
     }
 
     /// Marks the answer, and tells the session that was waiting for this audit, if one was.
     pub(super) fn conclude(&mut self, order: &AuditOrder, conclusion: Conclusion) {
         match conclusion {
             Conclusion { tainted: true, .. } => _ = self.taint(order.serial),
-            Conclusion { checked: true, .. } => self.mark(order.serial, Trust::Checked),
+            Conclusion { checked: true, .. } => self.mark(order.serial, Fact::Checked),
             _ => {}
         }
         let record = self.log.get(order.serial).filter(|_| !order.gate.is_empty());
@@ -176,31 +161,18 @@ impl Records {
         let heirs =
             self.log.since(serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
         let heirs: Vec<_> = heirs.map(|(serial, _)| serial).collect();
-        heirs.into_iter().for_each(|serial| self.mark(serial, Trust::Tainted));
+        heirs.into_iter().for_each(|serial| self.mark(serial, Fact::Tainted));
     }
 
-    pub(super) fn mark(&mut self, serial: u64, mark: Trust) {
-        let Some(record) = self.log.get_mut(serial) else { return };
-        record.mark = record.mark.max(Some(mark));
-        match record.answer.zip(record.mark) {
-            Some((answer, Trust::Checked)) => self.mark_if_checked(answer),
-            Some((answer, mark)) => self.book.mark(answer, mark),
-            None => {}
-        }
+    /// See [`Links::mark`].
+    pub(super) fn mark(&mut self, serial: u64, fact: Fact) {
+        self.book.with(|book, now_ms| self.links.mark(now_ms, book, serial, fact));
     }
 
-    fn mark_if_checked(&self, answer: u64) {
-        let is_checked =
-            |it: &u64| self.log.get(*it).is_some_and(|it| it.mark == Some(Trust::Checked));
-        if self.attempts_of(answer).is_some_and(|serials| serials.iter().all(is_checked)) {
-            self.book.mark(answer, Trust::Checked);
-        }
-    }
-
-    /// The dispatcher sees to the attempts that it remembers of a stopped volunteer, and the book to the rest.
-    pub(super) fn follow_stops(&mut self, roster: &Roster) {
+    /// Tells the book of the dispatcher's `roster`.
+    pub(super) fn follow(&mut self, roster: &Roster) {
         if std::mem::replace(&mut self.roster_version, roster.version) != roster.version {
-            self.book.stops.follow(&roster.stops, self.remembered_from);
+            self.book.with(|book, _| book.follow(roster));
         }
     }
 
@@ -228,21 +200,11 @@ impl Records {
             self.log.get_mut(serial).into_iter().for_each(|it| it.transcript.drop_tensors());
         }
         drop(needless);
-        let forgotten = self.log.serials().start..forgotten_below;
-        for answer in forgotten.filter_map(|serial| self.log.get(serial)?.answer) {
-            self.attempts.remove(&answer);
-            self.remembered_from = self.remembered_from.max(answer + 1);
-        }
-        self.log.forget_below(forgotten_below, |serial| dispatcher.remembers(serial));
-        for (_, answer) in self.displaced.extract_if(..forgotten_below, |_, _| true) {
-            self.attempts.remove(&answer);
-        }
-        // A recheck dies with the gateway, and must then leave its answer unverified.
-        let open: Vec<_> =
-            dispatcher.rechecks().filter_map(|it| self.log.get(it)?.answer).collect();
-        for (_, answer) in self.unsettled.extract_if(..finished_below, |_, it| !open.contains(it)) {
-            self.book.mark(answer, Trust::Settled);
-        }
+        let remembers = &|serial| dispatcher.remembers(serial);
+        self.log.forget_below(forgotten_below, remembers);
+        let rechecks = dispatcher.rechecks().collect();
+        let tidying = Tidying { finished_below, forgotten_below, remembers, rechecks };
+        self.book.with(|book, now_ms| self.links.tidy(now_ms, book, tidying));
     }
 }
 
@@ -250,7 +212,7 @@ impl Records {
 /// dropped before it is closed, it stays unverified.
 pub(super) struct Draft<'a> {
     user: UserId,
-    book: &'a AnswerBook,
+    book: &'a Arc<AnswerBook>,
     /// When its request began to wait for room, unless it is being made again.
     pub(super) asked: Option<Instant>,
     /// The reference has let one of its sessions in.
@@ -269,13 +231,11 @@ pub(super) struct Parts {
     pub(super) is_covered: bool,
     /// Whether all of it came back under live sampling.
     is_audited: bool,
-    serials: Vec<u64>,
-    /// Those of the canaries that took the place of some of it.
-    canaries: Vec<u64>,
+    attempts: Attempts,
 }
 
 impl<'a> Draft<'a> {
-    pub(super) fn new(user: UserId, book: &'a AnswerBook) -> Self {
+    pub(super) fn new(user: UserId, book: &'a Arc<AnswerBook>) -> Self {
         Self {
             user,
             book,
@@ -298,7 +258,7 @@ impl<'a> Draft<'a> {
         let holders: Vec<_> =
             route.iter().filter_map(|id| Some(roster.members.get(id)?.holder())).collect();
         let mut parts = self.parts.lock();
-        parts.iter().for_each(|it| self.book.add_route(&it.served.entry.stub, &holders));
+        parts.iter().for_each(|it| self.book.add_route(&it.served.entry.receipt, &holders));
         let Parts { served, is_audited, .. } =
             parts.get_or_insert_with(|| self.open(&holders, cached_tokens));
         *is_audited &= holders.len() == route.len();
@@ -313,45 +273,41 @@ impl<'a> Draft<'a> {
         let mut parts = self.parts.lock();
         let served = &mut parts.get_or_insert_with(|| self.open(&[], 0)).served;
         served.by_gateway = true;
-        self.book.note_by_gateway(served.entry.stub.serial);
+        self.book.mark(served.entry.number(), Fact::ByGateway);
     }
 
     fn open(&self, route: &[Holder], cached_tokens: u32) -> Parts {
         let entry = self.book.open(self.user, route);
         let served =
             Served { entry, route: Vec::new(), by_gateway: false, exact: true, cached_tokens };
-        let (serials, canaries) = Default::default();
-        Parts { served, is_covered: true, is_audited: true, serials, canaries }
+        Parts { served, is_covered: true, is_audited: true, attempts: Attempts::default() }
     }
 
     /// An attempt of that canary has ended.
     pub(super) fn note_canary(&self, serial: u64, audited: bool) {
-        if let Some(Parts { is_audited, canaries, .. }) = &mut *self.parts.lock() {
+        if let Some(Parts { is_audited, attempts, .. }) = &mut *self.parts.lock() {
             *is_audited &= audited;
-            canaries.push(serial);
+            attempts.canaries.push(serial);
         }
     }
 
     /// Some of it came of the attempt with this `serial`, which has ended.
     pub(super) fn link(&self, records: &mut Records, serial: u64, audited: bool) {
-        let Some(Parts { served, is_audited, serials, .. }) = &mut *self.parts.lock() else {
+        let Some(Parts { served, is_audited, attempts, .. }) = &mut *self.parts.lock() else {
             return;
         };
-        let answer = served.entry.stub.serial;
-        *is_audited &= audited;
-        serials.push(serial);
-        let Some(record) = records.log.get_mut(serial) else {
-            return self.book.mark(answer, Trust::Unverified);
-        };
-        record.answer = Some(answer);
-        record.mark.into_iter().for_each(|mark| records.mark(serial, mark));
+        let is_remembered = records.log.get(serial).is_some();
+        *is_audited &= audited && is_remembered;
+        attempts.own.push(serial);
+        let answer = served.entry.number();
+        self.book.with(|book, now_ms| records.links.link(now_ms, book, serial, answer));
     }
 
     /// Whether it may go to a user who has seen none of it. None while that hangs on an audit.
     pub(super) fn is_fit(&self, dispatcher: &Dispatcher) -> Option<bool> {
-        let Some(Parts { served, serials, .. }) = &*self.parts.lock() else { return Some(true) };
-        let any_is = |release| serials.iter().any(|it| dispatcher.release_of(*it) == release);
-        if any_is(Release::Never) || self.book.peek(&served.entry.stub) == Status::Tainted {
+        let Some(Parts { served, attempts, .. }) = &*self.parts.lock() else { return Some(true) };
+        let any_is = |release| attempts.own.iter().any(|it| dispatcher.release_of(*it) == release);
+        if any_is(Release::Never) || self.book.peek(&served.entry.receipt) == Label::Tainted {
             return Some(false);
         }
         (!any_is(Release::AfterAudit)).then_some(true)
@@ -364,23 +320,20 @@ impl<'a> Draft<'a> {
         dispatcher: &mut Dispatcher,
         now_ms: u64,
     ) -> Option<Served> {
-        let Parts { served, is_covered, is_audited, serials, canaries } =
-            self.parts.lock().take()?;
-        let (answer, forgotten_below) = (served.entry.stub.serial, dispatcher.forgotten_below());
+        let Parts { served, is_covered, is_audited, attempts } = self.parts.lock().take()?;
+        let (answer, forgotten_below) = (served.entry.number(), dispatcher.forgotten_below());
         if served.exact {
-            self.book.note_exact(answer);
+            self.book.mark(answer, Fact::Exact);
         }
         let still_is = |it: &u64| *it < forgotten_below || dispatcher.is_audited(now_ms, *it);
-        let mut all = serials.iter().chain(&canaries);
-        let last = all.clone().max().copied().filter(|_| is_covered);
-        self.book.close(answer, is_audited && is_covered && all.all(still_is));
-        records.unsettled.extend(last.map(|last| (last, answer)));
-        if let Some(last) = last.filter(|_| serials.is_empty()) {
-            records.displaced.insert(last, answer);
-            records.attempts.insert(answer, serials);
-        } else if last.is_some() && serials.iter().all(|serial| *serial >= forgotten_below) {
-            records.attempts.insert(answer, serials);
-            records.mark_if_checked(answer);
+        if !(is_audited
+            && is_covered
+            && attempts.own.iter().chain(&attempts.canaries).all(still_is))
+        {
+            self.book.mark(answer, Fact::Doubted);
+        }
+        if is_covered {
+            self.book.with(|book, now_ms| records.links.complete(now_ms, book, answer, attempts));
         }
         Some(served)
     }
@@ -388,40 +341,33 @@ impl<'a> Draft<'a> {
 
 impl Drop for Draft<'_> {
     fn drop(&mut self) {
-        self.parts
-            .get_mut()
-            .iter()
-            .for_each(|it| self.book.close(it.served.entry.stub.serial, false));
+        if let Some(Parts { served, .. }) = self.parts.get_mut() {
+            self.book.mark(served.entry.number(), Fact::Doubted);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_protocol::{Identity, RoleSecret};
-
     use super::*;
-    use crate::pin::Pin;
 
     #[test]
     fn a_taint_reaches_the_later_turns_on_its_caches_whether_or_not_they_have_ended() {
-        let dir = tempfile::tempdir().unwrap();
-        let disk = (dir.path(), Pin::open(dir.path().join("pin")));
-        let book = AnswerBook::new(
-            disk,
-            (&RoleSecret([7; 32]), &Identity::generate()),
-            (0, 1),
-            (1, 0, 0),
-            Duration::MAX,
-        );
+        let book = AnswerBook::for_tests();
         let (mut records, listener) =
-            (Records::new(book), tokio::sync::mpsc::unbounded_channel().0);
+            (Records::new(book.clone()), tokio::sync::mpsc::unbounded_channel().0);
         let (own, other) = (Transcript::default(), Transcript::default());
         [&own, &own, &other, &own]
             .into_iter()
             .for_each(|it| records.push(it.clone(), listener.clone()));
         records.taint(1);
         records.push(own, listener);
-        let tainted = records.log.since(0).filter(|(_, it)| it.mark == Some(Trust::Tainted));
-        assert_eq!(Vec::from_iter(tainted.map(|(serial, _)| serial)), [1, 3, 4]);
+        let taints_its_answer = |serial: &u64| {
+            let draft = Draft::new(UserId(0), &book);
+            draft.enter_displaced();
+            draft.link(&mut records, *serial, true);
+            book.peek(&draft.parts.lock().as_ref().unwrap().served.entry.receipt) == Label::Tainted
+        };
+        assert_eq!(Vec::from_iter((0..5).filter(taints_its_answer)), [1, 3, 4]);
     }
 }

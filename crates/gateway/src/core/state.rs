@@ -13,17 +13,14 @@ use hearthmesh_host::Trusted;
 use hearthmesh_judge::Budget;
 use hearthmesh_protocol::{Roster, encode, message::ToVolunteer};
 use hearthmesh_transport::{Endpoint, Link};
+use hearthmesh_trust::Fact;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
     auditors::Auditors, flights::Flights, presence::Presences, records::Records, turns::Turns,
 };
-use crate::{
-    answers::{AnswerBook, Trust},
-    date_ms,
-    served::Counters,
-};
+use crate::{answers::AnswerBook, date_ms, served::Counters};
 
 /// Of the memory that is spare at the start, for the tensors that audits need. A job copies its own twice.
 /// All gateways together take that part of an auditor's.
@@ -88,7 +85,7 @@ impl Core {
         };
         let (turn, room, vacancy, batch_due, submit_due, flights, counters) = Default::default();
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
-        records.follow_stops(&roster);
+        records.follow(&roster);
         let mut dispatcher = Dispatcher::new(config, roster);
         dispatcher.serve_cell(node.cell());
         if node.model.is_converted() {
@@ -158,9 +155,9 @@ impl Core {
             let presence = presences.of(dispatcher.roster(), keep.volunteer);
             audits.extend(presence.map(|it| self.clone().keep(keep, it.contact.link.clone())));
         }
-        records.follow_stops(dispatcher.roster());
+        records.follow(dispatcher.roster());
         for serial in dispatcher.poll_written_off() {
-            records.mark(serial, Trust::Unverified);
+            records.mark(serial, Fact::Doubted);
         }
         if dispatcher.next_batch_ms() != batch_was_due {
             self.batch_due.notify_one();

@@ -310,7 +310,7 @@ impl Generator for Completion {
 
     fn release(&mut self, count: usize, entry: Option<&Entry>) {
         if let Some(entry) = entry {
-            self.receipt.get_or_init(|| entry.receipt.clone());
+            self.receipt.get_or_init(|| entry.id.clone());
         }
         for (piece, decoder) in self.unreleased.drain(..count.saturating_sub(self.released)) {
             self.decoder = decoder;

@@ -83,7 +83,7 @@ async fn infer(api: &Api, request: Request) -> Result<Response, Problem> {
     };
     let (output, served) = keep_open(api.core.infer(caller, input)).await?;
     let about = About::of(api, &served).await;
-    api.tally.answered(api.book.peek(&served.entry.stub), started.elapsed());
+    api.tally.answered(api.book.peek(&served.entry.receipt), started.elapsed());
     slot.release(&Resource::OF_SESSIONS);
     Ok(hold_until_read(encode(&output, &about, &form).map_err(Problem::unavailable)?, slot))
 }

@@ -91,10 +91,10 @@ impl Running {
             api.tally.prompt_tokens.inc_by(read as u64);
             api.tally.answer_tokens.inc_by(picked as u64);
             let served = served?;
-            api.tally.answered(api.book.peek(&served.entry.stub), started.elapsed());
+            api.tally.answered(api.book.peek(&served.entry.receipt), started.elapsed());
             let mut more = json!({ "seed": sampling.seed, CACHED: served.cached_tokens });
             if checks {
-                more["check"] = await_check(&api, served.entry.stub).await;
+                more["check"] = await_check(&api, served.entry.receipt).await;
             }
             Ok(Made { served, more })
         };
@@ -141,7 +141,7 @@ impl Running {
     async fn hand_over(&mut self, made: Result<Made, Problem>) -> Result<Value, Problem> {
         let Made { served, mut more } = made?;
         // An answer that was made again has another receipt.
-        self.answer.receipt.clone_from(&served.entry.receipt);
+        self.answer.receipt.clone_from(&served.entry.id);
         let about = About::of(&self.service.api, &served).await;
         if let (Some(more), Value::Object(about)) = (more.as_object_mut(), json!(about)) {
             more.extend(about);

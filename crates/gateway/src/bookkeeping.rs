@@ -1,0 +1,52 @@
+//! Connects the answer book to the ledger, the outbox and the disk.
+
+use std::{sync::Arc, time::Duration};
+
+use hearthmesh_host::Trusted;
+use tokio::{sync::oneshot, time::timeout};
+
+use crate::{
+    answers::{AnswerBook, OldBook},
+    core::Gateway,
+};
+
+/// A gateway starts without a disk that takes longer.
+const OLD_BOOK_WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// Begins that standing work. Returns once the gateway knows the flags and revocations that format 1 left it.
+pub(crate) async fn start(node: Trusted, gateway: Arc<Gateway>, book: Arc<AnswerBook>) {
+    let (has_read, was_read) = oneshot::channel();
+    tokio::spawn(async move {
+        let save = |record| gateway.save_answers(record);
+        tokio::join!(
+            book.keep_committing(
+                |record| gateway.ledger.commit(record),
+                |at, commit| gateway.note_committed(at, commit)
+            ),
+            book.keep_saving(save),
+            book.keep_indexing(),
+            import(&node, &gateway, &book, has_read),
+        )
+    });
+    _ = timeout(OLD_BOOK_WAIT_MAX, was_read).await;
+}
+
+async fn import(
+    node: &Trusted,
+    gateway: &Gateway,
+    book: &AnswerBook,
+    has_read: oneshot::Sender<()>,
+) {
+    if let Some(old) = OldBook::find(node).await {
+        node.keyring.revocations.extend(&old.revocations);
+        book.add_flags(&old.flags);
+        for taints in old.taints(book) {
+            book.with(|book, _| book.hear(&taints));
+            gateway.save_answers(book.sign(&taints));
+        }
+        drop(has_read);
+        gateway.ledger.heard().await;
+        old.import(book, &gateway.roster(), |record| gateway.ledger.commit(record)).await;
+    }
+    book.is_imported.send_replace(true);
+}
