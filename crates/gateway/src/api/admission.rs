@@ -184,6 +184,7 @@ pub enum Meter {
     Lookups,
     Lists,
     FullChecks,
+    FurtherRoutes,
     Tokens,
 }
 
@@ -203,7 +204,7 @@ pub const FULL_CHECKS: Rate =
 
 impl Rate {
     /// So many in each `period_s`, all of which may be spent at once. 0 is no limit.
-    fn of(meter: Meter, burst: u32, period_s: u64) -> Self {
+    pub fn of(meter: Meter, burst: u32, period_s: u64) -> Self {
         Self {
             meter,
             every: Duration::from_secs(period_s).checked_div(burst).unwrap_or_default(),

@@ -18,6 +18,7 @@ mod endpoint;
 mod extent;
 mod fields;
 mod form;
+mod further_routes;
 mod messages;
 mod plain;
 mod prepare;

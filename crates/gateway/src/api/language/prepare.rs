@@ -11,6 +11,7 @@ use hearthmesh_protocol::STEP_ROWS_MAX;
 use super::{
     BODY_BYTES, BODY_BYTES_A_TOKEN, Endpoint, Service, check_model,
     extent::Extent,
+    further_routes::FurtherRoutes,
     request::{Fitted, Request},
     responses::{self, Shelf},
     streams::Streams,
@@ -56,6 +57,7 @@ pub(super) struct Prepared {
     /// One for each choice, or none.
     pub grammars: Vec<Grammar>,
     pub prepaid: usize,
+    pub routes: FurtherRoutes,
     /// How many of its choices there is room for at a time.
     pub at_once: usize,
     /// When it began to wait for that.
@@ -159,7 +161,19 @@ impl Service {
                 kept.and(booked)?;
             }
         }
-        Ok(Prepared { fitted, rows, grammars, prepaid, at_once, asked: turn.since.into_std() })
+        let (gateways, further) =
+            (self.api.node.pool.gateways.len(), if compares { 0 } else { choices - 1 });
+        let routes = FurtherRoutes::charge(&self.api.admission, gateways, slot.user, further)
+            .inspect_err(|_| slot.settle(prepaid, fine))?;
+        Ok(Prepared {
+            fitted,
+            rows,
+            grammars,
+            prepaid,
+            routes,
+            at_once,
+            asked: turn.since.into_std(),
+        })
     }
 
     /// Books what a request with these `inputs` needs. Gives how many sessions may run at once.

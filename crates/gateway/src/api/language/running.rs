@@ -54,7 +54,7 @@ pub(super) enum Update {
 
 impl Running {
     pub fn start(service: Service, slot: Arc<Slot>, prepared: Prepared) -> Self {
-        let Prepared { fitted, rows, grammars, prepaid, at_once, asked } = prepared;
+        let Prepared { fitted, rows, grammars, prepaid, routes, at_once, asked } = prepared;
         let Fitted { settings, manner, form, .. } = fitted;
         let answer = Answer::new(service.completions.model.clone(), &settings, manner.created);
         let sampling = settings[0].sampling;
@@ -90,6 +90,14 @@ impl Running {
             held.settle(prepaid, price * (read + picked) + grammars_cost);
             api.tally.prompt_tokens.inc_by(read as u64);
             api.tally.answer_tokens.inc_by(picked as u64);
+            // A failed answer's routes are not known here, but each gave a token.
+            let further = |it: &Served| {
+                it.route
+                    .len()
+                    .saturating_sub(it.entry.receipt.first_route.len())
+                    .div_ceil(api.node.pool.stages)
+            };
+            routes.settle(&api.admission, served.as_ref().map_or(picked, further));
             let served = served?;
             api.tally.answered(api.book.peek(&served.entry.receipt), started.elapsed());
             let mut more = json!({ "seed": sampling.seed, CACHED: served.cached_tokens });
