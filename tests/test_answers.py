@@ -123,7 +123,7 @@ def test_the_users_guide_works_as_written(pool, tmp_path):
     assert all(words in said for words in ['"status":"tainted"', "flagged", "The verdict holds"])
 
 
-def test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints(pool):
+def test_a_crash_and_a_lost_disk_keep_what_was_settled_and_every_taint(pool):
     own, other = pool.gateways
     fine, bad = own.answer(pool.ada), pool.bad[0]
     time.sleep(4)
@@ -132,11 +132,7 @@ def test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints(pool):
 
     pool.kill("gateway:0")
     assert other.status(bad, pool.ada) == "tainted"
-    # If it was drawn, the ledger has its passed check. Only its own gateway can call it `audited`.
-    if before == "checked":
-        assert other.status(fine, pool.ada) == "checked"
-    else:
-        assert other.call("GET", f"/v1/receipts/{fine['receipt']}", pool.ada).status_code == 503
+    assert other.status(fine, pool.ada) == before
     assert not other.get("/v1/tainted", pool.ada)["complete"]
     pool.restart("gateway:0")
     assert [own.status(answer, pool.ada) for answer in (fine, bad)] == [before, "tainted"]
@@ -145,8 +141,7 @@ def test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints(pool):
     pool.kill("gateway:0")
     shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
     pool.restart("gateway:0")
-    # One that happened to be drawn is `checked`, and other nodes keep that.
-    assert [own.status(answer, pool.ada) for answer in (fine, bad)] == [{"audited": "unverified", "checked": "checked"}[before], "tainted"]
+    assert [own.status(answer, pool.ada) for answer in (fine, bad)] == [before, "tainted"]
     # How many of the lost disk's the list has back depends on which had been copied. It must not say that it has all.
     listed = set(tainted(other, pool.ada, complete=False))
     assert {it["receipt"] for it in pool.answers[1::2] if it in pool.bad} <= listed <= {it["receipt"] for it in pool.bad}

@@ -6,9 +6,7 @@ import signal
 import struct
 import subprocess
 import time
-from pathlib import Path
 
-import pytest
 from common import ROOT, eventually, hearthmesh
 from pool import Pool
 from pool.gateway import from_volunteers
@@ -38,11 +36,8 @@ def pool_with_a_date(folder, scenario):
 
 def restart(pool, *losing):
     pool.kill("gateway:0")
-    command = pool.nodes["gateway:0"]["command"]
     if "disk" in losing:
         shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
-    if "pin" in losing:
-        Path(command[command.index("--key") + 1]).with_suffix(".pin").unlink()
     pool.gateways[0].session.close()
     pool.restart("gateway:0")
     eventually(lambda: pool.get("/v1/status").get("auditing"), "the gateway audits")
@@ -92,20 +87,19 @@ def test_a_start_with_a_date_that_is_ahead_expires_nothing_and_takes_back_no_tai
         step(2 * OFF_S)
         restart(pool)
         assert [said(checked), said(spoilt)] == ["checked", "tainted"]
-        restart(pool, "disk", "pin")
+        restart(pool, "disk")
         said(spoilt)
         step(0)
         assert said(spoilt) == "tainted"
 
 
-@pytest.mark.parametrize("losing", [("disk",), ("disk", "pin")], ids="+".join)
-def test_a_start_with_a_date_that_is_behind_calls_no_list_complete_that_lacks_an_answer(tmp_path, losing):
+def test_a_start_with_a_date_that_is_behind_calls_no_list_complete_that_lacks_an_answer(tmp_path):
     with pool_with_a_date(tmp_path, POOL) as (pool, step):
         [gateway] = pool.gateways
         began_ms = int(time.time() * 1000)
         from_volunteers(gateway.answer)
         step(-OFF_S)
-        restart(pool, *losing)
+        restart(pool, "disk")
         for off_s in -OFF_S, 0:
             step(off_s)
             assert not gateway.get(f"/v1/tainted?from_ms={began_ms}")["complete"], off_s

@@ -44,6 +44,8 @@ def test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_
         for user in ("ann", "bob", "cy"):
             asked = {"messages": [{"role": "user", "content": "Hello"}], "n": 2, "max_tokens": 400, "ignore_eos": True}
             assert gateway.call("POST", "/v1/chat/completions", pool.new_token(user), json=asked).status_code == 200
+        computed = lambda: [it for it in gateway.call("GET", "/metrics", pool.operator).text.splitlines() if "answer_tokens_total" in it]
+        before = computed()
         body = json.dumps({"messages": [{"role": "user", "content": "Hello"}], "n": 12, "max_tokens": 400, "ignore_eos": True, "stream": True, "logprobs": True, "top_logprobs": 20})
         slow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)
         slow.settimeout(60)
@@ -62,10 +64,11 @@ def test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_
                 sipped = time.monotonic()
             return True
 
-        eventually(lambda: sip() and gateway.get(f"/v1/receipts/{answer['receipt']}")["route_complete"], "it ends unread", 120)
+        eventually(lambda: sip() and computed() != before, "it is computed, and unread", 120)
         # It settles, so that the outage does not write it off.
         time.sleep(2)
-        assert gateway.status(answer) == "audited"
+        unread = gateway.get(f"/v1/receipts/{answer['receipt']}")
+        assert (unread["status"], unread["ended"]) == ("unverified", False)
         pool.kill("verifier:0")
         eventually(lambda: sip() and not gateway.get("/v1/status")["auditing"], "the outage begins")
         assert [*chunks][-1]["hearthmesh"]["integrity"] == "unverified"

@@ -1,7 +1,9 @@
 """A pool that an earlier release ran through a flag, a restore, a rotation and outages opens whole on these programs."""
 
 import json
+import os
 from collections.abc import Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 import pytest
@@ -12,6 +14,8 @@ from upgrade.sample import Json
 
 from formats import FORMATS
 
+# upgrade/under_load.py records larger ones.
+SAMPLES = Path(os.environ.get("HEARTHMESH_SAMPLES", FORMATS))
 RELEASED = [f"{version}/{model}" for version in [1] for model in sample.MODELS]
 
 
@@ -24,8 +28,8 @@ class Upgraded(NamedTuple):
 
 @pytest.fixture(scope="module", params=RELEASED)
 def upgraded(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Upgraded]:
-    before = json.loads((FORMATS / f"{request.param}.json").read_text())
-    with sample.unpacked(FORMATS / f"{request.param}.tar.xz", tmp_path_factory.mktemp("upgrade")) as (pool, notes):
+    before = json.loads((SAMPLES / f"{request.param}.json").read_text())
+    with sample.unpacked(SAMPLES / f"{request.param}.tar.xz", tmp_path_factory.mktemp("upgrade")) as (pool, notes):
         sample.start(pool, notes)
         eventually(lambda: sample.hits(pool, notes) == before["hits"], "each hit that waited counts once")
         yield Upgraded(pool, notes, before, sample.read(pool, notes))

@@ -1,7 +1,7 @@
 """Tries to make a label go back: `python tests/promises/labels.py SEED SECONDS`, as root.
 
 In each round a gateway is cut off from some trusted nodes, its disk may hang or fill, and a check passes or taints an answer. The moment
-that is shown, the gateway is killed, and its disk and pin are hurt. It starts among other nodes than before. All the while every
+that is shown, the gateway is killed, and its disk is hurt. It starts among other nodes than before. All the while every
 receipt is read at both gateways. It exits with 0 if all held, 1 if a label went back or stayed away, and 2 if it proved nothing.
 """
 import contextlib, random, sys, time
@@ -45,7 +45,8 @@ class Hunt:
     def look(self, receipt, gateway):
         view = self.call("GET", f"/v1/receipts/{receipt}", gateway)
         if isinstance(status := view.get("status"), str):
-            self.note(receipt, status, gateway)
+            if view["ended"] or status != "unverified":
+                self.note(receipt, status, gateway)
             return status
         self.counts["refused"] += 1
         if view.get("warning") == "tainted":
@@ -55,10 +56,9 @@ class Hunt:
     def some(self, names, share):
         return [it for it in names if self.dice.random() < share]
 
-    def hurt(self, owner, disk, pin):
+    def hurt(self, owner, disk):
         folder = Path(self.rig.nodes[owner]["data_dir"])
-        book, pinned = folder / "answers/book.redb", self.rig.folder / f"pool/pool/keys/{owner.replace(':', '-')}.pin"
-        pinned = next(self.rig.folder.rglob(pinned.name), pinned)
+        book = folder / "answers/index.redb"
         if disk in ("old", "empty"):
             self.rig.swap_disk(owner, disk)
         elif disk != "same":
@@ -66,10 +66,6 @@ class Hunt:
             for at in self.dice.sample([at for at, byte in enumerate(pages) if byte], 40):
                 pages[at] ^= 1 << self.dice.randrange(8)
             book.write_bytes(pages if disk == "flipped" else pages[:len(pages) // 3])
-        if pin == "lost":
-            pinned.unlink(missing_ok=True)
-        elif pin == "torn" and pinned.exists():
-            pinned.write_bytes(pinned.read_bytes()[:-5])
 
     def round(self):
         rig, dice = self.rig, self.dice
@@ -85,7 +81,7 @@ class Hunt:
         auditor = dice.choice(rig.role("auditor"))
         unreached = self.some([it for it in others if it != auditor], dice.choice([0, .5, 1]))
         fault = dice.choice([None, None, "hang", "full"]) if wanted == "tainted" else None
-        disk, pin = dice.choice(["same", "old", "empty", "flipped", "cut short"]), dice.choice(["kept", "kept", "lost", "torn"])
+        disk = dice.choice(["same", "old", "empty", "flipped", "cut short"])
         away, is_cut = self.some(others, dice.choice([.3, .7])), dice.random() < .5
         silent = answer["route"].split(",")[1:3] if wanted == "tainted" else []
         rig.cut([(owner, it) for it in unreached], "cut")
@@ -96,10 +92,10 @@ class Hunt:
         if not is_shown:
             print("instead:", self.call("GET", f"/v1/receipts/{answer['receipt']}", owner), flush=True)
         rig.kill(owner, *([] if is_cut else away))
-        print(f"{wanted} {'' if is_shown else 'not '}shown without {unreached}, disk {fault}; back with disk {disk}, pin {pin}, without {away}", flush=True)
+        print(f"{wanted} {'' if is_shown else 'not '}shown without {unreached}, disk {fault}; back with disk {disk}, without {away}", flush=True)
         self.counts[f"rounds with {wanted}"] += bool(is_shown)
         fault and rig.switch(owner, fault, 0)
-        self.hurt(owner, disk, pin)
+        self.hurt(owner, disk)
         rig.cut([(owner, it) for it in away if is_cut], "cut")
         rig.start(owner)
         receipts, until = [it["receipt"] for it in answers[:3]], time.monotonic() + 5

@@ -145,7 +145,8 @@ class History:
         cheaters.pop(name).stop()
         [(other_name, other)] = cheaters.items()
         for answer in filter(None, [self.ask(period, 0) for _ in range(ANSWERS_PER_PERIOD)]):
-            assert self.check(answer) == "tainted"
+            # Trusted machines have computed one that a canary displaced.
+            assert (label := self.check(answer)) == "tainted" or not answer["route"], (label, answer)
         other.stop()
         self.notes |= {"caught_in_the_outage": other_name, "unconvicted": [name]}
         time.sleep(3)
@@ -182,12 +183,12 @@ def model_for(kind: str, folder: Path) -> str:
         return str(pool.model)
 
 
-def record(kind: str, scratch: Path, pinned: Path) -> None:
+def record(kind: str, scratch: Path, pinned: Path, history_of: type[History] = History) -> None:
     (scratch / "live").mkdir()
     options = ["--stages", 2, "--model", model_for(kind, scratch)]
     archive = pinned / f"{kind}.tar.xz"
     with Pool.by_hand(scratch / "live", options=options, gateways=2) as pool:
-        history = History(pool)
+        history = history_of(pool)
         history.live()
         history.end()
         pack(pool, history.notes, archive)
