@@ -1,10 +1,11 @@
 """An old disk brings no revoked token back, and a flipped bit raises no label: on a language model, from outside."""
 
+import time
 from pathlib import Path
 
 from common import eventually
 from pool import Pool
-from test_gateway_disks import OWNER, come_back, copy_disk, first_word
+from test_gateway_disks import OWNER, come_back, first_word
 
 TINY = '[pool]\nmodel = "tiny"\nstages = 2\npipelines = 1\nclasses = { exact = 1 }\n'
 
@@ -18,7 +19,7 @@ def test_an_old_disk_in_an_outage_lets_no_revoked_user_or_operator_in(tmp_path):
         user, operator = pool.new_token("leaver"), pool.command("token", "sacked", "--operator")
         codes = lambda: (complete(pool, user).status_code, pool.gateways[0].call("GET", "/metrics", operator).status_code)
         assert codes() == (200, 200)
-        copy_disk(pool)
+        pool.copy_disk(OWNER)
         for token in user, operator:
             pool.command("revoke", "token", token)
         eventually(lambda: codes() == (401, 401), "both are revoked")

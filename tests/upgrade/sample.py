@@ -65,15 +65,14 @@ def hits(pool: Pool, notes: Json) -> Json:
 
 def read(pool: Pool, notes: Json) -> Json:
     """What users and the operator see of the recorded history. Every gateway has to say the same."""
+    # Thousands of look-ups take long enough for the cheaters, which have gone, to be called away.
+    rosters = {gateway: gateway.get("/v1/volunteers")["volunteers"] for gateway in pool.gateways}
     first, *others = [
         {
             "verdicts": gateway.get("/v1/verdicts")["verdicts"],
             "receipts": {it: look_up(gateway, it, notes["token"]) for it in notes["receipts"]},
             "hits": hits(pool, notes),
-            "volunteers": [
-                {key: it[key] for key in ("name", "class", "standing")}
-                for it in gateway.get("/v1/volunteers")["volunteers"]
-            ],
+            "volunteers": [{key: it[key] for key in ("name", "class", "standing")} for it in rosters[gateway]],
             "revoked_token": gateway.call("GET", "/v1/tainted", notes["revoked_token"]).status_code,
         }
         for gateway in pool.gateways

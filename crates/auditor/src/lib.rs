@@ -32,9 +32,8 @@ use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Expected, Reader};
 use hearthmesh_dispatch::Passes;
 use hearthmesh_host::{
-    Courier, Trusted,
+    Courier, Trusted, courier,
     http::{self, Monitored, Registry},
-    keeper::{self, Keeper},
     operator::Role,
 };
 use hearthmesh_model::{Class, Tensor};
@@ -93,7 +92,6 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         volunteers: Volunteers::default(),
         cores: Cores::new(),
         memory: Memory::new(spare_bytes),
-        keeper: Keeper::start(&node.data_dir)?,
         courier: Courier::start(&node, Role::Auditor, &endpoint, Box::new(|_| {}))?,
         orphans: Orphans::default(),
         passes: Default::default(),
@@ -138,7 +136,6 @@ struct Auditor {
     volunteers: Volunteers,
     cores: Cores,
     memory: Memory,
-    keeper: Keeper,
     courier: Arc<Courier>,
     orphans: Orphans,
     passes: Mutex<Passes>,
@@ -324,7 +321,7 @@ impl Handler for LinkHandler {
         let pool = &self.0.node.pool;
         match self.0.is_gateway(*peer) {
             true => Admission::Member {
-                frame_limit_bytes: keeper::CALL_BYTES_MAX
+                frame_limit_bytes: courier::CALL_BYTES_MAX
                     .max(pool.max_message_bytes(JOB_TENSORS_MAX + pool.stages)),
             },
             false => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
@@ -378,10 +375,6 @@ impl Handler for LinkHandler {
                 tokio::spawn(async move {
                     reply.send_or_close(encode(&auditor.second_opinion(hit).await));
                 });
-            }
-            (ToAuditor::Keeper(call), true) => {
-                let answer = auditor.keeper.answer(call);
-                tokio::spawn(async move { reply.send(answer.await) });
             }
             (ToAuditor::Outbox(call), true) => {
                 let gateway = auditor.node.keyring.seat(Role::Gateway, link.peer());

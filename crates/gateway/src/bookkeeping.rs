@@ -17,13 +17,12 @@ const OLD_BOOK_WAIT_MAX: Duration = Duration::from_secs(3);
 pub(crate) async fn start(node: Trusted, gateway: Arc<Gateway>, book: Arc<AnswerBook>) {
     let (has_read, was_read) = oneshot::channel();
     tokio::spawn(async move {
-        let save = |record| gateway.save_answers(record);
         tokio::join!(
             book.keep_committing(
                 |record| gateway.ledger.commit(record),
                 |at, commit| gateway.note_committed(at, commit)
             ),
-            book.keep_saving(save),
+            book.keep_offering_bad_news(|| gateway.ledger.gather()),
             book.keep_indexing(),
             import(&node, &gateway, &book, has_read),
         )
@@ -42,7 +41,7 @@ async fn import(
         book.add_flags(&old.flags);
         for taints in old.taints(book) {
             book.with(|book, _| book.hear(&taints));
-            gateway.save_answers(book.sign(&taints));
+            gateway.ledger.keep_in_outbox(&taints);
         }
         drop(has_read);
         gateway.ledger.heard().await;

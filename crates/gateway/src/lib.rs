@@ -75,8 +75,10 @@ pub async fn run(
     gateway.share_prefixes(shared_prefixes);
     tokio::spawn(api.peers.clone().keep(node.data_dir.clone()));
     tokio::spawn(api.feed.clone().keep());
-    scopeguard::defer!(gateway.ledger.flush());
-    scopeguard::defer!(book.flush(|record| gateway.save_answers(record)));
+    scopeguard::defer!({
+        gateway.ledger.flush();
+        book.index.save_before_exit();
+    });
 
     http::serve_on(tokio::net::TcpListener::from_std(port)?, &node, api::router(api, completions))
         .await

@@ -8,7 +8,6 @@ pub mod disk;
 pub mod draft_model;
 pub mod http;
 pub mod joining;
-pub mod keeper;
 pub mod keyring;
 pub mod operator;
 pub mod revocations;

@@ -8,9 +8,9 @@ use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor, Tokens};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, AnswerUpdate, Batch, BatchId, Binding, Finding, Findings, Invitation, MacKey,
-    MacTicket, Name, Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, ToLeader,
-    ToOutbox, Trail, VolunteerId, at_most,
+    Address, Batch, BatchId, Binding, Finding, Findings, Invitation, MacKey, MacTicket, Name,
+    Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, ToLeader, ToOutbox, Trail,
+    VolunteerId, at_most,
 };
 
 /// To a volunteer.
@@ -259,8 +259,6 @@ pub enum ToAuditor {
     /// A gateway's call about the draws of one that has gone. The reply is a [`Vouchers`].
     Passed(Vec<RequestId>),
     /// A gateway's call.
-    Keeper(ToKeeper),
-    /// A gateway's call.
     Outbox(ToOutbox),
     /// A gateway's call, to gather this job's tensors for another auditor, and recompute nothing. The reply
     /// is an `Option<Shown>`.
@@ -272,28 +270,6 @@ pub enum ToAuditor {
     Step(crate::displaced::AnswerStep),
     /// A gateway's regular call, in a pool that has canaries. The reply is an `Option<Roll>`.
     RollCall(crate::displaced::RollCall),
-}
-
-/// A gateway's call to an auditor or a verifier, about the copies that this node keeps by itself. The
-/// reply is an `Option`: none if its disk fails.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ToKeeper {
-    /// As [`Report::AnswerUpdates`](crate::Report::AnswerUpdates). Gives `()` once they are synced.
-    Keep(Vec<AnswerUpdate>, u64),
-    /// Gives the page after this answer, a `Vec<AnswerUpdate>`.
-    Page((u64, u64)),
-    /// From the gateway with this index, which has given the keeper's [run](KeeperRun::id) all that it lacked,
-    /// if it names one. Gives a [`KeeperRun`].
-    Run(u16, Option<u64>),
-}
-
-/// A keeper since its last start or lost disk, as one gateway is to see it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct KeeperRun {
-    /// Another for each.
-    pub id: u64,
-    /// Whether that gateway has given it all that an earlier run may have had.
-    pub has_caught_up: bool,
 }
 
 /// What an auditor knows of some attempts whose gateway has gone.
@@ -421,8 +397,6 @@ pub enum ToVerifier {
     /// For the leader, before batches are sent again. Gives an `Option<u64>`: the roster's version, if
     /// all of these are saved.
     HasSaved(Vec<BatchId>),
-    /// For any replica, with or without a majority. Its reply is no `Result`.
-    Keeper(ToKeeper),
     /// For the leader. Gives the median of the verifiers' dates, a `u64` of milliseconds since 1970.
     Date,
     /// For the leader. Gives a `trust::Commit` once the record is saved.

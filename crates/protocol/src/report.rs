@@ -104,7 +104,7 @@ pub enum Report {
     Shown(VolunteerId, RequestId),
     /// It has not, though it was asked again and given time.
     Withheld(VolunteerId),
-    /// Something happened to these answers after their receipts' ids were made. Those with serials
+    /// Only format 1 has these. Something happened to these answers after their receipts' ids were made. Those with serials
     /// below the number are past the retention window.
     AnswerUpdates(Vec<AnswerUpdate>, u64),
     /// This edition of the pool file lists all who signed the hits and silences of the batch. It is added at each sending.
@@ -148,7 +148,7 @@ pub struct Hops {
     pub ended: u64,
 }
 
-/// What a receipt's id cannot say of its answer. The ledger keeps it, since a gateway may lose its disk.
+/// What format 1 copied to other nodes of an answer. Now it is only read.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AnswerUpdate {
     /// The answer's serial, and the start of the gateway that gave it.
@@ -175,7 +175,7 @@ impl AnswerUpdate {
     }
 }
 
-/// A gateway's signed word that an answer has passed a full check.
+/// In format 1, a gateway's word that an answer has passed a full check.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PassedCheck {
     /// Higher than those of the answer's earlier ones, which other keys made.
@@ -186,8 +186,7 @@ pub struct PassedCheck {
     pub is_exact: bool,
     /// Whether the gateway computed some of it.
     pub by_gateway: bool,
-    /// Its gateway's key, and that key's signature on these, the answer's stub and its later routes.
-    /// In format 1: the stub under a MAC.
+    /// The answer's receipt, under its gateway's MAC on these and its later volunteers.
     pub stub: Vec<u8>,
 }
 
@@ -195,24 +194,8 @@ impl PassedCheck {
     /// For one answer. Only the present key's counts, so the latest are kept.
     pub const KEPT_MAX: usize = 4;
 
-    /// The key and the signature in `stub`.
-    pub fn seal(&self) -> Option<(crate::PublicKey, crate::Signature)> {
-        crate::decode(&self.stub).ok()
-    }
-
-    /// Whether the ledger is to leave out this check, since a replaced key says nothing more.
-    pub fn is_by_replaced_key(&self, pool: &crate::Pool) -> bool {
-        self.seal().is_some_and(|(key, _)| pool.former_keys.contains(&key))
-    }
-
-    /// Those of `more` that `kept` lacks, and would keep.
-    pub fn lacking<'a>(kept: &[Self], more: &'a [Self]) -> impl Iterator<Item = &'a Self> {
-        let least = kept.iter().min().filter(|_| kept.len() >= Self::KEPT_MAX);
-        more.iter().filter(move |it| Some(*it) > least && !kept.contains(it))
-    }
-
     /// Adds them. The result is the same in any order.
-    pub fn unite(kept: &mut Vec<Self>, more: &[Self]) {
+    fn unite(kept: &mut Vec<Self>, more: &[Self]) {
         kept.extend_from_slice(more);
         kept.sort();
         kept.dedup();
@@ -221,7 +204,7 @@ impl PassedCheck {
     }
 }
 
-/// What the ledger, an auditor or a lone verifier keeps of all gateways' updates, by answer.
+/// What a ledger of format 1 keeps of all gateways' updates, by answer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AnswerUpdates(BTreeMap<(u64, u64), AnswerUpdate>);
 
@@ -230,8 +213,6 @@ impl AnswerUpdates {
     pub const KEPT_MIN: usize = 1 << 14;
     /// Some 30 MB in a snapshot: a quarter of an hour's answers at the target's rate.
     pub const KEPT_MAX: usize = 1 << 19;
-    /// So many are read at a time.
-    pub const PAGE: usize = 4_096;
 
     /// Adds `updates`, which may have come before. Answers with serials below `recent_from` can go.
     pub fn add(&mut self, updates: &[AnswerUpdate], recent_from: u64) {
@@ -243,17 +224,6 @@ impl AnswerUpdates {
         {
             self.0.pop_first();
         }
-    }
-
-    /// What it has of one answer.
-    pub fn get(&self, answer: (u64, u64)) -> Option<&AnswerUpdate> {
-        self.0.get(&answer)
-    }
-
-    /// The next [`PAGE`](Self::PAGE) of them `after` an answer.
-    pub fn page(&self, after: (u64, u64)) -> Vec<AnswerUpdate> {
-        let rest = self.0.range(after..).filter(|(answer, _)| **answer != after);
-        rest.take(Self::PAGE).map(|(_, update)| update.clone()).collect()
     }
 
     /// All of them, in order.
@@ -367,10 +337,7 @@ mod tests {
         let taint =
             |serial| AnswerUpdate { answer: (serial, 7), is_tainted: true, ..Default::default() };
         let updates: Vec<_> = (1..=count).map(taint).collect();
-        let read = |kept: &AnswerUpdates| {
-            let next = |page: &Vec<AnswerUpdate>| Some(kept.page(page.last()?.answer));
-            std::iter::successors(Some(kept.page((0, 0))), next).flatten().collect::<Vec<_>>()
-        };
+        let read = |kept: &AnswerUpdates| Vec::from_iter(kept.iter().cloned());
         (0..2).for_each(|_| kept.add(&updates, 0));
         assert!(read(&kept) == updates);
         kept.add(&[], 100);

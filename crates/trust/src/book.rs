@@ -208,7 +208,7 @@ impl Book {
         }
     }
 
-    /// Notes the bad news in a `record` of another run, which this node's outbox holds.
+    /// Notes the bad news in a `record` of another run, which a trusted node holds.
     pub fn hear(&mut self, record: &Answers) {
         if record.run != self.options.run {
             let window = self.heard.entry(record.run).or_default();
@@ -305,6 +305,15 @@ impl Book {
     pub fn taints(&self) -> impl Iterator<Item = (RunId, &RoaringTreemap)> {
         let runs = self.heard.iter().chain([(&self.options.run, &self.own)]);
         runs.map(|(run, window)| (*run, window.rows.with(Fact::Tainted)))
+    }
+
+    /// The taints that it has [heard](Self::hear) of, for a gateway that starts in an outage, perhaps with no disk.
+    pub fn heard_taints(&self) -> Vec<Answers> {
+        let record = |(run, window): (&RunId, &Window)| {
+            let rows = window.rows.select(window.rows.with(Fact::Tainted));
+            Some(Answers { run: *run, expires_ms: window.last_expiry_ms()?, rows })
+        };
+        self.heard.iter().filter_map(record).filter(Answers::has_taint).collect()
     }
 
     /// All flags that it knows of.

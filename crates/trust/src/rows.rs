@@ -237,6 +237,10 @@ impl Window {
         new_taints
     }
 
+    pub fn last_expiry_ms(&self) -> Option<u64> {
+        self.expiries.keys().next_back().copied()
+    }
+
     /// Drops the rows that are behind `horizon_ms`, and says whether any are still to be kept.
     pub fn expire(&mut self, horizon_ms: u64) -> bool {
         if self.expiries.first_key_value().is_some_and(|(at_ms, _)| *at_ms < horizon_ms) {

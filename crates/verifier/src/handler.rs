@@ -15,7 +15,7 @@ use hearthmesh_host::{
     Courier, Keyring, Trusted,
     courier::{self, told},
     date_ms,
-    keeper::Keeper,
+    
     operator::Role,
 };
 use hearthmesh_ledger::{Ledger, Seat};
@@ -53,7 +53,6 @@ pub struct LinkHandler {
     proposer: Proposer,
     runs: Arc<Leading>,
     router: Router,
-    keeper: Keeper,
     courier: Arc<Courier>,
     clocks: Clocks,
     ledger_calls: Arc<Semaphore>,
@@ -62,7 +61,6 @@ pub struct LinkHandler {
     deliveries: Arc<Semaphore>,
     relays: Arc<Semaphore>,
     reads: Arc<Semaphore>,
-    copies: Arc<Semaphore>,
 }
 
 impl LinkHandler {
@@ -71,7 +69,6 @@ impl LinkHandler {
         proposer: Proposer,
         runs: Arc<Leading>,
         router: Router,
-        keeper: Keeper,
         courier: Arc<Courier>,
     ) -> Self {
         let room = || Arc::new(Semaphore::new(CALLS_MAX));
@@ -86,7 +83,6 @@ impl LinkHandler {
             peers,
             ledger,
             router: router.with_state(()),
-            keeper,
             courier,
             ledger_calls: room(),
             submissions: room(),
@@ -94,7 +90,6 @@ impl LinkHandler {
             deliveries: room(),
             relays: room(),
             reads: room(),
-            copies: room(),
         }
     }
 
@@ -105,9 +100,6 @@ impl LinkHandler {
             (Ok(ToVerifier::Read(path)), _) => {
                 let router = self.router.clone();
                 answer_later(&self.reads, reply, async move { told(read(router, &path).await) });
-            }
-            (Ok(ToVerifier::Keeper(call)), _) => {
-                answer_later(&self.copies, reply, self.keeper.answer(call));
             }
             (Ok(ToVerifier::Leader(call)), _) => self.on_delivery(call, reply),
             (Ok(ToVerifier::Outbox(call)), _) => {

@@ -23,7 +23,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use answers::Taints;
 use anyhow::{Context, Result, ensure};
-use hearthmesh_host::{Courier, Trusted, date_ms, keeper::Keeper, operator::Role};
+use hearthmesh_host::{Courier, Trusted, date_ms, operator::Role};
 use hearthmesh_judge::Budget;
 use hearthmesh_ledger::{Directory, Ledger, Settings};
 use hearthmesh_protocol::Peer;
@@ -79,14 +79,12 @@ pub async fn run(node: Trusted) -> Result<()> {
     let for_gateways = for_gateways.merge(witness::router(&node, ledger.clone()));
     let for_gateways = for_gateways.merge(answers::router(ledger.clone()));
     let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
-    let keeper = Keeper::start(&node.data_dir)?;
     let courier = Courier::start(&node, Role::Verifier, &endpoint, Box::new(|_| {}))?;
     endpoint.serve(Arc::new(LinkHandler::new(
         &node,
         proposer.clone(),
         leading.clone(),
         for_gateways,
-        keeper,
         courier.clone(),
     )));
     tokio::select! {

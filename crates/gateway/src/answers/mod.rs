@@ -237,14 +237,12 @@ impl AnswerBook {
         }
     }
 
-    /// Gives the outbox all bad news to `save`, for ever.
-    pub async fn keep_saving(&self, save: impl Fn(SignedAnswers)) {
+    /// Calls `take` whenever there is bad news for the outbox, for ever.
+    pub async fn keep_offering_bad_news(&self, take: impl Fn()) {
         loop {
             self.bad_news_due.notified().await;
-            if let Some(record) = self.with(|book, _| book.poll_bad_news()) {
-                save(self.sign(&record));
-                sleep(BAD_NEWS_GAP).await;
-            }
+            take();
+            sleep(BAD_NEWS_GAP).await;
         }
     }
 
@@ -255,12 +253,5 @@ impl AnswerBook {
             Some(index::Window { start_ms: self.window_start_ms(), horizon_ms: time.horizon_ms })
         };
         self.index.keep(window).await;
-    }
-
-    /// For a gateway that is about to stop: gives the outbox all that the ledger lacks to `save`. Blocks briefly.
-    pub fn flush(&self, save: impl Fn(SignedAnswers)) {
-        let records = self.with(|book, _| [book.poll_bad_news(), book.poll_record(u64::MAX)]);
-        records.iter().flatten().for_each(|record| save(self.sign(record)));
-        self.index.save_before_exit();
     }
 }

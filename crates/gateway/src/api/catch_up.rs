@@ -95,13 +95,14 @@ impl Peers {
     }
 
     async fn take_briefing(&self, briefing: Briefing) {
-        let Briefing { is_serving, mut roster, time, flags, revoked } = briefing;
+        let Briefing { is_serving, mut roster, time, flags, taints, revoked } = briefing;
         if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
             tracing::error!(
                 "another gateway tells of flags that no verifier signed; replace its key"
             );
         } else if self.take_revocations(revoked, roster.as_mut()).await && is_serving {
             time.inspect(|it| self.book.with(|book, now_ms| book.handle_peers_time(now_ms, *it)));
+            self.book.with(|book, _| taints.iter().for_each(|it| book.hear(it)));
             self.core.adopt(roster);
             self.core.ledger.believe_roster();
         }

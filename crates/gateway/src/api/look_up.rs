@@ -106,6 +106,7 @@ impl LookUps {
             was_tainted |= said == Label::Tainted;
             let may_end_soon = said == Label::NotEnded
                 && receipt.gateway != self.book.gateway
+                && receipt.begun_in != BegunIn::Format1
                 && asked.elapsed() < END_WAIT_MAX;
             let is_committed =
                 match self.book.with(|book, _| book.handle_reading(receipt, &reading)) {

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_host::{Keyring, operator::UserId};
 use hearthmesh_protocol::{Flag, LedgerTime, Roster, Serial, Signature, decode, encode};
-use hearthmesh_trust::Receipt;
+use hearthmesh_trust::{Answers, Receipt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
@@ -86,6 +86,8 @@ pub struct Briefing {
     pub time: Option<LedgerTime>,
     /// Those that it knows of, which may be more than that roster has.
     pub flags: Vec<Flag>,
+    /// Those that it holds of other runs' answers, so that the asker can warn of its own.
+    pub taints: Vec<Answers>,
     /// What it knows to be revoked, which may be more than the ledger does.
     pub revoked: BTreeMap<Serial, Signature>,
 }
@@ -153,6 +155,7 @@ impl Peers {
             roster,
             time: self.book.with(|book, now_ms| book.ledger_time(now_ms)),
             flags: self.book.flags(),
+            taints: self.book.with(|book, _| book.heard_taints()),
             revoked: self.keyring.revocations.all(),
         }
     }

@@ -15,7 +15,7 @@ use hearthmesh_protocol::{
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
-use hearthmesh_trust::{Commit, reporter::Reporter};
+use hearthmesh_trust::{Answers, Commit, reporter::Reporter};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -65,10 +65,12 @@ impl Ledger {
         let leader = LeaderClient::new(Client::all(endpoint, &core.node, Role::Verifier));
         let (roster_due, saved, roster_version, is_stuck) = Default::default();
         let book = core.book.clone();
-        let listener = move |record: &Record| {
-            if let Record::Ban(Ban::Flag(flag)) = record {
-                book.add_flags(&[*flag]);
+        let listener = move |record: &Record| match record {
+            Record::Ban(Ban::Flag(flag)) => book.add_flags(&[*flag]),
+            Record::Answers(signed) => {
+                Answers::open(signed).iter().for_each(|it| book.with(|book, _| book.hear(it)))
             }
+            _ => {}
         };
         let courier = Courier::start(&core.node, Role::Gateway, endpoint, Box::new(listener))?;
         let reporter = Reporter::new(core.index, run, core.node.identity.clone()).into();

@@ -45,13 +45,11 @@ use hearthmesh_host::{
 };
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Digest, Member, PublicKey, Roster, RosterUpdate, Standing, decode, encode,
-    message::{ToAuditor, ToGateway, ToKeeper, ToVerifier},
+    Digest, Member, PublicKey, Roster, RosterUpdate, Standing, encode, message::ToGateway,
 };
 use hearthmesh_transport::Endpoint;
 use hearthmesh_trust::{Commit, Fact, Label};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 
 use self::{
     canaries::Canaries,
@@ -84,8 +82,6 @@ pub(super) struct Gateway {
     recent: Mutex<RecentInputs>,
     endpoint: Endpoint,
     gateways: Vec<Client>,
-    /// The auditors, and then the verifiers.
-    lone_keepers: Vec<Client>,
 }
 
 impl Gateway {
@@ -105,10 +101,6 @@ impl Gateway {
             moves: Moves::new(core.clone(), &endpoint, canary_share),
             recent: Mutex::default(),
             gateways: Client::all(&endpoint, &core.node, Role::Gateway),
-            lone_keepers: [Role::Auditor, Role::Verifier]
-                .into_iter()
-                .flat_map(|role| Client::all(&endpoint, &core.node, role))
-                .collect(),
             endpoint,
             core,
         });
@@ -298,8 +290,6 @@ impl Gateway {
         })
     }
 
-    pub(super) fn save_answers(&self, _record: hearthmesh_protocol::SignedAnswers) {}
-
     /// The ledger has all that the answer book knew `at` that moment.
     pub(super) fn note_committed(&self, at: Instant, commit: Commit) {
         let at_ms = at.saturating_duration_since(self.core.started.into_std()).as_millis() as u64;
@@ -352,20 +342,6 @@ impl Gateway {
     ) -> Option<Bytes> {
         let peer = self.gateways.get(usize::from(gateway))?;
         peer.call(encode(&ToGateway::Question(question)), limit).await
-    }
-
-    /// Calls an auditor or a verifier, counted in that order, about the copies that it keeps.
-    pub(super) async fn ask_keeper<T: DeserializeOwned>(
-        &self,
-        at: usize,
-        call: ToKeeper,
-        limit: Duration,
-    ) -> Option<T> {
-        let message = match at < self.core.node.pool.auditors.len() {
-            true => encode(&ToAuditor::Keeper(call)),
-            false => encode(&ToVerifier::Keeper(call)),
-        };
-        decode(&self.lone_keepers.get(at)?.call(message, limit).await?).ok()?
     }
 
     /// While there is no lease: takes a peer's `later` roster, and the flags that only the answer book has.

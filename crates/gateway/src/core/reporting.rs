@@ -4,7 +4,8 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use hearthmesh_host::date_ms;
-use hearthmesh_protocol::{Outcome, Pool, encode, message::ToVerifier};
+use hearthmesh_protocol::{Outcome, Pool, Record, encode, message::ToVerifier};
+use hearthmesh_trust::Answers;
 use hearthmesh_trust::{outbox::Repair, reporter::Submission};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -43,18 +44,31 @@ impl Ledger {
     /// Writes what has been found and is not saved yet, for a gateway that is about to stop. Blocks.
     pub(crate) fn flush(&self) {
         self.gather();
+        self.core
+            .book
+            .with(|book, _| book.poll_record(u64::MAX))
+            .inspect(|it| self.keep_in_outbox(it));
         let mut reporter = self.reporter.lock();
         self.courier.change(|outbox, _| reporter.keep_counts(date_ms(), outbox));
         self.courier.flush();
     }
 
-    /// Takes the dispatcher's batch if that is due, so that its findings go to the disk, the leader and other nodes.
-    fn gather(&self) {
+    /// Sees a `record` of answers into the ledger, whatever becomes of this run.
+    pub(crate) fn keep_in_outbox(&self, record: &Answers) {
+        self.courier.add(Record::Answers(self.core.book.sign(record)));
+    }
+
+    /// Takes the answer book's bad news, and the dispatcher's batch if that is due, so that taints and findings go to
+    /// the disk, the leader and other nodes.
+    pub(crate) fn gather(&self) {
         let (core, mut reporter) = (&self.core, self.reporter.lock());
         let mut state = core.lock();
-        let Some(batch) = state.dispatcher.poll_batch(core.now_ms(), date_ms()) else { return };
+        let batch = state.dispatcher.poll_batch(core.now_ms(), date_ms());
         let roster = state.dispatcher.roster().clone();
         drop(state);
+        // A taint goes first: once its hit is saved, nobody takes the draw over.
+        core.book.with(|book, _| book.poll_bad_news()).inspect(|it| self.keep_in_outbox(it));
+        let Some(batch) = batch else { return };
         let known = (&*roster, core.node.keyring.pool().edition);
         if !self.courier.change(|outbox, _| reporter.handle_batch(batch, known, outbox)) {
             tracing::error!("the outbox is full; findings are lost until a majority is back");
