@@ -116,7 +116,8 @@ impl Outbox {
     pub(crate) fn handle_saved(&mut self, id: BatchId, roster_version: u64) -> bool {
         let own = id.incarnation == self.next.incarnation;
         if own {
-            self.saved.pop_back_if(|(_, version)| *version == roster_version);
+            // An earlier batch has a higher version only if a restore has lost it, and that may never come again.
+            while self.saved.pop_back_if(|(_, version)| *version >= roster_version).is_some() {}
             self.saved.push_back((id.sequence, roster_version));
         }
         own
