@@ -388,6 +388,8 @@ impl Gateway {
     }
 
     pub(super) fn health(&self) -> Health {
+        // That takes the reporter's lock, whose holder may be waiting for the core's.
+        let batches_waiting = self.ledger.batches_waiting();
         let (dispatcher, now_ms) = (&self.core.lock().dispatcher, self.core.now_ms());
         Health {
             lease: dispatcher.has_lease(now_ms),
@@ -397,14 +399,17 @@ impl Gateway {
             reachable: dispatcher.volunteers().reachable(),
             quarantined: dispatcher.volunteers().in_quarantine().collect(),
             sessions_max: dispatcher.volunteers().sessions_max(),
-            batches_waiting: self.ledger.batches_waiting(),
+            batches_waiting,
         }
     }
 
     pub(super) fn counters(&self) -> Counters {
         let (state, traffic) = (self.core.lock(), self.endpoint.traffic());
         let unsent = usize::from(state.dispatcher.next_batch_ms().is_some());
-        let pending = state.dispatcher.audit_backlog() + unsent + self.ledger.batches_waiting();
-        Counters { audits_pending: pending as u64, traffic, ..state.counters }
+        let (backlog, counters) = (state.dispatcher.audit_backlog(), state.counters);
+        // The reporter's lock is never taken under the core's.
+        drop(state);
+        let pending = backlog + unsent + self.ledger.batches_waiting();
+        Counters { audits_pending: pending as u64, traffic, ..counters }
     }
 }
