@@ -72,6 +72,9 @@ def replay(version, folder):
     """What the program under test makes of that version's sample: the verdicts, and a hash of the judge's whole state."""
     with tarfile.open(FORMATS / str(version) / "pool.tar.xz") as sample:
         sample.extractall(folder, filter="data")
+    # The verifier would add these copies to the log, whose replay alone is pinned. test_upgrade_copies.py opens such.
+    for copies in "answer-updates", "bars", "outbox.redb":
+        (folder / "disk" / copies).unlink(missing_ok=True)
     host = own_loopback_address()
     options = ["--key", "verifier.key", "--data-dir", "disk", "--listen", f"{host}:7300", "--http", f"{host}:8300"]
     verifier, url = Process(folder, BINARY, "verifier", *options), f"http://{host}:8300"

@@ -15,7 +15,6 @@ use hearthmesh_host::{
     Courier, Keyring, Trusted,
     courier::{self, told},
     date_ms,
-    
     operator::Role,
 };
 use hearthmesh_ledger::{Ledger, Seat};
