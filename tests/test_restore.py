@@ -241,6 +241,21 @@ def test_a_volunteer_that_was_off_during_a_restore_brings_its_own_binding_back(t
         assert f"used by {name}" in pool.command("list")
 
 
+def test_so_does_one_that_needs_the_relay_which_no_longer_lets_it_in(tmp_path):
+    with Pool.by_hand(tmp_path, relay=True, options=["--stages", 2]) as pool:
+        pool.command("backup", tmp_path / "backup")
+        late, name = join(pool, "late", 2)
+        eventually(lambda: list(tmp_path.rglob("binding")), "it has saved its binding")
+        late.stop()
+        pool.command("rotate", "issuer")
+        pool.kill("relay")
+        restore(pool, tmp_path / "backup")
+        pool.start("relay")
+        late.start()
+        late.says("the pool's relay is down, or refuses")
+        assert late.says(r"Joined as (s\d-\d+)") == name
+
+
 def test_a_restore_from_before_a_new_issuer_puts_no_volunteer_out_and_lets_no_other_in(tmp_path):
     """Bug 862."""
     with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:

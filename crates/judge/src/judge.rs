@@ -151,8 +151,6 @@ impl Judge {
                 | Report::AnswerUpdates(..)
                 | Report::Edition(_)
                 | Report::Bindings(_)
-                | Report::Legend(_)
-                | Report::LegendDigest(_)
                 | Report::Dated(_)
                 | Report::Draws(_)
                 | Report::Counts(_)

@@ -10,15 +10,14 @@ use hearthmesh_protocol::{
     Roster,
 };
 
-/// Whether `batch` is not to be applied until its gateway has sent it anew. So it is if the signers of its hits
+/// Whether a `batch` of version 1 is not to be applied until its gateway has sent it anew. So it is if the signers of its hits
 /// were looked up in another pool file than the ledger's, since [`vet`] would take out what a present auditor
-/// can sign again. So too if its ids stand for other keys than here, and it lacks its legend.
+/// can sign again.
 pub fn must_wait(roster: &Roster, batch: &Batch) -> bool {
     batch.reports.iter().any(|report| match *report {
         Report::Edition(edition) => {
             roster.register.pool.as_ref().is_some_and(|it| it.edition != edition)
         }
-        Report::LegendDigest(digest) => !digest.agrees_with(roster, batch.ids()),
         _ => false,
     })
 }

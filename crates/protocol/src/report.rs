@@ -1,4 +1,5 @@
-//! What gateways tell the ledger. A [`Batch`] is the only thing that its state machine takes.
+//! What gateways tell the ledger. A dispatcher makes [`Batch`]es of reports, and the judge takes such. On the
+//! way, findings travel as [`Record`](crate::Record)s.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,8 +8,8 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Audit, Binding, Counts, DrawNews, Epoch, Holder, Invitation, Legend, LegendDigest,
-    Notice, Outcome, PublicKey, Recheck, RequestId, Route, RowProof, VolunteerId,
+    Address, Audit, Binding, Counts, DrawNews, Epoch, Holder, Invitation, Notice, PublicKey,
+    Recheck, RequestId, Route, RowProof, VolunteerId,
 };
 
 /// Names a batch, so that one sent twice counts once.
@@ -46,43 +47,11 @@ impl Batch {
         self.reports.iter_mut().flat_map(Report::row_proofs_mut)
     }
 
-    /// For each of its hits, the id that it comes under and the key that signed its hop.
-    pub fn hits(&self) -> impl Iterator<Item = (VolunteerId, PublicKey)> {
-        let audits = self.reports.iter().filter_map(|report| match report {
-            Report::Audit(audit) => Some(audit),
-            _ => None,
-        });
-        audits.flat_map(|audit| {
-            audit.findings.hops.iter().filter_map(|hop| match &hop.outcome {
-                Outcome::Beyond { row_proof, .. } => {
-                    Some((*audit.route.get(hop.stage.position())?, row_proof.hop.volunteer))
-                }
-                _ => None,
-            })
-        })
-    }
-
     /// All that it names.
     pub fn ids(&self) -> BTreeSet<VolunteerId> {
         let mut ids = BTreeSet::new();
         self.reports.iter().for_each(|report| report.add_ids_to(&mut ids));
         ids
-    }
-
-    /// Whom those stand for, if it says.
-    pub fn legend(&self) -> Option<&Legend> {
-        match self.reports.last()? {
-            Report::Legend(legend) => Some(legend),
-            _ => None,
-        }
-    }
-
-    /// Takes that out of it.
-    pub fn take_legend(&mut self) -> Option<Legend> {
-        match self.reports.pop_if(|it| matches!(it, Report::Legend(_)))? {
-            Report::Legend(legend) => Some(legend),
-            _ => None,
-        }
     }
 }
 
@@ -107,12 +76,12 @@ pub enum Report {
     /// Only format 1 has these. Something happened to these answers after their receipts' ids were made. Those with serials
     /// below the number are past the retention window.
     AnswerUpdates(Vec<AnswerUpdate>, u64),
-    /// This edition of the pool file lists all who signed the hits and silences of the batch. It is added at each sending.
+    /// This edition of the pool file lists all who signed the hits and silences of the batch. Only version 1's log has any.
     Edition(u64),
     /// An outage may have erased a hit: a hop was drawn, and no audit can now tell whether it was bad.
     Erased(VolunteerId),
     /// When the batch was made, those up to this number still waited, so they count even if they come later.
-    /// They tell of so many hops begun by each volunteer that has a hit in it.
+    /// They tell of so many hops begun by each volunteer that has a hit in it. Only version 1's log has any.
     Follows(u64, BTreeMap<VolunteerId, u64>),
     /// The requests that the batch counts as [ended](Hops::ended) all did so after the judge's time was this.
     EndedAfter(u64),
@@ -123,10 +92,6 @@ pub enum Report {
     Absent(VolunteerId),
     /// The ledger once made these, and may have lost them since.
     Bindings(Vec<Binding>),
-    /// Whom the batch's ids stand for. It is the last report of a batch that waits.
-    Legend(Legend),
-    /// Is sent in place of that. The ledger takes the batch only if it has the same keys for its ids.
-    LegendDigest(LegendDigest),
     /// The median of the verifiers' dates, by which the batch's invitations expire. Only the leader adds it.
     Dated(u64),
     /// Draws that the run has opened or closed. It is the first report of its batch.
@@ -272,8 +237,6 @@ impl Report {
             | Self::EndedAfter(_)
             | Self::Bound(_)
             | Self::Bindings(_)
-            | Self::Legend(_)
-            | Self::LegendDigest(_)
             | Self::Dated(_)
             | Self::Draws(_)
             | Self::Counts(_)
@@ -305,8 +268,6 @@ impl Report {
             | Self::EndedAfter(_)
             | Self::Bound(_)
             | Self::Bindings(_)
-            | Self::Legend(_)
-            | Self::LegendDigest(_)
             | Self::Dated(_)
             | Self::Draws(_)
             | Self::Counts(_)
@@ -321,7 +282,7 @@ impl Report {
             Self::Audit(Audit { findings, .. }) => {
                 findings.taints() || !findings.unopened.is_empty()
             }
-            Self::Begun(_) | Self::Follows(..) | Self::EndedAfter(_) | Self::Legend(_) => false,
+            Self::Begun(_) | Self::Follows(..) | Self::EndedAfter(_) => false,
             _ => true,
         }
     }

@@ -81,10 +81,13 @@ impl Machine for StateMachine {
         let roster_version = self.judge.roster().version;
         let ledger = (self.keyring.pool().root, self.answers.epoch());
         for batch in batches {
+            match self.intake.take_batch(&mut self.judge, batch.clone(), ledger) {
+                Some(more) => verdicts.extend(more),
+                // An entry of version 1 had the batches of one gateway, which had to stay in order.
+                None if version == 1 => break,
+                None => continue,
+            }
             self.keep_updates(&batch);
-            verdicts.extend(
-                self.intake.take_batch(&mut self.judge, batch, ledger).into_iter().flatten(),
-            );
         }
         for record in &records {
             verdicts.extend(self.intake.take_record(&mut self.judge, record));

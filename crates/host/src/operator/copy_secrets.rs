@@ -1,7 +1,7 @@
-//! What seals the copies of a gateway's spool. They follow its own key and its role's secret in its key file.
+//! What opens the sealed copies of a gateway's spool that format 1 left at other nodes. They follow its own key and
+//! its role's secret in its key file.
 //!
-//! Invariant: the secret of a replaced key seals nothing more, and opens copies only for a time. Its thief
-//! could otherwise have the gateway recompute hits for ever, through any keeper that it steals later.
+//! Invariant: the secret of a replaced key opens copies only for a time.
 
 use std::path::Path;
 

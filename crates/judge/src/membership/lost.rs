@@ -9,7 +9,7 @@ use super::{Enrolled, Membership};
 
 /// The most ids that are left out to give a lost member its own. Each takes room for good.
 const IDS_SKIPPED_MAX: u32 = 1 << 16;
-/// So many ids are left out after a restore. No report depends on this, since a legend gives its keys. It spares
+/// So many ids are left out after a restore. No finding depends on this, since records name keys. It spares
 /// a gateway that runs through the restore from seeing an id change hands.
 const IDS_RESERVED: u32 = 1 << 12;
 

@@ -190,6 +190,7 @@ impl Intake {
                 news.entry(*id).or_default().begun += run.take_owed(tag);
             }
         }
+        run.tidy(judge.now_ms(), |tag| by_tag.contains_key(tag));
         Report::Begun(news)
     }
 

@@ -13,6 +13,7 @@ const RUNS_KEPT: usize = 256;
 const RUNS_WITH_TOTALS: usize = 4;
 /// More volunteers than one run meets, unless its key is stolen.
 const TOTALS_MAX: usize = 1 << 18;
+const DAY_MS: u64 = 24 * 3_600_000;
 const SEQUELS_MAX: usize = 1_024;
 
 /// For each gateway, the most recently heard first.
@@ -27,6 +28,8 @@ pub(super) struct Run {
     /// The numbers of the findings that have been taken.
     findings: RoaringTreemap,
     totals: BTreeMap<KeyTag, Total>,
+    /// So many days after `heard_ms` those were last tidied.
+    tidied_day: u64,
     /// What came of silences that may be yet to come, each with its finding's number.
     sequels: VecDeque<(u64, Report)>,
 }
@@ -74,6 +77,14 @@ impl Run {
         let total = self.totals.entry(tag).or_default();
         total.owed += begun.saturating_sub(total.told);
         total.told = total.told.max(begun);
+    }
+
+    /// Once a day by the judge's time, drops the totals of those who have been members and are no longer.
+    pub fn tidy(&mut self, now_ms: u64, is_member: impl Fn(&KeyTag) -> bool) {
+        let day = now_ms.saturating_sub(self.heard_ms) / DAY_MS;
+        if std::mem::replace(&mut self.tidied_day, day) < day {
+            self.totals.retain(|tag, total| total.owed > 0 || is_member(tag));
+        }
     }
 
     /// Gives up the hops at that volunteer which the judge has not been given.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use hearthmesh_judge::Budget;
 use hearthmesh_protocol::*;
 use hearthmesh_trust::reporter::import_spool;
 use rand::{
@@ -71,6 +72,39 @@ fn so_does_one_whose_volunteer_a_restore_has_lost_before_its_first_hop_was_repor
     run.gather(vec![begun(77_000), hit(1), hit(2), hit(3)]);
     ledger.serve(0, &mut run.outbox);
     assert_eq!(ledger.blamed(), Some(three_hits().1));
+}
+
+#[test]
+fn hits_that_come_with_no_count_convict_once_each_in_a_run_that_is_taken_to_be_long() {
+    for (budget, enough) in [(Budget::default(), 3), (Budget::LANGUAGE, 6)] {
+        let [counted, once, thrice] = [(1, 1 << 20), (1, 0), (3, 0)].map(|(runs, hops)| {
+            let mut ledger = Ledger::with_budget(budget);
+            let mut runs = Vec::from_iter((0..runs).map(|run| Run::new(&Ledger::new(), 0, run)));
+            for number in 0..enough {
+                for run in &mut runs {
+                    run.gather(vec![begun(hops), hit(number)]);
+                    ledger.serve(0, &mut run.outbox);
+                }
+            }
+            (ledger.blamed().unwrap(), ledger.judge.tally().hits)
+        });
+        assert_eq!([once, thrice], [counted; 2]);
+    }
+}
+
+#[test]
+fn the_ledger_drops_the_totals_of_volunteers_that_it_has_forgotten() {
+    let mut ledger = Ledger::new();
+    let mut run = Run::new(&ledger, 0, 7);
+    run.gather(vec![begun(1), Report::Leave(SECOND)]);
+    run.submit(&mut ledger);
+    let before = encode(&ledger.intake).len();
+    for hour in 1..=49 {
+        run.time_ms = hour * 3_600_000;
+        run.gather(vec![Report::Begun([(FIRST, Hops { begun: 1, ended: 0 })].into())]);
+        run.submit(&mut ledger);
+    }
+    assert!(ledger.member(PAIR[1]).is_none() && encode(&ledger.intake).len() < before);
 }
 
 /// One run, as far as the first stage goes.

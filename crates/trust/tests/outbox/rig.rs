@@ -1,6 +1,6 @@
 //! A pool of two stages with real keys, a real judge and no network.
 
-use hearthmesh_judge::{Judge, Verdict, VerdictKind};
+use hearthmesh_judge::{Budget, Judge, Verdict, VerdictKind};
 use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::*;
 use hearthmesh_trust::{
@@ -46,6 +46,10 @@ pub struct Ledger {
 impl Ledger {
     /// With its pool file, and no volunteer.
     pub fn empty() -> Self {
+        Self::with_budget(Budget::default())
+    }
+
+    pub fn with_budget(budget: Budget) -> Self {
         let pool = Pool {
             root: key(ROOT).public_key(),
             issuer: key(ISSUER).public_key(),
@@ -58,7 +62,7 @@ impl Ledger {
             verifiers: vec![peer(VERIFIER)],
             ..Pool::default()
         };
-        let (judge, intake, verdicts) = Default::default();
+        let (judge, (intake, verdicts)) = (Judge::new(budget), Default::default());
         let mut ledger =
             Self { judge, intake, epoch: Epoch(1), horizon_ms: 0, verdicts, sequence: 0 };
         ledger.report(Report::Notice(Notice::Pool(pool.sign(&key(ROOT)).unwrap())));
