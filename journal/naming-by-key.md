@@ -1,5 +1,7 @@
 # Naming volunteers by key
 
+Legends and the gateway's file of bindings have since given way to [records](one-outbox.md). The other three rules stand.
+
 ## The problem
 
 Reports named volunteers by id, and an id means something only in the ledger that gave it out. A restore makes another ledger. Four patches tried to get the old ids back before the reports that used them:

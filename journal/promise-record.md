@@ -460,8 +460,8 @@ The recorder's answers are short, and auditors write ahead, so only one run caug
 
 1. **A change to an unconverted model ended every gateway that had `--shared-prefix`** (U8). Each started afresh, and refused the option. It is fixed.
 2. **A volunteer with an invitation for another stage exited on a missing file** (V6). Its gateway was catching up, so it fell back on its earlier files, which lacked that stage. It now waits. No later run is known to have met that moment again.
-3. **Open: a term for silence was neither published nor undone** (C5, and by the same cause F12). It began at 93 s, just after an auditor had been cut off, and both gateways were restarted at 99 s. At 245 s the pair was still in quarantine, with no stop.
-   By reading, a waiting recheck lives only in its gateway's memory, as it did before. The pair's past turned `unverified`, so no user was misled, but an honest pair would serve its whole term. The check was left as it is.
+3. **A term for silence was neither published nor undone** (C5, and by the same cause F12). It began at 93 s, just after an auditor had been cut off, and both gateways were restarted at 99 s. At 245 s the pair was still in quarantine, with no stop.
+   By reading, a waiting recheck lives only in its gateway's memory, as it did before. The pair's past turned `unverified`, so no user was misled, but an honest pair would serve its whole term. The check was left as it is, and [rechecks now go into the log](one-outbox.md#rechecks).
 4. **Two prompts of about 2,800 tokens were refused as an overload** (F7), of 818 requests. Their gateway displaced a fifth of its answers, and requests with 16 choices were under way. The pool had no room, but the check does not excuse that.
 
 **Changes to the checker.** The tables judge every record with them.

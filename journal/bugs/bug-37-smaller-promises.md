@@ -23,6 +23,13 @@
 **Cost.** `tests/scenarios/streams.toml` overloads four cores of a busy machine. There 1,190 of 5,804 requests failed before these fixes and that of bug 221, and 2,143 of 5,681 after, in one run each with other fixes between.
 Both runs broke the same three checks of availability, and no other.
 
+## Mended later
+
+A gateway and the ledger's leader that were knocked out together left only the auditor to tell of a draw, and settlement did not wait for it. Each such blow made a miss about 20 times likelier.
+[Now a draw is committed before its audit begins](../one-outbox.md#draws-are-committed), and the test that was expected to fail is `a_draw_outlives_its_gateway_and_the_leader_together`.
+Two smaller ways were weighed, and not built. Other gateways could keep copies of the open draws; but each audit would have to wait for the slowest gateway's next report, and a pool with one gateway gains nothing.
+Or a new leader that never hears from a gateway could end every volunteer's try; but then each election while a gateway is down would have the whole pool audited in full, five times the usual load.
+
 ## Open
 
 Each has a test whose name begins `known_issue_37`.
@@ -34,10 +41,6 @@ Each has a test whose name begins `known_issue_37`.
 - **The bound is over 8 times the median error on some rows.** Taking out the shadows' widening was tried, and does not mend it: the test's first row is still 23 times loose, since it errs far less than is usual.
   And 9 of the 12 tests of kernels' own outputs in `crates/engine/tests/language/bound.rs` then fail, with drifts of up to 975, where promise 2 asks for the bound to be tested on those.
   Without only the extra factor for sensitive rows, that row is as loose, and `fp16` is framed again. A bound that shadows could also narrow would have the self-check run them at every step.
-- **A gateway and the ledger's leader that are knocked out together** leave only the auditor to tell, and settlement does not wait for it. If that goes too, or the audit is between two parts, or the gateway is only cut off with the leader and still calls the auditor, nobody tells. Each such blow makes a miss about 20 times likelier.
-  To save each draw with a majority would mend the first, at the cost of a synced write before every audit. That was not built.
-  Two smaller ways were weighed, and not built either. Other gateways could keep copies of the open draws; but each audit would have to wait for the slowest gateway's next report, and a pool with one gateway gains nothing.
-  Or a new leader that never hears from a gateway could end every volunteer's try; but then each election while a gateway is down would have the whole pool audited in full, five times the usual load.
 - **A push on one user's requests alone** waits for its place in its own class. Otherwise one hostile user could send the whole pool to `exact`.
 
 ## Checked independently
