@@ -260,8 +260,7 @@ impl Ledger {
                 continue;
             }
             if settled.is_some() && !is_ledgers {
-                let roster = core.lock().dispatcher.roster().clone();
-                self.reporter.lock().remember_members(&roster);
+                self.part_with_roster();
             }
             settled.iter().for_each(|it| self.updates.lock().note(told_version, it));
             // Such an answer is no ground to ask for a lease, which would hold the other gateways up.

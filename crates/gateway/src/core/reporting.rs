@@ -61,9 +61,20 @@ impl Ledger {
     /// Takes the answer book's bad news, and the dispatcher's batch if that is due, so that taints and findings go to
     /// the disk, the leader and other nodes.
     pub(crate) fn gather(&self) {
+        self.gather_due_by(self.core.now_ms());
+    }
+
+    /// Reads all that waits by the present roster, which is about to be replaced by one whose ids may be others'.
+    pub(super) fn part_with_roster(&self) {
+        self.gather_due_by(u64::MAX);
+        let roster = self.core.lock().dispatcher.roster().clone();
+        self.reporter.lock().remember_members(&roster);
+    }
+
+    fn gather_due_by(&self, due_ms: u64) {
         let (core, mut reporter) = (&self.core, self.reporter.lock());
         let mut state = core.lock();
-        let batch = state.dispatcher.poll_batch(core.now_ms(), date_ms());
+        let batch = state.dispatcher.poll_batch(due_ms, date_ms());
         let roster = state.dispatcher.roster().clone();
         drop(state);
         // A taint goes first: once its hit is saved, nobody takes the draw over.
