@@ -75,6 +75,7 @@ impl Dispatcher {
             self.keeps_due.extend(it.begun.is_multiple_of(KEEP_EVERY).then_some(id));
         });
         let asked = StageSet::first(if payload.exact { route.len() } else { 0 });
+        let asked = asked.union(self.router.reunited(&self.volunteers, &route));
         let (request, exact) =
             (RequestId(self.rng.random()), asked.union(self.volunteers.exact(&route)));
         // Only the first attempt tries the caches. If they are gone, the next replays on the same route.

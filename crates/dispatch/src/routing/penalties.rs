@@ -121,6 +121,12 @@ impl Penalties {
         }
     }
 
+    /// How often a pair has lately failed, unless it has given a token since.
+    pub(crate) fn failures(&self, (first, second): (VolunteerId, VolunteerId)) -> usize {
+        let penalty = self.0.get(&Party::Pair(first, second));
+        penalty.filter(|it| it.probation != Probation::Over).map_or(0, |it| it.level)
+    }
+
     /// Whether `party` is to have no attempt now.
     pub(crate) fn is_on(&self, now_ms: u64, party: Party) -> bool {
         self.0

@@ -9,7 +9,7 @@
 //! - No neighbour's word can starve a volunteer: what it is owed grows until a route through it is
 //!   the cheapest. That outweighs even a separation, if it has no other neighbour left.
 //! - While others are merely slow or full, a separated pair meets only for a request that would
-//!   otherwise soon be refused.
+//!   otherwise soon be refused. If all others keep failing with one of the two, they meet in `exact`.
 //! - Pipelines are drawn evenly. A slow volunteer gives up its own turns, and never its neighbours'.
 //!   So does one whose uplink is busy, to whoever would have sent the prompt on soonest.
 //! - A conversation keeps its route, but only while that has no penalty and is not much busier than a
@@ -17,7 +17,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use hearthmesh_protocol::{Route, Stage, VolunteerId};
+use hearthmesh_protocol::{Route, Stage, StageSet, VolunteerId};
 use rand::Rng;
 
 use super::penalties::{Party, Penalties};
@@ -273,10 +273,46 @@ impl Router {
         if !separated.contains(&(first, second)) {
             return Some(i64::from(is_on(Party::Pair(first, second))) * PENALISED);
         }
+        if self.is_cornered(all, stage, (first, second)) {
+            return Some(TURN);
+        }
         let sound = |stage| all.workers(stage).filter(|id| !is_on(Party::One(*id)));
         let is_stranded = sound(stage).all(|id| separated.contains(&(first, id)))
             || sound(stage.previous()?).all(|id| separated.contains(&(id, second)));
         (is_stranded || wish.is_urgent).then_some(SEPARATED)
+    }
+
+    /// The hops of `route` that have to be in `exact`, where a separated pair can hide nothing.
+    pub(crate) fn reunited(&self, all: &Volunteers, route: &Route) -> StageSet {
+        let seconds = Stage::all(route.len()).skip(1).filter(|stage| {
+            let pair = (route[stage.position() - 1], route[stage.position()]);
+            all.roster.separated.contains(&pair) && self.is_cornered(all, *stage, pair)
+        });
+        let both: StageSet = seconds.flat_map(|it| it.previous().into_iter().chain([it])).collect();
+        if all.keeps_classes_apart && !both.is_empty() {
+            StageSet::first(route.len())
+        } else {
+            both
+        }
+    }
+
+    /// Whether one of a separated pair keeps failing with every neighbour that it has left. Those may be starving
+    /// it, or it may be failing on purpose, to get back to its partner.
+    fn is_cornered(
+        &self,
+        all: &Volunteers,
+        stage: Stage,
+        (first, second): (VolunteerId, VolunteerId),
+    ) -> bool {
+        let all_fail = |pairs: &mut dyn Iterator<Item = _>| {
+            let left = pairs.filter(|it| !all.roster.separated.contains(it));
+            let failures =
+                left.map(|it| Some(self.penalties.failures(it)).filter(|count| *count > 0));
+            failures.sum::<Option<usize>>() > Some(1)
+        };
+        let senders = stage.previous().into_iter().flat_map(|it| all.workers(it));
+        all_fail(&mut all.workers(stage).map(|id| (first, id)))
+            || all_fail(&mut senders.map(|id| (id, second)))
     }
 
     fn is_held_back(&self, wish: &Wish<'_>, id: VolunteerId, volunteer: &Volunteer) -> bool {

@@ -316,6 +316,8 @@ fn share_between_a_separation_and_refusers(pipelines: u32) -> f64 {
             gateway.abandon(&attempt);
             failed.extend(route);
         } else {
+            let is_exact = attempt.exact.contains(stage(3)) && attempt.exact.contains(stage(4));
+            assert!(route[2] != victim || is_exact, "a separated pair meets in a coarse class");
             gateway.come_back(now_ms, &attempt);
             pool.clear_audits(0);
             answered.push(route);
@@ -326,8 +328,7 @@ fn share_between_a_separation_and_refusers(pipelines: u32) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "it is starved")]
-fn known_issue_one_that_is_separated_from_half_a_stage_is_starved_by_the_other_half() {
+fn one_that_is_separated_from_half_a_stage_is_not_starved_by_the_other_half() {
     let shares = [2, 4, 8].map(share_between_a_separation_and_refusers);
     assert!(shares.iter().all(|share| *share >= 0.5), "it is starved: {shares:?}");
 }
