@@ -11,6 +11,8 @@ x-node: &node
   network_mode: host
   init: true
   restart: unless-stopped
+  # A node finishes its answers before it exits: HEARTHMESH_DRAIN_S, and 20 s more at most.
+  stop_grace_period: 330s
   read_only: true
   cap_drop: [ALL]
   security_opt: ["no-new-privileges:true"]

@@ -80,7 +80,6 @@ def cut_an_auditor_off_from_two_stages(pool):
     return gateway
 
 
-@pytest.mark.xfail(strict=False, reason="bug 1061: only a recheck asks another auditor")
 def test_an_auditor_that_is_cut_off_from_two_stages_puts_nobody_in_quarantine(tmp_path):
     with Pool.up(tmp_path, POOL % (2, 2, "fp32")) as pool:
         gateway = cut_an_auditor_off_from_two_stages(pool)
@@ -90,11 +89,23 @@ def test_an_auditor_that_is_cut_off_from_two_stages_puts_nobody_in_quarantine(tm
             assert not gateway.get("/v1/cases", pool.operator)["cases"]
 
 
+def cut_off_from_both_auditors(pool, names):
+    """From the second only while the switches exist that this gives. So a pair is reported, and can then be cleared."""
+    auditors = tomllib.loads(Path(pool.cluster["pool"]).read_text())["auditors"]
+    first, second = (it["address"].rsplit(":", 1)[1] for it in auditors)
+    source = NO_WAY.replace("htons(PORT) &&", f"htons({first}) || ((sockaddr_in *)address)->sin_port == htons({second}) &&")
+    return [restart_with(pool, name, source, awaits=False, is_on=True) for name in names]
+
+
 def test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nobody(tmp_path):
     with Pool.up(tmp_path, POOL % (2, 2, "fp32")) as pool:
-        gateway = cut_an_auditor_off_from_two_stages(pool)
+        gateway, switches = pool.gateways[0], cut_off_from_both_auditors(pool, ("s2-0", "s2-1", "s3-0", "s3-1"))
+        eventually(lambda: gateway.get("/v1/status")["reachable"] == [2] * 4, "all are back")
+        pool.await_audits()
         answers, cases = [], lambda: gateway.get("/v1/cases", pool.operator)["cases"]
         eventually(lambda: answers.extend(pool.infer(normal(1))[1] for _ in range(10)) or cases(), "a pair is reported", 60)
+        for switch in switches:
+            switch.unlink()
         assert checked(gateway, [it for it in with_routes(answers) if gateway.status(it) == "audited"][:6]) == {"checked"}
         eventually(lambda: pool.verdicts() or not cases(), "its recheck ends", 120)
         assert not pool.verdicts() and "tainted" not in map(gateway.status, answers)
@@ -102,9 +113,7 @@ def test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nob
 
 def test_nor_does_one_that_shares_the_stages_with_the_only_other(tmp_path):
     with Pool.up(tmp_path, POOL % (2, 2, "fp32")) as pool:
-        gateway, auditor = pool.gateways[0], tomllib.loads(Path(pool.cluster["pool"]).read_text())["auditors"][0]
-        for name in ("s1-0", "s1-1", "s2-0", "s2-1"):
-            restart_with(pool, name, NO_WAY.replace("PORT", auditor["address"].rsplit(":", 1)[1]), awaits=False).touch()
+        gateway, switches = pool.gateways[0], cut_off_from_both_auditors(pool, ("s1-0", "s1-1", "s2-0", "s2-1"))
         for name, stages in zip(pool.named("auditor"), ("1,2", "3,4")):
             pool.kill(name)
             pool.nodes[name]["command"] += ["--stages", stages]
@@ -120,6 +129,8 @@ def test_nor_does_one_that_shares_the_stages_with_the_only_other(tmp_path):
             return cases()
 
         eventually(is_reported, "a pair is reported", 120)
+        for switch in switches:
+            switch.unlink()
         eventually(lambda: pool.verdicts() or not cases(), "its recheck ends", 120)
         assert not pool.verdicts() and "tainted" not in map(gateway.status, answers)
 

@@ -16,6 +16,7 @@ mod kept_jobs;
 mod memory;
 mod orphans;
 mod prefixes;
+mod stopping;
 mod volunteers;
 
 use std::{
@@ -39,10 +40,11 @@ use hearthmesh_host::{
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     Attestation, Finding, Outcome, Pool, PublicKey, RequestId, Stage, StageSet, decode, encode,
-    message::{AuditJob, AuditReply, Refusal, Shown, ToAuditor, Vouchers},
+    message::{AuditJob, AuditReply, AuditorState, Refusal, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
 use parking_lot::Mutex;
+use serde::Serialize;
 
 use self::{
     cores::{Cores, Lane},
@@ -51,6 +53,7 @@ use self::{
     memory::{Memory, arithmetic_bytes, tensor_bytes},
     orphans::Orphans,
     prefixes::Prefixes,
+    stopping::Calls,
     volunteers::Volunteers,
 };
 
@@ -91,6 +94,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         stages,
         volunteers: Volunteers::default(),
         cores: Cores::new(),
+        calls: Calls::new(node.stop.clone()),
         memory: Memory::new(spare_bytes),
         courier: Courier::start(&node, Role::Auditor, &endpoint, Box::new(|_| {}))?,
         orphans: Orphans::default(),
@@ -124,6 +128,10 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         () = node.keyring.keep_telling(|| volunteers.any(usize::MAX)) => Ok(()),
         never = auditor.courier.keep_through_any_verifier() => never,
         never = auditor.keep_house() => never,
+        () = auditor.calls.drained() => {
+            auditor.courier.flush();
+            Ok(())
+        }
     }
 }
 
@@ -135,6 +143,7 @@ struct Auditor {
     stages: StageSet,
     volunteers: Volunteers,
     cores: Cores,
+    calls: Calls,
     memory: Memory,
     courier: Arc<Courier>,
     orphans: Orphans,
@@ -275,6 +284,19 @@ impl Auditor {
         self.node.model.language().map_or((hops * rows) as u64 * width * width, |_| u64::MAX)
     }
 
+    fn lacks_volunteers(&self) -> bool {
+        self.started.elapsed() < WARM_UP || self.is_cut_off.load(Relaxed)
+    }
+
+    /// Does a gateway's `work` in a task of its own, which an orderly stop waits for.
+    fn reply_later(&self, reply: Reply, work: impl Future<Output: Serialize> + Send + 'static) {
+        let unfinished = self.calls.begin();
+        tokio::spawn(async move {
+            reply.send_or_close(encode(&work.await));
+            drop(unfinished);
+        });
+    }
+
     fn is_gateway(&self, key: PublicKey) -> bool {
         self.node.keyring.seat(Role::Gateway, key).is_some()
     }
@@ -282,8 +304,10 @@ impl Auditor {
 
 impl Monitored for Auditor {
     fn trouble(&self) -> Option<&'static str> {
-        (self.started.elapsed() < WARM_UP || self.is_cut_off.load(Relaxed))
-            .then_some("volunteers have yet to dial this auditor")
+        if self.node.stop.is_asked() {
+            return Some("this auditor is stopping");
+        }
+        self.lacks_volunteers().then_some("volunteers have yet to dial this auditor")
     }
 
     fn metrics(&self, registry: &mut Registry) {
@@ -339,14 +363,11 @@ impl Handler for LinkHandler {
         let Some(message) = message else { return link.close() };
         match (message, is_gateway) {
             (ToAuditor::Audit(job), true) => {
-                let (auditor, link, job) = (auditor.clone(), link.clone(), Arc::from(job));
-                tokio::spawn(async move {
-                    reply.send_or_close(encode(&auditor.audit_for(&link, job).await));
-                });
+                let (this, link, job) = (auditor.clone(), link.clone(), Arc::from(job));
+                auditor.reply_later(reply, async move { this.audit_for(&link, job).await });
             }
             (ToAuditor::Fetch(job), true) => {
-                let tensors = auditor.clone().fetch(job);
-                tokio::spawn(async move { reply.send_or_close(encode(&tensors.await)) });
+                auditor.reply_later(reply, auditor.clone().fetch(job));
             }
             (ToAuditor::Passed(requests), true) => {
                 reply.send(encode(&auditor.vouch_for(&requests)));
@@ -358,31 +379,32 @@ impl Handler for LinkHandler {
                 if input.width() == auditor.node.pool.width =>
             {
                 input.rewinds = rewinds;
-                let output = auditor.clone().reference(stages, input, user);
-                tokio::spawn(async move { reply.send_or_close(encode(&output.await)) });
+                auditor.reply_later(reply, auditor.clone().reference(stages, input, user));
             }
             (ToAuditor::Step(step), true) if auditor.holds(&step.stages) => {
                 let Some(displaced) = auditor.displaced.clone() else { return link.close() };
-                let output = displaced.compute(link.peer(), step);
-                tokio::spawn(async move { reply.send_or_close(encode(&output.await)) });
+                auditor.reply_later(reply, displaced.compute(link.peer(), step));
             }
             (ToAuditor::RollCall(call), true) => {
-                let roll = auditor.displaced.as_ref().map(|it| it.call_roll(link.peer(), &call));
+                // With no roll, a gateway takes its caches here for lost, and brings no later turn.
+                let displaced =
+                    auditor.displaced.as_ref().filter(|_| !auditor.node.stop.is_asked());
+                let roll = displaced.map(|it| it.call_roll(link.peer(), &call));
                 reply.send(encode(&roll));
             }
             (ToAuditor::Confirm(hit), true) => {
-                let auditor = auditor.clone();
-                tokio::spawn(async move {
-                    reply.send_or_close(encode(&auditor.second_opinion(hit).await));
-                });
+                auditor.reply_later(reply, auditor.clone().second_opinion(hit));
             }
             (ToAuditor::Outbox(call), true) => {
                 let gateway = auditor.node.keyring.seat(Role::Gateway, link.peer());
                 auditor.courier.answer(gateway, call, reply);
             }
             (ToAuditor::Ping, true) => {
-                let ready = auditor.trouble().map_or(auditor.stages, |_| StageSet::NONE);
-                reply.send(encode(&(ready, auditor.memory.spare_bytes as u64)));
+                reply.send(encode(&AuditorState {
+                    ready: if auditor.lacks_volunteers() { StageSet::NONE } else { auditor.stages },
+                    spare_bytes: auditor.memory.spare_bytes as u64,
+                    is_stopping: auditor.node.stop.is_asked(),
+                }));
             }
             (ToAuditor::Hello(invitation), false) if link.is_stranger() => {
                 if let Err(refusal) = auditor.node.keyring.admit(&invitation, Some(link.peer())) {

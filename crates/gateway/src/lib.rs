@@ -30,7 +30,7 @@ use self::{
     language::{Completions, Drafter, Guessing},
 };
 
-/// Runs a gateway, on the HTTP `port` that was reserved for it, until it cannot listen.
+/// Runs a gateway, on the HTTP `port` that was reserved for it, until it has been asked to stop and has drained.
 /// Receipts can be looked up for `retention`. Canaries take the
 /// place of a `canary_share` of sessions, and a language model's take their words from `corpus`, or
 /// else from the built-in one. Its next tokens are guessed on routes whose links take at least `guess_above`,
@@ -80,6 +80,9 @@ pub async fn run(
         book.index.save_before_exit();
     });
 
-    http::serve_on(tokio::net::TcpListener::from_std(port)?, &node, api::router(api, completions))
-        .await
+    let port = tokio::net::TcpListener::from_std(port)?;
+    tokio::select! {
+        ended = http::serve_on(port, &node, api::router(api.clone(), completions)) => ended,
+        () = api.drained() => Ok(()),
+    }
 }

@@ -148,6 +148,9 @@ pub struct TrustedArgs {
     /// The certificate's private key (PEM)
     #[arg(long, env = "HEARTHMESH_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// After SIGTERM, how long answers under way may take. The node has exited 20 s later at most
+    #[arg(long, env = "HEARTHMESH_DRAIN_S", value_name = "SECONDS", default_value_t = 300)]
+    drain_s: u32,
     #[arg(skip)]
     pub wire: Option<Arc<dyn Wire>>,
 }
@@ -205,6 +208,7 @@ impl TrustedArgs {
             http,
             certificate,
             data_dir,
+            stop: hearthmesh_host::Stop::new(std::time::Duration::from_secs(self.drain_s.into())),
             wire: self.wire.clone(),
         };
         Ok((node, first))

@@ -12,6 +12,7 @@ pub mod keyring;
 pub mod operator;
 pub mod revocations;
 mod setup;
+mod stop;
 
 pub use client::Client;
 pub use courier::Courier;
@@ -19,3 +20,4 @@ pub use date::date_ms;
 pub use keyring::Keyring;
 pub use revocations::Revocations;
 pub use setup::Trusted;
+pub use stop::{Stop, Unfinished};

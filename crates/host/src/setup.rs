@@ -33,6 +33,8 @@ pub struct Trusted {
     pub certificate: Option<crate::http::Certificate>,
     /// Its disk.
     pub data_dir: PathBuf,
+    /// Whether it has been asked to stop.
+    pub stop: crate::Stop,
     /// Delays and cuts, for tests.
     pub wire: Option<Arc<dyn Wire>>,
 }

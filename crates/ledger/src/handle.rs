@@ -181,6 +181,12 @@ impl<M: Machine> Ledger<M> {
         self.replica().ok()?.leader()
     }
 
+    /// For a host that is about to stop: stands in no more elections, and if it leads, has another elected.
+    /// Gives that one.
+    pub async fn hand_over(&self) -> Option<Seat> {
+        self.replica().ok()?.hand_over().await
+    }
+
     /// What this replica is doing.
     pub fn status(&self) -> Status {
         let (phase, head) = (Phase::Surveying, Head::default());

@@ -20,7 +20,7 @@ use openraft::{
     network::RPCOption,
     raft::{
         AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, StreamAppendError,
-        VoteRequest, VoteResponse,
+        TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
 use parking_lot::Mutex;
@@ -374,6 +374,17 @@ impl RaftNetworkV2<Types> for Link {
             return Ok(response);
         }
         Err(no_answer().into())
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.call(Request::HandOver(request)).await? {
+            (Reply::HandOver(response), _) => Ok(response),
+            _ => Err(no_answer().into()),
+        }
     }
 
     async fn full_snapshot(

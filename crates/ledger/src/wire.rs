@@ -1,7 +1,10 @@
 //! What replicas say to each other. Encoded with postcard.
 
 use bytes::Bytes;
-use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, StreamAppendResult, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -60,6 +63,8 @@ pub enum Request {
     ReadPoint,
     /// Keep this attachment.
     Attach(Bytes),
+    /// Raft: the leader is about to stop, and names its heir.
+    HandOver(TransferLeaderRequest<Types>),
 }
 
 /// Part of the machine's state.
@@ -106,4 +111,6 @@ pub enum Reply {
     Lacks(Vec<Hash>),
     /// To a candidate or a leader: nothing was done, and nothing will be until it says that it holds this.
     Pinned(Pin),
+    /// To `HandOver`.
+    HandOver(TransferLeaderResponse<Types>),
 }

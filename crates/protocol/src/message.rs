@@ -242,8 +242,7 @@ pub enum Failure {
 pub enum ToAuditor {
     /// A volunteer's first call on a link; the reply is a `Result<(), Refusal>`.
     Hello(Invitation),
-    /// A gateway's regular call; the reply is a [`StageSet`], of the stages that it is ready to audit, and a
-    /// `u64`, of the bytes that it had to spare at its start.
+    /// A gateway's regular call; the reply is an [`AuditorState`].
     Ping,
     /// A gateway's call; the reply is an [`AuditReply`].
     Audit(Box<AuditJob>),
@@ -421,3 +420,14 @@ pub struct Page {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("no majority of verifiers can be reached")]
 pub struct Unavailable;
+
+/// What an auditor says of itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AuditorState {
+    /// The stages that it is ready to audit.
+    pub ready: StageSet,
+    /// The memory that it had to spare at its start.
+    pub spare_bytes: u64,
+    /// It finishes what it has, and wants no more.
+    pub is_stopping: bool,
+}

@@ -17,6 +17,7 @@ mod proposer;
 mod published;
 mod reader;
 mod state_machine;
+mod stopping;
 mod witness;
 
 use std::{sync::Arc, time::Duration};
@@ -46,7 +47,7 @@ use self::{
 /// Short, so that a healed partition is noticed well within promise 4's 5 s.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Runs a verifier. Ends only if it cannot listen: on a fault of its disk it keeps trying.
+/// Runs a verifier. Ends only if it is asked to, or cannot listen: on a fault of its disk it keeps trying.
 pub async fn run(node: Trusted) -> Result<()> {
     let verifiers = &node.pool.verifiers;
     let seat = Peer::index_in(verifiers, node.identity.public_key())
@@ -93,6 +94,10 @@ pub async fn run(node: Trusted) -> Result<()> {
         never = proposer.appender.keep() => never,
         never = leading.keep_ticking() => never,
         never = proposer.follow_pool_file() => never,
+        () = stopping::handed_over(&node.stop, &ledger) => {
+            courier.flush();
+            Ok(())
+        }
         ended = hearthmesh_host::http::serve(&node, router) => ended,
     }
 }

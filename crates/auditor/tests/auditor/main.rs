@@ -80,6 +80,7 @@ impl Rig {
         let (key_file, data_dir, certificate, wire) = Default::default();
         let http = ([127, 0, 0, 1], 0).into();
         let node = Trusted {
+            stop: Default::default(),
             keyring: hearthmesh_host::Keyring::new(pool.clone(), None),
             pool,
             secret,

@@ -7,6 +7,7 @@ mod admission;
 mod body;
 mod catch_up;
 mod dashboard;
+mod draining;
 mod feed;
 mod files;
 mod inference;
@@ -59,15 +60,16 @@ pub(super) fn router(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Ro
     let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
     let exposed = Vec::from_iter(limits::header_names().chain([state::RECEIPT, RETRY_AFTER]));
     let files = Files::new(&api.node);
+    let admit = from_fn_with_state(api.clone(), draining::admit);
     let hold_back = from_fn_with_state(api.clone(), catch_up::hold_back);
     Router::new()
-        .merge(inference::routes())
+        .merge(inference::routes().route_layer(admit.clone()))
         .merge(receipts::routes())
         .merge(pool::routes())
         .merge(operators::routes())
         .with_state(api.clone())
         .merge(verdicts::routes(api.clone(), files.clone()))
-        .merge(language::routes(api.clone(), completions))
+        .merge(language::routes(api.clone(), completions).route_layer(admit))
         .route_layer(from_fn_with_state(api.clone(), limits::tell))
         .route_layer(hold_back.clone())
         .route_layer(map_request(language::note_arrival))

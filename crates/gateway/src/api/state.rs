@@ -165,6 +165,9 @@ impl<'a> About<'a> {
 impl Monitored for Api {
     /// Losing the majority is no trouble here: inference goes on, so users should keep coming.
     fn trouble(&self) -> Option<&'static str> {
+        if self.node.stop.is_asked() {
+            return Some("this gateway is stopping");
+        }
         if self.peers.is_behind() {
             return Some(BEHIND);
         }

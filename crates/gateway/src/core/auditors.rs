@@ -1,6 +1,11 @@
 //! Keeps track of which auditors are ready for which stages, and sees each call through on them.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -9,7 +14,7 @@ use hearthmesh_model::{Tensor, Tokens};
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
     digest_of, encode,
-    message::{AuditJob, Part, PartEnd, Scope, Shown, ToAuditor, Vouchers},
+    message::{AuditJob, AuditorState, Part, PartEnd, Scope, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
@@ -38,9 +43,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const SHUNNED_FOR: Duration = Duration::from_secs(300);
 /// Any other call may wait behind its user's earlier ones, so it has this long, and then only fails.
 const SHARE_WAIT_MAX: Duration = Duration::from_secs(1_800);
-/// So many others try for what one auditor was not shown. They have this long, and the time to show it.
+/// So many others try for what one auditor was not shown.
 const FETCHERS_MAX: usize = 3;
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A conversation is known by its user and so many of its first rows. A shorter one is in no cache.
 const CONVERSATION_ROWS: usize = 64;
 /// An auditor with so many calls under way counts as idle for a conversation that it may have cached.
@@ -59,6 +63,8 @@ pub(super) struct Auditors {
     all: Vec<(Client, watch::Sender<StageSet>)>,
     /// Until when each auditor's last answer to a ping counts.
     leases: Mutex<Vec<Instant>>,
+    /// Whether each has said that it is stopping. It finishes its calls and its displaced answers, and gets no more.
+    is_stopping: Vec<AtomicBool>,
     /// What each has said that it has to spare.
     spare_bytes: Mutex<Vec<u64>>,
     latest: Mutex<Vec<Latest>>,
@@ -99,6 +105,7 @@ impl Auditors {
             + SHOWING_A_VALUE * node.pool.width as u32;
         Self {
             leases: vec![Instant::now(); all.len()].into(),
+            is_stopping: (0..all.len()).map(|_| AtomicBool::new(false)).collect(),
             spare_bytes: vec![u64::MAX; all.len()].into(),
             open: vec![BTreeSet::new(); all.len()].into(),
             all: all.map(|it| (it, Default::default())).collect(),
@@ -118,15 +125,23 @@ impl Auditors {
     pub(super) fn ready(&self) -> usize {
         let (leases, now) = (self.leases.lock(), Instant::now());
         let holders = |stage| {
-            let all = self.all.iter().zip(leases.iter());
-            all.filter(|(it, until)| now < **until && it.1.borrow().contains(stage)).count()
+            let all = leases.iter().enumerate();
+            all.filter(|(seat, until)| now < **until && self.held_by(*seat).contains(stage)).count()
         };
         Stage::all(self.stages).map(holders).min().unwrap_or(0)
     }
 
     /// The stages that each is ready for.
     pub(super) fn held(&self) -> Vec<StageSet> {
-        self.all.iter().map(|it| *it.1.borrow()).collect()
+        (0..self.all.len()).map(|seat| self.held_by(seat)).collect()
+    }
+
+    fn held_by(&self, seat: usize) -> StageSet {
+        if self.is_stopping[seat].load(Relaxed) {
+            StageSet::NONE
+        } else {
+            *self.all[seat].1.borrow()
+        }
     }
 
     /// One call to the auditor at `seat`, which fails at once if that stops being ready.
@@ -178,9 +193,11 @@ impl Auditors {
                 }
                 let sent = Instant::now();
                 let pong = client.call(encode(&ToAuditor::Ping), PING_TIMEOUT).await;
-                let pong = pong.and_then(|pong| decode::<(StageSet, u64)>(&pong).ok());
-                let held = pong.map_or(StageSet::NONE, |it| it.0);
-                let is_resized = pong.is_some_and(|(_, bytes)| {
+                let pong = pong.and_then(|pong| decode::<AuditorState>(&pong).ok());
+                let held = pong.map_or(StageSet::NONE, |it| it.ready);
+                let is_stopping = pong.is_some_and(|it| it.is_stopping);
+                let was_stopping = self.is_stopping[index].swap(is_stopping, Relaxed);
+                let is_resized = pong.is_some_and(|AuditorState { spare_bytes: bytes, .. }| {
                     std::mem::replace(&mut self.spare_bytes.lock()[index], bytes) != bytes
                 });
                 let had_lapsed = !held.is_empty()
@@ -192,7 +209,7 @@ impl Auditors {
                     let stages = failed.borrow_and_update().iter().count();
                     tracing::info!(auditor = index, stages, "an auditor's state changed");
                     on_change();
-                } else if is_resized {
+                } else if is_resized || is_stopping != was_stopping {
                     on_change();
                 }
                 sleep_until(if has_failed { Instant::now() + REST } else { sent + PING_EVERY })
@@ -288,16 +305,23 @@ impl Auditors {
     }
 
     /// The tensors of `job` that each of a few ready auditors at these `seats` says that it was shown.
-    pub(super) async fn fetch(&self, turn: usize, seats: &[usize], job: AuditJob) -> Vec<Shown> {
+    /// Each has so long a `wait`, and the time that showing them takes.
+    pub(super) async fn fetch(
+        &self,
+        turn: usize,
+        seats: &[usize],
+        job: AuditJob,
+        wait: Duration,
+    ) -> Vec<Shown> {
         let ticket = &job.trail.ticket;
-        let limit = FETCH_TIMEOUT + SHOWING_A_VALUE * ticket.width * ticket.rows;
+        let limit = wait + SHOWING_A_VALUE * ticket.width * ticket.rows;
         let call = encode(&ToAuditor::Fetch(Box::new(job)));
         let fetch = async |seat: &usize| {
             let reply = timeout(limit, self.all[*seat].0.call(call.clone(), Duration::MAX)).await;
             decode::<Option<_>>(&reply.ok()??).ok()?
         };
         let round = seats.iter().cycle().skip(turn % seats.len().max(1)).take(seats.len());
-        let ready = round.filter(|seat| !self.all[**seat].1.borrow().is_empty());
+        let ready = round.filter(|seat| !self.held_by(**seat).is_empty());
         let ready = Vec::from_iter(ready.take(FETCHERS_MAX));
         join_all(ready.into_iter().map(fetch)).await.into_iter().flatten().collect()
     }
@@ -341,8 +365,8 @@ impl Auditors {
         let (first, count) = (Stage::at(start)?, self.all.len());
         for _ in 0..2 * count {
             let round = self.all.iter().enumerate().cycle().skip(turn % count).take(count);
-            let round =
-                round.filter(|(seat, it)| !except.contains(seat) && it.1.borrow().contains(first));
+            let round = round
+                .filter(|(seat, _)| !except.contains(seat) && self.held_by(*seat).contains(first));
             // With equal shares, the slowest machine would set the pace of the whole pool.
             let (_, (seat, (client, ready))) =
                 round.enumerate().min_by_key(|(place, (seat, it))| {

@@ -4,7 +4,7 @@
 //! - A hit goes to the ledger only if somebody besides its auditor has recomputed it. That is a second
 //!   auditor, or else this gateway, which holds the stages for volunteers anyway. To wait for an auditor
 //!   that is away would break promise 2, and to call answers unverified meanwhile, promise 4.
-//! - A recheck or a full check lacks a tensor only if other auditors, if any are ready, could not get it
+//! - A tensor counts as withheld only if other auditors, if any are ready, could not get it
 //!   either. They only fetch it: if they judged it, one stolen key could clear every withholding pair.
 
 use std::{io::ErrorKind, time::Duration};
@@ -23,6 +23,9 @@ use super::auditors::{Among, Auditors};
 /// A gateway's cores are for its users.
 static THREADS: Semaphore = Semaphore::const_new(2);
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// How long other auditors have to fetch tensors, beside the time to show them. A due audit holds up settlement.
+const FETCH_WAIT: Duration = Duration::from_secs(1);
+const PATIENT_FETCH_WAIT: Duration = Duration::from_secs(5);
 /// For any other reason than a lack of open files or of memory.
 const READ_FAILURES_MAX: u32 = 10;
 /// One auditor's no may be a lie, so those that are away are waited for. But it may be true of a thief's
@@ -38,7 +41,7 @@ pub(super) async fn audit(
 ) -> Option<Findings> {
     let turn = serial as usize;
     let (mut findings, finders) = auditors.audit((turn, &[]), &job).await?;
-    if job.scope.patient {
+    if job.scope.patient || !findings.withheld.is_empty() {
         findings = with_others_tensors(auditors, (turn, &finders), job, findings).await;
     }
     let mut refuted = Vec::new();
@@ -72,7 +75,8 @@ async fn with_others_tensors(
     // One that did only a part has not asked for the other parts' tensors.
     let is_alone = finders.iter().all(|it| *it == finders[0]);
     let fetchers = auditors.besides(if is_alone { finders } else { &[] });
-    job.scope.patient = false;
+    let is_patient = std::mem::take(&mut job.scope.patient);
+    let wait = if is_patient { PATIENT_FETCH_WAIT } else { FETCH_WAIT };
     let (scope, ran) = (job.scope, job.trail.signed_hops.len());
     let unseen = |it: &Findings| scope.hops.without(it.recomputed());
     let lacks_answer =
@@ -86,7 +90,7 @@ async fn with_others_tensors(
         part: Part { stages: 0..ran, ..Part::default() },
         ..job.clone()
     };
-    for Shown(mut shown) in auditors.fetch(turn, &fetchers, wanted).await {
+    for Shown(mut shown) in auditors.fetch(turn, &fetchers, wanted, wait).await {
         // Anything larger would cost the link to the auditor that is sent it.
         shown.resize(ran + 1, None);
         shown.iter_mut().for_each(|it| _ = it.take_if(|it| !job.trail.ticket.fits(it)));
@@ -103,7 +107,7 @@ async fn with_others_tensors(
             && findings.recomputed().without(again.recomputed()).is_empty()
             && (lacks_answer(&findings) || !lacks_answer(&again))
         {
-            findings = again;
+            findings = Findings { late: findings.late.union(again.late), ..again };
         }
     }
     findings

@@ -27,6 +27,7 @@ mod presence;
 mod records;
 mod reporting;
 mod state;
+mod stopping;
 mod turns;
 mod updates;
 

@@ -35,6 +35,7 @@ use std::sync::Arc;
 use anyhow::Result;
 #[cfg(target_os = "linux")]
 use hearthmesh_gateway::language::{serve_grammars, serve_templates};
+use hearthmesh_host::Stop;
 use hearthmesh_transport::Wire;
 use tokio::runtime::Builder;
 
@@ -197,8 +198,20 @@ pub async fn stop_signal() -> Result<()> {
     Ok(hearthmesh_system::stop_signal().await?)
 }
 
-/// Runs a node on `threads` threads until it fails, or until SIGINT or SIGTERM.
-fn run_node(threads: usize, node: impl Future<Output = Result<()>>) -> Result<Outcome> {
+/// The first SIGINT or SIGTERM asks a node to `stop`. Returns at a second one, or once the node is out of time.
+async fn forced_stop(stop: Option<Stop>) -> Result<()> {
+    stop_signal().await?;
+    let Some(stop) = stop else { return Ok(()) };
+    tracing::info!("finishing the work under way; a second signal stops this node at once");
+    tokio::time::timeout_at(stop.ask(), stop_signal()).await.unwrap_or(Ok(()))
+}
+
+/// Runs a node on `threads` threads until it ends. One with no `stop` has nothing to finish, and ends at a signal.
+fn run_node(
+    threads: usize,
+    stop: Option<Stop>,
+    node: impl Future<Output = Result<()>>,
+) -> Result<Outcome> {
     crate::heap::give_back_free_pages();
     let runtime = match threads {
         0 | 1 => Builder::new_current_thread().enable_all().build()?,
@@ -207,7 +220,7 @@ fn run_node(threads: usize, node: impl Future<Output = Result<()>>) -> Result<Ou
     let ended = runtime.block_on(async {
         tokio::select! {
             ended = node => ended,
-            stopped = stop_signal() => stopped,
+            stopped = forced_stop(stop) => stopped,
         }
     });
     // Nodes survive being killed, so there is no call to wait for a stuck disk.

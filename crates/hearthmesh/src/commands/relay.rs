@@ -38,7 +38,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let listen = args.listen.or_else(|| socket_for(&relay.address)).with_context(|| {
         format!("the relay's address `{}` in the pool file must be `host:port`", relay.address)
     })?;
-    run_node(std::thread::available_parallelism()?.get(), async {
+    run_node(std::thread::available_parallelism()?.get(), None, async {
         let keys = keyring.clone();
         let door = Box::new(move |it: &_, key| keys.admit(it, Some(key)).map(drop));
         let server = RelayServer::start(&identity, listen, door).await;

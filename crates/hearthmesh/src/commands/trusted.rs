@@ -148,7 +148,7 @@ fn run_with_model(
     (node, args): (Trusted, &TrustedArgs),
     role: impl Future<Output = Result<()>>,
 ) -> Result<Outcome> {
-    run_node(threads, async {
+    run_node(threads, Some(node.stop.clone()), async {
         tokio::select! {
             ended = role => ended,
             failed = follow_model(node, &args.public, args.model.as_ref()) => failed,
@@ -158,5 +158,6 @@ fn run_with_model(
 
 /// One thread: the log is applied in order anyway, and handing tasks between threads costs CPU.
 pub fn verifier(args: TrustedArgs) -> Result<Outcome> {
-    run_node(1, hearthmesh_verifier::run(args.load(Role::Verifier)?))
+    let node = args.load(Role::Verifier)?;
+    run_node(1, Some(node.stop.clone()), hearthmesh_verifier::run(node))
 }

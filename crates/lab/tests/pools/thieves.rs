@@ -77,7 +77,9 @@ impl Handler for Impostor {
                 loot.replies.lock().get(&question[0]).cloned().unwrap_or_default()
             }
             (Role::Auditor, _, Ok(ToAuditor::Hello(_))) => encode(&Ok::<_, Refusal>(())),
-            (Role::Auditor, _, Ok(ToAuditor::Ping)) => encode(&(StageSet::first(2), u64::MAX)),
+            (Role::Auditor, _, Ok(ToAuditor::Ping)) => {
+                encode(&(StageSet::first(2), u64::MAX, false))
+            }
             (Role::Auditor, _, Ok(ToAuditor::Confirm(hit))) => {
                 let worthless = Attestation::new(key, &hit, RequestId(rand::random()), link.peer());
                 encode(&Some(loot.pretends.load(Relaxed).then_some(worthless)))

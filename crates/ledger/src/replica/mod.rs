@@ -8,6 +8,7 @@
 //! - No read is served until the log has reached the floor, and the chain its pin.
 
 mod comeback;
+mod hand_over;
 mod loss;
 mod read;
 mod serve;

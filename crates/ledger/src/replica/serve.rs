@@ -92,6 +92,7 @@ impl<M: Machine> Replica<M> {
                 Reply::More
             }
             Request::Snapshot(piece) => self.receive_piece(piece).await?,
+            Request::HandOver(to) => Reply::HandOver(raft?.handle_transfer_leader(to).await.ok()?),
             Request::ReadPoint => {
                 let (entries, head) = self.read_point().await?;
                 Reply::ReadPoint(entries, head)

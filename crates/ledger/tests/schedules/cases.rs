@@ -393,3 +393,16 @@ fn the_log_and_the_disk_level_off() {
         assert!(sizes[1] <= sizes[0], "{sizes:?}");
     });
 }
+
+#[test]
+fn a_leader_that_hands_over_is_replaced_at_once_though_a_follower_is_cut_off() {
+    always(async |pool| {
+        let [leader, silent, b, c, d] = pool.settle().await;
+        pool.cut_off(&[silent]);
+        let (began, (ledger, _)) = (Instant::now(), pool.running(leader).expect("it is running"));
+        assert!([b, c, d].map(Some).contains(&ledger.hand_over().await));
+        pool.cut_off(&[leader, silent]);
+        assert!(pool.saves_within(300, 2).await && began.elapsed() < Duration::from_millis(500));
+        pool.expect_everywhere([b, c, d], 2).await;
+    });
+}

@@ -45,6 +45,13 @@ impl Usage {
         tokio::join!(following, loaded);
     }
 
+    /// Returns once all charges so far are on disk. Peers have had their time to ask for them by then, too.
+    pub async fn saved(&self) {
+        // The round that is under way may have missed some.
+        let due = *self.rounds.borrow() + 2;
+        _ = self.rounds.subscribe().wait_for(|ended| *ended >= due).await;
+    }
+
     async fn follow<F: Future<Output = Option<Page>>>(
         &self,
         peer: u16,
@@ -89,6 +96,7 @@ impl Usage {
         loop {
             thread::sleep(COPY_EVERY);
             cursor = self.write(database, cursor)?;
+            self.rounds.send_modify(|ended| *ended += 1);
         }
     }
 

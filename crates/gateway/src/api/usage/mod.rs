@@ -28,6 +28,8 @@ pub struct Usage {
     state: Mutex<State>,
     /// Whether the disk and the peers have had their time to tell of earlier charges.
     is_loaded: watch::Sender<bool>,
+    /// How many rounds of writing have ended well.
+    rounds: watch::Sender<u64>,
 }
 
 struct State {
@@ -42,7 +44,11 @@ impl Default for Usage {
     fn default() -> Self {
         let (reserved, peers) = Default::default();
         let state = State { table: Table::new(rand::random()), reserved, peers };
-        Self { state: Mutex::new(state), is_loaded: watch::Sender::new(false) }
+        Self {
+            state: Mutex::new(state),
+            is_loaded: watch::Sender::new(false),
+            rounds: watch::Sender::new(0),
+        }
     }
 }
 

@@ -1,0 +1,35 @@
+//! The core's part in a gateway's orderly stop.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::Gateway;
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Longer than an election. Without a majority nothing can settle, and what waits for one is kept on disk.
+const OUTAGE_AFTER: Duration = Duration::from_secs(3);
+
+impl Gateway {
+    /// Ends every session, with an error that tells its user to try again.
+    pub(crate) fn stop_sessions(&self) {
+        self.core.lock().dispatcher.stop_sessions();
+        self.core.room.notify_waiters();
+    }
+
+    /// Waits until every attempt has settled and the ledger has all that came of it. False in an outage.
+    pub(crate) async fn is_settled(&self) -> bool {
+        let mut had_lease = Instant::now();
+        while had_lease.elapsed() < OUTAGE_AFTER {
+            let is_drained = self.core.lock().dispatcher.is_drained();
+            if is_drained && self.ledger.batches_waiting() == 0 {
+                return true;
+            }
+            if self.has_lease() {
+                had_lease = Instant::now();
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        false
+    }
+}
