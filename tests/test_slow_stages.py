@@ -9,7 +9,6 @@ CHANGES = {
 }
 
 
-@pytest.mark.xfail(strict=False, reason="bug 773: about one run in 100 loses two streams, where one is allowed")
 @pytest.mark.long
 def test_no_run_loses_more_than_one_stream_in_a_thousand(tmp_path):
     scenario = (ROOT / "scenarios/slow/every-stage.toml").read_text()

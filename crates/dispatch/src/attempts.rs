@@ -85,6 +85,8 @@ pub struct Departure {
     /// The rows that its volunteers are to take over, and so are not sent: an earlier turn's, or a
     /// declared prefix's if it is itself the `first`.
     pub reused: u32,
+    /// It has begun in mid-answer.
+    pub is_replay: bool,
     /// The attempt that began its KV caches.
     pub first: RequestId,
     /// The most attempts that this gateway has begun with any of its volunteers since `first`.

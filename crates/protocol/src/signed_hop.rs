@@ -105,6 +105,8 @@ pub struct Ticket {
     pub rewinds: Rewinds,
     /// Whether no step comes before or after, so that there is no KV cache to keep.
     pub is_only_step: bool,
+    /// Its user waits in mid-answer, so its rows go ahead of new prompts' on an uplink.
+    pub is_replay: bool,
     /// The values in each row.
     pub width: u32,
     /// What the first stage has been given so far; none when verification is off.
@@ -428,6 +430,7 @@ mod tests {
             rows: 1,
             rewinds: Rewinds::default(),
             is_only_step: true,
+            is_replay: false,
             width: 1,
             input: Some(Digest { element: Element::F32, hash: [0; _] }),
             route: route.into(),

@@ -70,7 +70,7 @@ impl Pacer {
         schedule.handle_unpaced(self.started.elapsed(), (*unpaced_bytes - before) as usize);
         let mut line_bytes =
             link.path().weigh(&Frame { kind: Kind::Message, call: 0, body: body.clone() });
-        if priority == Priority::Bulk {
+        if priority != Priority::Urgent {
             let added_bytes = line_bytes / piece_bytes(schedule.bytes_per_s) * PIECE_OVERHEAD_BYTES;
             link.path().wire.iter().for_each(|wire| wire.note_pieces(added_bytes));
             line_bytes += added_bytes;

@@ -23,6 +23,8 @@ const CATCH_UP: Duration = Duration::from_millis(5);
 const REPAYMENT: u32 = 3;
 /// A flow's share is divided by one more for each such time that it has had the line, up to so many.
 const AGEING: (Duration, u32) = (Duration::from_millis(150), 8);
+/// A pressing flow has so many times the share of a new one, and does not age.
+const PRESSING_SHARES: u32 = 8;
 /// The flows whose past is remembered.
 const FLOWS_MAX: usize = 64;
 
@@ -34,6 +36,8 @@ pub type Flow = [u8; 16];
 pub enum Priority {
     /// It is short, and goes first: a token's step.
     Urgent,
+    /// It is one of many, and gets nearly all that urgent ones leave: a chunk of a replay.
+    Pressing,
     /// It is one of many: a chunk of a prompt.
     Bulk,
 }
@@ -110,18 +114,20 @@ impl<M: Clone> Schedule<M> {
         if is_urgent {
             return self.urgent.push_back(waiting);
         }
-        let turn = self.next_turn(flow, self.time_for(bytes));
+        let turn = self.next_turn(flow, self.time_for(bytes), priority);
         let place = self.bulk.partition_point(|it| it.turn <= turn);
         self.bulk.insert(place, Waiting { turn, ..waiting });
     }
 
     /// For a message of `flow` that takes so long. It is before neither that flow's last, nor one that has begun.
-    fn next_turn(&mut self, flow: Flow, cost: Duration) -> Duration {
+    fn next_turn(&mut self, flow: Flow, cost: Duration, priority: Priority) -> Duration {
         let known = self.histories.iter().position(|it| it.flow == flow);
         let History { line_time, latest_turn, .. } =
             known.and_then(|at| self.histories.remove(at)).unwrap_or_default();
         let age = 1 + line_time.div_duration_f32(AGEING.0).min((AGEING.1 - 1) as f32) as u32;
-        let latest_turn = latest_turn.max(self.turn) + age * cost;
+        let weighed =
+            if priority == Priority::Pressing { cost / PRESSING_SHARES } else { age * cost };
+        let latest_turn = latest_turn.max(self.turn) + weighed;
         while self.histories.len() >= FLOWS_MAX && self.histories[0].latest_turn <= self.turn {
             self.histories.pop_front();
         }
@@ -265,6 +271,17 @@ mod tests {
             ended += u32::from(begun.take_if(|_| part.end == 20_000) == Some(2));
         }
         assert!((220 * MS..260 * MS).contains(&(line.1 - then)), "{:?}", line.1 - then);
+    }
+
+    #[test]
+    fn a_replay_hardly_waits_for_new_prompts_which_still_go_on() {
+        let mut line = Line::new();
+        for _ in 0..50 {
+            line.push(1, 20_000, Pressing);
+            [2, 3].into_iter().for_each(|flow| line.push(flow, 20_000, Bulk));
+        }
+        line.by_ref().filter(|(flow, part)| (*flow, part.end) == (1, 20_000)).nth(49);
+        assert!((1_100 * MS..1_300 * MS).contains(&line.1), "{:?}", line.1);
     }
 
     #[test]

@@ -232,7 +232,7 @@ impl Node {
 
     /// Returns a step to the gateway of its checked ticket. With no link, the gateway's timeout has to do.
     fn give_back(&self, ticket: &Ticket, signed_hops: Vec<SignedHop>, output: Tensor) {
-        let (request, priority) = (ticket.request, upload::priority(&output));
+        let (request, priority) = (ticket.request, upload::priority(ticket, &output));
         if let Some(link) = self.membership.link(ticket) {
             let message = encode(&ToGateway::Return(Return { request, signed_hops, output }));
             _ = self.upload.pacer.send(&link, message, request.0, priority);

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    encode,
+    Ticket, encode,
     message::{Line, ToGateway},
 };
 use hearthmesh_transport::{Link, Pacer, Priority, Scope, frame::with_headers};
@@ -59,8 +59,14 @@ impl Upload {
 }
 
 /// That of a step with this `output`. One with so many guesses that it is as long as a chunk waits like one.
-pub fn priority(output: &Tensor) -> Priority {
-    if output.rows() < CHUNK_ROWS_MIN as usize { Priority::Urgent } else { Priority::Bulk }
+pub fn priority(ticket: &Ticket, output: &Tensor) -> Priority {
+    if output.rows() < CHUNK_ROWS_MIN as usize {
+        Priority::Urgent
+    } else if ticket.is_replay {
+        Priority::Pressing
+    } else {
+        Priority::Bulk
+    }
 }
 
 /// Keeps the gateway at the other end of `link` told of this volunteer's line. Never ends.

@@ -438,7 +438,7 @@ impl Worker<'_> {
         let is_first = task.ticket().position == task.session.reused;
         let knows_route = self.node.config.stage().next(stages).filter(|_| !is_first);
         let ticket = knows_route.map_or_else(|| whole.clone(), |stage| whole.abridged_for(stage));
-        let (flow, priority) = (task.session.request.0, upload::priority(&output));
+        let (flow, priority) = (task.session.request.0, upload::priority(task.ticket(), &output));
         let onward = Job { ticket, signed_hops, input: output };
         let message = encode(&ToVolunteer::Job(Box::new(onward)));
         let (node, session) = (self.node.clone(), task.session.clone());

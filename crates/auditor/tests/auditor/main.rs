@@ -200,6 +200,7 @@ impl Rig {
             issued_ms: 0,
             position: 0,
             is_only_step: true,
+            is_replay: false,
             needed_ms: 0,
             begun: Default::default(),
             rows: tensors[0].rows() as u32,

@@ -93,6 +93,7 @@ impl Dispatcher {
             route,
             exact,
             reused,
+            is_replay: history.is_replay,
             first: earlier.map_or(request, |it| it.first),
             age: earlier.map_or(0, |it| self.age_after(&it, reused)),
             needed_ms: self.volunteers.needed_ms,

@@ -95,6 +95,7 @@ impl Dispatcher {
             route,
             exact: exact.intersection(StageSet::first(route.len())),
             reused: 0,
+            is_replay: false,
             first,
             age,
             needed_ms: self.volunteers.needed_ms,

@@ -22,8 +22,6 @@ pub(super) struct Attempt {
     pub(super) since_ms: u64,
     /// The steps that are out, oldest first.
     pub(super) out: VecDeque<Sent>,
-    /// It began in mid-answer.
-    pub(super) is_replay: bool,
     pub(super) has_given: bool,
     /// What its slow steps took beyond their time, less what later ones have made up.
     pub(super) lag: Duration,
@@ -46,8 +44,10 @@ impl Attempt {
 
     /// Has so many `rows` booked on its route's uplinks from now on.
     pub(super) fn book(&mut self, dispatcher: &mut Dispatcher, rows: u32) {
-        let booked =
-            Booked { rows, replayed: if self.is_replay && !self.has_given { rows } else { 0 } };
+        let booked = Booked {
+            rows,
+            replayed: if self.departure.is_replay && !self.has_given { rows } else { 0 },
+        };
         let before = std::mem::replace(&mut self.booked, booked);
         if before != booked {
             dispatcher.rebook(&self.departure.route, before, booked);

@@ -79,7 +79,6 @@ impl Session {
             back_rows: departure.reused,
             uplinks: RouteUplinks::default(),
             booked: Booked::default(),
-            is_replay: self.released > 0,
             since_ms: self.now_ms,
             out: VecDeque::new(),
             has_given: false,

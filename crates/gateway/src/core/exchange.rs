@@ -263,6 +263,7 @@ impl Exchange {
             rows: self.rows,
             rewinds: self.rewinds.clone(),
             is_only_step: steps == Steps::One,
+            is_replay: self.departure.is_replay,
             width: input.width() as u32,
             input: pool.verification.then(|| self.input_digest.add(&input)).flatten(),
             route: self.contacts.iter().map(|contact| contact.waypoint.clone()).collect(),

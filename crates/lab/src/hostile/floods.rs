@@ -109,6 +109,7 @@ fn job_of_addresses(pool: &Pool) -> AuditJob {
         rows: 1,
         rewinds: Default::default(),
         is_only_step: true,
+        is_replay: false,
         width: 1,
         input: None,
         route: vec![Waypoint { key: pool.root, class: Class::Exact, address, link: 0 }.into()],

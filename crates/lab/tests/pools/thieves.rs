@@ -220,6 +220,7 @@ impl Thief {
             position: 0,
             rows: 1,
             is_only_step: true,
+            is_replay: false,
             width: WIDTH as u32,
             input: Some(Digest::of(&input)),
             route: members.iter().map(waypoint).map(Arc::new).collect(),

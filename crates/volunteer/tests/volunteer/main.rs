@@ -226,6 +226,7 @@ impl Rig {
             issued_ms: 1_000_000,
             position: 0,
             is_only_step: true,
+            is_replay: false,
             needed_ms: 0,
             begun: [self.begun.get(); 8].into_iter().collect(),
             rows: input.rows() as u32,
