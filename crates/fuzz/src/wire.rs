@@ -228,6 +228,7 @@ fn trail() -> Trail {
         issued_ms: 1,
         position: 0,
         is_only_step: true,
+        is_replay: false,
         needed_ms: 0,
         begun: [1; 8].into_iter().collect(),
         rows: 2,

@@ -18,7 +18,9 @@ use super::{
 /// Answers that have run out of time have so long to tell their users.
 const BREAKING_OFF_TIME: Duration = Duration::from_secs(5);
 /// The last part of [`Stop::CLOSING_TIME`] is kept for the disk.
-const SAVING_TIME: Duration = Duration::from_secs(5);
+const SAVING_TIME: Duration = Duration::from_secs(8);
+/// Users' usage has this much of that. The outbox and the index of answers are written after it.
+const USAGE_TIME: Duration = Duration::from_secs(3);
 
 /// Stands before the calls that ask for an answer. The gateway stays until the response to each has been written.
 pub async fn admit(api: Shared, request: Request, next: Next) -> Response {
@@ -50,10 +52,8 @@ impl Api {
         if timeout_at(settled_by, self.core.is_settled()).await != Ok(true) {
             tracing::warn!("stopping without settlement, so the latest answers may be unverified");
         }
-        let usage = timeout(SAVING_TIME, self.admission.usage.saved());
-        match tokio::join!(self.book.flush(SAVING_TIME), usage) {
-            (true, Ok(())) => tracing::info!("stopped"),
-            _ => tracing::warn!("stopped, but not all could be saved"),
+        if timeout(USAGE_TIME, self.admission.usage.saved()).await.is_err() {
+            tracing::warn!("stopping, though users' latest usage could not be saved");
         }
     }
 }

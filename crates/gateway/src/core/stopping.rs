@@ -19,10 +19,13 @@ impl Gateway {
 
     /// Waits until every attempt has settled and the ledger has all that came of it. False in an outage.
     pub(crate) async fn is_settled(&self) -> bool {
-        let mut had_lease = Instant::now();
+        let (mut had_lease, mut was_drained) = (Instant::now(), false);
         while had_lease.elapsed() < OUTAGE_AFTER {
             let is_drained = self.core.lock().dispatcher.is_drained();
-            if is_drained && self.ledger.batches_waiting() == 0 {
+            let is_committed = self.core.book.with(|book, _| book.next_record_ms().is_none())
+                && self.ledger.batches_waiting() == 0;
+            // The book hears that an answer has settled just after the dispatcher does.
+            if std::mem::replace(&mut was_drained, is_drained) && is_drained && is_committed {
                 return true;
             }
             if self.has_lease() {
