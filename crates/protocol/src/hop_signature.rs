@@ -43,13 +43,6 @@ impl HopSignature {
         let root = self.path.into_iter().fold(digest, parent);
         SignedRoot { root, signature: self.on_root, volunteer }
     }
-
-    /// Appends it to what a MAC covers.
-    pub(crate) fn write_to(&self, covered: &mut Vec<u8>) {
-        covered.extend_from_slice(self.on_root.0.as_flattened());
-        covered.push(self.path.len() as u8);
-        covered.extend_from_slice(self.path.as_flattened());
-    }
 }
 
 /// Gives the root over `leaves`, and adds the way there to the path of each in `signatures`.

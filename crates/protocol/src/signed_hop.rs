@@ -11,6 +11,8 @@
 //! MAC convinces only gateways, and also covers every signed hop before it. So whoever spoils an earlier
 //! one is next to the last MAC that fails.
 
+mod bytes;
+
 use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
@@ -204,11 +206,12 @@ impl Ticket {
         signed_hops: &[SignedHop],
     ) -> Result<(), Stage> {
         let (mut claims, mut failed) = (Vec::with_capacity(signed_hops.len()), None);
+        let mut trail = TrailDigest::default();
         let stages = || Stage::all(signed_hops.len().min(self.route.len()));
         for (stage, (key, signer)) in stages().zip(volunteers) {
             let (hop, signed_hop) = self.claim(model, stage, signed_hops).ok_or(stage)?;
             let digest = hop.digest();
-            let mac = key.mac_hop(digest, &signed_hop, &signed_hops[..stage.position()]);
+            let mac = key.mac_hop(digest, trail.add(&signed_hop));
             if verify_slices_are_equal(&mac, &signed_hop.mac).is_err() {
                 failed = Some(stage);
             }
@@ -334,7 +337,7 @@ impl Hop {
 }
 
 /// The part of a signed [`Hop`] that cannot be read off the ticket and the signed hops before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignedHop {
     /// What the volunteer passed on.
     pub output: Digest,
@@ -356,20 +359,13 @@ impl MacKey {
 
     /// The MAC for `signed_hop`, which is about `hop` and follows `earlier` signed hops.
     pub fn mac(&self, hop: &Hop, signed_hop: &SignedHop, earlier: &[SignedHop]) -> [u8; 16] {
-        self.mac_hop(hop.digest(), signed_hop, earlier)
+        let mut trail = TrailDigest::default();
+        earlier.iter().for_each(|it| _ = trail.add(it));
+        self.mac_hop(hop.digest(), trail.add(signed_hop))
     }
 
-    fn mac_hop(&self, digest: [u8; 32], signed_hop: &SignedHop, earlier: &[SignedHop]) -> [u8; 16] {
-        let mut covered = Vec::with_capacity((earlier.len() + 1) * size_of::<SignedHop>());
-        covered.extend(digest);
-        signed_hop.signature.write_to(&mut covered);
-        for SignedHop { output, signature, mac } in earlier {
-            covered.push(output.element as u8);
-            covered.extend_from_slice(&output.hash);
-            signature.write_to(&mut covered);
-            covered.extend_from_slice(mac);
-        }
-        self.tag(&covered)
+    fn mac_hop(&self, hop_digest: [u8; 32], trail_digest: [u8; 32]) -> [u8; 16] {
+        self.tag([hop_digest, trail_digest].as_flattened())
     }
 
     /// The seed of the volunteer's dither in one attempt, and in those that take over its KV cache. Its
@@ -390,6 +386,20 @@ impl MacKey {
 
     fn tag(&self, bytes: &[u8]) -> [u8; 16] {
         *blake3::keyed_hash(&self.0, bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+/// Runs over a trail's signed hops, so that a gateway hashes each once, and not once for each MAC that covers it.
+#[derive(Default)]
+struct TrailDigest(blake3::Hasher);
+
+impl TrailDigest {
+    /// Gives the digest of all that comes before the MAC of this `signed_hop`.
+    fn add(&mut self, signed_hop: &SignedHop) -> [u8; 32] {
+        let bytes = signed_hop.to_bytes();
+        let digest = self.0.update(&[bytes.len() as u8]).update(&bytes).finalize();
+        self.0.update(&signed_hop.mac);
+        digest.into()
     }
 }
 

@@ -118,7 +118,10 @@ impl Presences {
         let contact = |id| self.present[&roster.members[id].key].contact.clone();
         let mut contacts: Vec<_> = attempt.route.iter().map(contact).collect();
         for stage in attempt.exact.iter() {
-            Arc::make_mut(&mut contacts[stage.position()].waypoint).class = Class::Exact;
+            let waypoint = &mut contacts[stage.position()].waypoint;
+            if waypoint.class != Class::Exact {
+                Arc::make_mut(waypoint).class = Class::Exact;
+            }
         }
         contacts
     }
