@@ -31,7 +31,7 @@ pub(super) struct Held<'a> {
     output: &'a mut Output,
     time: Duration,
     /// Gives the displaced answer. It is computed while the canary is out.
-    displaced: Option<JoinHandle<Tensor>>,
+    displaced: Option<JoinHandle<Option<Tensor>>>,
 }
 
 impl StandIn {
@@ -58,8 +58,10 @@ impl StandIn {
         displaced: Option<Tensor>,
     ) -> Held<'a> {
         let model = self.model.clone();
-        let displaced =
-            displaced.map(|x| spawn_blocking(move || compute(&model, x.unpack()).into()));
+        // Every request wakes a thread, or on a busy core a canary would leave later than others.
+        let is_displaced = displaced.is_some();
+        let answer = spawn_blocking(move || displaced.map(|x| compute(&model, x.unpack()).into()));
+        let displaced = is_displaced.then_some(answer);
         let time = HELD_FOR.0 * self.lone_row.max(self.row * rows as u32) + HELD_FOR.1;
         Held { output, time, displaced }
     }
@@ -75,7 +77,7 @@ impl Generator for Held<'_> {
         let held = sleep(self.time);
         match &mut self.displaced {
             None => self.output.0 = Some(output),
-            Some(answer) if self.output.0.is_none() => self.output.0 = answer.await.ok(),
+            Some(answer) if self.output.0.is_none() => self.output.0 = answer.await.ok().flatten(),
             Some(_) => {}
         }
         held.await;
