@@ -115,6 +115,12 @@ def processor_s(pid: int) -> dict[str, float]:
     return {"all": user_s + kernel_s, "kernel": kernel_s} | threads
 
 
+def count_sleeps(pid: int) -> int:
+    """How often its threads have gone to sleep."""
+    texts = (it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/status"))
+    return sum(int(it.split("\nvoluntary_ctxt_switches:")[1].split()[0]) for it in texts)
+
+
 def measure(pool: Pool, args: argparse.Namespace) -> dict[str, object]:
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         users = list(threads.map(lambda it: pool.new_token(f"user-{it}"), range(args.users or args.streams)))
@@ -126,9 +132,10 @@ def measure(pool: Pool, args: argparse.Namespace) -> dict[str, object]:
         results = [processes.submit(keep_asking, load, tokens[part::parts]) for part in range(parts)]
         time.sleep(measured_from - time.monotonic())
         print(f"measuring process {pid}", flush=True)
-        before = processor_s(pid)
+        before, slept = processor_s(pid), count_sleeps(pid)
         time.sleep(args.seconds)
         used = {name: now - before.get(name, 0) for name, now in processor_s(pid).items()}
+        sleeps = count_sleeps(pid) - slept
         pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
         counts: Counter[str | int] = sum((it.result() for it in results), Counter())
     gaps_ms = sorted(it for it in counts.elements() if isinstance(it, int))
@@ -137,6 +144,7 @@ def measure(pool: Pool, args: argparse.Namespace) -> dict[str, object]:
         "tokens_per_s": round(count / args.seconds),
         "us_per_token": round(1e6 * used.pop("all") / count, 1),
         "in_kernel": round(1e6 * used.pop("kernel") / count, 1),
+        "sleeps_per_token": round(sleeps / count, 2),
         "busiest_thread": round(max(used.values()) / args.seconds, 2),
         "mib": pages * os.sysconf("SC_PAGESIZE") >> 20,
         "gap_ms": {"p50": gaps_ms[len(gaps_ms) // 2], "p99": gaps_ms[len(gaps_ms) * 99 // 100], "most": gaps_ms[-1]},

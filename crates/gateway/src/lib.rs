@@ -11,6 +11,7 @@ mod pace;
 mod reference;
 mod served;
 pub mod signed_receipt;
+mod strands;
 mod trips;
 
 use std::time::Duration;

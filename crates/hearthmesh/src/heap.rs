@@ -8,6 +8,8 @@
 pub fn give_back_free_pages() {
     /// Anything larger is given back as soon as it is freed.
     const BLOCK_BYTES_MAX: i32 = 2 << 20;
+    /// A busy node would need so little again at once, and pay a page fault for each page of it.
+    const KEPT_FREE_PART: u32 = 4;
     const EVERY: std::time::Duration = std::time::Duration::from_secs(2);
 
     // SAFETY: these calls only tune the allocator.
@@ -18,8 +20,14 @@ pub fn give_back_free_pages() {
     _ = std::thread::Builder::new().name("heap".into()).spawn(|| {
         loop {
             std::thread::sleep(EVERY);
-            // SAFETY: it takes the allocator's locks, and touches only what is free.
-            unsafe { libc::malloc_trim(0) };
+            // SAFETY: both take the allocator's locks, and touch only what is free.
+            unsafe {
+                // `mallinfo2` is too new for our oldest glibc. These counts wrap at 4 GiB.
+                let heap = libc::mallinfo();
+                if heap.fordblks.cast_unsigned() > heap.uordblks.cast_unsigned() / KEPT_FREE_PART {
+                    libc::malloc_trim(0);
+                }
+            }
         }
     });
 }

@@ -25,7 +25,10 @@ use hearthmesh_protocol::{
 use hearthmesh_transport::Link;
 
 use super::presence::Contact;
-use crate::trips::{Trip, Trips};
+use crate::{
+    strands,
+    trips::{Trip, Trips},
+};
 
 /// Fewer rows take less time to compute than to ask for.
 pub(super) const REUSED_ROWS_MIN: usize = 32;
@@ -277,7 +280,7 @@ impl Exchange {
             Some(tokens) => ToVolunteer::Tokens((ticket, tokens).into()),
             None => ToVolunteer::Job(Job { ticket, signed_hops: Vec::new(), input }.into()),
         };
-        first.link.send_in_company(encode(&message)).is_ok()
+        strands::send_step(&first.link, encode(&message)).is_ok()
     }
 
     /// Checks what came back `from` a stage. None if nothing is awaited.

@@ -227,7 +227,11 @@ impl Completion {
     ) -> (Pick, Tensor) {
         let away = self.last_picked.map_or(Duration::ZERO, |at| at.elapsed());
         let due = Instant::now() + away.mul_f32(LINGER_SHARE).min(LINGER_MAX);
-        let picked = self.shared.head.pick(Order { output, sampling, steering, due }).await;
+        let picked = self
+            .shared
+            .head
+            .pick(&self.shared.model, Order { output, sampling, steering, due })
+            .await;
         self.last_picked = Some(Instant::now());
         picked
     }

@@ -29,6 +29,8 @@ const BATCH_MAX: usize = 32;
 const BATCH_ENOUGH: usize = 16;
 /// Company saves one pass over the weights at most. So a row waits no longer than so many take.
 const WAITED_PASSES: u32 = 8;
+/// About what it costs to wake one of these threads, and to be woken by it. A quicker head is run by its caller.
+const HAND_OVER: Duration = Duration::from_micros(20);
 
 /// One token to pick.
 pub(super) struct Order {
@@ -81,21 +83,27 @@ impl Head {
     }
 
     /// The token, and its row for the first stage.
-    pub(super) async fn pick(&self, mut order: Order) -> (Pick, Tensor) {
+    pub(super) async fn pick(&self, model: &TextModel, order: Order) -> (Pick, Tensor) {
+        self.begin(model, order).await.expect("the head's threads never end")
+    }
+
+    fn begin(&self, model: &TextModel, mut order: Order) -> oneshot::Receiver<(Pick, Tensor)> {
         let (reply, picked) = oneshot::channel();
-        {
-            let mut queue = self.queue.lock();
-            let (sessions, now) = (Arc::strong_count(&self.sessions) - 1, Instant::now());
-            let before = queue.due(sessions, now);
-            order.due =
-                order.due.min(now + WAITED_PASSES * queue.quickest_pass.unwrap_or_default());
-            queue.waiting.push_back((order, reply));
-            // Else a thread already sleeps until it is due, or is at work and will see it.
-            if queue.due(sessions, now) != before || queue.waiting.len() >= BATCH_ENOUGH {
-                self.wanted.notify_one();
-            }
+        let mut queue = self.queue.lock();
+        if queue.quickest_pass.is_some_and(|it| it < HAND_OVER) {
+            drop(queue);
+            pick_all(model, vec![(order, reply)]);
+            return picked;
         }
-        picked.await.expect("the head's threads never end")
+        let (sessions, now) = (Arc::strong_count(&self.sessions) - 1, Instant::now());
+        let before = queue.due(sessions, now);
+        order.due = order.due.min(now + WAITED_PASSES * queue.quickest_pass.unwrap_or_default());
+        queue.waiting.push_back((order, reply));
+        // Else a thread already sleeps until it is due, or is at work and will see it.
+        if queue.due(sessions, now) != before || queue.waiting.len() >= BATCH_ENOUGH {
+            self.wanted.notify_one();
+        }
+        picked
     }
 
     fn work(&self, model: &TextModel) {

@@ -1,7 +1,7 @@
 //! The gateway's share of a language model: from text to the first stage's rows, and from the last
 //! stage's rows to text. Users' sessions and canaries both go through it.
 //!
-//! Invariant: no arithmetic, and no work that grows with a prompt, runs on the caller's thread.
+//! Invariant: no arithmetic beyond some microseconds, and no work that grows with a prompt, runs on the caller's thread.
 
 mod canary;
 mod comparison;

@@ -45,10 +45,21 @@ impl LazyJson {
 
     /// The `object`, with `value` in the place of its field of this `name`.
     pub fn within(object: &Value, name: &str, value: Self) -> Self {
-        let mut value = Some(value);
-        Self::object(object.as_object().into_iter().flat_map(Map::iter).map(|(key, given)| {
-            (key.clone(), value.take_if(|_| key == name).unwrap_or_else(|| Self::of(given)))
-        }))
+        let (mut text, mut place) = (b"{".to_vec(), None);
+        for (at, (key, given)) in object.as_object().into_iter().flat_map(Map::iter).enumerate() {
+            text.extend((at > 0).then_some(b','));
+            serde_json::to_writer(&mut text, key).expect("memory takes any write");
+            text.push(b':');
+            match key == name {
+                true => place = Some(text.len()),
+                false => serde_json::to_writer(&mut text, given).expect("its keys are text"),
+            }
+        }
+        let mut before = String::from_utf8(text).expect("JSON is text") + "}";
+        let Some(after) = place.map(|at| before.split_off(at)) else {
+            return Self::written(before);
+        };
+        Self(Box::new(once(before).chain(value.0).chain(once(after))))
     }
 
     /// All of it at once.

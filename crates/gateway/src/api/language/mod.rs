@@ -52,7 +52,10 @@ use super::{
     admission::{Slot, Turn},
     state::{Api, MODEL},
 };
-use crate::language::{Completion, Completions, TextModel};
+use crate::{
+    language::{Completion, Completions, TextModel},
+    strands::Strands,
+};
 
 /// A body may be this large, or have this much for each token of the context.
 const BODY_BYTES: usize = 4 << 20;
@@ -75,6 +78,7 @@ struct Service {
     api: Arc<Api>,
     completions: Arc<Completions>,
     store: Arc<Store>,
+    strands: Strands,
     started_s: u64,
 }
 
@@ -121,6 +125,7 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
             store: api.peers.responses.clone(),
             api,
             completions,
+            strands: Strands::start(),
             started_s: request::now_s(),
         })
         .route("/v1/embeddings", absent(why))

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use futures::FutureExt;
 use hearthmesh_host::http::{Problem, keep_open};
 use serde_json::{Value, json};
-use tokio::task::JoinHandle;
+use tokio::sync::oneshot;
 
 use super::{
     Service,
@@ -32,7 +32,7 @@ pub(super) struct Running {
     pub slot: Arc<Slot>,
     pub service: Service,
     reader: Reader,
-    sessions: Option<JoinHandle<Result<Made, Problem>>>,
+    sessions: Option<oneshot::Receiver<Result<Made, Problem>>>,
     /// The choices that have no token yet.
     prefilling: Vec<usize>,
     /// How many of the likeliest tokens go with each of a prompt's scores.
@@ -108,7 +108,8 @@ impl Running {
         };
         // Its room is held through its check, so that a user's checks wait behind that user's own.
         let held = slot.clone();
-        let sessions = tokio::spawn(run.inspect(move |_| held.release(&Resource::OF_SESSIONS)));
+        let sessions =
+            service.strands.spawn(run.inspect(move |_| held.release(&Resource::OF_SESSIONS)));
         Self {
             prefilling: (0..answer.choices.len()).collect(),
             answer,
