@@ -48,6 +48,8 @@ pub(crate) struct AnswerBook {
     identity: Identity,
     keyring: Arc<Keyring>,
     started: Instant,
+    /// The index's last loss, with the date that lists have given for it.
+    told_loss: Mutex<Option<(Instant, u64)>>,
     record_due: Notify,
     bad_news_due: Notify,
 }
@@ -116,6 +118,7 @@ impl AnswerBook {
             identity: node.identity.clone(),
             keyring: node.keyring.clone(),
             started: Instant::now(),
+            told_loss: Mutex::default(),
             record_due: Notify::new(),
             bad_news_due: Notify::new(),
         })
@@ -203,8 +206,16 @@ impl AnswerBook {
         if now_ms + SKEW_MAX_MS < founded_ms {
             return u64::MAX;
         }
-        let lost_ms = now_ms.saturating_sub(self.index.last_loss().elapsed().as_millis() as u64);
+        let lost_ms = self.date_of_last_loss(now_ms);
         if lost_ms < founded_ms.max(self.window_start_ms()) { 0 } else { lost_ms + 1 }
+    }
+
+    /// A user asks again from that date, so it must not move by a rounding. It does if the date was wrong.
+    fn date_of_last_loss(&self, now_ms: u64) -> u64 {
+        let (loss, mut told) = (self.index.last_loss(), self.told_loss.lock());
+        let date_ms = now_ms.saturating_sub(loss.elapsed().as_millis() as u64);
+        told.take_if(|(at, told_ms)| *at != loss || told_ms.abs_diff(date_ms) > SKEW_MAX_MS);
+        told.get_or_insert((loss, date_ms)).1
     }
 
     /// Has the ledger `commit` each record that is due, for ever. Whenever the ledger has all that was known at some
@@ -253,5 +264,18 @@ impl AnswerBook {
             Some(index::Window { start_ms: self.window_start_ms(), horizon_ms: time.horizon_ms })
         };
         self.index.keep(window).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_date_from_which_lists_are_complete_moves_only_if_it_was_wrong() {
+        let book = AnswerBook::for_tests();
+        let [first, again, corrected] =
+            [9_000_000, 9_000_500, 99_000_000].map(|it| book.date_of_last_loss(it));
+        assert!(again == first && corrected > 90_000_000);
     }
 }

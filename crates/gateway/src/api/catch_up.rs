@@ -101,7 +101,11 @@ impl Peers {
                 "another gateway tells of flags that no verifier signed; replace its key"
             );
         } else if self.take_revocations(revoked, roster.as_mut()).await && is_serving {
-            time.inspect(|it| self.book.with(|book, now_ms| book.handle_peers_time(now_ms, *it)));
+            if let Some(mut time) = time {
+                // No true one is ahead of the date, and a false one would have this run's rows kept for ever.
+                time.horizon_ms = time.horizon_ms.min(hearthmesh_host::date_ms());
+                self.book.with(|book, now_ms| book.handle_peers_time(now_ms, time));
+            }
             self.book.with(|book, _| taints.iter().for_each(|it| book.hear(it)));
             self.core.adopt(roster);
             self.core.ledger.believe_roster();

@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use hearthmesh_gateway::api::{Briefing, Question};
 use hearthmesh_host::{
     date_ms, http,
     operator::{Grant, PoolDir, Rights, Role, read_secrets},
@@ -32,10 +33,23 @@ const WIDTH: usize = 64;
 /// On the stand-in three hits convict, so that is where a thief has it easiest.
 const POOL: &str = "pool = { stages = 2, pipelines = 3, spares = 0, verifiers = 3, width = 64 }\n";
 const TRIES: usize = 8;
-/// Two of the questions that gateways ask each other.
-const FOR_FLAGS: u8 = 3;
-const FOR_ROSTER: u8 = 7;
 const LONG: Duration = Duration::from_secs(30);
+
+/// The first byte of a starting gateway's question.
+fn for_roster() -> u8 {
+    encode(&Question::Roster(0))[0]
+}
+
+fn briefing(roster: Option<Roster>, flags: &[Flag], revoked: Revoked) -> Bytes {
+    encode(&Briefing {
+        is_serving: true,
+        roster,
+        time: None,
+        flags: flags.into(),
+        taints: Vec::new(),
+        revoked,
+    })
+}
 
 #[derive(Default)]
 struct Loot {
@@ -73,7 +87,7 @@ impl Handler for Impostor {
                 return loot.returns.lock().push(back);
             }
             (Role::Gateway, Ok(ToGateway::Question(question)), _) => {
-                loot.lies.fetch_add((question[0] == FOR_ROSTER).into(), Relaxed);
+                loot.lies.fetch_add((question[0] == for_roster()).into(), Relaxed);
                 loot.replies.lock().get(&question[0]).cloned().unwrap_or_default()
             }
             (Role::Auditor, _, Ok(ToAuditor::Hello(_))) => encode(&Ok::<_, Refusal>(())),
@@ -446,9 +460,8 @@ fn a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_a
         Some(roster)
     };
     let brief = |roster: Option<Roster>, flags: &[Flag]| {
-        let (heard_the_ledger, revoked) = (true, 0u8);
-        let briefing = encode(&(heard_the_ledger, roster, flags, revoked));
-        thief.loot.replies.lock().insert(FOR_ROSTER, briefing);
+        let briefing = briefing(roster, flags, Revoked::new());
+        thief.loot.replies.lock().insert(for_roster(), briefing);
         let before = thief.loot.lies.load(Relaxed);
         eventually("it has been told", || thief.loot.lies.load(Relaxed) > before + 1);
     };
@@ -460,7 +473,6 @@ fn a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_a
         assert_ne!(standing(), "flagged");
     };
 
-    thief.loot.replies.lock().insert(FOR_FLAGS, encode(&(&forged, true)));
     let process = |name| thief.processes.iter().find(|it| it["name"] == name).unwrap();
     let _gateway = again(process("gateway:0"));
     brief(None, &forged);
@@ -557,9 +569,8 @@ type Revoked = BTreeMap<Serial, Signature>;
 
 /// Starts the first gateway again with no verifier, so that it asks the thief, who tells it of `revoked`.
 fn start_on_a_thiefs_briefing(thief: &Thief, roster: Option<Roster>, revoked: Revoked) -> Running {
-    let (heard_the_ledger, flags) = (true, Vec::<Flag>::new());
-    let briefing = encode(&(heard_the_ledger, roster, flags, revoked));
-    thief.loot.replies.lock().insert(FOR_ROSTER, briefing);
+    let briefing = briefing(roster, &[], revoked);
+    thief.loot.replies.lock().insert(for_roster(), briefing);
     for name in ["gateway:0", "verifier:0", "verifier:1", "verifier:2"] {
         end(&thief.processes, name);
     }
@@ -577,9 +588,8 @@ fn tell_revocation(thief: &Thief, notice: &Notice) -> bool {
 
 /// What the first gateway tells a peer that has no roster.
 fn briefing_of_the_first(thief: &Thief) -> (Option<Roster>, Revoked) {
-    let question = ToGateway::Question(encode(&(FOR_ROSTER, 0u64)));
-    let (_, roster, _, revoked): (u8, _, Vec<Flag>, _) =
-        thief.call(&thief.pool.gateways[0], &question).unwrap();
+    let question = ToGateway::Question(encode(&Question::Roster(0)));
+    let Briefing { roster, revoked, .. } = thief.call(&thief.pool.gateways[0], &question).unwrap();
     (roster, revoked)
 }
 
@@ -639,7 +649,7 @@ fn a_stolen_gateway_spoils_no_revocations_signature() {
     let _gateway = start_on_a_thiefs_briefing(&thief, None, [(serial, forged)].into());
     eventually("it has been told", || thief.loot.lies.load(Relaxed) > 2);
 
-    let question = ToGateway::Question(encode(&(FOR_ROSTER, u64::MAX)));
+    let question = ToGateway::Question(encode(&(for_roster(), u64::MAX)));
     let (.., revoked): (u8, Option<Roster>, Vec<Flag>, BTreeMap<Serial, Signature>) =
         thief.call(&thief.pool.gateways[0], &question).unwrap();
     assert_eq!(Notice::Revoke(serial, revoked[&serial]), real);
