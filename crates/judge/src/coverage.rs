@@ -109,14 +109,18 @@ mod tests {
         }
     }
 
-    /// It is asked to open a hop, and knocks out the gateway, its auditor and the ledger's leader.
+    /// It is asked to open a hop, and knocks out the gateway, its auditor and the ledger's leader. The log has the
+    /// draw, so that ends its try: see `a_draw_outlives_its_gateway_and_the_leader_together` in `dispatch`.
     #[test]
-    #[should_panic(expected = "missed")]
-    fn known_issue_37_a_cheater_that_can_erase_a_drawn_hop_without_a_trace_is_missed_more_often() {
-        let judged = coverage(&Budget::LANGUAGE, 0);
-        let passed = f64::from(enough_bad() + 1 - bad_hops_needed(&Budget::LANGUAGE));
-        let missed = (1.0 - judged).powf(passed - 1.0) * (1.0 - judged + passed * judged);
-        assert!(missed <= MISS_CHANCE, "it is missed with a chance of {missed:e}");
+    fn a_cheater_that_erases_a_drawn_hop_is_missed_no_more_often_because_that_ends_its_try() {
+        let budget = &Budget::LANGUAGE;
+        let missed_in_try = |earlier| exact_miss_chance(coverage(budget, earlier), budget);
+        assert!(missed_in_try(0) + missed_in_try(1) <= MISS_CHANCE);
+
+        let (judged, passed) =
+            (coverage(budget, 0), f64::from(enough_bad() + 1 - bad_hops_needed(budget)));
+        let without_a_trace = (1.0 - judged).powf(passed - 1.0) * (1.0 - judged + passed * judged);
+        assert!(without_a_trace > MISS_CHANCE, "a draw need not be committed");
     }
 
     /// The figures in `docs/capacity.md`.
