@@ -19,8 +19,8 @@ use std::{
 };
 
 use hearthmesh_protocol::{
-    Cell, Invitation, Notice, Peer, Pool, PublicKey, Register, Serial, Signature, SignedPool,
-    Terms, decode, encode,
+    Cell, Invitation, Notice, Peer, Pool, PublicKey, Register, RegisterUpdate, Serial, Signature,
+    SignedPool, Terms, decode, encode,
     message::{Refusal, ToVerifier, ToVolunteer, Unavailable},
 };
 use hearthmesh_transport::{Endpoint, Link};
@@ -178,12 +178,21 @@ impl Keyring {
 
     /// For a node with no roster: asks a verifier for the register, for ever.
     pub async fn follow_verifiers(&self, endpoint: &Endpoint, on_change: impl Fn()) -> ! {
-        let ask = async |seat| {
-            let (peer, version) = (self.peer(Role::Verifier, seat)?, self.register.read().version);
+        let since = async |seat, version| {
+            let peer = self.peer(Role::Verifier, seat)?;
             let link = endpoint.connect(peer.key, &peer.link_address()).await.ok()?;
             let reply = link.call(encode(&ToVerifier::Register(version)), FOLLOW_TIMEOUT).await;
             let reply = reply.inspect_err(|_| link.close()).ok()?;
-            decode::<Result<Option<Arc<Register>>, Unavailable>>(&reply).ok()?.ok()
+            decode::<Result<Option<RegisterUpdate>, Unavailable>>(&reply).ok()?.ok()
+        };
+        let ask = async |seat| {
+            let had = self.register();
+            let Some(update) = since(seat, had.version).await? else { return Some(None) };
+            match had.updated(update) {
+                // The ledger was restored since, so it takes the whole.
+                None => Some(had.updated(since(seat, 0).await??)),
+                next => Some(next),
+            }
         };
         let seats = self.first.verifiers.len();
         loop {

@@ -11,8 +11,9 @@
 
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Attachment, Audit, Batch, BatchId, Cause, Finding, Hops, Identity, Name, Orders, Outcome,
-    PublicKey, Reading, Report, Roster, RosterUpdate, Stage, VolunteerId, placed::PROBATION_HOPS,
+    Attachment, Audit, Batch, BatchId, Cause, Change, Finding, Hops, Identity, Name, Orders,
+    Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Stage, VolunteerId,
+    placed::PROBATION_HOPS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -220,6 +221,11 @@ impl Judge {
     /// What a gateway that has `version` of the roster lacks.
     pub fn roster_since(&self, version: u64) -> RosterUpdate {
         self.membership.since(version)
+    }
+
+    /// The same for the register, unless those changes are no longer kept.
+    pub fn register_since(&self, version: u64) -> Option<Vec<Change>> {
+        self.membership.register_since(version)
     }
 
     /// Those of the hits that may yet lead to a verdict.

@@ -25,6 +25,7 @@ mod prefix;
 mod recheck;
 mod record;
 mod register;
+mod register_update;
 mod report;
 mod roster;
 mod row_proof;
@@ -56,6 +57,7 @@ pub use record::{
     Subject, Total,
 };
 pub use register::{Binding, BindingState, Notice, Register, Serial};
+pub use register_update::RegisterUpdate;
 pub use report::{
     AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, PassedCheck, Report,
 };

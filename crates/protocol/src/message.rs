@@ -390,7 +390,7 @@ pub enum ToVerifier {
     /// For any replica: a linearizable read, as the path and query of its HTTP API. Gives a
     /// [`Page`].
     Read(String),
-    /// For any replica, from auditors and the relay. Gives an `Option<Register>`:
+    /// For any replica, from auditors and the relay. Gives an `Option<RegisterUpdate>`:
     /// none if it still has this version.
     Register(u64),
     /// For the leader, before batches are sent again. Gives an `Option<u64>`: the roster's version, if

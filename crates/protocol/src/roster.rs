@@ -157,6 +157,13 @@ pub enum Change {
     Pool(SignedPool),
 }
 
+impl Change {
+    /// Whether it changes the register.
+    pub fn is_of_register(&self) -> bool {
+        matches!(self, Self::Bind(_) | Self::Revoke(..) | Self::Pool(_))
+    }
+}
+
 /// Brings a follower's roster up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RosterUpdate {
@@ -192,22 +199,10 @@ impl Roster {
             Change::Reunite(first, second) => drop(self.separated.remove(&(first, second))),
             Change::Stop(holder, date_ms) => drop(self.stops.insert(holder, date_ms)),
             Change::Flag(flag) => self.flags.push(flag),
-            Change::Bind(it) => drop(self.amend_register().bound.insert(it.terms.serial, it)),
-            Change::Revoke(serial, by) => drop(self.amend_register().revoked.insert(serial, by)),
-            Change::Pool(pool) => {
-                let register = self.amend_register();
-                register.auditors_ever.extend(pool.auditors.iter().map(|it| it.key));
-                // The ledger may have missed an edition.
-                register.auditors_ever.extend(&pool.former_auditors);
-                register.pool = Some(pool);
+            Change::Bind(_) | Change::Revoke(..) | Change::Pool(_) => {
+                Arc::make_mut(&mut self.register).apply(change);
             }
         }
-    }
-
-    fn amend_register(&mut self) -> &mut Register {
-        let register = Arc::make_mut(&mut self.register);
-        register.version += 1;
-        register
     }
 
     /// Whether a verdict blames `volunteer`.

@@ -19,7 +19,7 @@ use hearthmesh_host::{
 };
 use hearthmesh_ledger::{Ledger, Seat};
 use hearthmesh_protocol::{
-    Identity, LostRecheck, Progress, PublicKey, Register, RequestId, Settled, ToLeader,
+    Identity, LostRecheck, Progress, PublicKey, RegisterUpdate, RequestId, Settled, ToLeader,
     VolunteerId, decode, encode,
     message::{Page, ToVerifier},
 };
@@ -30,6 +30,7 @@ use tower_service::Service;
 use super::{
     StateMachine,
     clocks::Clocks,
+    followers::Followers,
     leading::Leading,
     network::{Sender, ToPeer, Verifiers},
     proposer::Proposer,
@@ -54,6 +55,7 @@ pub struct LinkHandler {
     router: Router,
     courier: Arc<Courier>,
     clocks: Clocks,
+    followers: Followers,
     ledger_calls: Arc<Semaphore>,
     submissions: Arc<Semaphore>,
     answers: Arc<Semaphore>,
@@ -73,6 +75,7 @@ impl LinkHandler {
         let room = || Arc::new(Semaphore::new(CALLS_MAX));
         let Proposer { ledger, keyring, seat, peers, .. } = proposer.clone();
         Self {
+            followers: Followers::default(),
             clocks: Clocks::new(keyring.clone()),
             keyring,
             proposer,
@@ -193,6 +196,18 @@ impl LinkHandler {
             .any(|it| it == key)
     }
 
+    /// What a follower lacks that `has` this version, if anything. None if this replica cannot tell.
+    fn register_since(&self, has: u64) -> Option<Option<RegisterUpdate>> {
+        let state = self.ledger.peek(|StateMachine { judge, .. }, _| {
+            (judge.roster().register.clone(), judge.register_since(has))
+        });
+        let (register, changes) = state.ok().filter(|_| self.ledger.is_in_touch())?;
+        // An older one is the leader's after a restore, and otherwise one that is catching up.
+        let is_current = register.version >= has || self.leading().is_some();
+        is_current
+            .then(|| (register.version != has).then(|| self.followers.update(register, changes)))
+    }
+
     /// The term, if this replica may renew leases.
     fn leading(&self) -> Option<u64> {
         self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))
@@ -249,11 +264,7 @@ impl Handler for LinkHandler {
             else {
                 return link.close();
             };
-            // An older one is the leader's after a restore, and otherwise one that is catching up.
-            let is_current = |it: &Arc<Register>| it.version >= has || self.leading().is_some();
-            let register =
-                self.ledger.is_in_touch().then(|| self.keyring.register()).filter(is_current);
-            return reply.send(told(register.map(|it| (it.version != has).then_some(it))));
+            return reply.send(told(self.register_since(has)));
         }
         match decode(&body) {
             Ok(ToPeer::Ledger(call)) => {

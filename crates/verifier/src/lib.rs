@@ -8,6 +8,7 @@ mod appender;
 mod clocks;
 mod dates;
 mod deliveries;
+mod followers;
 mod handler;
 mod http;
 mod leading;

@@ -117,6 +117,15 @@ impl Membership {
         }
     }
 
+    /// What a follower that has `version` of the register lacks, unless those changes are no longer kept.
+    pub fn register_since(&self, version: u64) -> Option<Vec<Change>> {
+        let behind = self.roster.register.version.checked_sub(version).filter(|_| version > 0)?;
+        let latest = self.log.iter().rev().filter(|it| it.is_of_register());
+        let mut changes = Vec::from_iter(latest.take(behind as usize).cloned());
+        changes.reverse();
+        (changes.len() as u64 == behind).then_some(changes)
+    }
+
     /// Lets time pass: call it with each batch, before its reports. Deals the seats that are due,
     /// and returns the members that it forgot, whose ids will never be seen serving again.
     pub fn advance(&mut self, time_ms: u64, entropy: &[u8; 32]) -> Vec<VolunteerId> {

@@ -1,5 +1,5 @@
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Address, Cell, Stage, Terms, decode, digest_of, encode};
+use hearthmesh_protocol::{Address, Cell, RegisterUpdate, Stage, Terms, decode, digest_of, encode};
 
 use super::{seating::*, *};
 
@@ -240,4 +240,23 @@ fn each_cell_is_dealt_by_itself_and_nobody_ever_sits_in_another() {
         }
     });
     assert!(met.len() > 3 * 7 * 10 * 10 * 9 / 10, "only {} pairs have met", met.len());
+}
+
+#[test]
+fn a_register_follows_by_its_changes_alone_and_notices_another_history() {
+    let (mut pool, mut restored) = (pool(6), pool(6));
+    pool.enrol(&application(0, 6));
+    restored.enrol(&application(1, 6));
+    let had = pool.roster.register.clone();
+    pool.enrol(&application(0, 7));
+    run(&mut pool, 2 * ROUND_MS, |_| {});
+    pool.revoke(Serial::Token(1), Signature::default());
+
+    let changes = pool.register_since(had.version).unwrap();
+    assert_eq!(changes.len(), 2);
+    let update = RegisterUpdate::Changes(changes, pool.roster.register.digest());
+    assert_eq!(had.updated(update.clone()), Some(pool.roster.register.clone()));
+    assert_eq!(restored.roster.register.updated(update), None);
+    run(&mut pool, 300 * ROUND_MS, |_| {});
+    assert_eq!(pool.register_since(had.version), None);
 }
