@@ -176,7 +176,7 @@ impl Dispatcher {
 
     /// Has it route through the volunteers of `cell`, and not those of the first.
     pub fn serve_cell(&mut self, cell: Cell) {
-        self.volunteers.cell = cell;
+        self.volunteers.serve_cell(cell);
     }
 
     /// Has one hop in `exact` make its whole route so. A converted model needs that: its `exact` and its

@@ -198,12 +198,11 @@ impl Volunteer {
     }
 }
 
-/// Everyone on the roster. Indexing takes any of those.
+/// The roster, and everyone on it who works for the gateway's cell. Indexing takes any of those.
 #[derive(Debug, Default)]
 pub struct Volunteers {
     pub(crate) roster: Arc<Roster>,
-    /// The gateway gives work only to those who sit here.
-    pub(crate) cell: Cell,
+    cell: Cell,
     pub(crate) stages: usize,
     /// The attempts that the gateway has begun.
     pub(crate) attempts: u64,
@@ -231,6 +230,12 @@ impl Volunteers {
         volunteers
     }
 
+    /// Turns to the volunteers of `cell`.
+    pub(crate) fn serve_cell(&mut self, cell: Cell) {
+        self.cell = cell;
+        self.follow(RosterUpdate::Whole(Roster::clone(&self.roster).into()));
+    }
+
     /// Follows the roster, and gives those whose look-back it newly orders.
     pub(crate) fn follow(&mut self, update: RosterUpdate) -> Vec<VolunteerId> {
         let touched = update.members_touched(&self.roster);
@@ -243,7 +248,9 @@ impl Volunteers {
             RosterUpdate::Whole(roster) => self.roster = roster.into(),
         }
         let has_look_back = |id: &VolunteerId| {
-            let Some(&Member { standing, class, orders, .. }) = self.roster.members.get(id) else {
+            let member =
+                self.roster.members.get(id).filter(|it| self.roster.cell_of(it) == self.cell);
+            let Some(&Member { standing, class, orders, .. }) = member else {
                 self.each.remove(id);
                 return false;
             };

@@ -7,8 +7,7 @@ use crate::{attempts::Ended, audits::draw};
 
 impl Dispatcher {
     pub(super) fn look_back(&mut self, volunteer: VolunteerId) {
-        let is_own = |it: &&_| self.roster().cell_of(it) == self.volunteers.cell;
-        let Some(member) = self.roster().members.get(&volunteer).filter(is_own) else { return };
+        let Some(member) = self.roster().members.get(&volunteer) else { return };
         let (seat, settled_below) =
             ((volunteer, member.name.stage), self.settlement.below(volunteer));
         let stopped_ms = self.roster().stops.get(&member.holder()).copied().unwrap_or(0);

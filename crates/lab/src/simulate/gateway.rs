@@ -294,10 +294,10 @@ impl Gateway {
 
     /// Tries the links to the members that are new to it.
     fn meet_volunteers(&mut self, pool: &Pool) {
-        let (cell, dispatcher) = (pool.cell_of(self.sessions.id), &mut self.sessions.dispatcher);
+        let dispatcher = &mut self.sessions.dispatcher;
         while let Some((&id, _)) = dispatcher.roster().members.range(self.met_below..).next() {
             let volunteer = &pool.volunteers[id];
-            dispatcher.handle_reachable(id, volunteer.cell == cell && volunteer.takes_work());
+            dispatcher.handle_reachable(id, volunteer.takes_work());
             dispatcher
                 .handle_sessions_max(id, pool.scenario.pool.model.as_ref().map(|_| SESSIONS_MAX));
             dispatcher.handle_exact_speed(id, volunteer.exact_speed as f32);
