@@ -176,8 +176,8 @@ impl Ledger {
             self.insist(Report::Begun(Default::default())).await;
         }
         let roster = self.core.lock().dispatcher.roster().clone();
-        let silent = roster.members.iter().filter(|(_, it)| it.orders.withheld);
-        futures::future::join_all(silent.map(|(id, _)| self.insist(Report::Absent(*id)))).await;
+        let silent = roster.members_in(self.core.node.cell()).filter(|(_, it)| it.orders.withheld);
+        futures::future::join_all(silent.map(|(id, _)| self.insist(Report::Absent(id)))).await;
     }
 
     /// Submits a `report` that does no harm if it is repeated, until it is saved.
