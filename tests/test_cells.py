@@ -41,7 +41,7 @@ def test_each_cell_serves_through_its_own_volunteers_and_all_see_one_ledger(pool
         assert [gateway.warns_of(answer) for gateway in pool.gateways] == [expected, expected]
 
 
-def test_a_cell_is_added_with_no_restart(pool: Pool) -> None:
+def test_a_cell_is_added_with_no_restart_and_its_receipts_are_known_in_the_others(pool: Pool) -> None:
     host = own_loopback_address()
     pool.command("add-cell", "--gateways", host, "--auditors", host)
     for role in ("auditor", "gateway"):
@@ -64,6 +64,7 @@ def test_a_cell_is_added_with_no_restart(pool: Pool) -> None:
 
     answer = eventually(audited_answer, "the new cell audits")
     assert set(answer["route"].split(",")) == members(new)
+    eventually(lambda: pool.gateways[0].status(answer) in ("audited", "checked"), "another cell vouches for it")
 
     def volunteers_at(auditor: str) -> str:
         reply = new.session.get(auditor + "/metrics", headers={"Authorization": f"Bearer {pool.operator}"}, timeout=30)

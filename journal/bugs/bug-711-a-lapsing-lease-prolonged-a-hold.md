@@ -13,8 +13,11 @@ An outage of all auditors still costs nobody a try, with or without the ledger.
 
 **Cost.** Honest volunteers lose a try, which is no quarantine, if their audit is open at a gateway that has neither a lease nor an auditor while another has one.
 
-**Still open.** The hold now ends, but only after three answers of the leader: one tells of the other's auditor, one brings the roster that has the report, and one says that all have acted on it.
-If one answer comes in 0.9 s or less, no answer of the other gateway is `unverified`. If they are further apart, it holds for up to about 11 s, and a busy gateway gives `unverified` answers from the fourth second on. `known_issue_711_…` shows that.
-To report without the first answer would cost tries in every outage of both ledger and auditors. To stop asking for a lease, so that the leader hands the draws on, would slow every recovery after one lost answer. Neither was built.
+**What was left.** The hold then ended, but only after three answers of the leader: one tells of the other's auditor, one brings the roster that has the report, and one says that all have acted on it.
+With answers over 0.9 s apart it lasted up to 11 s, and a busy gateway gave `unverified` answers from the fourth second on.
 
-**Checked independently.** Beside a gateway that was cut off from its auditor, with five patterns of its link to the ledger, all 9,591 of the other's answers were `audited`. Losing single replies was not tried.
+**Second fix.** A gateway that has open draws, no auditor and no lease asks for no lease, unless it has just heard that no other gateway has an auditor either. The leader gives it up after 2 s and hands its draws on, which takes no answer at all.
+We had rejected this because it would slow every recovery after a lost answer. That was wrong: it need apply only to a gateway with no auditor, whose answers are `unverified` with or without a lease.
+`however_seldom_it_hears_…` now allows no `unverified` answer for any gap from 0.1 to 4.5 s, at every phase. This was tested on the dispatcher and the clock, and not on real processes.
+
+**Checked independently,** before the second fix. Beside a gateway that was cut off from its auditor, with five patterns of its link to the ledger, all 9,591 of the other's answers were `audited`. Losing single replies was not tried.

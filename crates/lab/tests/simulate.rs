@@ -51,6 +51,34 @@ fn a_promise_that_is_not_put_to_the_test_is_not_reported_as_kept() {
 }
 
 #[test]
+fn cells_of_unequal_size_each_catch_their_cheater_through_churn_and_faults() {
+    let report = run("duration_s = 400
+        pool = { pipelines = 10, cells = 3, gateways = 7, auditors = 6, churn_per_hour = 5 }
+        fault = [{ at_s = 20, for_s = 10, do = 'kill', target = 'gateway:1' },
+                 { at_s = 40, for_s = 10, do = 'kill', target = 'leader' }]
+        cheater = [{ volunteer = 's3-0' }, { volunteer = 's4-1' }, { volunteer = 's5-2' }]")
+    .report;
+    let promises = report.promises;
+    assert_eq!([promises.no_false_blame, promises.detection], [Some(true); 2]);
+    assert!(report.cheaters.iter().all(|it| it.flagged_after_requests.is_some()));
+}
+
+#[test]
+fn the_last_of_sixteen_gateways_carries_far_more_than_a_sixteenth_of_the_limit() {
+    let kill = |index| format!("{{ at_s = 0, do = 'kill', target = 'gateway:{index}' }},");
+    let requests = run(&format!(
+        "duration_s = 20
+        pool = {{ spares = 0, gateways = 16, link_delay_ms = [5, 40] }}
+        traffic.rate = 300
+        fault = [{}]",
+        String::from_iter((1..16).map(kill))
+    ))
+    .report
+    .requests;
+    assert_eq!((requests.answered, requests.unverified), (requests.sent, 0));
+}
+
+#[test]
 fn a_judge_that_misses_or_blames_falsely_fails_the_run() {
     let (text, settings) = ("duration_s = 150\ncheater = [{}]", Settings::new(1, Scores::Pooled));
     let timid = Budget { false_blame: 0.0, glitch_rate: 0.9, ..Budget::default() };
