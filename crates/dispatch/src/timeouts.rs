@@ -195,9 +195,13 @@ impl TimeoutEstimator {
     fn time_for(&self, rows: u32, time: impl Fn(Estimate) -> Duration) -> Duration {
         let (size, unknown) = (rows.ilog2() as usize, UNKNOWN.max(self.slow_row_time * rows));
         let known = self.estimates.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?)));
-        known.min_by_key(|(at, _)| at.abs_diff(size)).map_or(unknown, |(nearest, estimate)| {
-            (time(estimate) * (1 << size.saturating_sub(nearest))).min(time(estimate) + unknown)
-        })
+        let own = self.estimates[size].map(|it| (size, it));
+        own.or_else(|| known.min_by_key(|(at, _)| at.abs_diff(size))).map_or(
+            unknown,
+            |(nearest, estimate)| {
+                (time(estimate) * (1 << size.saturating_sub(nearest))).min(time(estimate) + unknown)
+            },
+        )
     }
 }
 

@@ -328,8 +328,11 @@ impl Volunteers {
 
     /// Whether all of `route` must still hold a step of `request` that was sent when they had `begun` so many.
     pub(crate) fn hold(&self, request: RequestId, route: &Route, begun: &PerStage<u64>) -> bool {
-        let holds =
-            |it: &Volunteer, then| it.begun <= it.kept_since(request, then) + HOPS_COUNTED_ON;
+        let holds = |it: &Volunteer, then| {
+            let is_young = |since| it.begun <= since + HOPS_COUNTED_ON;
+            // The first test spares each token a look-up.
+            is_young(then) || is_young(it.kept_since(request, then))
+        };
         route.iter().zip(begun).all(|(id, then)| self.get(*id).is_none_or(|it| holds(it, *then)))
     }
 

@@ -133,7 +133,7 @@ fn at_most<'de, const MAX: usize, T: Deserialize<'de>, D: Deserializer<'de>>(
 
 /// What gets signed for `statement`. Each kind of statement has its own `context`.
 pub fn digest_of<T: Serialize + ?Sized>(context: &str, statement: &T) -> [u8; 32] {
-    let bytes = postcard::to_extend(&(context, statement), Vec::with_capacity(512));
+    let bytes = postcard::to_extend(&(context, statement), Vec::with_capacity(1_024));
     blake3::hash(&bytes.expect("every statement can be encoded")).into()
 }
 

@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_host::{Client, Trusted, operator::Role};
-use hearthmesh_model::{Tensor, Tokens};
+use hearthmesh_model::{STAGES_MAX, Tensor, Tokens};
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
     digest_of, encode,
@@ -124,11 +124,11 @@ impl Auditors {
     /// How many are ready for the stage that has the fewest.
     pub(super) fn ready(&self) -> usize {
         let (leases, now) = (self.leases.lock(), Instant::now());
-        let holders = |stage| {
-            let all = leases.iter().enumerate();
-            all.filter(|(seat, until)| now < **until && self.held_by(*seat).contains(stage)).count()
-        };
-        Stage::all(self.stages).map(holders).min().unwrap_or(0)
+        let mut holders = [0; STAGES_MAX];
+        for seat in (0..leases.len()).filter(|seat| now < leases[*seat]) {
+            self.held_by(seat).iter().for_each(|stage| holders[stage.position()] += 1);
+        }
+        holders.into_iter().take(self.stages).min().unwrap_or(0)
     }
 
     /// The stages that each is ready for.

@@ -5,7 +5,7 @@
 //! is, and is linked to its answer from the moment that it ends. A canary's is neither, since no token
 //! came of it.
 
-use std::{future::pending, ops::Range, sync::Arc};
+use std::{future::pending, ops::Range, pin::pin, sync::Arc};
 
 use async_trait::async_trait;
 use hearthmesh_dispatch::{Action, Departure, Event, Payload, Session, SessionError, Steps};
@@ -18,7 +18,7 @@ use tokio::{
 
 use super::{
     exchange::Exchange,
-    flights::{Listener, News},
+    flights::{Listener, News, Passage},
     liveness,
     prefixes::Found,
     records::Draft,
@@ -105,6 +105,7 @@ pub(super) async fn carry(
         listener,
         exchanges: Vec::new(),
         guesses: None,
+        passage: None,
         released_ms: None,
         is_canary: payload.canary,
         draft,
@@ -114,6 +115,8 @@ pub(super) async fn carry(
     let deadline_ms = driver.session.next_alarm_ms().expect("it has no route yet");
     let mut turn = timeout_at(core.instant(deadline_ms), core.turn.lock()).await.ok();
     let (mut event, mut is_cancelled) = (Some(Event::Tick), false);
+    // One for all steps: to put it off takes no lock, where a new one would take the runtime's.
+    let mut timer = pin!(sleep_until(core.instant(deadline_ms)));
     loop {
         let (room, mut output) = (core.room.notified(), None);
         for action in event.take().map(|event| driver.handle(event)).unwrap_or_default() {
@@ -200,6 +203,7 @@ pub(super) async fn carry(
             continue;
         }
         let alarm = driver.session.next_alarm_ms().map(|at_ms| core.instant(at_ms));
+        alarm.into_iter().for_each(|at| timer.as_mut().reset(at));
         event = tokio::select! {
             biased;
             () = generator.cancelled(), if !is_cancelled => {
@@ -209,7 +213,7 @@ pub(super) async fn carry(
             Some(news) = news.recv() => driver.hear(news),
             () = core.vacancy.notified(), if driver.session.lacks_route() => Some(Event::Tick),
             () = room, if driver.session.wants_room() => Some(Event::Tick),
-            () = sleep_until(alarm.unwrap_or(core.started)), if alarm.is_some() => Some(Event::Tick),
+            () = &mut timer, if alarm.is_some() => Some(Event::Tick),
         };
     }
 }
@@ -225,6 +229,8 @@ struct Driver<'a> {
     exchanges: Vec<Exchange>,
     /// Rows to go behind the latest token's, if that is sent at once and on this attempt.
     guesses: Option<(RequestId, Tensor)>,
+    /// That of the step which has just come back, for the dispatcher.
+    passage: Option<Passage>,
     /// When a token last went to the user.
     released_ms: Option<u64>,
     is_canary: bool,
@@ -234,12 +240,16 @@ struct Driver<'a> {
 impl Driver<'_> {
     /// Gives the session an event, and does the part of each action that needs the gateway's state.
     fn handle(&mut self, event: Event) -> Vec<Action> {
-        let (actions, audits) = self.core.decide_and_order(|state, now_ms| {
+        // Every token takes the lock twice, and the allocator has locks of its own to wait for.
+        let mut actions = Vec::with_capacity(2);
+        let ((), audits) = self.core.decide_and_order(|state, now_ms| {
+            if let Some(Passage { sent_ms, back_ms }) = self.passage.take() {
+                state.dispatcher.handle_passage(back_ms, sent_ms);
+            }
             self.session.handle(now_ms, &mut state.dispatcher, event);
-            let mut actions: Vec<_> = std::iter::from_fn(|| self.session.poll()).collect();
+            actions.extend(std::iter::from_fn(|| self.session.poll()));
             actions.retain(|action| !self.was_guessed(action));
             actions.iter().for_each(|action| self.record(state, now_ms, action));
-            actions
         });
         // Ahead of the answer.
         audits.into_iter().for_each(start_now);
@@ -258,8 +268,9 @@ impl Driver<'_> {
         match *action {
             Action::Open(departure) => {
                 let contacts = state.presences.contacts(state.dispatcher.roster(), &departure);
+                let last = contacts.last().expect("a route has stages").waypoint.key;
                 self.exchanges.push(Exchange::new(departure, contacts));
-                state.flights.open(departure.request, departure.route, self.listener.clone());
+                state.flights.open(departure.request, departure.route, last, self.listener.clone());
                 state.counters.attempts += 1;
                 if let Some(released_ms) = self.released_ms {
                     state.counters.replays += 1;
@@ -270,7 +281,6 @@ impl Driver<'_> {
                 // An attempt's first step is ordered as it opens, so a call to resume has this too.
                 let exchange = self.exchange(request);
                 exchange.begun = state.dispatcher.volunteers().begun(&exchange.departure.route);
-                state.flights.note_step(now_ms, request);
             }
             Action::Close(request) => state.flights.close(request),
             Action::Ended(request, serial) => {
@@ -327,6 +337,7 @@ impl Driver<'_> {
         let input = input.expect("a generator gives rows like those of the prompt");
         let (core, steps) = (self.core, self.steps);
         let (pool, issued) = (&core.node.pool, (core.index, core.started_ms, core.now_ms()));
+        core.flights.note_step(core.now_ms(), request);
         let guesses = self.guesses.take_if(|it| it.0 == request).map(|(_, rows)| rows);
         let exchange = self.exchange(request);
         // Nobody is at fault for a full transcript, and a replay leaves the wrong guesses out.
@@ -359,7 +370,8 @@ impl Driver<'_> {
         let (core, ping_timeout) = (self.core, self.session.ping_timeout());
         match news {
             News::Event(event) => Some(event),
-            News::Returned(from, returned) => {
+            News::Returned(from, returned, passage) => {
+                self.passage = passage;
                 self.exchange(returned.request).take_return(&core.node.pool, from, returned)
             }
             News::Failed(request, stage, Failure::NextUnreachable) => {

@@ -11,7 +11,7 @@ use hearthmesh_host::{courier, operator::Role};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Binding, Enrolment, PublicKey, Report, Terms, decode, encode,
-    message::{Hello, Refusal, ToGateway, Welcome},
+    message::{Hello, Refusal, Return, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
 use parking_lot::Mutex;
@@ -64,6 +64,7 @@ impl Handler for GatewayHandler {
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
         match (decode(&body), reply) {
+            (Ok(ToGateway::Return(returned)), None) => self.hand_in(link, returned),
             (Ok(word), None) => self.hear(link, word),
             // Each costs a signature's check, and only strangers' work is held to a share of the thread.
             (Ok(ToGateway::Hello(hello)), Some(reply))
@@ -125,16 +126,23 @@ impl GatewayHandler {
         roles.into_iter().any(|role| self.core.node.keyring.seat(role, key).is_some())
     }
 
-    /// Takes a volunteer's word of its work.
+    /// Takes a step that has come back. As a rule that needs nothing under the core's lock.
+    fn hand_in(&self, link: &Link, returned: Return) {
+        let (core, key) = (&self.core, link.peer());
+        let by = core.flights.last_of(returned.request, key);
+        let Some(by) = by.or_else(|| core.lock().presences.id_of(&key)) else {
+            return link.close();
+        };
+        if let Some(passage) = core.flights.hand_in(core.now_ms(), by, returned) {
+            core.lock().dispatcher.handle_passage(passage.back_ms, passage.sent_ms);
+        }
+    }
+
+    /// Takes a volunteer's other word of its work.
     fn hear(&self, link: &Link, word: ToGateway) {
         let (State { dispatcher, presences, flights, .. }, now_ms) =
             (&mut *self.core.lock(), self.core.now_ms());
         match (presences.id_of(&link.peer()), word) {
-            (Some(by), ToGateway::Return(returned)) => {
-                if let Some(sent_ms) = flights.hand_in(by, returned) {
-                    dispatcher.handle_passage(now_ms, sent_ms);
-                }
-            }
             (Some(by), ToGateway::Failure(request, why)) => _ = flights.fail(by, request, why),
             (Some(by), ToGateway::Behind(cost_us)) => dispatcher.handle_behind(now_ms, by, cost_us),
             (Some(_), ToGateway::Line(line)) => {

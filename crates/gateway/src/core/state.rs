@@ -27,6 +27,8 @@ use crate::{answers::AnswerBook, date_ms, served::Counters};
 const AUDITS_MEMORY_PART: u64 = 8;
 /// A later answer would be of no use in a busy pool, and a quiet one asks again in time.
 const KEEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The lock is held for a few microseconds, and to sleep and be woken takes tens. So many spins take about that.
+const SPINS_MAX: usize = 1_500;
 
 pub(super) struct Core {
     pub(super) node: Trusted,
@@ -34,6 +36,8 @@ pub(super) struct Core {
     pub(super) book: Arc<AnswerBook>,
     pub(super) auditors: Auditors,
     pub(super) turns: Mutex<Turns>,
+    /// The same as in the state, for use without its lock.
+    pub(super) flights: Arc<Flights>,
     /// Held by the one new session that may look for a route, so that they start in order.
     pub(super) turn: tokio::sync::Mutex<()>,
     /// Some volunteer may have room, or may have come back.
@@ -57,7 +61,7 @@ pub(super) struct State {
     pub(super) dispatcher: Dispatcher,
     pub(super) presences: Presences,
     pub(super) records: Records,
-    pub(super) flights: Flights,
+    pub(super) flights: Arc<Flights>,
     pub(super) counters: Counters,
     /// Not after a start, nor once it has taken a peer's: changes would leave what is false in those.
     pub(super) has_ledgers_roster: bool,
@@ -83,7 +87,8 @@ impl Core {
             slow_row_time: node.model.slow_row_time(),
             seed: rand::random(),
         };
-        let (turn, room, vacancy, batch_due, submit_due, flights, counters) = Default::default();
+        let (turn, room, vacancy, batch_due, submit_due, counters) = Default::default();
+        let flights = Arc::new(Flights::default());
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow(&roster);
         let mut dispatcher = Dispatcher::new(config, roster);
@@ -95,7 +100,7 @@ impl Core {
             dispatcher,
             presences,
             records,
-            flights,
+            flights: flights.clone(),
             counters,
             has_ledgers_roster: false,
         });
@@ -112,6 +117,7 @@ impl Core {
             index,
             book,
             auditors,
+            flights,
             turn,
             room,
             vacancy,
@@ -127,6 +133,12 @@ impl Core {
 
     /// For reading, and for changes from which no work can follow.
     pub(super) fn lock(&self) -> MutexGuard<'_, State> {
+        for _ in 0..SPINS_MAX {
+            if let Some(state) = self.state.try_lock() {
+                return state;
+            }
+            std::hint::spin_loop();
+        }
         self.state.lock()
     }
 

@@ -17,6 +17,8 @@ use tokio::task::yield_now;
 
 /// What is made, or handed to a connection, at once.
 const PIECE_BYTES: usize = 16 << 10;
+/// Enough for most chunks of a stream.
+const CHUNK_BYTES: usize = 512;
 
 /// JSON whose lists are written only as they are read. As a tree, it would take twenty times its length.
 pub struct LazyJson(Box<dyn Iterator<Item = String> + Send>);
@@ -45,7 +47,8 @@ impl LazyJson {
 
     /// The `object`, with `value` in the place of its field of this `name`.
     pub fn within(object: &Value, name: &str, value: Self) -> Self {
-        let (mut text, mut place) = (b"{".to_vec(), None);
+        let (mut text, mut place) = (Vec::with_capacity(CHUNK_BYTES), None);
+        text.push(b'{');
         for (at, (key, given)) in object.as_object().into_iter().flat_map(Map::iter).enumerate() {
             text.extend((at > 0).then_some(b','));
             serde_json::to_writer(&mut text, key).expect("memory takes any write");
@@ -64,7 +67,7 @@ impl LazyJson {
 
     /// All of it at once.
     pub fn into_string(self) -> String {
-        self.0.collect()
+        self.0.fold(String::with_capacity(CHUNK_BYTES), |all, more| all + &more)
     }
 
     fn between(
