@@ -54,6 +54,8 @@ const USERS_IN_MEMORY: usize = 2;
 /// How long a request may wait: the stand-in's, and a language model's. A batch job with one key
 /// would rather wait than be refused, but many clients give up after 30 s, and never learn why.
 const WAIT_MAX: [Duration; 2] = [Duration::from_secs(6), Duration::from_secs(25)];
+/// Open requests beyond those for which there are sessions. A longer line would only be refused later.
+const WAITING_MAX: usize = 4_000;
 /// How often the pool's room is looked up, and a request that waits for others' tries again.
 const RECHECK: Duration = Duration::from_millis(250);
 
@@ -149,11 +151,13 @@ impl Room {
         let memory = |all: usize| (all / USERS_IN_MEMORY, all);
         // Room for a stall of a few seconds, and for each pipeline's long links.
         let sessions_min = 2_048 + 32 * self.pipelines;
+        let sessions = if has_sessions { sessions_min.max(self.sessions) } else { sessions_min };
         match what {
-            Resource::Requests => (2_048, kept_open_max()),
+            Resource::Requests => {
+                (2_048, kept_open_max().min(sessions.saturating_add(WAITING_MAX)))
+            }
             Resource::BodyBytes => (64 << 20, 512 << 20),
-            Resource::Sessions if has_sessions => (ANY, sessions_min.max(self.sessions)),
-            Resource::Sessions => (ANY, sessions_min),
+            Resource::Sessions => (ANY, sessions),
             Resource::InputBytes => memory((REQUESTS_IN_MEMORY * self.input_bytes).max(2 << 30)),
             Resource::AnswerBytes => memory(2 << 30),
             // Few grammars come near their limits.
@@ -681,7 +685,8 @@ mod tests {
         let admission = admission();
         let grab = |user| Vec::from_iter(from_fn(|| open(&admission, user, 0).ok()));
         let (first, second) = (grab(1), grab(2));
-        assert!(first.len() == 2_048 && first.len() + second.len() <= kept_open_max() - 1_024);
+        let most = ROOM.limits(Resource::Requests, true).1;
+        assert!(first.len() == 2_048 && first.len() + second.len() <= most - 1_024);
         assert_eq!(open(&admission, 1, 0).err().unwrap().status, 429);
         assert!(open(&admission, 3, 0).is_ok());
         drop((first, second));
