@@ -5,7 +5,6 @@ mod client;
 mod download;
 mod long_bodies;
 mod monitor;
-mod overload;
 mod problem;
 mod server;
 mod shared_reads;

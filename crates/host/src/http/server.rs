@@ -4,7 +4,7 @@
 //! charged to whoever it works for. Which lane depends on what is known of it, see [`Site`].
 //!
 //! Invariant: no request is refused for another party's flood. Only one that has itself waited
-//! too long for its turn, in an [`Overload`], is marked as [`Excess`].
+//! [`WAIT_MAX`] for its turn is marked as [`Excess`].
 
 use std::{
     convert::Infallible,
@@ -32,7 +32,6 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -44,7 +43,6 @@ use tower_service::Service;
 use super::{
     Certificate, Problem, bearer,
     capacity::connections_max,
-    overload::Overload,
     timer::{Wakeful, wait_until},
 };
 use crate::{Keyring, Trusted};
@@ -57,6 +55,7 @@ const MAX_HEAD_BYTES: usize = 32 << 10;
 /// A client that reads nothing for so long is dropped, or it would pin its answer in memory.
 const MAX_STALL: Duration = Duration::from_secs(20);
 const MAX_LINGER: Duration = Duration::from_secs(2);
+const WAIT_MAX: Duration = Duration::from_secs(2);
 /// Of those that have waited too long. The rest are served, or refusals could take all the time.
 const REFUSED_SHARE: f64 = 0.75;
 
@@ -76,7 +75,6 @@ struct Site {
     requests: Lane,
     /// The same from then on. Finishing work goes before beginning more.
     answers: Lane,
-    overload: Mutex<Overload>,
 }
 
 #[derive(Clone)]
@@ -115,15 +113,7 @@ pub async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> 
     let [new, public, requests, answers] =
         [1_000, 250, 2_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
     let keyring = node.keyring.clone();
-    let site = Arc::new(Site {
-        router,
-        certificate,
-        keyring,
-        public,
-        requests,
-        answers,
-        overload: Mutex::default(),
-    });
+    let site = Arc::new(Site { router, certificate, keyring, public, requests, answers });
     let arrivals = stream::poll_fn(|cx| listener.poll_accept(cx).map(Some));
     let arrivals = arrivals.map_ok(|arrival| (Some(party_at(arrival.1.ip())), arrival));
     admit((connections, new), arrivals, |(stream, from), seat| {
@@ -196,12 +186,12 @@ impl Connection {
     }
 
     async fn respond(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
-        let Site { router, keyring, public, requests, overload, .. } = &*self.site;
+        let Site { router, keyring, public, requests, .. } = &*self.site;
         // A bad token is its handler's to refuse. Here it only says whom to charge.
         let user = bearer(request.headers(), keyring).ok().map(|it| it.user_id().0);
         let (lane, at) = (if user.is_some() { requests } else { public }, Instant::now());
         self.seat.queue_in(lane, user.unwrap_or(self.address), user).await;
-        if overload.lock().handle_turn(at, Instant::now()) && rand::random_bool(REFUSED_SHARE) {
+        if at.elapsed() > WAIT_MAX && rand::random_bool(REFUSED_SHARE) {
             request.extensions_mut().insert(Excess);
         }
         let is_read = Arc::new(AtomicBool::new(request.body().is_end_stream()));
