@@ -52,6 +52,13 @@ Later volunteers are the only part that users can inflate, by asking for many ch
 took a further route, an hour would be 300 MB. So further routes have an allowance, which bounds them at 38 MB. Routes that
 failures force have none: 15,000 streams that all move add about 1 MB.
 
+## Under load
+
+One drill of the stand-in (two stages, width 32, two gateways, three verifiers) ran at 1,200 requests a second for 40 s, on four
+cores of a busy shared machine. It had a cheater, a gateway's lost disk, a killed leader and a paused majority. All 48,449
+requests were answered, none wrongly, and the drill's 16 checks held. The three verifiers took 12.7 s of CPU together, for all
+their work. There is no timed comparison with the old design.
+
 ## Format 1
 
 An old id decrypts under no header and a new one under a header, so neither can pass for the other. An old answer's serial,

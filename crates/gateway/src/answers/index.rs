@@ -387,8 +387,8 @@ mod tests {
         fs::write(dir.path().join("index.redb"), [7; 9_000]).unwrap();
         let index = Index::new(dir.path());
         let started = index.last_loss();
-        fill(&index, UNSAVED_MAX as u64 + 2);
-        assert_eq!(numbers(&index, 0, 1), [3]);
+        fill(&index, UNSAVED_MAX as u64 + 4);
+        assert_eq!(numbers(&index, 0, 1), [5], "the first second's have gone");
         assert!(index.last_loss() > started && dir.path().join("index.corrupt").exists());
     }
 }
