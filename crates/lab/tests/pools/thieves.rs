@@ -649,9 +649,7 @@ fn a_stolen_gateway_spoils_no_revocations_signature() {
     let _gateway = start_on_a_thiefs_briefing(&thief, None, [(serial, forged)].into());
     eventually("it has been told", || thief.loot.lies.load(Relaxed) > 2);
 
-    let question = ToGateway::Question(encode(&(for_roster(), u64::MAX)));
-    let (.., revoked): (u8, Option<Roster>, Vec<Flag>, BTreeMap<Serial, Signature>) =
-        thief.call(&thief.pool.gateways[0], &question).unwrap();
+    let (_, revoked) = briefing_of_the_first(&thief);
     assert_eq!(Notice::Revoke(serial, revoked[&serial]), real);
 }
 
