@@ -87,8 +87,19 @@ The dispatchers' excess is all in one look-up of a hash table. We take that for 
 All 31.1 million requests were answered. Of 123,491 volunteers and 43 million checked hops, none was hit, quarantined or flagged. It ran before the last changes to shares.
 The least share of work was 0.507 of its due, where 0.5 is promised; we did not look into why. [Longer runs at full load](hundred-days.md), with framers, were made before cells.
 
+## A verifier's disk
+
+`scenarios/cells/steady-ledger.toml` was drilled once on real processes: two cells at 300 requests a second for 12 minutes, with a retention window of 120 s. All 215,894 requests were answered and audited.
+
+| after | 30 s | 90 s | 180 s | 360 s | 720 s |
+| --- | --- | --- | --- | --- | --- |
+| the largest of three databases, KiB | 840 | 2,376 | 3,272 | 3,272 | 3,272 |
+
+The last five snapshots had 32 to 34 kB each, so no growth hides in the file's free pages. The run had no churn; the register keeps each invitation for good.
+
 ## Left to do
 
+- The leader was not tried with 64 real gateways. That matters, since each draw is now committed: in the drill above three verifiers used 0.9 ms for each request.
 - Nothing balances load or volunteers between cells, and a cell whose gateways are all down leaves its volunteers idle.
 - A gateway should be sent only its own cell's seats. Gateways that catch up from each other in an outage would then have to keep to their cell.
 - Each newcomer makes every trusted node copy the register in memory. Finding the uses of a link reads all of it, and a machine that joined by a link causes that every 4 s.
