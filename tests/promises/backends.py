@@ -14,7 +14,7 @@ from workload import path_of
 from attacks import in_the_backend
 from common import WIDTH
 from models import stand_in
-from spy import Spy, unit
+from spy import Spy
 
 CHEATS: list[dict[str, Any]] = [
     dict(attack="repeats_only"),
@@ -106,13 +106,14 @@ class Backends(Guests):
             return step
 
         await asyncio.gather(*(self.serve(1, step_of(number)) for number in range(SPIES)))
-        # Rounding and dither leave a row's direction as it is, though they may change the sign of a small value.
-        first_rows = np.array([unit(np.array(body["inputs"][0]["data"][:WIDTH])) for body in self.it.rows.bodies])
+        # A long request reaches a backend in pieces, so any of its rows may come first.
+        inputs = [np.reshape(body["inputs"][0]["data"], (-1, WIDTH)) for body in self.it.rows.bodies]
+        sent = {stand_in.fingerprint(row) for x in inputs for row in x}
 
         def describe() -> list[dict[str, Any]]:
             spy = Spy()
             return [
-                dict(at=at, is_canary=bool(max(first_rows @ unit(x[0])) < 0.9), features=spy.features(at, number, x))
+                dict(at=at, is_canary=stand_in.fingerprint(x[0]) not in sent, features=spy.features(at, number, x))
                 for at, number, x in sorted(seen, key=lambda sight: sight[0])
             ]
 
