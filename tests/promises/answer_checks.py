@@ -7,6 +7,7 @@ from typing import Any
 
 from customer_checks import Findings, History, Json, Plants
 from rig import GATEWAYS, STAGES, VERIFIERS
+from workload import is_hard
 
 from checks import SLACK_S, check
 
@@ -128,6 +129,23 @@ def an_overloaded_pool_goes_on_answering(h: History) -> Findings:
             yield b - a > SILENCE_MAX_S and h.is_calm(a, b, GATEWAYS) and f"none from {a:.1f} to {b:.1f} s in {fault}"
 
 
+@check("U10")
+def a_node_that_drains_ends_by_itself_and_loses_no_answer_and_no_audit(h: History) -> Findings:
+    """Of the requests that were under way, if no other fault was near."""
+    for fault in (it for it in h.faults if it.get("how") == "drain"):
+        if h.hurt(h.everybody, fault["began"] - 5, fault["applied"] + 1) != [fault]:
+            continue
+        yield not fault["has_drained"] and f"{fault}"
+        for it in h.requests:
+            if it["began"] + SLACK_S < fault["began"] < it["ended"] + 1 and not is_hard(
+                h.catalogue[it["entry"]]["body"]
+            ):
+                if h.hurt(h.everybody, it["began"] - 5, it["ended"] + 6) == [fault]:
+                    later = [said["status"] for said in h.said[it["id"]] if 3 < said["began"] - it["ended"] < 6]
+                    is_doubted = it["end"] == "answer" and "unverified" in (it["integrity"], *later)
+                    yield (it["end"] not in ("answer", "cancelled") or is_doubted) and f"{h.tell(it)}: {it['error']}"
+
+
 def answer_plants(h: History) -> Plants:
     """As in plants.py."""
     late = h.closing + 50
@@ -163,6 +181,12 @@ def answer_plants(h: History) -> Plants:
         it = pick(r, lambda it: it["integrity"] == "checked" and it["choices"]["0"].get("rivals"))
         it["choices"]["0"]["rivals"][0] = {"planted": -0.01, "other": -9, "last": -9}
 
+    def cut_short(r: Json) -> None:
+        it = pick(r, end="lost")
+        it["began"] = late - 10
+        hurt(r, "kill", [it["gateway"]])
+        r["faults"][-1].update(how="drain", has_drained=True)
+
     def work_for_thief(r: Json) -> None:
         hurt(r, "stolen", [pick(r)["gateway"]])
 
@@ -177,5 +201,6 @@ def answer_plants(h: History) -> Plants:
         the_rivals_of_a_checked_answers_tokens_are_the_references: move_rivals,
         a_verdicts_hash_binds_its_evidence: lambda r: next(reversed(r["evidence"])).update(digest="0"),
         nobody_works_for_a_replaced_key_or_reads_from_it: work_for_thief,
+        a_node_that_drains_ends_by_itself_and_loses_no_answer_and_no_audit: cut_short,
         an_overloaded_pool_goes_on_answering: lambda r: hurt(r, "crowd", GATEWAYS),
     }

@@ -18,6 +18,7 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     partial  the first auditor or gateway loses only some of its links, the auditor for longer than a silent volunteer is waited for
     power    half of the volunteers lose power and their hops, or are only away
     overloads the gateways, the volunteers or the other nodes share one core with busy loops
+    drains   a gateway, an auditor or the leader gets SIGTERM, and is started again once it has ended
     roll     each trusted node and some volunteers are restarted in turn, as in scripts/roll-upgrade
 `--more` adds to that, with commas between; nothing by default:
     errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks

@@ -342,6 +342,8 @@ class Recorder:
             list(map(self.rig.pause, targets))
         else:
             self.dead.update(targets)
+            if how == "drain":
+                note |= dict(how=how, has_drained=await asyncio.to_thread(self.rig.drain, *targets))
             await asyncio.to_thread(self.rig.kill, *targets)
         note |= dict(do=do, targets=targets, applied=self.now())
         await asyncio.sleep(for_s)

@@ -148,6 +148,12 @@ class Rig(Pool):
         super().kill(*names)
         eventually(lambda: all(len(list(Path(f"/proc/{self.nodes[name]['pid']}").glob("task/*"))) <= 1 for name in names), 60)
 
+    def drain(self, *names):
+        """Whether they ended within a minute of SIGTERM."""
+        for name in filter(self.alive, names):
+            os.kill(self.nodes[name]["pid"], signal.SIGTERM)
+        return bool(eventually(lambda: not any(map(self.alive, names)), 60))
+
     def wire(self):
         listening = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout
         found = re.findall(r"([\d.]+):(\d+)\s.*pid=(\d+)", listening)

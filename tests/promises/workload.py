@@ -273,10 +273,11 @@ def draw_faults(rng, duration, per_stage, decks):
     power = [lambda do=do: [f(do, half(), 28, 34)] for do in ("power", "kill")] + [lambda: [f("power", neighbours(), 2, 6)]]
     power += [lambda: [f("power", half(), 8, 12), f("kill", gateway() + three(), 5, 8)]]
     overloads = [lambda: [f("crowd", it, 15, 19, 25 * at, how=loops) for at, (it, loops) in enumerate([(GATEWAYS, 12), (volunteers, 1), (AUDITORS + VERIFIERS, 12)])]]
+    drains = [lambda pick=pick: [f("kill", pick(), 4, 8, how="drain")] for pick in (gateway, gateway, lambda: one(AUDITORS), lambda: ["leader"])]
     # One after another, and at last all that was saved has to reach an empty disk.
     in_turn = [*VERIFIERS, *GATEWAYS, *AUDITORS, *(f"s{stage}-2" for stage in range(1, STAGES + 1))]
     roll = [lambda: [*(f("kill", [name], 1, 1, 10 * at) for at, name in enumerate(in_turn)), f("empty", VERIFIERS[2:3], 1, 1, 10 * len(in_turn))]]
-    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, roll=roll)[name]]
+    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, roll=roll, drains=drains)[name]]
     faults, at, hand = [], 8, []
     while at < duration - 8 and (hand or not faults or duration < math.inf):
         hand = hand or rng.sample(deck, len(deck))
