@@ -147,6 +147,9 @@ class History:
         shown = [] if request["integrity"] == "checked" else [it for it in self.said[request["id"]] if it["status"] == "checked"][:1]
         return any(it["began"] < ended and not it.get("routine") for call in [request, *shown] for it in self.ends_of_key(request["gateway"], call))
 
+    def was_restored(self, request, ended):
+        return any(it.get("how") == "restore" for it in self.hurt(VERIFIERS, request["began"] + START_S, ended))
+
     def ends_of_key(self, gateway, call):
         """The replacements that may have ended the key which the gateway had during that call."""
         later = [it for it in self.faults if it["do"] == "stolen" and gateway in it["targets"] and call["began"] < it["undone"] + START_S]
@@ -486,20 +489,20 @@ def an_unverified_answer_never_turns_audited(h):
 
 @check("F3 R6")
 def a_checked_answer_stays_checked_or_turns_tainted(h):
-    """At any gateway, unless the key that gave it was stolen. The next two checks take lost disks."""
+    """At any gateway, unless the key that gave it was stolen, or the ledger restored. The next two checks take lost disks."""
     for it in h.answers:
         since = min([said["ended"] for said in h.said[it["id"]] if said["status"] == "checked"] + [it["ended"]] * (it["integrity"] == "checked"), default=math.inf)
         for said in h.said[it["id"]]:
-            if said["began"] > since and not h.hurt([it["gateway"]], since, said["began"], LOSSES) and not h.was_stolen(it, said["ended"]):
+            if said["began"] > since and not h.hurt([it["gateway"]], since, said["began"], LOSSES) and not h.was_stolen(it, said["ended"]) and not h.was_restored(it, said["ended"]):
                 yield said["status"] not in ("checked", "tainted") and f"{h.tell(it)} was checked at {since:.2f} s, and {look(said)}"
 
 
 def checked_after_a_loss(h, with_key):
-    """At any gateway, unless the key that gave it was stolen."""
+    """At any gateway, unless the key that gave it was stolen, or the ledger restored."""
     for it in h.answers:
         since = min([said["ended"] for said in h.said[it["id"]] if said["status"] == "checked"] + [it["ended"]] * (it["integrity"] == "checked"), default=math.inf)
         for said in h.said[it["id"]]:
-            if said["began"] > since and h.hurt([it["gateway"]], since, said["began"], LOSSES) and not h.was_stolen(it, said["ended"]):
+            if said["began"] > since and h.hurt([it["gateway"]], since, said["began"], LOSSES) and not h.was_stolen(it, said["ended"]) and not h.was_restored(it, said["ended"]):
                 if bool(h.hurt([it["gateway"]], since, said["ended"], ("stolen",))) == with_key:
                     yield said["status"] not in ("checked", "tainted") and f"{h.tell(it)} was checked at {since:.2f} s, and {look(said)}"
 
@@ -565,7 +568,7 @@ def any_gateway_looks_up_a_receipt_for_its_user_alone(h):
     for it in h.lookups:
         if it["method"] == "GET" and it["code"] != -1:
             owner = h.requests[it["request"]]["gateway"]
-            is_excused = it["code"] in (0, 503) and h.hurt({owner, it["gateway"]}, it["began"] - 5, it["ended"])
+            is_excused = it["code"] in (0, 503) and h.hurt([it["gateway"]], it["began"] - 5, it["ended"])
             is_excused = is_excused or it["code"] == 503 and h.may_lack_a_majority(it["began"] - 5, it["ended"])
             yield (it["code"] != 200 and not is_excused or it.get("status") == "expired") and f"request {it['request']} of {owner}: {look(it)}, faults {h.around(it['began'], it['ended'])}"
     for it in h.strangers:

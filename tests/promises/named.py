@@ -61,7 +61,7 @@ NAMED = {
     "C15": "cheaters_who_are_told_which_requests_are_canaries_are_flagged_within_2000",
     "A22": "users_who_hold_all_the_caches_leave_another_several_short_requests_at_once",
     "A23": "a_key_or_tensor_that_is_not_understood_is_refused_by_name",
-    "R15": "a_start_vouches_without_any_one_node_and_what_it_gives_up_without_more_stays_so",
+    "R15": "a_gateway_that_holds_another_runs_bad_news_warns_of_it_and_commits_it_before_it_shows_a_label",
     "L12": "a_batch_that_is_sent_again_counts_once a_verdicts_run_holds_all_hops_between_its_hits_whatever_batches_come_late_twice_or_never",
     "L13": "what_a_majority_has_pinned_outlives_any_loss_of_disks",
     "L14": "a_read_does_not_wait_for_a_leader_that_has_been_replaced",
@@ -75,7 +75,7 @@ NAMED = {
     "A26": "apis::an_earlier_response_can_be_referred_to_by_its_own_user_if_it_was_stored",
     "R18": "power_cuts::the_check_of_an_exact_answer_needs_no_volunteer",
     "R19": "pages::a_chat_and_its_draft_survive_a_reload_until_it_is_cleared",
-    "K15": "outage::nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_sealed",
+    "K15": "outage::nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_signed",
     "U7": "upgrade::every_receipt_reads_the_same upgrade::saved_verdicts_stay_and_the_hits_that_waited_give_the_same_one",
     "E1": "evidence::an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict",
 }

@@ -41,7 +41,7 @@ def main(*words):
         failed = "; ".join(f"`{name}` in {listed(numbers)}" for name, numbers in broke[promise].items())
         is_broken = any(runs[run - 1][0] == commit for numbers in broke[promise].values() for run in numbers)
         result = "**broken**" if is_broken else "held" if commit else "see below" if promise in NAMED | COMMANDS else "not tested"
-        result += "".join(f", but for {it}" for it in re.findall(r"Still broken: (known issues? [\d, ]+)", words)) if result == "held" else ""
+        result += ", but for a known issue" if result == "held" and "Known issue" in words else ""
         lines.append(f"| {promise} | {result} | {commit} | {listed(tested[promise])} | {failed} |")
     lines += ["", "| promise | test or command | latest result | commit |", "| --- | --- | --- | --- |"]
     for promise in sorted(NAMED | COMMANDS, key=lambda it: LIST.index(f"- **{it}**")):
