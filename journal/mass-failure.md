@@ -27,6 +27,8 @@ Regions cut across pipelines, so nearly every open stream loses a volunteer. All
    They were the simulator's own, and went when it claimed the same.
 6. **A replay could go through a dead volunteer** that had had no work from this gateway. The first silence now has all of them pinged, at most every 5 s. Found by reading too.
 7. **The lab's users never left a dead gateway** at a 70B's width, since they allowed a prompt more silence than their own patience. They now ask for `/healthz`, as a balancer would.
+8. **A replay stayed on whatever uplink was left when it began.** An independent record had a stream silent for 51 s: for 2 s its stage had only a volunteer of 50 kbit/s. A chunk is given the time that its uplink is known to need, so none was late.
+   A prompt now begins again elsewhere if that would be twice as quick, and 3 s quicker still. The cause was read from the record's times; the fix has a test in virtual time.
 
 ## The replays at a 70B's width
 

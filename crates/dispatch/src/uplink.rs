@@ -80,7 +80,7 @@ impl Uplink {
     }
 
     /// If what this gateway has booked is its `share` of all.
-    fn queue(&self, share: Share) -> Duration {
+    pub(crate) fn queue(&self, share: Share) -> Duration {
         self.time_with(0).div_f64(share.size())
     }
 }

@@ -51,6 +51,21 @@ impl Dispatcher {
         !is_explained && self.volunteers.have_choice() && self.probes.take()
     }
 
+    /// Whether the uplinks of `route` have so much booked that all of a prompt's `rows` would pass twice as soon
+    /// on another, with `margin` to spare.
+    pub(crate) fn has_quicker_uplinks(
+        &self,
+        now_ms: u64,
+        route: &Route,
+        rows: u32,
+        margin: Duration,
+    ) -> bool {
+        let booked =
+            route.iter().filter_map(|id| Some(self.volunteers.get(*id)?.uplink.time_with(0)));
+        let excess = booked.max().unwrap_or_default().saturating_sub(margin);
+        !excess.is_zero() && self.router.could_send(&self.volunteers, now_ms, rows, excess / 2)
+    }
+
     /// An overflow may be nobody's fault, but it costs what declining the step would have.
     pub(super) fn penalise_if_not_finite(&mut self, now_ms: u64, route: Route, ending: Ending) {
         if let Ending::NotFinite { ran } = ending {

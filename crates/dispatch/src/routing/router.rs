@@ -196,6 +196,22 @@ impl Router {
         })
     }
 
+    /// Whether every stage has somebody with no penalty whose uplink would have sent so many more `rows` `within` that time.
+    pub(crate) fn could_send(
+        &self,
+        all: &Volunteers,
+        now_ms: u64,
+        rows: u32,
+        within: Duration,
+    ) -> bool {
+        let is_quick = |id| {
+            let uplink = &all[id].uplink;
+            uplink.queue(all.share) + uplink.time_with(rows) < within
+                && !self.penalties.is_on(now_ms, Party::One(id))
+        };
+        Stage::all(all.stages).all(|stage| all.workers(stage).any(is_quick))
+    }
+
     /// The cheapest route among the `width` candidates of each stage that are nearest `pipeline`.
     fn search(
         &self,

@@ -15,6 +15,8 @@ use crate::{
 const CONGESTION_WAIT_MS: u64 = 6_000;
 /// Long enough for volunteers to dial a gateway that has just started.
 const ROUTE_WAIT_MS: u64 = 5_000;
+/// A prompt begins again on quicker uplinks for no less a gain.
+const MOVE_GAINS_MIN: Duration = Duration::from_secs(3);
 
 impl Session {
     pub(super) fn worry_at_ms(&self, attempt: &Attempt) -> Option<u64> {
@@ -99,6 +101,20 @@ impl Session {
         } else {
             self.hedges += 1;
             self.avoid(at).phase = Phase::Late;
+        }
+    }
+
+    /// A slow uplink may have been the only one when a prompt began, and its chunks are never late. Each move doubles
+    /// what the next has to gain.
+    pub(super) fn leave_slow_uplinks(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        let (route, tries) = (self.attempts[at].departure.route, self.tries_in_all);
+        let margin = MOVE_GAINS_MIN * (1 << self.moves.min(16));
+        if dispatcher.has_quicker_uplinks(self.now_ms, &route, self.rows(), margin) {
+            // The quick ones may be the very ones that had failed it, and are back.
+            self.is_moved = true;
+            self.failed.clear();
+            self.relieve(dispatcher, at);
+            self.moves += self.tries_in_all - tries;
         }
     }
 

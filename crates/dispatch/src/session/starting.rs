@@ -52,9 +52,14 @@ impl Session {
             && self.tries_in_all < ATTEMPTS_IN_ALL_MAX + self.released / TOKENS_FOR_AN_ATTEMPT
     }
 
-    /// Takes an attempt off a leaver's hands, if another route has room for it now.
+    /// Takes an attempt off its volunteers' hands, if another route has room for it now.
     pub(super) fn relieve(&mut self, dispatcher: &mut Dispatcher, at: usize) {
-        let history = History { failed: &self.failed, is_moved: true, ..History::default() };
+        let history = History {
+            failed: &self.failed,
+            is_moved: true,
+            is_replay: self.released > 0,
+            ..History::default()
+        };
         if self.may_try()
             && let Ok(departure) = dispatcher.start_after(self.now_ms, &mut self.payload, history)
         {

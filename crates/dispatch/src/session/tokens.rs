@@ -51,6 +51,7 @@ impl Session {
             self.actions.push_back(Action::Pick(request));
         } else {
             self.close_hopeless_hedges(dispatcher, at);
+            self.leave_slow_uplinks(dispatcher, at);
         }
     }
 

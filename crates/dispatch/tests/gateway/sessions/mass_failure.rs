@@ -134,6 +134,25 @@ fn a_replay_does_not_wait_for_settlement_as_a_new_request_does() {
 }
 
 #[test]
+fn a_replay_leaves_a_slow_uplink_once_a_quick_one_is_back() {
+    let (mut pool, quick, slow) = (two_pipelines(1), seat(3, 0), seat(3, 1));
+    pool.gateways[0].handle_uplink(slow, Duration::from_millis(40));
+    let mut user = User::of(&mut pool, Payload { rows: 620, ..EXACT }, 10);
+    user.steps(&mut pool, 6);
+    assert_eq!((user.third(), user.released), (quick, 2));
+    pool.gateways[0].handle_reachable(quick, false);
+    user.tell(&mut pool, Event::Failed(user.current(), None));
+    (0..5).for_each(|_| user.step_in(&mut pool, 320));
+    assert_eq!((user.third(), user.attempts.len()), (slow, 2));
+
+    pool.gateways[0].handle_reachable(quick, true);
+    user.step_in(&mut pool, 320);
+    assert_eq!((user.third(), user.open().count()), (quick, 1));
+    user.steps(&mut pool, 12);
+    assert_eq!((user.result, user.attempts.len()), (Some(Ok(())), 3));
+}
+
+#[test]
 fn a_retry_goes_through_its_own_leaver_which_stays_for_it_and_takes_nothing_else() {
     let (mut pool, dead, leaver) = (roomy_pool(), seat(2, 0), seat(3, 0));
     let mut user = in_mid_answer(&mut pool, EXACT);
