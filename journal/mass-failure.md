@@ -39,7 +39,7 @@ A drill reports it as `replay_roofline_ms`. It leaves out the 1.3 s to notice th
 | --- | --- | --- | --- |
 | after causes 1 to 4 and 6, with replays dealt by uplinks alone; 0.9 requests a second | 12.0 | 28.8, and 16 of 95 requests lost | 2.4 |
 | new prompts wait at a gateway behind its replays; `lost-region-wide.toml` from here on | 11.6 | 19.8 | 1.71 |
-| volunteers send replays first | WIDE1 | WIDE2 | WIDE3 |
+| volunteers send replays first; two runs, which lost different regions | 8.6, 12.0 | 13.2, 16.7 | 1.53, 1.40 |
 
 The first line's load is more than four fifths of that pool can make up within a client's 30 s, in whatever order. The scenario has 0.55 requests a second and longer answers, which keeps as many streams open. So the first two lines are not a clean comparison.
 
@@ -53,7 +53,7 @@ would have to compute it again. And an attempt would have stages at different ro
 
 ## As it is
 
-ASITIS
+Simulated as above, on three seeds: all 7,137 requests are answered, none is handed over unverified, the longest pause is 2.7 s, and no honest hop is in quarantine.
 
 ## What is left
 
