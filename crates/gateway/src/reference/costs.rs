@@ -64,9 +64,8 @@ impl Costs {
         (self.step(rows + tokens / 2, 1) + self.pick()) * tokens as f64
     }
 
-    /// How many other answers' tokens an auditor computes while this one's is on its way. Each is taken
-    /// to have a pass to itself.
-    pub(super) fn tokens_in_a_trip(self) -> f64 {
+    /// How many batches of other answers' tokens an auditor computes while this one's is on its way.
+    pub(super) fn batches_in_a_trip(self) -> f64 {
         self.trips / Self { trips: 0.0, ..self }.step(USUAL_ROWS, 1)
     }
 

@@ -251,7 +251,7 @@ impl Reference {
         let holders = |stage| ready.iter().filter(|it| it.0.contains(stage)).count();
         let auditors = Stage::all(self.stages).map(holders).min().unwrap_or(0);
         let own_share = (auditors as f64 / self.auditors.gateways() as f64).min(1.0);
-        let on_their_way = (own_share * costs.tokens_in_a_trip()) as usize;
+        let on_their_way = in_a_batch.max(1) * (own_share * costs.batches_in_a_trip()) as usize;
         self.tokens.set_at_once(in_a_batch.max(PROMPTS_AT_ONCE) + on_their_way);
         let floor_s = costs.tokens(0, 1) * self.tokens.slowness();
         tracing::debug!(
