@@ -186,7 +186,7 @@ impl LinkHandler {
         if ticket.position == session.reused {
             self.pace_itself(ticket, at);
         }
-        *session.ticket.lock() = (!ticket.is_only_step).then(|| ticket.clone());
+        session.note_ticket(ticket);
         let able = class == session.class && config.backend(class).is_some();
         if !(able && queue.push(arrival.clone(), session.clone(), vouched.clone())) {
             return fail(Failure::Unable);

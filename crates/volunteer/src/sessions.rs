@@ -54,7 +54,7 @@ pub struct Session {
     pub output: Mutex<RunningDigest>,
     /// The rows that it has signed for, with the digests of their input and output.
     pub signed: Mutex<Option<(u32, [Digest; 2])>>,
-    /// That of its latest step, from which the next one's is restored.
+    /// That from which the next step's is restored.
     pub ticket: Mutex<Option<Ticket>>,
     /// The input and the output that no audit needs, for a later turn to sign for again.
     aside: Mutex<[Aside; 2]>,
@@ -83,6 +83,15 @@ impl Session {
             aside: Mutex::default(),
             dialling,
             is_closed,
+        }
+    }
+
+    /// Keeps the checked `ticket` of a step, unless the one that it has would restore the next just as well.
+    pub fn note_ticket(&self, ticket: &Ticket) {
+        let mut kept = self.ticket.lock();
+        let is_as_good = |it: &Ticket| it.rewinds == ticket.rewinds && it.route == ticket.route;
+        if !ticket.is_only_step && !kept.as_ref().is_some_and(is_as_good) {
+            *kept = Some(ticket.clone());
         }
     }
 

@@ -11,7 +11,6 @@ mod only_steps;
 mod waiting;
 
 use std::{
-    collections::HashMap,
     io,
     sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed, mpsc},
     time::{Duration, Instant},
@@ -21,12 +20,13 @@ use hearthmesh_audit::Dither;
 use hearthmesh_engine::{Backend, BackendError, Computed, Step};
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    GUESSES_MAX, Hop, MacTicket, Pool, SignedHop, Ticket, encode,
+    GUESSES_MAX, Hop, MacTicket, Pool, SignedHop, Stage, Ticket, encode,
     message::{Failure, Job, ToVolunteer},
 };
 use hearthmesh_transport::Link;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -56,10 +56,10 @@ pub const NICENESS: i32 = 5;
 const BATCH_TOKENS_MIN: usize = 12;
 /// Seconds of work for the busiest volunteer, so more than pass before a step is late.
 const TRACEABLE_STEPS: usize = 16_384;
-/// The shares of the time between a session's tokens for which one waits for company: at the first
-/// stage, where a batch forms, and at each later one, where it only has to finish arriving.
-const LINGER_SHARES: [f32; 2] = [0.05, 0.002];
-const LINGER_GAP_MAX: Duration = Duration::from_millis(400);
+/// The share of the time between a session's tokens for which one waits for company at the first stage.
+/// The batch stays together from there on. A pool that slows down under load thus gets larger, cheaper batches.
+const LINGER_SHARE: f32 = 0.05;
+const LINGER_GAP_MAX: Duration = Duration::from_millis(800);
 
 /// The most that may wait for the backend, and again for each link.
 pub fn backlog_bytes(pool: &Pool) -> usize {
@@ -89,7 +89,7 @@ struct Task {
 }
 
 /// The steps that backends are computing, by their sessions' numbers.
-type Begun = HashMap<u64, Task>;
+type Begun = FxHashMap<u64, Task>;
 
 /// A step, and what the backend made of it unless its input was not finite.
 type Ended = (Task, Option<Computed>);
@@ -135,7 +135,7 @@ impl Inbox {
         let runtime = Handle::current();
         let serve = move || {
             hearthmesh_system::give_way(NICENESS);
-            let (mut waiting, mut begun) = (Waiting::default(), Begun::new());
+            let (mut waiting, mut begun) = (Waiting::default(), Begun::default());
             let mut only_steps = OnlySteps::default();
             loop {
                 let is_idle =
@@ -215,9 +215,10 @@ struct Worker<'a> {
 impl Worker<'_> {
     /// Over long links, each token would come alone and pay for a whole pass and its wake-ups.
     fn linger(&self) {
-        if let Some(gap) = self.node.sessions.crowded_gap() {
-            let share = LINGER_SHARES[self.node.config.stage().position().min(1)];
-            std::thread::sleep(gap.min(LINGER_GAP_MAX).mul_f32(share));
+        if self.node.config.stage() == Stage::FIRST
+            && let Some(gap) = self.node.sessions.crowded_gap()
+        {
+            std::thread::sleep(gap.min(LINGER_GAP_MAX).mul_f32(LINGER_SHARE));
         }
     }
 
