@@ -173,6 +173,11 @@ impl Pace {
         pace
     }
 
+    /// How many times slower all the sessions make the common clock.
+    pub(super) fn crowd(&self) -> f64 {
+        self.clock.lock().crowd
+    }
+
     /// How many times its work a session is allowed, if its user has few.
     pub(super) fn slowness(&self) -> f64 {
         self.clock.lock().slowness()

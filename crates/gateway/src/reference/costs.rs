@@ -66,7 +66,17 @@ impl Costs {
 
     /// How many batches of other answers' tokens an auditor computes while this one's is on its way.
     pub(super) fn batches_in_a_trip(self) -> f64 {
-        self.trips / Self { trips: 0.0, ..self }.step(USUAL_ROWS, 1)
+        self.trips / self.pass()
+    }
+
+    /// How many times slower such a batch is, if it loses as much time as a probe's step of this `slowness` did.
+    pub(super) fn batch_slowness(self, slowness: f64) -> f64 {
+        1.0 + (slowness - 1.0) * self.lone_row / self.pass()
+    }
+
+    /// What a usual token takes at the auditors themselves.
+    fn pass(self) -> f64 {
+        Self { trips: 0.0, ..self }.step(USUAL_ROWS, 1)
     }
 
     /// Of a long step, which nothing interrupts.

@@ -56,6 +56,8 @@ const AUDIT_BATCH_ROWS: f64 = 256.0;
 /// A pace allows twice the best, which covers an auditor that is a little slower than that. One that is much slower
 /// is allowed a quarter more than it takes.
 const SLOWNESS_SHARE: f64 = 0.625;
+/// From so many times one stream's floor, the wait for a batch of an audit is a small part of it.
+const CROWD_MIN: f64 = 8.0;
 const ROLL_EVERY: Duration = Duration::from_millis(250);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The trip is the shortest of late. It may grow so many times at each roll call.
@@ -240,11 +242,6 @@ impl Reference {
         self.known.lock()[seat].speed = Some((speed, trip_s));
 
         let ready = self.ready();
-        let is_slowest = ready.iter().all(|it| it.1.slowness <= speed.slowness);
-        if is_slowest && before.is_none_or(|it| it.0 != speed) {
-            self.prompts.note_probe(SLOWNESS_SHARE * speed.slowness);
-            self.tokens.note_probe(SLOWNESS_SHARE * speed.slowness);
-        }
         // A trip delays an answer, but keeps no auditor busy.
         let costs = self.costs().unwrap_or_default();
         let in_a_batch = ready.iter().map(|it| it.1.tokens_at_once).min().unwrap_or(0);
@@ -253,6 +250,16 @@ impl Reference {
         let own_share = (auditors as f64 / self.auditors.gateways() as f64).min(1.0);
         let on_their_way = in_a_batch.max(1) * (own_share * costs.batches_in_a_trip()) as usize;
         self.tokens.set_at_once(in_a_batch.max(PROMPTS_AT_ONCE) + on_their_way);
+        let is_slowest = ready.iter().all(|it| it.1.slowness <= speed.slowness);
+        if is_slowest && before.is_none_or(|it| it.0 != speed) {
+            self.prompts.note_probe(SLOWNESS_SHARE * speed.slowness);
+            // A small model's probe is many times slower if it meets one batch of an audit. In a crowd,
+            // multiplying every trip by that would come to seconds for each token.
+            let is_crowd = on_their_way > 0 && self.tokens.crowd() >= CROWD_MIN;
+            let slowness =
+                if is_crowd { costs.batch_slowness(speed.slowness) } else { speed.slowness };
+            self.tokens.note_probe(SLOWNESS_SHARE * slowness);
+        }
         let floor_s = costs.tokens(0, 1) * self.tokens.slowness();
         tracing::debug!(
             floor_s,
