@@ -11,11 +11,13 @@ use hearthmesh_protocol::{Member, PublicKey, Serial, Standing};
 use hearthmesh_trust::{Fact, Label, Receipt, label};
 use hearthmesh_verifier::StateMachine;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::history::{Answer, Case, Event, History, Hop, Moment, News, Shown, Source};
 
 pub struct Observer {
+    /// Is told of each new flag.
+    pub flagged: Notify,
     began: Instant,
     narrates: bool,
     volunteers: Vec<PublicKey>,
@@ -44,6 +46,7 @@ struct Committed {
 impl Observer {
     pub fn new(volunteers: Vec<PublicKey>, narrates: bool) -> Self {
         Self {
+            flagged: Notify::new(),
             began: Instant::now(),
             narrates,
             volunteers,
@@ -144,6 +147,9 @@ impl Observer {
         for case in &cases {
             if !ledger.cases.iter().any(|before| *case == Case { hops: case.hops, ..*before }) {
                 self.log(Event::CaseChanged(*case));
+                if case.standing == Some(Standing::Flagged) {
+                    self.flagged.notify_one();
+                }
             }
         }
         ledger.cases = cases;

@@ -65,6 +65,7 @@ async fn play(pool: &'static Pool) {
         });
     }
 
+    spawn_local(users::keep_chasing_verdicts(world));
     let users = spawn_local(users::keep_busy(pool));
     let (faults, count) = (Faults::draw(pool), world.rng().random_range(3..=8));
     let mut under_way = Vec::new();

@@ -1,5 +1,7 @@
 //! Users, who send requests in bursts, look their receipts up at any gateway, and read the verdicts.
 
+use futures::future::join_all;
+use hearthmesh_ledger::Seat;
 use rand::{Rng, seq::IndexedRandom};
 use tokio::task::spawn_local;
 
@@ -15,7 +17,7 @@ pub async fn keep_busy(pool: &'static Pool) {
             look_up(pool);
         }
         if world.chance(0.5) {
-            spawn_local(read_verdicts(world));
+            spawn_local(read_verdicts(world, world.rng().random_range(0..world.cluster.seats)));
         }
         if world.plan.replays_records {
             replay_a_record(pool);
@@ -38,8 +40,21 @@ fn look_up(pool: &'static Pool) -> Option<()> {
     Some(())
 }
 
-async fn read_verdicts(world: &'static World) -> Option<()> {
-    let (asked, seat) = (world.observer.moment(), world.rng().random_range(0..world.cluster.seats));
+/// Replicas differ only just after a verdict, so all of them are read then, a few times over. For ever.
+pub async fn keep_chasing_verdicts(world: &'static World) {
+    loop {
+        world.observer.flagged.notified().await;
+        let chase = async |seat| {
+            for _ in 0..3 {
+                read_verdicts(world, seat).await;
+            }
+        };
+        join_all(world.plan.verifiers.clone().map(chase)).await;
+    }
+}
+
+async fn read_verdicts(world: &'static World, seat: Seat) -> Option<()> {
+    let asked = world.observer.moment();
     let (ledger, process) = world.cluster.running(seat)?;
     let read = ledger.read(|_, verdicts| verdicts.iter().map(|it| it.hash).collect());
     let hashes = process.run(read).await?.ok()?;

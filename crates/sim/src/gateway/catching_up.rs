@@ -65,7 +65,7 @@ impl Gateway {
         self.decide(|state, now_ms| {
             state.book.add_flags(&flags);
             if !state.has_ledgers_roster {
-                time.into_iter().for_each(|time| state.book.handle_ledger_time(now_ms, time));
+                time.into_iter().for_each(|time| state.book.handle_peers_time(now_ms, time));
                 state.dispatcher.handle_roster(RosterUpdate::Whole(Box::new((*roster).clone())));
             }
             self.follow_roster(state);

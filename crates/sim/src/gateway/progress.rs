@@ -62,6 +62,8 @@ impl Gateway {
             // A peer's roster may have been taken meanwhile.
             (state.dispatcher.roster().version == had_version).then_some(())?;
             if !std::mem::replace(&mut state.has_ledgers_roster, true) {
+                // The next roster's ids may be others'.
+                self.gather(state, u64::MAX);
                 state.reporter.remember_members(state.dispatcher.roster());
             }
             state.book.handle_ledger_time(now_ms, time);

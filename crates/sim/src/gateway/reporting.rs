@@ -17,12 +17,8 @@ impl Gateway {
     /// Passes the dispatcher's batches to the reporter, and tells the dispatcher of those that have become saved.
     pub(super) async fn keep_gathering(&'static self) {
         loop {
-            let batch = self
-                .state
-                .borrow_mut()
-                .dispatcher
-                .poll_batch(self.node.now_ms(), self.world.date_ms());
-            batch.into_iter().for_each(|batch| self.gather(batch));
+            self.gather(&mut self.state.borrow_mut(), self.node.now_ms());
+
             let saved = self.state.borrow_mut().reporter.poll_saved(&self.node.outbox.borrow());
             if let Some((id, roster_version)) = saved {
                 self.decide(|state, _| state.dispatcher.handle_saved(id, roster_version));
@@ -32,8 +28,10 @@ impl Gateway {
         }
     }
 
-    fn gather(&self, mut batch: Batch) {
-        let (node, State { dispatcher, reporter, .. }) = (self.node, &mut *self.state.borrow_mut());
+    /// Takes the dispatcher's next batch, if that is due by `due_ms`.
+    pub(super) fn gather(&self, State { dispatcher, reporter, .. }: &mut State, due_ms: u64) {
+        let node = self.node;
+        let Some(mut batch) = dispatcher.poll_batch(due_ms, self.world.date_ms()) else { return };
         for proof in batch.reports.iter_mut().flat_map(Report::row_proofs_mut) {
             let hit = News::Hit(Hop::new(proof.hop.request, proof.hop.volunteer));
             node.spawn(courier::watch_spreading(self.world, node, hit));
@@ -84,7 +82,12 @@ impl Gateway {
                 continue;
             };
             match self.commit(&record).await {
-                Some(_) => _ = self.decide(|state, _| state.book.handle_committed(&record)),
+                Some(commit) => self.decide(|State { dispatcher, book, .. }, _| {
+                    let is_overruled = commit == Commit::Overruled;
+                    if book.handle_committed(&record) || is_overruled {
+                        dispatcher.handle_labels_committed(made_ms, is_overruled);
+                    }
+                }),
                 None => sleep_ms(TRY_AGAIN_AFTER_MS).await,
             }
         }
