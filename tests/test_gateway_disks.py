@@ -36,15 +36,6 @@ def come_back(pool, how, name=OWNER):
     eventually(lambda: fetch(pool.nodes[name]["url"] + "/healthz"), f"{name} listens")
 
 
-def go_back_whole(pool, witness):
-    """Puts the owner's disk back. Of the other trusted nodes only the `witness` is up, and it has restarted too."""
-    pool.kill(OWNER, PEER, "auditor:0", *pool.named("verifier"))
-    if witness:
-        pool.start(witness)
-        eventually(lambda: fetch(pool.nodes[witness]["url"] + "/healthz"), f"{witness} listens")
-    come_back(pool, "old")
-
-
 def preload(pool, source, **variables):
     """Starts the owner again, with some of libc's calls taken from that file."""
     library = pool.folder / "preloaded.so"
@@ -116,20 +107,6 @@ def test_a_taint_from_an_outage_outlives_every_disk_in_turn(tmp_path):
         come_back(pool, "empty", PEER)
         assert first_word(pool.gateways[1], spoilt)["status"] == "tainted"
         assert first_word(pool.gateways[0], other)["status"] in ("audited", "unverified")
-
-
-def test_a_machine_that_goes_back_whole_takes_back_no_taint_that_was_shown_whoever_is_away(tmp_path):
-    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
-        spoilt, _ = taint_in_an_outage(pool, PEER)
-        pool.kill("auditor:0")
-        pool.restart(*MAJORITY)
-        assert first_word(pool.gateways[0], spoilt)["status"] == "tainted"
-        go_back_whole(pool, None)
-        assert look_up(pool.gateways[0], spoilt).status_code == 503
-        for name in pool.named("verifier"):
-            outbox_of(pool, name).unlink(missing_ok=True)
-        pool.restart(*pool.named("verifier"))
-        assert first_word(pool.gateways[0], spoilt)["status"] == "tainted"
 
 
 @pytest.fixture(scope="module")

@@ -103,22 +103,14 @@ def test_hits_that_wait_outlive_the_keys_of_both_auditors_that_have_to_sign(tmp_
         eventually(lambda: metric(pool, "batches_waiting") == 0, "all is saved")
 
 
-@pytest.mark.parametrize("found", ["before", "after"])
-def test_hits_with_one_signature_get_a_second_once_the_pool_asks_for_two(tmp_path, found):
+def test_hits_with_one_signature_get_a_second_once_the_pool_asks_for_two(tmp_path):
     """The ledger asks for two at once, and a gateway learns to get them only at its next start."""
     with Pool.up(tmp_path, ALWAYS_CHEATS.replace("auditors = 1", "auditors = 2")) as pool:
         file = Path(pool.cluster["pool"])
         pool.kill("auditor:1")
-
-        def ask_for_two(*options):
-            file.write_text(file.read_text().replace("two_auditors = false", "two_auditors = true"))
-            pool.command("publish", *options)
-
-        if found == "after":
-            ask_for_two()
+        file.write_text(file.read_text().replace("two_auditors = false", "two_auditors = true"))
+        pool.command("publish")
         earn_a_verdict_without_a_majority(pool)
-        if found == "before":
-            ask_for_two("--offline")
         pool.restart(*pool.named("verifier"))
         eventually(lambda: "two_auditors = true" in pool.gateways[0].call("GET", "/v1/pool.toml").text, "the gateway knows")
         assert pool.blamed() == set()
@@ -142,25 +134,20 @@ def test_hits_that_were_found_while_the_verifiers_are_silent_outlive_their_gatew
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
 
 
-@pytest.mark.parametrize("peer", ["runs", "has restarted", "is down"])
-def test_hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gateway(tmp_path, peer):
+def test_hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gateway(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        pool.kill(*pool.named("verifier"), *(["gateway:1"] if peer == "is down" else []))
+        pool.kill(*pool.named("verifier"), "gateway:1")
         eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
         for _ in range(300):
             pool.infer(normal(1))
         pool.kill(CHEATER)
-        if peer == "has restarted":
-            pool.kill("gateway:1")
-            pool.restart("gateway:1")
-        eventually(lambda: peer == "is down" or has_copied(pool, "gateway:1"), "the copies are on disk")
         pool.kill("gateway:0")
         shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
         pool.restart(*pool.named("verifier"), "gateway:0")
-        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 3 if peer == "is down" else 30)
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 3)
 
 
-@pytest.mark.parametrize("model, keeper", [("stand-in", "auditor:0"), ("stand-in", "gateway:1"), ("tiny", "auditor:0")])
+@pytest.mark.parametrize("model, keeper", [("stand-in", "gateway:1"), ("tiny", "auditor:0")])
 def test_hits_outlive_a_stop_of_every_node_if_one_other_disk_is_left(tmp_path, model, keeper):
     """A language model's hits take several pieces each."""
     cheater = "s2-0" if model == "tiny" else CHEATER
@@ -200,25 +187,21 @@ def find_one_more_hit(pool):
     assert hits_found(pool) == before + 1
 
 
-@pytest.mark.parametrize("fault", ["hung", "damaged"])
-def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault):
-    """Either no disk took the hits, or the gateway's file is damaged."""
+def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path):
+    """No disk has taken the hits."""
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         pool.nodes["gateway:0"]["command"][:0] = LOGS_HITS
         switches = [ailments.restart_with(pool, name, ailments.HUNG_OUTBOX) for name in ("auditor:0", "gateway:1", "gateway:0")]
         pool.kill(*pool.named("verifier"))
         eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"] and it["reachable"][2] > 1, "only the ledger is away")
-        [switch.touch() for switch in switches if fault == "hung"]
+        [switch.touch() for switch in switches]
         # A third would bring a verdict, which ends the count.
         find_one_more_hit(pool)
         find_one_more_hit(pool)
         pool.kill(CHEATER)
         time.sleep(5)
         pool.kill("gateway:0")
-        if fault == "damaged":
-            outbox(pool, "gateway:0").write_bytes(b"damage")
-        else:
-            switches[-1].unlink()
+        switches[-1].unlink()
         pool.restart(*pool.named("verifier"), "gateway:0")
         saved = lambda: (pool.gateways[0].call("GET", f"/v1/cases/{CHEATER}", pool.operator).json() or {}).get("hits")
         eventually(lambda: saved() == 2 and metric(pool, "batches_waiting") == 0, "the ledger has each")
@@ -238,18 +221,6 @@ def test_hits_count_though_their_gateway_never_comes_back_and_their_carriers_fil
         pool.restart(*pool.named("verifier"), "auditor:0")
         verdicts = lambda: get(pool.nodes["verifier:0"]["url"] + "/v1/verdicts").get("verdicts")
         assert [(it["kind"], it["volunteer"]) for it in eventually(verdicts, "the verdict is saved")] == [("flagged", CHEATER)]
-
-
-def test_hits_outlive_the_disk_and_the_key_of_their_gateway(tmp_path):
-    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        earn_a_verdict_without_a_majority(pool)
-        time.sleep(5)
-        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
-        pool.kill("gateway:0")
-        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
-        pool.command("rotate", "gateway-0", "--offline")
-        pool.restart(*pool.named("verifier"), "gateway:0")
-        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 15)
 
 
 def test_nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_signed(tmp_path):

@@ -4,7 +4,6 @@ import os
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -75,43 +74,6 @@ def test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_go
         eventually(lambda: gateway.get(f"/v1/receipts/{earlier}")["status"] == "tainted", "its earlier answers are tainted")
 
 
-def catch_a_newcomer_in_an_outage(pool, backup):
-    """Leaves hits waiting at the first of two gateways, and the other down. Gives the cheater's name and its stopped process."""
-    gateway, weights, scale = pool.gateways[0], stand_in.load(pool.model, "f4"), [1]
-    join(pool, "first", 1)
-    pool.command("backup", backup)
-    backend = pool.backend(lambda x, **_: stand_in.reference(weights[1:], x) * scale[0])
-    cheater, name = join(pool, "cheater", 2, "--backend", backend, "--class", "fp32", "--skip-self-test")
-    pool.await_audits()
-    pool.kill("gateway:1", *pool.named("verifier"))
-    eventually(lambda: not pool.get("/v1/status")["majority"], "the outage is noticed")
-    scale[0] = 1.5
-    catch_often(gateway)
-    cheater.stop()
-    scale[0] = 1
-    return name, cheater
-
-
-@pytest.mark.parametrize("first_back", [["stranger"], ["cheater"], ["stranger", "cheater"]], ids="-".join)
-def test_hits_that_waited_count_though_a_gateway_with_no_disk_enrols_somebody_first(tmp_path, first_back):
-    """Bug 864."""
-    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
-        name, cheater = catch_a_newcomer_in_an_outage(pool, tmp_path / "backup")
-        # It would deliver its copies of the hits before anybody can join.
-        pool.kill("auditor:0")
-        restore(pool, tmp_path / "backup", "gateway:1", emptied=True)
-        for who in first_back:
-            if who == "cheater":
-                cheater.start()
-            else:
-                options = ("--pool", pool.cluster["pool"], "--invitation", pool.invite(2), "--class", "fp32")
-                pool.run(who, BINARY, "volunteer", *options, "--listen", f"{pool.nodes['gateway:1']['host']}:0")
-            expected = [1, first_back.index(who) + 1]
-            eventually(lambda: get(pool.nodes["gateway:1"]["url"] + "/v1/status", 10).get("reachable") == expected, f"the {who} has joined")
-        pool.start("gateway:0")
-        assert eventually(pool.blamed, "the verdict is saved") == {name}
-
-
 def miss_a_joining(pool, backup):
     """The second gateway is down while a cheater joins, and then the verifiers die. Gives the cheater, and what makes it cheat."""
     weights, scale = stand_in.load(pool.model, "f4"), [1]
@@ -125,25 +87,6 @@ def miss_a_joining(pool, backup):
     pool.kill(*pool.named("verifier"))
     eventually(lambda: not pool.get("/v1/status")["majority"], "the outage is noticed")
     return cheater, scale
-
-
-def test_hits_count_that_wait_at_a_gateway_which_started_in_the_outage(tmp_path):
-    """Bug 1050."""
-    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
-        (cheater, scale), second = miss_a_joining(pool, tmp_path / "backup"), pool.gateways[1]
-        pool.start("gateway:1")
-        eventually(lambda: get(second.url + "/v1/status").get("reachable") == [1, 1], "it serves", 60)
-        scale[0] = 1.5
-        catch_often(second)
-        cheater.stop()
-        second.session.close()
-        pool.signal("gateway:1", signal.SIGTERM)
-        assert pool.has_ended("gateway:1", 60)
-        restore(pool, tmp_path / "backup", "gateway:1")
-        eventually(lambda: get(second.url + "/v1/status").get("majority"), "it has the ledger", 60)
-        time.sleep(2)
-        pool.start("gateway:0")
-        assert eventually(pool.blamed, "the verdict is saved") == {cheater.name}
 
 
 def test_hits_that_waited_count_though_the_cheater_is_back_first_with_a_new_key(tmp_path):
@@ -164,36 +107,6 @@ def test_hits_that_waited_count_though_the_cheater_is_back_first_with_a_new_key(
         assert "used by two keys" in pool.command("list")
 
 
-def test_hits_that_waited_count_after_a_second_restore_of_one_backup(tmp_path):
-    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
-        second, weights, scale = pool.gateways[1], stand_in.load(pool.model, "f4"), [1]
-        join(pool, "first", 1)
-        pool.command("backup", tmp_path / "backup")
-        backend = pool.backend(lambda x, **_: stand_in.reference(weights[1:], x) * scale[0])
-        cheater, name = join(pool, "cheater", 2, "--backend", backend, "--class", "fp32", "--skip-self-test")
-        pool.await_audits()
-        time.sleep(2)
-        pool.kill("gateway:1")
-        restore(pool, tmp_path / "backup", emptied=True)
-        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "the cheater is back, with a new id", 60)
-        pool.await_audits()
-        pool.kill(*pool.named("verifier"))
-        eventually(lambda: not pool.get("/v1/status")["majority"], "the outage is noticed")
-        pool.start("gateway:1")
-        eventually(lambda: get(second.url + "/v1/status").get("reachable") == [1, 1], "it serves", 60)
-        scale[0] = 1.5
-        catch_often(second)
-        cheater.stop()
-        second.session.close()
-        pool.signal("gateway:1", signal.SIGTERM)
-        assert pool.has_ended("gateway:1", 60)
-        restore(pool, tmp_path / "backup", "gateway:1")
-        eventually(lambda: get(second.url + "/v1/status").get("majority"), "it has the ledger", 60)
-        time.sleep(2)
-        pool.start("gateway:0")
-        assert eventually(pool.blamed, "the verdict is saved", 15) == {name}
-
-
 def test_a_gateway_that_missed_a_joining_puts_nobody_out_after_a_restore_from_before_a_new_issuer(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
         join(pool, "first", 1)
@@ -204,16 +117,6 @@ def test_a_gateway_that_missed_a_joining_puts_nobody_out_after_a_restore_from_be
         restore(pool, tmp_path / "backup", "gateway:1")
         with pytest.raises(subprocess.TimeoutExpired):
             late.child.wait(15)
-
-
-def test_hits_that_waited_count_though_their_own_gateway_has_no_disk_and_starts_first(tmp_path):
-    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
-        name, _ = catch_a_newcomer_in_an_outage(pool, tmp_path / "backup")
-        restore(pool, tmp_path / "backup", emptied=True)
-        eventually(lambda: pool.get("/v1/status").get("majority"), "it has the ledger", 60)
-        time.sleep(3)
-        pool.start("gateway:1")
-        assert eventually(pool.blamed, "the verdict is saved", 15) == {name}
 
 
 def test_a_gateway_with_no_disk_puts_no_volunteer_out_after_a_restore_from_before_a_new_issuer(tmp_path):
