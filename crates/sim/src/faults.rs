@@ -42,6 +42,8 @@ enum Fault {
     OfReplicas,
     /// Too many verifiers die to leave a majority.
     Outage,
+    /// The leader is told to stop, and first has another elected.
+    HandOver,
     /// Every verifier loses its disk, and goes back to a backup.
     Restore,
     Kill,
@@ -109,6 +111,7 @@ impl Faults {
                 nemesis.clone().strike().await;
             }
             Fault::Outage => self.lose_majority(gateway).await,
+            Fault::HandOver => _ = self.stop_leader().await,
             Fault::Restore => self.restore().await,
             Fault::Kill => {
                 _ = join_all(self.some_with(victim).into_iter().map(|id| self.crash(id))).await
@@ -190,6 +193,15 @@ impl Faults {
         let links = pairs.flat_map(|(a, b)| ways.iter().map(move |way| [(a, b), (b, a)][*way]));
         let links = Vec::from_iter(links);
         self.hold(|on| world.cluster.set_cut(&links, on)).await;
+    }
+
+    async fn stop_leader(&self) -> Option<()> {
+        let _no_restore = self.nemesis.read().await;
+        let seat = self.world.cluster.leader()?;
+        let (ledger, process) = self.world.cluster.running(seat)?;
+        process.run(ledger.hand_over()).await;
+        self.crash(seat).await;
+        Some(())
     }
 
     /// The leader may be left alone, and `gateway` may restart at that very moment.
