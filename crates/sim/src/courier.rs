@@ -50,6 +50,10 @@ async fn keep_writing(world: &World, node: &Node) {
             };
             if world.is_its_seats(node) {
                 log_saved(world, node.id, &stored);
+            } else {
+                for news in news_in(&stored.parcel.record) {
+                    world.log(Event::SavedInVain { node: node.id, news });
+                }
             }
             node.disk.records.borrow_mut().insert(id, stored);
         }

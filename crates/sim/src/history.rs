@@ -137,6 +137,11 @@ pub enum Event {
         node: NodeId,
         news: News,
     },
+    /// The same, on the machine of a gateway that has been cloned. No process will ever read that disk.
+    SavedInVain {
+        node: NodeId,
+        news: News,
+    },
     /// The ledger still lacks news that a gateway has had for some time, while its own disk has worked or not,
     /// and so many `peers` with working disks have been in its reach all along.
     Waiting {

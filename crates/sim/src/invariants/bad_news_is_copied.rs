@@ -11,7 +11,9 @@ pub fn check(history: &History) -> Result<(), String> {
     let mut holders = BTreeMap::<News, BTreeSet<NodeId>>::new();
     for (at, event) in history.iter() {
         match *event {
-            Event::Saved { node, news } => _ = holders.entry(news).or_default().insert(node),
+            Event::Saved { node, news } | Event::SavedInVain { node, news } => {
+                _ = holders.entry(news).or_default().insert(node)
+            }
             Event::Waiting { news, has_own_disk, peers } => {
                 let holders = holders.entry(news).or_default();
                 require!(
