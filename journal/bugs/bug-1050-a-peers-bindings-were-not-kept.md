@@ -11,3 +11,5 @@
 **Cost.** Such a start checks a signature for each volunteer that it had not heard of.
 
 **Checked independently.** The first case and six variants pass. Hits are still lost if the gateway holds the cheater's older binding, which is [bug 1070](bug-1070-a-second-restore-drops-hits.md).
+
+That order of faults is now left to [the simulation](../one-simulation.md), which catches the planted bug `no-bindings-from-a-peers-roster`.

@@ -13,3 +13,5 @@ Saying `unverified` until every keeper has the taint would never go back, but hi
 
 **Test.** `what_was_shown_stays_so_on_a_machine_that_goes_back_whole_…` in `crates/node/src/gateway/answers/tests.rs` tries every set of nodes before and after.
 `test_a_machine_that_goes_back_whole_takes_back_no_taint_that_was_shown_whoever_is_away` in `tests/test_gateway_disks.py` does one with processes.
+
+That order of faults is now left to [the simulation](../one-simulation.md), which catches the planted bug `ledger-forgets-answers-at-a-restart`.

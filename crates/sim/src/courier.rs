@@ -157,6 +157,18 @@ pub fn log_saved(world: &World, node: NodeId, stored: &Stored) {
         .for_each(|news| world.log(Event::Saved { node, news }));
 }
 
+/// How many records wait at `node`. A carrier that has given a hit away for repair asks about it ever more seldom, so
+/// its copy does not count once the ledger has that hit.
+pub fn records_owed(world: &World, node: &Node) -> usize {
+    let is_spare = |record: &Record| {
+        let hits = record.finding().map(|_| news_in(record)).unwrap_or_default();
+        !world.plan.gateways.contains(&node.id)
+            && !hits.is_empty()
+            && hits.iter().all(|hit| world.observer.is_committed(*hit))
+    };
+    node.outbox.borrow().waiting().filter(|record| !is_spare(record)).count()
+}
+
 fn news_in(record: &Record) -> Vec<News> {
     match record {
         Record::Finding(finding) => {

@@ -13,6 +13,7 @@ use tokio::{
 
 use crate::{
     bugs::Bug,
+    courier,
     faults::Faults,
     history::{Event, History},
     operator,
@@ -100,7 +101,7 @@ async fn play(pool: &'static Pool) {
 fn undone(pool: &Pool) -> Vec<String> {
     let mut undone = Vec::new();
     for id in pool.world.plan.nodes() {
-        match pool.world.node(id).map(|node| node.outbox.borrow().waiting().count()) {
+        match pool.world.node(id).map(|node| courier::records_owed(pool.world, node)) {
             None => undone.push(format!("node {id} is down")),
             Some(0) => {}
             Some(count) => undone.push(format!("{count} records wait at node {id}")),
