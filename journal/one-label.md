@@ -93,6 +93,8 @@ format 1's ledger has those checks under a MAC, and the new one cannot read that
   again from that date failed once, and we take this for the cause: that run's message was not kept.
 - The wait for `ended` also applied to old receipts that a crash had lost, for which nothing can come. Reading the loaded
   pool took so long that a volunteer was called away between two readings.
+- A look-up kept nothing of what it had read. So a gateway that had shown another run's answer as `tainted`, through a later
+  volunteer, refused with no warning in the next outage: 50 of 1,117 refusals in an independent record. It now remembers.
 - A request hung for a minute in a test of verdicts. Two locks of the gateway were taken in both orders, which does no
   harm on one thread, and the gateway had just been given several.
 

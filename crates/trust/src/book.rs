@@ -263,10 +263,15 @@ impl Book {
         if id.run == self.options.run && reading.row.has(Fact::Checked) {
             self.committed_checks.insert(id.number);
         }
+        let is_tainted = label(receipt, reading) == Label::Tainted;
+        if is_tainted {
+            // So that a refusal in a later outage warns of whatever this run has shown.
+            self.hear(&Answers::of_one(id, &reading.row));
+        }
         let flagged = flagged_among(&receipt.route(&reading.row.later), &self.flags);
         if id.expires_ms >= reading.horizon_ms && !reading.row.covers(&known) {
             Next::Commit(Answers::of_one(id, &known).into())
-        } else if !flagged.is_empty() && label(receipt, reading) != Label::Tainted {
+        } else if !flagged.is_empty() && !is_tainted {
             Next::Wait
         } else {
             Next::Show

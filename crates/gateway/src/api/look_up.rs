@@ -110,7 +110,14 @@ impl LookUps {
                 && asked.elapsed() < END_WAIT_MAX;
             let is_committed =
                 match self.book.with(|book, _| book.handle_reading(receipt, &reading)) {
-                    Next::Show if is_imported && !may_end_soon => return Ok(reading),
+                    Next::Show if is_imported && !may_end_soon => {
+                        if !reading.flagged.is_empty() && self.book.peek(receipt) != Label::Tainted
+                        {
+                            // A refusal in a later outage needs that flag to warn.
+                            self.feed.catch_up(Instant::now()).await;
+                        }
+                        return Ok(reading);
+                    }
                     _ if asked.elapsed() > COMMIT_WAIT_MAX => break Obstacle::Unsaved,
                     Next::Commit(record) => {
                         self.core.ledger.commit(self.book.sign(&record)).await.is_some()

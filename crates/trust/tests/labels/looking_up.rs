@@ -1,5 +1,6 @@
 //! What a gateway says from memory, and what it has to commit before a look-up may say it.
 
+use hearthmesh_protocol::Change;
 use hearthmesh_trust::{Attempts, Fact, Label, Links, Next, Tidying};
 
 use crate::rig::{Ledger, flag, holder};
@@ -47,6 +48,24 @@ fn a_gateway_that_holds_another_runs_bad_news_warns_of_it_and_commits_it_before_
         assert_eq!(peer.book.handle_reading(&receipt, &reading), next);
     }
     assert_eq!(ledger.label(&spoilt), Label::Tainted);
+}
+
+#[test]
+fn a_gateway_warns_of_another_runs_answer_that_it_has_shown_as_tainted() {
+    let mut ledger = Ledger::new();
+    let (mut lost, mut asked) = (ledger.start(0, 1), ledger.start(1, 2));
+    let (spoilt, moved) = (ledger.answer(&mut lost), ledger.open(&mut lost));
+    lost.book.mark(0, spoilt.id.number, Fact::Tainted);
+    lost.book.add_route(0, &moved, &[holder("s2-1")]);
+    ledger.commit(&mut lost);
+    ledger.change(Change::Flag(flag("s2-1")));
+    asked.book.add_flags(&ledger.roster.flags);
+    for receipt in [spoilt, moved] {
+        assert_ne!(asked.book.peek(&receipt), Label::Tainted);
+        let reading = ledger.table.read(&receipt, &ledger.roster);
+        assert_eq!(asked.book.handle_reading(&receipt, &reading), Next::Show);
+        assert_eq!(asked.book.peek(&receipt), Label::Tainted);
+    }
 }
 
 #[test]
