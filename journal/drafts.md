@@ -54,3 +54,8 @@ Run for 660 s at 63796f91, with 5,504 canaries scored, its highest AUC was **0.5
 
 - A later turn still takes over only the rows before the first rewind, so with drafts it computes nearly all of the earlier answer again.
 - The head picks a step's rows one by one, and drafts ignore grammars.
+
+## Jitter looked like a queue
+
+A route was busy, and got no guesses, while its steps took 1.5 times their best. Where the best is a few milliseconds, late wake-ups alone do that: on a busy machine the test of `--guess-above-ms 0` failed 7 times in 12.
+A wait is now held against at least 50 ms. Default pools guess only on slower routes, so nothing changes for them.

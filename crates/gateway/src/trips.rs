@@ -12,6 +12,8 @@ const STEPS_TO_TRUST: u32 = 3;
 const SMOOTHING: f32 = 0.125;
 /// A route is busy while its steps take so many times the quickest of their size.
 const BUSY_ABOVE: f32 = 1.5;
+/// A wait is held against at least this, since on a quick route a late wake-up would look like a queue.
+const YARDSTICK_MIN: Duration = Duration::from_millis(50);
 /// One step counts as at most this slow, so that a single stall does not make a route busy.
 const SLOWNESS_MAX: f32 = 3.0;
 
@@ -50,7 +52,8 @@ impl Trips {
         let (count, quickest) = &mut self.sizes[guesses];
         *quickest = if *count == 0 { took } else { took.min(*quickest) };
         *count += 1;
-        let slowness = took.div_duration_f32(*quickest).min(SLOWNESS_MAX);
+        let waited = (took - *quickest).div_duration_f32(YARDSTICK_MIN.max(*quickest));
+        let slowness = (1.0 + waited).min(SLOWNESS_MAX);
         self.queueing += SMOOTHING * (slowness - 1.0 - self.queueing);
     }
 
@@ -73,6 +76,16 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn a_few_milliseconds_of_jitter_make_no_quick_route_busy() {
+        let mut trips = Trips::default();
+        trips.handle_step(0, MS);
+        (0..50).for_each(|_| trips.handle_step(0, 10 * MS));
+        assert!(trips.next(MS, MS).is_some());
+        (0..50).for_each(|_| trips.handle_step(0, 40 * MS));
+        assert!(trips.next(MS, MS).is_none());
+    }
 
     #[test]
     fn a_rows_time_is_measured_once_a_size_has_come_a_few_times() {
