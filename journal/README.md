@@ -109,6 +109,8 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 | file | what it decided |
 | --- | --- |
+| [one-label](one-label.md) | Labels come from a table in the ledger, so keepers and pins are gone. |
+| [one-outbox](one-outbox.md) | Signed records in one table replace the spool, its copies, bars and legends. |
 | [committed-labels](committed-labels.md) | A look-up shows only what a majority has committed, and otherwise refuses. Signed receipts, and the stream of taints. |
 | [naming-by-key](naming-by-key.md) | Reports carry the keys and signed bindings behind their ids, so they outlive a restore. |
 | [a-start-with-the-date-behind](a-start-with-the-date-behind.md) | No answer is dated earlier than the verifiers' date. |
@@ -124,7 +126,11 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 | file | what it decided |
 | --- | --- |
-| [cells](cells.md) | The shape of cells, which are not built yet. |
+| [cells](cells.md) | Cells, shares by load, and 40,000 volunteers in simulation. |
+| [signing-batches](signing-batches.md) | One signature for a batch of hops, and one check for a trail. |
+| [gateway-throughput](gateway-throughput.md) | A token's roofline at the gateway, and each bottleneck in turn. |
+| [mass-failure](mass-failure.md) | What losing a fifth of the pool costs, and each cause. |
+| [draining](draining.md) | How each trusted role stops without losing work. |
 | [moving-turns](moving-turns.md) | A parked turn moves to the gateway that gets the request. |
 | [declared-prefixes](declared-prefixes.md) | System prompts that volunteers hold like weights. |
 | [drafts](drafts.md) | A small model drafts where the links make that pay, on routes in `exact` only. |
@@ -207,6 +213,8 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | file | what it decided, or found |
 | --- | --- |
 | [checking-the-changed-tests](checking-the-changed-tests.md) | Which tests changed with version 2, whether each is as strict, and one wrong label that the check found. |
+| [one-simulation](one-simulation.md) | One seeded simulation of the trust layer, the bugs planted in it, and those that it found. |
+| [tests-run-what-users-run](tests-run-what-users-run.md) | Canaries are on in tests, and where CI's time goes. |
 | [a-fault-that-missed](a-fault-that-missed.md) | A test failed one time in twenty, since its fault was not always injected. |
 | [given-up-attempts](given-up-attempts.md) | A slow cheater's abandoned attempts do not count for promise 2, and the scorer stays strict. |
 | [real-homes](real-homes.md) | Uplinks, regions and power cuts in the lab, and the baseline of real chat beside the lines' roofline. |

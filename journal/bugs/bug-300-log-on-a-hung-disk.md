@@ -13,3 +13,5 @@
 **Not covered.** A progress bar on a terminal that is stopped holds up a volunteer's start.
 
 **Checked independently.** By reading: every way out but a signal that kills waits for the output, a panic too. Last words are lost only behind a full MiB, or an output that stays stuck for 2 s.
+
+**Why not `tracing-appender`.** It was not tried. Its writer never waits, so a node that is killed could lose its last lines, which are those that explain a fault. Ours waits 100 ms for each line unless the output is behind.
