@@ -15,8 +15,8 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AnswerId, Answers, Fact, Reading, Receipt, Row, RunId, Tick, Voucher, flagged_among,
-    rows::Window, stops::Stops,
+    Answers, Fact, Reading, Receipt, RunId, Tick, Voucher, flagged_among, rows::Window,
+    stops::Stops,
 };
 
 /// What a majority has committed about all answers in the retention window.
@@ -82,13 +82,6 @@ impl Table {
         } else {
             self.add_bad_news(&record);
         }
-    }
-
-    /// A hit has been found in this answer.
-    pub fn handle_taint(&mut self, answer: AnswerId) {
-        let mut row = Row::default();
-        row.set(Fact::Tainted, true);
-        self.add_bad_news(&Answers::of_one(answer, &row));
     }
 
     /// Takes what a waiting batch of format 1 has of answers.

@@ -97,7 +97,8 @@ fn no_good_label_outlives_a_restore_even_if_one_backup_is_restored_twice() {
     let mut ledger = Ledger::new();
     let mut run = ledger.start(0, 1);
     let (before, backup) = (ledger.answer(&mut run), ledger.table.clone());
-    ledger.table.handle_taint(before.id);
+    run.book.mark(0, before.id.number, Fact::Tainted);
+    ledger.commit(&mut run);
     ledger.restore(&backup);
     ledger.renew(&mut run);
     let between = ledger.answer(&mut run);

@@ -12,7 +12,8 @@ fn an_answer_expires_only_after_a_window_of_the_ledgers_time_and_a_flag_still_ta
     let mut ledger = Ledger::new();
     let mut run = ledger.start(0, 1);
     let receipt = ledger.answer(&mut run);
-    ledger.table.handle_taint(receipt.id);
+    run.book.mark(0, receipt.id.number, Fact::Tainted);
+    ledger.commit(&mut run);
     // No leader, and so no time.
     ledger.now_ms += 2 * RETENTION_MS;
     ledger.elect();
