@@ -13,3 +13,6 @@
 **Still open.** With the gateway alone on a busy core, the fastest displaced answers took 59 ms, and real ones 34 ms. That is against promise C8, though no classifier was tried on it.
 `test_the_stand_ins_user_waits_as_long_for_either_…` shows it, and is expected to fail.
 It still fails now that a displaced answer is computed while its canary is out.
+
+**A second sign on busy cores.** Beside a compiler, `short-faults.toml` gave an AUC of 0.61. Only a canary woke a thread before it left, so now every request does.
+That this was the cause is a guess: the drill has since run only on idle cores, where it gave 0.497. The hold is as it was.

@@ -16,3 +16,12 @@ But it still broke that check: 474 were refused as overloaded, the first in a bu
 `test_a_gateways_death_in_a_burst_costs_no_request` in `tests/test_canaries.py` is the whole drill. It takes seven minutes, is marked as expected to fail, and runs only with `--runxfail`.
 
 **Checked independently.** With volunteers paused for 2 s, three bursts of 4,000 were all answered rightly, where 1,341 to 1,932 had been refused. Bursts of 7,200 with a pause of 8 s got right answers or 503s within 12 s, in under 350 MiB. The whole drill was not run.
+
+**The cause of what was left.** A request that waits over 2 s for the gateway's own CPU is refused. A burst is 1.5 s of work, and the gateway had one thread.
+Beside a compiler the old programs refused one 2.3 s after it was due, which no other limit explains.
+
+A gateway now [uses all its cores](../gateway-throughput.md). On 16 idle ones, the drill's first 200 s, with a gateway's death and that of all auditors, answered all 199,436 requests.
+Cut to 30 s on four cores beside a compiler, none was refused. The whole drill has not run again, and a gateway that is short of CPU still refuses the end of a burst.
+
+**What failed.** b2115697 refused late requests only once they had kept coming for 4 s. In a real overload that more than doubled the open connections,
+and `an_overloaded_pool_refuses_what_is_too_much_…` failed, so it was taken back. Sparing a late request only while the line behind it is shrinking is untried.
