@@ -76,16 +76,18 @@ def taint_in_an_outage(pool, *also_down):
     lose_majority(pool)
     pool.kill(*also_down)
     holders = OWNER, "auditor:0", "verifier:2" if PEER in also_down else PEER
+    kept = {name: records_at(pool, name) for name in holders}
     assert owner.call("POST", f"/v1/receipts/{spoilt['receipt']}/check").status_code == 202
     eventually(lambda: owner.warns_of(spoilt), "its check finds the hit", 60)
-    eventually(lambda: all(holds_a_record(pool, name) for name in holders), "those in reach are told")
+    eventually(lambda: all(records_at(pool, name) - kept[name] for name in holders), "those in reach are told")
     return spoilt, other
 
 
-def holds_a_record(pool, name):
-    """Each names the key that signed it, and the owner's first is the taint."""
+def records_at(pool, name):
+    """What follows the owner's key in that node's outbox, deleted pages too. A taint is written before its hit."""
     key = bytes.fromhex(tomllib.loads((pool.files / "pool.toml").read_text())["gateways"][0]["key"])
-    return outbox_of(pool, name).exists() and key in outbox_of(pool, name).read_bytes()
+    file = outbox_of(pool, name)
+    return {it[:96] for it in (file.read_bytes() if file.exists() else b"").split(key)[1:]}
 
 
 def outbox_of(pool, name):
