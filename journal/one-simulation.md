@@ -71,7 +71,7 @@ One was too weak. With reads at random times, a planted stale read of verdicts w
 | `hit-without-total` * | 0 | `hits_have_their_hops` | 76 of 300 |  |
 | `hit-without-binding` * | 7 | `hits_count_once` | 65 of 300 |  |
 | `no-bindings-from-a-peers-roster` | 35 | `hits_count_once` | 8 of 300 | `test_restore.py`: hits at a gateway which started in the outage |
-| `lost-member-needs-its-old-id` | 46 | `hits_count_once` | 2 of 300 | `test_restore.py`: a second restore of one backup |
+| `lost-member-needs-its-old-id` | 46 | `hits_count_once` | 2 of 300 |  |
 | `second-key-keeps-the-invitation` | 696 | `invitations_keep_their_hits` | 2 of 900 |  |
 | `findings-not-copied` | 16 | `bad_news_is_copied` | 18 of 300 | `test_outage.py`: hits outlive the disk of their gateway, `runs`. `test_restore.py`: their own gateway has no disk and starts first |
 | `silent-carrier-not-passed-over` | 53 | `bad_news_is_copied` | 9 of 300 |  |
@@ -87,7 +87,7 @@ One was too weak. With reads at random times, a planted stale read of verdicts w
 | `lease-too-long` | 5 | `no_label_is_guessed` | 76 of 300 |  |
 | `read-does-not-wait-for-its-replica` | 56 | `verdicts_stay` | 15 of 300 |  |
 
-Thirteen cases went. The simulation gives a hit 35 s to count, where those tests gave 15 or 30 s.
+Twelve cases went. The test of a second restore went too, and is back: checked independently, 300 seeds miss its bug a third of the time. They can also miss `carried-findings-forgotten-at-a-restart` and `hits-of-a-replaced-key-dropped`, so `test_outage.py` keeps other cases of both. The simulation gives a hit 35 s to count, where those tests gave 15 or 30 s.
 
 ## What stays on real processes
 

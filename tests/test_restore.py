@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -105,6 +106,36 @@ def test_hits_that_waited_count_though_the_cheater_is_back_first_with_a_new_key(
         assert eventually(pool.blamed, "the verdict is saved", 15) == {cheater.name}
         new_key.says("used with two keys")
         assert "used by two keys" in pool.command("list")
+
+
+def test_hits_that_waited_count_after_a_second_restore_of_one_backup(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        second, weights, scale = pool.gateways[1], stand_in.load(pool.model, "f4"), [1]
+        join(pool, "first", 1)
+        pool.command("backup", tmp_path / "backup")
+        backend = pool.backend(lambda x, **_: stand_in.reference(weights[1:], x) * scale[0])
+        cheater, name = join(pool, "cheater", 2, "--backend", backend, "--class", "fp32", "--skip-self-test")
+        pool.await_audits()
+        time.sleep(2)
+        pool.kill("gateway:1")
+        restore(pool, tmp_path / "backup", emptied=True)
+        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "the cheater is back, with a new id", 60)
+        pool.await_audits()
+        pool.kill(*pool.named("verifier"))
+        eventually(lambda: not pool.get("/v1/status")["majority"], "the outage is noticed")
+        pool.start("gateway:1")
+        eventually(lambda: get(second.url + "/v1/status").get("reachable") == [1, 1], "it serves", 60)
+        scale[0] = 1.5
+        catch_often(second)
+        cheater.stop()
+        second.session.close()
+        pool.signal("gateway:1", signal.SIGTERM)
+        assert pool.has_ended("gateway:1", 60)
+        restore(pool, tmp_path / "backup", "gateway:1")
+        eventually(lambda: get(second.url + "/v1/status").get("majority"), "it has the ledger", 60)
+        time.sleep(2)
+        pool.start("gateway:0")
+        assert eventually(pool.blamed, "the verdict is saved", 15) == {name}
 
 
 def test_a_gateway_that_missed_a_joining_puts_nobody_out_after_a_restore_from_before_a_new_issuer(tmp_path):

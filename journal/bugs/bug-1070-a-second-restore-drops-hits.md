@@ -7,5 +7,3 @@
 **Fix.** A batch says which key each of its ids stands for, so it no longer matters how many ids a volunteer has had. See [naming volunteers by key](../naming-by-key.md).
 
 **Test.** `test_hits_that_waited_count_after_a_second_restore_of_one_backup` in `tests/test_restore.py`.
-
-That order of faults is now left to [the simulation](../one-simulation.md), which catches the planted bug `lost-member-needs-its-old-id`.

@@ -70,7 +70,7 @@ NAMED = {
     "F10": "starts::it_refuses_beside_a_minority_and_a_peer_that_has_just_started_too",
     "F20": "power_cuts::those_that_lose_their_hops_taint_no_earlier_answer_and_serve_their_terms_in_exact",
     "L15": "starts::verifiers_that_all_went_back_whole_stop_on_a_gateways_word_until_they_are_restored",
-    "L16": "restore::hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_gone random_schedules_keep_every_invariant",
+    "L16": "restore::hits_that_waited_count_after_a_second_restore_of_one_backup random_schedules_keep_every_invariant",
     "A25": "apis::an_echoed_prompt_has_the_scores_that_its_tokens_had_as_an_answer",
     "A26": "apis::an_earlier_response_can_be_referred_to_by_its_own_user_if_it_was_stored",
     "R18": "power_cuts::the_check_of_an_exact_answer_needs_no_volunteer",
