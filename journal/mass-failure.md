@@ -39,7 +39,7 @@ A drill reports it as `replay_roofline_ms`. It leaves out the 1.3 s to notice th
 | --- | --- | --- | --- |
 | after causes 1 to 4 and 6, with replays dealt by uplinks alone; 0.9 requests a second | 12.0 | 28.8, and 16 of 95 requests lost | 2.4 |
 | new prompts wait at a gateway behind its replays; `lost-region-wide.toml` from here on | 11.6 | 19.8 | 1.71 |
-| volunteers send replays first; two runs, which lost different regions | 8.6, 12.0 | 13.2, 16.7 | 1.53, 1.40 |
+| volunteers send replays first; three runs, each losing whichever region led, and the last after cause 8 | 8.6, 12.0, 9.6 | 13.2, 16.7, 13.9 | **1.53,** 1.40, 1.46 |
 
 The first line's load is more than four fifths of that pool can make up within a client's 30 s, in whatever order. The scenario has 0.55 requests a second and longer answers, which keeps as many streams open. So the first two lines are not a clean comparison.
 
@@ -53,10 +53,15 @@ would have to compute it again. And an attempt would have stages at different ro
 
 ## As it is
 
+`lost-region.toml` on real processes, once: all 1,190 requests were answered, and none was wrong. None was handed over unverified, and one turned so later. The 63 open streams paused for 1.8 s at most, and the crowd's return caused no longer gap.
+Nobody was tainted, flagged or in quarantine.
+
 Simulated as above, on three seeds: all 7,137 requests are answered, none is handed over unverified, the longest pause is 2.7 s, and no honest hop is in quarantine.
 
 ## What is left
 
 - Answers that had been handed over but had not settled when the leader went still turn `unverified`: about a second's worth.
 - The canary of an answer that a dead auditor was computing ends, and that user's rest is a new request on volunteers, without a replay's priority.
-- The crowd that returned in these drills was 8 volunteers. Its handshakes were not measured at any larger size here; [the whole load](the-whole-load.md) has the runs on separate machines.
+- **A large, busy pool does not get its speed back.** On [separate machines](the-whole-load.md), with 86,000 streams, the loss of 800 volunteers took 115,000 tokens a second to 24,000 for 10 s. It stayed near 62,000 after they were back.
+  Each replay picks its own stand-ins, so a volunteer had 48 links where it had had 6, and its batches fell to about one step. A small pool cannot show that.
+  Next to try: mend each pipeline once, with one lasting stand-in for each empty seat, and deal replays by uplinks only where those are what limits them.
