@@ -20,7 +20,11 @@ So each test was read for four things, and then run with 30% of canaries. Those 
 The run at 30% passed, and that at 90% showed it. `test_prefixes.py` had the same flaw, which was then found by reading again.
 
 At 30%, 277 tests passed and one failed. That one measures the share of reused tokens, which displaced answers lower, and has always run at the default share.
-No fault of the product showed.
+The ten files on outages, restores and keys came last: 111 of their 112 tests passed at 30%.
+
+**The other showed a fault of the product, under default settings.** An auditor hangs while it answers pings. A displaced answer then fails after 5 s, the gateway dials again, and its 15 s watch for a hang begins anew.
+Without canaries the watch is never cut short. With 2%, at under ten requests a second, the hang was seen after 45 and 46 s; with 30% not within 60 s, three times in three. Meanwhile most responses said `audited`.
+So in a busy pool it may never be seen.
 
 ## The test command's time
 

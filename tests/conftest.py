@@ -6,9 +6,6 @@ import pytest
 # of threads hangs under that. This has to come before NumPy is imported.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-# These still take every answer for one that volunteers computed.
-WITHOUT_CANARIES = {"gateway_disks", "keys", "labels", "outage", "restore", "saved", "shelter", "stale_leader", "starts", "upgrade"}
-
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "no_canaries(reason): the gateways that this test or file starts send no canaries")
@@ -39,7 +36,6 @@ def with_canaries_as_marked(node):
     with pytest.MonkeyPatch.context() as patch:
         if mark := node.get_closest_marker("no_canaries"):
             assert mark.args, "say why it cannot have canaries"
-        if mark or node.path.stem.removeprefix("test_") in WITHOUT_CANARIES:
             patch.setenv("HEARTHMESH_CANARY_SHARE", "0")
         yield
 

@@ -48,12 +48,16 @@ class Scene:
         assert answer["usage"]["completion_tokens"] == ASKED["max_tokens"] * len(answer["choices"])
 
 
+in_a_scene = pytest.mark.no_canaries("each long answer has to begin through the cheater, before any audit has found it")
+
+
 @pytest.fixture
 def scene(tmp_path):
     with ThreadPoolExecutor(4) as users, Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         yield Scene(pool, users)
 
 
+@in_a_scene
 def test_after_a_verdict_a_stream_ends_tainted_and_an_unseen_answer_is_made_again(scene):
     stream, *unstreamed = scene.begin({"stream": True}, {}, {"n": 2})
     eventually(lambda: scene.ask(SHORT) is None or scene.pool.blamed(), "the cheater is flagged", 90)
@@ -66,6 +70,7 @@ def test_after_a_verdict_a_stream_ends_tainted_and_an_unseen_answer_is_made_agai
     assert [it["receipt"] for it in listed if len(it["route"]) > 2] == [about["receipt"]], "nobody saw the others"
 
 
+@in_a_scene
 def test_an_answer_that_is_made_again_does_not_count_its_own_prompt_as_cached(scene):
     [answer] = scene.begin({"prompt": "Once upon a time " * 5})
     eventually(lambda: scene.ask(SHORT) is None or scene.pool.blamed(), "the cheater is flagged", 90)
@@ -73,6 +78,7 @@ def test_an_answer_that_is_made_again_does_not_count_its_own_prompt_as_cached(sc
     assert answer.result().json()["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
 
 
+@in_a_scene
 def test_an_unseen_answer_waits_for_a_quarantine_that_began_while_it_was_being_made(scene):
     answers, operator = scene.begin({}, {}), scene.pool.operator
     is_in_quarantine = lambda: scene.pool.gateways[0].get(f"/v1/cases/{CHEATER}", operator)["quarantined"]

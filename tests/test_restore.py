@@ -11,7 +11,7 @@ import pytest
 from common import BINARY, eventually, get, hearthmesh, normal
 from models import stand_in
 from pool import Pool
-from pool.gateway import INFER, request_for
+from pool.gateway import INFER, from_volunteers, request_for
 
 
 def restore(pool, backup, first="gateway:0", emptied=False):
@@ -59,7 +59,7 @@ def test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_go
         backend = pool.backend(lambda x, **_: stand_in.reference(weights[1:], x) * scale[0])
         cheater, name = join(pool, "cheater", 2, "--backend", backend, "--class", "fp32", "--skip-self-test")
         pool.await_audits()
-        earlier = gateway.answer()["receipt"]
+        earlier = from_volunteers(gateway.answer)["receipt"]
         honest, honest_name = join(pool, "honest", 2)
         honest.stop()
         pool.kill(*pool.named("verifier"))

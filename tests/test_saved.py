@@ -210,6 +210,7 @@ def restore(pool, backup):
     pool.restart("verifier:0", "gateway:0")
 
 
+@pytest.mark.no_canaries("one answer of the cheater has to get out before it is in quarantine")
 def test_a_clone_of_the_operators_disk_issues_the_same_invitation_and_its_two_holders_share_no_past(tmp_path):
     with Pool.up(tmp_path, small(1)) as pool:
         gateway, invitations = pool.gateways[0], two_invitations_for_one_name(pool)

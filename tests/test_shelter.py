@@ -5,6 +5,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import requests
 from attacks import dilution, far_inputs
 from attacks.hostile import complete, join, status
@@ -25,6 +26,7 @@ def test_a_stage_s_only_volunteer_that_fails_most_attempts_is_flagged(tmp_path):
     assert dilution.holds(seen), seen
 
 
+@pytest.mark.no_canaries("each wrecked request has to be the one that is checked")
 def test_a_cheater_that_fails_170_attempts_for_each_request_is_flagged_and_not_only_stopped(tmp_path):
     """It wrecks every 20th request, which is checked in full, and then fails 3,400 attempts."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, ThreadPoolExecutor(8) as users:
@@ -59,6 +61,7 @@ def test_a_cheater_that_fails_170_attempts_for_each_request_is_flagged_and_not_o
         assert pool.verdicts() == {cheater: "flagged"}
 
 
+@pytest.mark.no_canaries("the conversation has to reach the cheater while the auditor is paused")
 def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_flagged(tmp_path):
     """All hits on one KV cache count as one. It alters 93 turns at most, the first of them before any is audited."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
@@ -78,6 +81,7 @@ def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_f
         assert pool.verdicts() == {cheater: "flagged"}
 
 
+@pytest.mark.no_canaries("a displaced answer would show the gateway that the auditor is held")
 def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_checked(tmp_path):
     """No verifier is up to take the hits, and the gateway dies before it hears of them. Only the auditor is left to tell."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
