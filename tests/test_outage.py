@@ -16,7 +16,6 @@ from pool import CHEATER, HONEST, Pool, ailments
 MAJORITY = ("verifier:0", "verifier:1")
 ALWAYS_CHEATS = HONEST + f'[[cheater]]\nvolunteer = "{CHEATER}"\nshare = 1.0\n'
 TINY = '[pool]\nmodel = "tiny"\nstages = 2\nspares = 0\nverifiers = 1\ngateways = 1\n'
-with_a_hung_auditor = pytest.mark.no_canaries("a known fault: each displaced answer that fails starts the watch for a hang anew")
 
 
 def signal_all(pool, names, number):
@@ -343,7 +342,6 @@ def test_a_volunteer_that_joined_just_before_an_outage_gets_work_from_every_gate
             eventually(lambda: name in gateway.answer()["route"].split(","), f"{gateway.url} gives it work", 10)
 
 
-@with_a_hung_auditor
 def test_an_auditor_that_answers_pings_and_ends_no_audit_loses_its_work_to_another(tmp_path):
     with Pool.up(tmp_path, TINY + "pipelines = 1\nauditors = 2\n") as pool:
         pool.kill("auditor:1")
@@ -367,7 +365,6 @@ def test_a_gateway_that_is_held_up_keeps_few_tensors(tmp_path):
         assert int(re.search(r"VmHWM:\s*(\d+)", status.read_text())[1]) < 450_000
 
 
-@with_a_hung_auditor
 def test_a_hit_waits_for_no_second_opinion_from_an_auditor_that_hangs(tmp_path):
     cheater = '[[cheater]]\nvolunteer = "s2-0"\nshare = 1.0\n'
     with Pool.up(tmp_path, TINY + "pipelines = 2\nauditors = 2\n" + cheater) as pool:
@@ -404,7 +401,7 @@ def test_a_hang_is_seen_though_the_auditor_has_only_a_long_session(tmp_path):
         eventually(lambda: status() == {"unverified"}, "they are no longer vouched for", 90)
 
 
-@pytest.mark.parametrize("fault", [pytest.param("hung", marks=with_a_hung_auditor), "cut off"])
+@pytest.mark.parametrize("fault", ["hung", "cut off"])
 def test_no_answer_is_audited_while_the_only_auditor_is_known_to_end_no_audit(tmp_path, fault):
     with Pool.up(tmp_path, TINY + "pipelines = 1\nauditors = 1\nclasses = { fp32 = 1 }\n") as pool:
         if fault == "hung":

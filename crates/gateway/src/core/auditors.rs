@@ -155,9 +155,11 @@ impl Auditors {
         let mut held = ready.subscribe();
         let has_gone =
             async { while held.changed().await.is_ok() && !held.borrow_and_update().is_empty() {} };
+        // The client would close the link at its limit, and so begin every audit and its watch anew.
+        let reply = timeout(limit, client.call(encode(&call), Duration::MAX));
         tokio::select! {
             biased;
-            reply = client.call(encode(&call), limit) => decode(&reply?).ok()?,
+            reply = reply => decode(&reply.ok()??).ok()?,
             () = has_gone => None,
         }
     }
