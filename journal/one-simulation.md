@@ -22,7 +22,7 @@ A schedule takes about 80 ms of a core, on a shared and busy machine. The aim wa
 
 ## What it found
 
-All four need a gateway that runs through a restore, or a key that is replaced. All were in code a few minutes old, and are fixed.
+These four need a gateway that runs through a restore, or a key that is replaced. All were in code a few minutes old, and are fixed.
 
 | fault | about how often |
 | --- | --- |
@@ -30,6 +30,8 @@ All four need a gateway that runs through a restore, or a key that is replaced. 
 | A carrier deleted a refused hit once one gateway had it. Three copies became one just when a key was replaced. | 1 in 700 |
 | The roster was replaced between a hop and its report. The hit went without its binding, and never counted. | 1 in 900 |
 | After a second restore an id changed hands, and the last second's hops were counted for its new key. | 1 in 15,000 |
+
+**A fifth was in the ledger, and took 39,000 schedules.** A leader's last message from before a restore reached a restored replica. openraft refused its entries, but believed its commit point, which the backup had never reached. That replica was then elected and passed the point on. Its four followers skipped an entry of the new log, and went on in another state than it, with no error. A look-up showed it, as `unverified` and then `audited`. A real link would not carry a dead process's message to the next one, but a leader that was only paused through the restore would send the same. Now a deposed leader's commit point is dropped before Raft sees it. `late_appends.rs` among the ledger's schedules fails without that.
 
 Two more were seen in reading the code in order to drive it: the state machine never told the table of a restore, and an outbox never tried a fifth carrier behind four silent ones.
 

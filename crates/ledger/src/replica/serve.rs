@@ -76,7 +76,12 @@ impl<M: Machine> Replica<M> {
                 (!self.peers.store.has_just_voted()).then_some(Reply::Vote(response))?
             }
             Request::Vote(ask) => Reply::Vote(raft?.vote(ask).await.ok()?),
-            Request::Append(entries) => {
+            Request::Append(mut entries) => {
+                // Raft believes even a deposed leader about what is committed, but a restore may have lost that.
+                let own_vote = self.peers.store.contents().vote;
+                if own_vote.is_some_and(|own| entries.vote.leader_id < own.leader_id) {
+                    entries.leader_commit = None;
+                }
                 let mut ids = entries.entries.iter().map(|it| it.log_id).chain(entries.prev_log_id);
                 self.may_follow(entries.vote, |own| ids.any(|id| own.contradicts(id)))?;
                 let named = entries.entries.iter().flat_map(crate::raft::attachments_of);

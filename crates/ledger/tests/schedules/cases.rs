@@ -41,7 +41,7 @@ impl Pool {
     }
 
     /// Calls a replica as a peer would.
-    async fn ask(&self, seat: Seat, message: Request) -> Reply {
+    pub async fn ask(&self, seat: Seat, message: Request) -> Reply {
         let (ledger, _) = self.running(seat).expect("it is running");
         let holds = ledger.status().head;
         let request = Stamped { known: Default::default(), holds, message }.encode();
@@ -49,7 +49,7 @@ impl Pool {
         Stamped::decode(&reply).expect("a reply").message
     }
 
-    async fn testimony(&self, seat: Seat) -> Testimony {
+    pub async fn testimony(&self, seat: Seat) -> Testimony {
         match self.ask(seat, Request::Testify).await {
             Reply::Testimony(testimony) => testimony,
             _ => panic!("it is running"),

@@ -12,6 +12,7 @@ mod bugs;
 mod cases;
 mod client;
 mod history;
+mod late_appends;
 mod machine;
 mod pins;
 mod pool;
