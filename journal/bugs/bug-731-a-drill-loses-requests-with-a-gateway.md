@@ -23,5 +23,5 @@ Beside a compiler the old programs refused one 2.3 s after it was due, which no 
 A gateway now [uses all its cores](../gateway-throughput.md). On 16 idle ones, the drill's first 200 s, with a gateway's death and that of all auditors, answered all 199,436 requests.
 Cut to 30 s on four cores beside a compiler, none was refused. The whole drill has not run again, and a gateway that is short of CPU still refuses the end of a burst.
 
-**What failed.** b2115697 refused late requests only once they had kept coming for 4 s. In a real overload that more than doubled the open connections,
-and `an_overloaded_pool_refuses_what_is_too_much_…` failed, so it was taken back. Sparing a late request only while the line behind it is shrinking is untried.
+**Taken back on a wrong guess.** b2115697 refused late requests only once they had kept coming for 4 s, which spares a burst. Then `an_overloaded_pool_refuses_what_is_too_much_…` failed, with its client out of files,
+and I blamed that change and took it back. The test failed just the same: the lab's own limit on open requests had been raised above the limit on files. The change has not been tried again, and is the next thing to try.

@@ -47,7 +47,9 @@ use crate::{
 const MADE_AHEAD: usize = 4096;
 const BATCH: usize = 64;
 /// Each takes a socket. A request that finds no room has failed.
-const MOST_IN_FLIGHT: usize = 32_768;
+const MOST_IN_FLIGHT: usize = 8_192;
+/// The same for a language model, whose streams stay open for minutes in a healthy pool.
+const MOST_STREAMS: usize = 32_768;
 const WARM_UP_AT_ONCE: usize = 64;
 /// Longer prompts would only delay the start on a small machine.
 const WARM_UP_TOKENS: usize = 12;
@@ -299,7 +301,8 @@ impl Load {
             clock,
             self.tally.clone(),
         );
-        let (failover, room) = (Arc::new(failover), Arc::new(Semaphore::new(MOST_IN_FLIGHT)));
+        let most = if self.model.language().is_some() { MOST_STREAMS } else { MOST_IN_FLIGHT };
+        let (failover, room) = (Arc::new(failover), Arc::new(Semaphore::new(most)));
         let mut conversations = FxHashMap::<usize, oneshot::Receiver<Said>>::default();
         for drafted in supply.0 {
             let (arrival, draft) = drafted?;
