@@ -124,7 +124,7 @@ def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path:
                 eventually(lambda it=gateway: ask(it, words(9))["hearthmesh"]["integrity"] != "unverified", "it audits")
             first = ask(giver, prompt := words(61))["hearthmesh"]
             later = ask(taker, [*prompt[:40], 30])
-            if not cached(later):
+            if first.get("served_by") or not cached(later):
                 return False
             giver.call("POST", f"/v1/receipts/{first['receipt']}/check")
             eventually(lambda: taker.status(later["hearthmesh"]) == "tainted", "the later turn is tainted")
