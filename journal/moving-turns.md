@@ -40,3 +40,9 @@ In `crates/dispatch`, 2, 4, 6 and 12 gateways together hand on exactly 5 unsettl
 ## What is left
 
 A cache's age is still limited to each gateway's share of 1,024 hops. With even traffic that is the whole 1,024, or half an hour of real-sized chat at the target. If one of 12 gateways has all the traffic, it is 85 hops.
+
+## A test that took a new answer for the moved one
+
+The test that a taint follows a moved turn failed 5 times in 36 on a busy machine. Our first guess, a canary, was wrong.
+If the taint came while the later turn was being made, that answer was made again on new caches, and was rightly `audited`. But it still tells of its first try's `cached_tokens`, by which the test knew a moved turn.
+The test now counts how often the stage computed that prompt. In 40 runs it was twice in 7 tries, and all 40 answers that stood on the moved caches were tainted.
