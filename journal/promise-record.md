@@ -478,7 +478,7 @@ The recorder's answers are short, and auditors write ahead, so only one run caug
 
 The 21% of honest hops in quarantine in a small pool, and the shares of gentle choosers that were flagged, are of 2d87b90. The mass failure of 4,000 volunteers is of 640df15; two likely causes were mended afterwards, with no new run. There one gateway thread carried about 6,500 tokens a second, before it checked every signature.
 
-## Latest results
+## The tables up to 63796f91
 
 The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each.
 The known issues mostly lie beyond these runs. The sections above explain each break.
@@ -488,10 +488,7 @@ The known issues mostly lie beyond these runs. The sections above explain each b
 - That of F1, F5, F7 and O2 is two long prompts that were refused as an overload, on cores that were never idle. A heavier overload once broke O2, O5, O7 and A13, among others, and has not been repeated.
 
 A27 and U8, and parts of V7 and V9, held in runs of `interruptions.py`, which the journal lists.
-The last table names the tests that hold what no client can see, wholly or in part.
 The recorder's slow links lose packets but add no delay, it cuts only volunteers' power, and it hurts no guest's links.
-
-<!-- table.py writes what follows -->
 
 | run | commit | `python tests/promises/record.py` | requests | faults |
 | --- | --- | --- | --- | --- |
@@ -695,6 +692,268 @@ The recorder's slow links lose packets but add no delay, it cuts only volunteers
 | E2 | held | 63796f91 | 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13 |  |
 | E3 | held | 5defddc1 | 1, 7, 11, 12 |  |
 
+## Labels from the ledger, outboxes, cells and draining
+
+All gateways had their default settings, but in 5002 and 5004, where the first displaced a fifth of its answers, and where an option such as `prefixes` or `guesses` names another. Runs shared a busy machine, two to four at a time.
+The tables below have only the last commit's runs. These came before:
+
+| commit | seed | requests | faults | result |
+| --- | --- | --- | --- | --- |
+| 1b497973 | 5000 | 1,546 | 121 | held |
+| 1b497973 | 5001 | 1,278 | 79 | **1** |
+| 1b497973 | 5002, with spies | 44,917 | 1 | a false alarm, below |
+| 9ac1342e | 5001 and 5003 | 2,841 | 204 | held |
+| 9ac1342e | 5004 and 5005 | | | **2** |
+| 3e8c5734 | 5005 | 1,815 | 81 | **3** |
+| 3e8c5734 | 5006 | 1,540 | 123 | **4**, **9** |
+| 3e8c5734 | 5007, with drains | 1,185 | 15 | held |
+| 3e8c5734 | 5008 | 1,627 | 98 | **4**, **5**, **6** |
+| 3e8c5734 | 5009, the stand-in | 6,746 | 153 | **4** |
+| fde3204e | 5004, 5005, 5006 and 5010 | 40,556 | 286 | held |
+
+**Fixed.** Seeds 5001, 5004, 5005 and 5006 were recorded again after their fixes, and none showed its break again. A seed fixes the faults but not the pool's secrets, so that is no proof.
+
+1. **A withholding pair's stop was not published** (C5), since its recheck died with its gateway. Rechecks are now in the log.
+2. **A gateway stopped for good,** in both runs. Two locks were taken in both orders. The recorder never ended, and the threads' stacks showed why.
+3. **A stream had no token for 51 s** (F6). For 2 s the only volunteer of its stage had a cap of 50 kbit/s, and its replay seems to have stayed there. A prompt now leaves a slow uplink.
+4. **A refusal in an outage had no warning,** though the same gateway had just shown the answer as `tainted` (R11): 50 of 1,117 such refusals in 5006. A look-up did not remember what it had read.
+
+**Now stated limits.** In each, the label was `unverified`, and nothing was vouched for.
+
+5. **A pair's stop was not published after a restore** (C5). By reading, the restore lost its recheck. That seed was not recorded again.
+6. **A verdict on a later volunteer does not taint an answer** whose gateway lost its disk or key before the ledger had its whole route (R3). That met one answer in each of 5008 and 5017, and one in the last run of 5006.
+7. **Another gateway said `unverified`** just after an answer's own had told of an uncommitted taint (R4). That met two answers in the last run of 5006.
+
+The checks of 5 to 7 were left as they are, so the table calls those promises broken.
+
+**Open.**
+
+8. **A stream that begins in a gateway's first second can crawl for as long as it lasts.** In 5015, on cores that were 3% idle, nine such took a median of 0.44 s for each token, against 0.037 s for the rest. One had not ended when its client gave up after 120 s (F4).
+   By reading, a session keeps the costs that its floor had when it began, and the first ones rest on a single slow probe. Nothing has confirmed that.
+9. **A gateway that starts on an empty disk that hangs refused a connection** 2 s later, once. It was not looked into.
+
+**Mistakes of the checker.**
+
+- Spies took a tenth of users' inputs for replayed canaries. The first guess, that dither changes signs, was wrong: a long request reaches a backend in pieces. With that mended 5004 held, with too few canaries to decide the AUC.
+- T5's break in 5006 is false. A volunteer on the route had just left, which the check does not count as a fault. It is not mended.
+- R9's in 5017 is of a stream that was still open when the list was made. The next list had it. It is not mended either.
+- Two checks changed with the design. A look-up must now succeed while the answer's own gateway is down, and a restore may end `checked`.
+
+**Tests that others changed** were read for strictness. Two changes are weaker. Three tests of a gateway that goes back whole went with the promise that they held, which [the list](../tests/promises/README.md#narrowed) has as narrowed.
+And the simulation replaces twelve orders of faults, but in 300 schedules it catches two of their bugs only once. Each of those two still has another test on real processes.
+
+**Not recorded:** more than one cell, a rolling upgrade, a GPU, `campaign.py`, `labels.py`, `interruptions.py` and `named.py`.
+
+## Latest results
+
+The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and the section above explains each break.
+The last table names the tests that hold what no client can see.
+
+<!-- table.py writes what follows -->
+
+| run | commit | `python tests/promises/record.py` | requests | faults |
+| --- | --- | --- | --- | --- |
+| 1 | 66739e28 | `--seed 5005 --duration 200 --faults power,partial,nodes --rate 5.0 --pace 1.5 --cheaters none --more errands,customers,exact,prefixes,roaming,mishaps,oddities` | 1,810 | 80 |
+| 2 | 66739e28 | `--seed 5006 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial,drains --rate 5.0 --pace 3.0 --more errands,customers,guests,exact,prefixes,roaming` | 1,568 | 125 |
+| 3 | 66739e28 | `--seed 5011 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --cheaters hiding --more errands,customers,hostile,prefixes,roaming` | 1,495 | 106 |
+| 4 | 66739e28 | `--seed 5012 --duration 200 --model stand-in --faults nodes,disks,keys,machines,power --rate 30.0 --rarer 20.0 --pace 4.0 --more errands,customers,mishaps` | 6,853 | 162 |
+| 5 | 66739e28 | `--seed 5013 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 15.0 --rarer 4.0 --pace 2.0 --more errands,customers,exact` | 4,768 | 63 |
+| 6 | 66739e28 | `--seed 5014 --duration 200 --model smol --faults nodes,power,partial --rate 1.0 --pace 2.0 --more errands,exact,roaming` | 307 | 80 |
+| 7 | 66739e28 | `--seed 5015 --duration 200 --faults drains --rate 15.0 --cheaters none --more exact` | 4,034 | 24 |
+| 8 | 66739e28 | `--seed 5016 --duration 170 --model stand-in --faults overloads --rate 150.0 --more backends` | 28,735 | 13 |
+| 9 | 66739e28 | `--seed 5017 --duration 200 --faults nodes,disks,machines --rate 5.0 --pace 2.0 --more errands,exact,parts,guesses,drafts` | 1,578 | 68 |
+
+| promise | latest result | commit | tested in runs | broke in runs |
+| --- | --- | --- | --- | --- |
+| F1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F3 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `a_taint_is_never_taken_back_by_a_current_receipt` in 2; `answers_through_the_flagged_say_tainted_from_the_verdict_on` in 2, 9 |
+| F4 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
+| F5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F6 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
+| F7 | held, but for a known issue | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F8 | held | 66739e28 | 2, 4, 5, 9 |  |
+| F9 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F10 | held | 66739e28 | 3, 4, 5, 9 |  |
+| F11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
+| F12 | held | 66739e28 | 1 |  |
+| F13 | held, but for a known issue | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| F14 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| F15 | held | 66739e28 | 1 |  |
+| F16 | see below |  |  |  |
+| F17 | see below |  |  |  |
+| F18 | see below |  |  |  |
+| F19 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| F20 | held | 66739e28 | 1, 2, 4, 5, 6, 7 |  |
+| F21 | not tested |  |  |  |
+| F22 | not tested |  |  |  |
+| H1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| H2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| H3 | held, but for a known issue | 66739e28 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| H4 | held, but for a known issue | 66739e28 | 1 |  |
+| H5 | held | 66739e28 | 2 |  |
+| H6 | held | 66739e28 | 2 |  |
+| H7 | held | 66739e28 | 2 |  |
+| H8 | held | 66739e28 | 2 |  |
+| H9 | see below |  |  |  |
+| H10 | held | 66739e28 | 3 |  |
+| H11 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
+| H12 | held | 66739e28 | 1, 4 |  |
+| H13 | see below |  |  |  |
+| H14 | see below |  |  |  |
+| H15 | see below |  |  |  |
+| C1 | held, but for a known issue | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
+| C2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| C3 | see below |  |  |  |
+| C4 | held, but for a known issue | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
+| C5 | held | 66739e28 | 3 |  |
+| C6 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
+| C7 | held | 66739e28 | 3, 4, 5, 6, 9 |  |
+| C8 | see below |  |  |  |
+| C9 | held | 66739e28 | 2, 3, 9 |  |
+| C10 | see below |  |  |  |
+| C11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
+| C12 | see below |  |  |  |
+| C13 | see below |  |  |  |
+| C14 | see below |  |  |  |
+| C15 | see below |  |  |  |
+| C16 | not tested |  |  |  |
+| C17 | not tested |  |  |  |
+| L1 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
+| L2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L5 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
+| L6 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
+| L7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L8 | held | 66739e28 | 2, 3, 4 |  |
+| L9 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
+| L10 | held | 66739e28 | 1, 4 |  |
+| L11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L12 | see below |  |  |  |
+| L13 | see below |  |  |  |
+| L14 | see below |  |  |  |
+| L15 | see below |  |  |  |
+| L16 | see below |  |  |  |
+| L17 | not tested |  |  |  |
+| O1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| O2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| O3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| O4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| O5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| O6 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
+| O7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| O8 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
+| A1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A4 | held | 66739e28 | 3 |  |
+| A5 | held | 66739e28 | 2, 3, 5, 9 |  |
+| A6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A7 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
+| A8 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| A9 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
+| A10 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| A11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A12 | held | 66739e28 | 2, 3, 5, 9 |  |
+| A13 | held | 66739e28 | 2, 3, 4, 5, 6, 7, 9 |  |
+| A14 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| A15 | see below |  |  |  |
+| A16 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A17 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| A18 | held, but for a known issue | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| A19 | see below |  |  |  |
+| A20 | held | 66739e28 | 1 |  |
+| A21 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A22 | see below |  |  |  |
+| A23 | see below |  |  |  |
+| A24 | held | 66739e28 | 1, 2, 3, 5 |  |
+| A25 | see below |  |  |  |
+| A26 | see below |  |  |  |
+| A27 | see below |  |  |  |
+| A28 | not tested |  |  |  |
+| R1 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
+| R2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R3 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `answers_through_the_flagged_say_tainted_from_the_verdict_on` in 2, 9 |
+| R4 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `a_taint_is_never_taken_back_by_a_current_receipt` in 2 |
+| R5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
+| R8 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R9 | **broken** | 66739e28 | 4, 5, 6, 8, 9 | `a_complete_list_has_every_tainted_answer` in 9 |
+| R10 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R12 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `a_complete_list_has_every_tainted_answer` in 9 |
+| R13 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| R14 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
+| R15 | see below |  |  |  |
+| R16 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
+| R17 | held | 66739e28 | 2, 3, 4, 5 |  |
+| R18 | see below |  |  |  |
+| R19 | see below |  |  |  |
+| S1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| S2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| S3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| S4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| S5 | held | 66739e28 | 1 |  |
+| S6 | held | 66739e28 | 1, 2, 4, 8 |  |
+| S7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| S8 | see below |  |  |  |
+| S9 | see below |  |  |  |
+| S10 | held | 66739e28 | 3, 5, 6, 9 |  |
+| S11 | see below |  |  |  |
+| S12 | not tested |  |  |  |
+| S13 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
+| S14 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
+| T1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| T2 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| T3 | held | 66739e28 | 2, 3, 5, 6, 9 |  |
+| T4 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
+| T5 | **broken** | 66739e28 | 1, 2, 5, 9 | `one_users_many_conversations_push_out_nobody_elses` in 2 |
+| T6 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
+| T7 | held | 66739e28 | 1, 2, 3 |  |
+| T8 | not tested |  |  |  |
+| G1 | held | 66739e28 | 9 |  |
+| G2 | held | 66739e28 | 9 |  |
+| K1 | not tested |  |  |  |
+| K2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| K3 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
+| K4 | held | 66739e28 | 2 |  |
+| K5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| K6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| K7 | see below |  |  |  |
+| K8 | see below |  |  |  |
+| K9 | see below |  |  |  |
+| K10 | see below |  |  |  |
+| K11 | see below |  |  |  |
+| K12 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| K13 | see below |  |  |  |
+| K14 | see below |  |  |  |
+| K15 | see below |  |  |  |
+| U1 | see below |  |  |  |
+| U2 | see below |  |  |  |
+| U3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| U4 | see below |  |  |  |
+| U5 | see below |  |  |  |
+| U6 | not tested |  |  |  |
+| U7 | see below |  |  |  |
+| U8 | see below |  |  |  |
+| U9 | not tested |  |  |  |
+| U10 | held | 66739e28 | 7 |  |
+| U11 | not tested |  |  |  |
+| V1 | held | 66739e28 | 2 |  |
+| V2 | held | 66739e28 | 1 |  |
+| V3 | held | 66739e28 | 2 |  |
+| V4 | see below |  |  |  |
+| V5 | held | 66739e28 | 2 |  |
+| V6 | held | 66739e28 | 2 |  |
+| V7 | not tested |  |  |  |
+| V8 | not tested |  |  |  |
+| V9 | not tested |  |  |  |
+| E1 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
+| E2 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
+| E3 | held | 66739e28 | 2 |  |
+
 | promise | test or command | latest result | commit |
 | --- | --- | --- | --- |
 | F10 | `starts::it_refuses_beside_a_minority_and_a_peer_that_has_just_started_too` | not run |  |
@@ -744,6 +1003,7 @@ The recorder's slow links lose packets but add no delay, it cuts only volunteers
 | L14 | `a_read_does_not_wait_for_a_leader_that_has_been_replaced` | not run |  |
 | L15 | `starts::verifiers_that_all_went_back_whole_stop_on_a_gateways_word_until_they_are_restored` | not run |  |
 | L16 | `restore::hits_that_waited_count_after_a_second_restore_of_one_backup` | not run |  |
+| L16 | `random_schedules_keep_every_invariant` | not run |  |
 | O8 | `auditors_that_share_the_stages_flag_a_cheater_and_answers_are_unverified_while_a_stage_has_none` | not run |  |
 | A15 | `large_files::any_part_of_a_split_file_gives_the_model_of_the_whole_one` | not run |  |
 | A15 | `large_files::a_part_that_is_missing_cut_off_or_foreign_is_named` | not run |  |
@@ -756,7 +1016,7 @@ The recorder's slow links lose packets but add no delay, it cuts only volunteers
 | A25 | `apis::an_echoed_prompt_has_the_scores_that_its_tokens_had_as_an_answer` | not run |  |
 | A26 | `apis::an_earlier_response_can_be_referred_to_by_its_own_user_if_it_was_stored` | not run |  |
 | A27 | `displaced::an_answer_is_the_same_if_its_auditor_fails_in_the_middle` | not run |  |
-| R15 | `a_start_vouches_without_any_one_node_and_what_it_gives_up_without_more_stays_so` | not run |  |
+| R15 | `a_gateway_that_holds_another_runs_bad_news_warns_of_it_and_commits_it_before_it_shows_a_label` | not run |  |
 | R18 | `power_cuts::the_check_of_an_exact_answer_needs_no_volunteer` | not run |  |
 | R19 | `pages::a_chat_and_its_draft_survive_a_reload_until_it_is_cleared` | not run |  |
 | S5 | `stage::a_link_that_keeps_breaking_carries_each_byte_once_and_only_of_that_stage` | not run |  |
@@ -788,7 +1048,7 @@ The recorder's slow links lose packets but add no delay, it cuts only volunteers
 | K11 | `no_nodes_key_invites_revokes_or_replaces_the_pool_file` | not run |  |
 | K13 | `saved::a_copy_of_the_issuers_key_gives_out_none_of_the_same_names` | not run |  |
 | K14 | `a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_an_outage` | not run |  |
-| K15 | `outage::nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_sealed` | not run |  |
+| K15 | `outage::nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_signed` | not run |  |
 | U1 | `both_ends_of_a_link_use_the_highest_version_that_they_share` | not run |  |
 | U1 | `a_dialler_that_shares_none_learns_who_is_behind_and_only_from_the_right_key` | not run |  |
 | U1 | `scripts/roll-upgrade` | not run | |

@@ -24,7 +24,7 @@ The ten files on outages, restores and keys came last: 111 of their 112 tests pa
 
 **The other showed a fault of the product, under default settings.** An auditor hangs while it answers pings. A displaced answer then fails after 5 s, the gateway dials again, and its 15 s watch for a hang begins anew.
 Without canaries the watch is never cut short. With 2%, at under ten requests a second, the hang was seen after 45 and 46 s; with 30% not within 60 s, three times in three. Meanwhile most responses said `audited`.
-So in a busy pool it may never be seen.
+So in a busy pool it might never have been seen. A late step no longer closes the link. The three tests of a hung auditor then passed six times in six, once with 30%.
 
 ## The test command's time
 
@@ -33,3 +33,7 @@ It took 1,198 s on 32 cores: 323 for two builds in turn, 222 for Rust's tests, a
 - **One build.** Tests unwind and the programs abort, so each crate is compiled twice. `cargo test --no-run` does both side by side. A second run of clippy, without the tests' features, shows what the plain build showed.
 - **Tests are dealt out singly,** unless they share a pool. Before, a file stayed with one worker and files were taken by their number of tests. So one of 285 s could begin late.
 - **Ten workers and not eight.** Four workers used 2.8 cores between them over 88 s, so ten leave most of the machine idle.
+- **The longest drill starts first.** It takes 105 s, and began late.
+
+Together they gave about 980 s, with other pools running beside it: 188 for the build, 226 for Rust's tests and 547 for Python's, which now wait for the pace too. An earlier run beside several builds took about 1,190 s.
+The changes were not timed singly, and some tests came and went meanwhile.
