@@ -37,3 +37,13 @@ It took 1,198 s on 32 cores: 323 for two builds in turn, 222 for Rust's tests, a
 
 Together they gave about 980 s, with other pools running beside it: 188 for the build, 226 for Rust's tests and 547 for Python's, which now wait for the pace too. An earlier run beside several builds took about 1,190 s.
 The changes were not timed singly, and some tests came and went meanwhile.
+
+## Three tests that fail on a crowded machine
+
+With a load of over 200 on 32 cores, 3 of 791 failed. None was changed, and the causes are from reading.
+
+| test | likely cause |
+| --- | --- |
+| `test_it_serves_only_in_its_hours_by_its_own_time_zone` | Its hours last 4 s, and the self-test took 10. |
+| `test_a_gateway_on_a_slow_line_follows_a_large_change_of_the_roster` | The test edits a pool file that the nodes share, and one saved the previous edition over the edit. |
+| `test_a_leaver_is_done_though_a_gateway_dies_meanwhile_and_says_so` | The gateway was frozen before its welcome had reached the volunteer. |
