@@ -18,7 +18,7 @@ A seed draws a pool (1, 3 or 5 verifiers, 1 to 3 gateways, 1 or 2 auditors), its
 | Bugs are planted in the simulated shells, or by a script that edits the sources. | Switches in the product | None ships. The price is that an edit can go stale, which the script then says. |
 | "A majority was together" is read from the replies that replicas really got. | Sampling the links | Sampling would miss a link that heals for a moment, and cry wolf. |
 
-A schedule takes about 80 ms of a core, on a shared and busy machine. The aim was 50. A quarter is Ed25519, and no other function but `memmove` has 2%, so it would take shorter schedules, and that was not tried. CI runs 300 seeds and seven planted bugs in 31 s of one core.
+A schedule takes 80 to 110 ms of a core, on a shared and busy machine. The aim was 50. A quarter is Ed25519, and no other function but `memmove` has 2%, so it would take shorter schedules, and that was not tried. CI runs 300 seeds and seven planted bugs in 31 s of one core.
 
 ## What it found
 
@@ -36,6 +36,47 @@ These four need a gateway that runs through a restore, or a key that is replaced
 Two more were seen in reading the code in order to drive it: the state machine never told the table of a restore, and an outbox never tried a fifth carrier behind four silent ones.
 
 It also showed that only the leader's own pool file goes into a restored ledger by itself. If that is old, gateways go on refusing a new auditor's key. The simulated operator therefore publishes again after each restore.
+
+## The 100,000: one seed still fails
+
+**Of seeds 0 to 99,999, all hold but 85654,** which breaks `saved_taints_are_shown`. It is a real fault, and is open.
+
+A gateway's key was replaced, and it signed its kept taint anew. The ledger was then restored, with a pool file that did not list the new key yet. The table passes over such a record, but the leader's reply never refuses a record of answers. So each outbox took the taint for delivered, and did not send it again once the key was listed. There the answer ended as `unverified`. From the code, the same can happen without a restore, and the answer could then stay `audited`. No schedule has shown that.
+
+This fix sends kept records again under each new edition. It is not merged.
+
+```diff
+--- a/crates/trust/src/outbox/mod.rs
++++ b/crates/trust/src/outbox/mod.rs
+@@ -5,3 +5,3 @@
+ //! - It is deleted only once the ledger has it, will never take it, or a later one covers it.
+-//! - Bans stay for ever and taints until they expire. Those are delivered again in each new epoch. Findings are not:
++//! - Bans stay for ever and taints until they expire. Those are delivered again in each new epoch or edition. Findings are not:
+ //!   a restored ledger lacks the other runs' counts, so their volunteer would look worse than it was.
+@@ -68,3 +68,4 @@ pub struct Outbox {
+     delivering: Vec<u64>,
+-    epoch: Option<Epoch>,
++    /// The ledger's epoch and the edition of its pool file, as last heard.
++    ledger: (Option<Epoch>, u64),
+     ask_epoch_ms: u64,
+@@ -136,3 +137,3 @@ impl Outbox {
+             delivering: Vec::new(),
+-            epoch: None,
++            ledger: (None, 0),
+             ask_epoch_ms: 0,
+@@ -325,4 +326,5 @@ impl Outbox {
+     pub fn handle_delivered(&mut self, now_ms: u64, answer: &Delivered, edition: u64) {
+-        let epoch = answer.ledger.map(|it| it.epoch);
+-        if std::mem::replace(&mut self.epoch, epoch) != epoch {
++        // Under an earlier edition, the ledger has passed over any taint that a newer key had signed.
++        let ledger = (answer.ledger.map(|it| it.epoch), answer.edition);
++        if std::mem::replace(&mut self.ledger, ledger) != ledger {
+             for held in std::mem::take(&mut self.kept).into_values() {
+```
+
+With it, the seeds are dealt anew, and all of the 100,000 hold but 36291. That one looks like a fault of the check. The last copy of a taint was signed by a later key of its gateway, which was then replaced as stolen, so the ledger rightly ignores it. The check excuses only a theft of the key that gave the answer. It should go by the key that signed the saved record, and does not yet.
+
+Of the first 85,800 schedules without the fix, the rarest states were reached by 1,688 (two keys of one invitation put out), 2,095 (a hit that the log never took) and 3,333 (another's hit signed again).
 
 ## Checks that were wrong
 
@@ -56,38 +97,38 @@ One was too weak. With reads at random times, a planted stale read of verdicts w
 
 | planted bug | first seed | the invariant that it breaks | schedules that fail | test replaced |
 | --- | --- | --- | --- | --- |
-| `early-taint` * | 0 | `no_label_is_guessed` | 189 of 300 |  |
+| `early-taint` * | 0 | `no_label_is_guessed` | 191 of 300 |  |
 | `stale-read` | 0 | `starts_catch_up` | 231 of 300 |  |
 | `no-leaders-doubt` * | 1 | `audits_are_not_cut_short` | 80 of 300 |  |
 | `memory-snapshot` * | 0 | `taints_stay` | 242 of 300 |  |
 | `no-epochs` * | 3 | `taints_stay` | 31 of 300 |  |
 | `counted-epochs` * | 22 | `unverified_never_rises` | 13 of 300 |  |
-| `check-beats-taint` * | 1 | `taints_stay` | 69 of 300 |  |
+| `check-beats-taint` * | 1 | `taints_stay` | 70 of 300 |  |
 | `settling-beats-doubt` * | 1 | `unverified_never_rises` | 161 of 300 |  |
 | `end-without-route` * | 458 | `flags_taint` | 1 of 600 |  |
-| `checked-before-commit` | 0 | `no_label_is_guessed` | 170 of 300 |  |
-| `ledger-forgets-answers-at-a-restart` | 3 | `taints_stay` | 96 of 300 | `test_gateway_disks.py`: a machine that goes back whole takes back no taint |
-| `taints-not-copied` | 11 | `bad_news_is_copied` | 24 of 300 |  |
-| `no-dedup` * | 6 | `honest_are_never_flagged` | 25 of 300 | `test_outage.py`: each hit counts once, `damaged` |
-| `hits-by-ledgers-id` * | 28 | `hits_count_once` | 6 of 300 | `test_restore.py`: a gateway with no disk enrols somebody first, all three |
-| `hit-without-total` * | 0 | `hits_have_their_hops` | 76 of 300 |  |
-| `hit-without-binding` * | 7 | `hits_count_once` | 65 of 300 |  |
-| `no-bindings-from-a-peers-roster` | 35 | `hits_count_once` | 8 of 300 | `test_restore.py`: hits at a gateway which started in the outage |
-| `lost-member-needs-its-old-id` | 46 | `hits_count_once` | 2 of 300 |  |
-| `second-key-keeps-the-invitation` | 696 | `invitations_keep_their_hits` | 2 of 900 |  |
-| `findings-not-copied` | 16 | `bad_news_is_copied` | 18 of 300 | `test_outage.py`: hits outlive the disk of their gateway, `runs`. `test_restore.py`: their own gateway has no disk and starts first |
-| `silent-carrier-not-passed-over` | 53 | `bad_news_is_copied` | 9 of 300 |  |
-| `carried-findings-forgotten-at-a-restart` | 17 | `saved_hits_count` | 1 of 300 | `test_outage.py`: hits outlive the disk of their gateway, `has restarted`; and a stop of every node, `stand-in-auditor:0` |
-| `own-findings-forgotten-at-a-restart` | 8 | `saved_hits_count` | 4 of 300 |  |
-| `one-signature-taken-for-two` | 21 | `hits_count_once` | 6 of 300 | `test_outage.py`: hits with one signature get a second, `before` |
-| `hits-of-a-replaced-key-dropped` | 233 | `saved_hits_count` | 1 of 300 | `test_outage.py`: hits outlive the disk and the key of their gateway |
-| `replaced-key-believed` | 8 | `replaced_keys_say_nothing` | 9 of 300 |  |
+| `checked-before-commit` | 0 | `no_label_is_guessed` | 178 of 300 |  |
+| `ledger-forgets-answers-at-a-restart` | 1 | `verdicts_stay` | 105 of 300 | `test_gateway_disks.py`: a machine that goes back whole takes back no taint |
+| `taints-not-copied` | 11 | `bad_news_is_copied` | 21 of 300 |  |
+| `no-dedup` * | 20 | `honest_are_never_flagged` | 32 of 300 | `test_outage.py`: each hit counts once, `damaged` |
+| `hits-by-ledgers-id` * | 83 | `hits_count_once` | 6 of 300 | `test_restore.py`: a gateway with no disk enrols somebody first, all three |
+| `hit-without-total` * | 0 | `hits_have_their_hops` | 75 of 300 |  |
+| `hit-without-binding` * | 0 | `hits_count_once` | 69 of 300 |  |
+| `no-bindings-from-a-peers-roster` | 58 | `hits_count_once` | 2 of 300 | `test_restore.py`: hits at a gateway which started in the outage |
+| `lost-member-needs-its-old-id` | 286 | `hits_count_once` | 1 of 300 |  |
+| `second-key-keeps-the-invitation` | 243 | `invitations_keep_their_hits` | 3 of 300 |  |
+| `findings-not-copied` | 43 | `bad_news_is_copied` | 13 of 300 | `test_outage.py`: hits outlive the disk of their gateway, `runs`. `test_restore.py`: their own gateway has no disk and starts first |
+| `silent-carrier-not-passed-over` | 1 | `bad_news_is_copied` | 9 of 300 |  |
+| `carried-findings-forgotten-at-a-restart` | 105 | `saved_hits_count` | 1 of 300 | `test_outage.py`: hits outlive the disk of their gateway, `has restarted`; and a stop of every node, `stand-in-auditor:0` |
+| `own-findings-forgotten-at-a-restart` | 57 | `saved_hits_count` | 1 of 300 |  |
+| `one-signature-taken-for-two` | 29 | `hits_count_once` | 5 of 300 | `test_outage.py`: hits with one signature get a second, `before` |
+| `hits-of-a-replaced-key-dropped` | 83 | `saved_hits_count` | 3 of 300 | `test_outage.py`: hits outlive the disk and the key of their gateway |
+| `replaced-key-believed` | 19 | `replaced_keys_say_nothing` | 13 of 300 |  |
 | `draw-not-committed` * | 2198 | `draws_hold_settlement` | 1 of 2400 |  |
 | `poll-once` * | 202 | `revocations_hold` | 2 of 300 |  |
-| `start-from-disk` | 2 | `starts_catch_up` | 273 of 300 |  |
-| `start-from-lease` | 10 | `starts_catch_up` | 100 of 300 |  |
-| `lease-too-long` | 5 | `no_label_is_guessed` | 76 of 300 |  |
-| `read-does-not-wait-for-its-replica` | 56 | `verdicts_stay` | 15 of 300 |  |
+| `start-from-disk` | 2 | `starts_catch_up` | 274 of 300 |  |
+| `start-from-lease` | 10 | `starts_catch_up` | 99 of 300 |  |
+| `lease-too-long` | 2 | `no_label_is_guessed` | 71 of 300 |  |
+| `read-does-not-wait-for-its-replica` | 1 | `verdicts_stay` | 15 of 300 |  |
 
 Twelve cases went. The test of a second restore went too, and is back: checked independently, 300 seeds miss its bug a third of the time. They can also miss `carried-findings-forgotten-at-a-restart` and `hits-of-a-replaced-key-dropped`, so `test_outage.py` keeps other cases of both. The simulation gives a hit 35 s to count, where those tests gave 15 or 30 s.
 
