@@ -3,6 +3,8 @@
 Why Hearthmesh is as it is: the options that were tried, their numbers, and the wrong guesses. Each figure is that of the commit named beside it.
 [docs/](../docs/architecture.md) says how things stand now. "The starting design" is the plan from which the project began.
 
+[goals](goals.md) has each goal of version 2 with its measured figure.
+
 ## The design, in twelve decisions
 
 | read | for |
@@ -80,6 +82,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 | file | what it decided |
 | --- | --- |
+| [booking-by-use](booking-by-use.md) | Sessions book the caches that they use, and an answer that outgrows them pauses. |
 | [defining-exact-in-integers](defining-exact-in-integers.md) | One definition for every family and any bytes, and the check that holds a device to it. |
 | [exact-on-processors](exact-on-processors.md) | The processor's kernels, their checksums and threads, and their speed against llama.cpp. |
 | [exact-on-cuda](exact-on-cuda.md) | Kernels for NVIDIA's cards, and how they were checked without one. |
@@ -95,6 +98,9 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 | file | what it decided |
 | --- | --- |
+| [two-faint-leaks](two-faint-leaks.md) | What the classifier saw, and the drills that decided promise 5. |
+| [the-floor-in-a-crowd](the-floor-in-a-crowd.md) | A stream counts on the floor only while auditors would be writing it. |
+| [the-floor-of-a-lone-session](the-floor-of-a-lone-session.md) | A lone session at a steady auditor gets less slack. |
 | [the-floor](the-floor.md) | The prompt leaves at once, and a later turn's floor counts its new rows. What auditors as the source of displaced answers would take. |
 | [checking-the-floor](checking-the-floor.md) | Drills whose number and length were fixed beforehand show that the floor keeps promise 5. |
 | [auditors-compute-displaced-answers](auditors-compute-displaced-answers.md) | Two paces, right of way over audits, both answers to bursts, and a leak of 100 µs. |
@@ -110,6 +116,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 | file | what it decided |
 | --- | --- |
+| [later-volunteers](later-volunteers.md) | How an answer's later volunteers outlive a lost disk and a restore. |
 | [one-label](one-label.md) | Labels come from a table in the ledger, so keepers and pins are gone. |
 | [one-outbox](one-outbox.md) | Signed records in one table replace the spool, its copies, bars and legends. |
 | [committed-labels](committed-labels.md) | A look-up shows only what a majority has committed, and otherwise refuses. Signed receipts, and the stream of taints. |
@@ -127,6 +134,8 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 | file | what it decided |
 | --- | --- |
+| [late-gaps](late-gaps.md) | Late gaps were the lab's processors. Scales are packed, and the shortest prompt goes first. |
+| [mending-pipelines](mending-pipelines.md) | Routes after a mass failure, and why they ignore nearness. |
 | [cells](cells.md) | Cells, shares by load, and 40,000 volunteers in simulation. |
 | [signing-batches](signing-batches.md) | One signature for a batch of hops, and one check for a trail. |
 | [gateway-throughput](gateway-throughput.md) | A token's roofline at the gateway, and each bottleneck in turn. |
@@ -192,6 +201,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 | file | what it decided, or measured |
 | --- | --- |
+| [old-against-new](old-against-new.md) | Three versions and llama.cpp on one machine. |
 | [audits-from-tokens](audits-from-tokens.md) | Audits that ask nobody, the auditors' cache, what volunteers keep, and what trust costs. |
 | [capacity-before-integers](capacity-before-integers.md) | What pools in `f32` cost, at 7B and 70B. |
 | [first-real-model](first-real-model.md) | The first version with a language model: its tokens against `transformers`, its cost, and what one hostile user could do. |
@@ -207,13 +217,14 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [measurements-of-version-1](measurements-of-version-1.md) | The promises, cost and scale before the fixes. |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | Each fix of version 1 that cost speed or availability. |
 | [full-scale](full-scale.md) | 4,000 volunteer processes on one machine. |
-| [the-whole-load](the-whole-load.md) | 4,000 volunteers in cells on 74 machines: seven bottlenecks, of which three are open. |
+| [the-whole-load](the-whole-load.md) | 4,000 volunteers in cells on separate machines, and each bottleneck in the order found. |
 | [full-scale-llm](full-scale-llm.md) | The same on a language model and 76 machines: what a token costs, and how badly a mass failure went. |
 
 ## Testing
 
 | file | what it decided, or found |
 | --- | --- |
+| [attacks-on-version-2](attacks-on-version-2.md) | Every attack and the red team, with what is undecided. |
 | [checking-the-changed-tests](checking-the-changed-tests.md) | Which tests changed with version 2, whether each is as strict, and one wrong label that the check found. |
 | [one-simulation](one-simulation.md) | One seeded simulation of the trust layer, the bugs planted in it, and those that it found. |
 | [tests-run-what-users-run](tests-run-what-users-run.md) | Canaries are on in tests, and where CI's time goes. |

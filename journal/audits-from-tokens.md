@@ -68,3 +68,67 @@ A model of that rule on 8,000 conversations with the trace's sizes gave 0.655, w
 
 The second was built. The figures are calculated, and no pool has been timed since. The draw alone costs about 0.42 here, so the goal of 0.45 leaves little room.
 Asking that a session be long for three quarters of the other users would remove most of the rest. It was not taken, since a quarter of the users could then hold up the others.
+
+## A second measurement
+
+Three things were changed first. None was timed apart.
+
+- **A gateway's usual length** begins as the true median of its first 32 sessions. It began at the first to end, and took about a hundred to catch up.
+- **An auditor's KV caches may take an eighth of its spare memory,** on a processor. The cache of prefixes held four contexts, which is about 30 conversations.
+- **The script hung up on every stream at its end, and such an answer is always audited.** That was up to 12 of the 49 and 63 requests above, so we were probably wrong to think of luck. Users now stop asking first, and hang up `--patience` seconds later.
+
+Then two pools ran side by side, on 16 virtual cores each of an otherwise idle machine, with default settings and `--streams 40 --seconds 351 --patience 130`. Volunteers had `--cache-mib 2048`. One run each.
+
+| `--turns` | conversations | requests | hung up on | canaries | audits | gateway | auditor | verifiers | alone | share | at the usual draw |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 83 | 83 | 19 | 0 | 23 | 73 | 1,241 | 8 | 3,219 | **0.41** | 0.28 |
+| 2.5 | 63 | 95 | 1 | 5 | 39 | 115 | 1,944 | 8 | 2,498 | **0.83** | 0.46 |
+
+**Both goals are missed, and this is still no measure of a steady pool.** We had planned for 500 requests each. A row cost that machine 36 to 38 ms, alone too, against 8 on ours, and we do not know why.
+So 19 answers were still hung up on, and conversations got through only 1.5 turns.
+
+39 audits of 95 is far more than the draw and five canaries explain, which is 24. Sessions that count as long are the likely cause: in a pool so young, most of those that have ended are short first turns. The script does not count audits by their cause, so that is not confirmed.
+
+**Fewer threads do not make a displaced answer cheaper.** A lone token took 90, 86 and 91 ms of processor time on 1, 2 and 4 threads, on busy cores, and a prompt's row 7 to 8. At one request in fifty that is about 0.06 of serving alone [calculated].
+Its tokens would be nearly free in an audit's batch. But an audit is at one stage at a time, so it would have to go through all stages in chunks. That is not built.
+
+## Open sessions count toward the usual length
+
+**The cause.** The first sessions to end are the shortest, and the rule for long sessions knew only those that had ended. The model above had missed that, since its conversations ran one after another.
+A new one runs the script's own conversations side by side. It gives 36 audits of 95 for the run that had 39. These are audited rows for each new row, and in brackets the share of requests that count as long [all calculated].
+
+| rule | 40 streams, 95 requests | 16 streams, 150 requests | 5,000 requests of up to 8,192 rows | 126 single turns |
+| --- | --- | --- | --- | --- |
+| the draw and canaries alone | 0.31 | 0.37 | 0.41 | 0.23 |
+| only sessions that have ended | 0.52 (20%) | 0.49 (7%) | 0.49 (5%) | 0.34 (7%) |
+| and the prompts of open ones | 0.43 (10%) | 0.48 (5%) | 0.49 (5%) | 0.23 (0%) |
+| **and their rows so far** | 0.31 (0%) | 0.45 (3%) | 0.48 (5%) | 0.23 (0%) |
+| and a later turn counts only its rows since the last audit | 0.31 (0%) | 0.42 (1%) | 0.45 (1%) | 0.23 (0%) |
+
+The bold one was built, a little more strictly: open sessions bear on the gateway's median only until 32 have ended. Each user still counts once, so nobody's own sessions make a length usual beside others'.
+
+On the 135M, with 40 streams for 75 s and both programs side by side, the old one audited 26 of 63 requests and the new one 14 of 69. That is one pair, and six of the old one's were canaries, against none.
+
+**The last was not built,** though only it helps a pool that has run for long. The gateway cannot know that the auditor still has the cache, and a user can push its own out. One short turn would then be a long audit that does not give way.
+
+**A wrong guess: that an answer which is hung up on is always audited.** It is drawn like any other, as `cancelled_sessions_are_drawn_as_often_as_whole_ones_and_broken_ones_always` shows. So hang-ups explain none of the runs above.
+
+### Measured
+
+The 1.7B, with all nodes on four shared cores of a busy machine, and `--streams 16 --seconds 540 --patience 200`. A second run with turns was stopped for lack of time, and gave no figure. None had a failure, a hang-up or an unverified answer.
+
+| run | requests | canaries | long | audits | gateway | auditor | verifiers | alone | share | at the usual draw |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--turns 2.5` (2.0 served) | 143 | 1 | 4 | 35 | 56 | 410 | 10 | 1,236 | **0.38** | 0.31 |
+| single turns | 48 | 3 | 0 | 11 | 41 | 277 | 14 | 922 | **0.36** | 0.40 |
+| single turns, and the 135M drafts | 41 | 1 | 1 | 11 | 162 | 225 | 5 | 568 | **0.69** | 0.58 |
+
+**The fall from 0.83 is not all the rule's.** That run had 40 streams on another machine. And here serving alone took 12.6 ms a row, and an audit 8.8, while 0.47 of all rows were audited. The last long answers of so short a run are served in small batches, which is kind to the pool.
+
+**Single turns miss their goal in this run.** The host took a fifth to a half of the cores' time, so only 48 requests were served. Three were canaries, where one is usual, and their displaced answers ran alone.
+
+**Drafts double the cost.** That run had `--streams 4 --seconds 300` on five cores, since a busy route gets no drafts, and `HEARTHMESH_GUESS_ABOVE_MS=0`, since links with no delay get none.
+The gateway's share goes from about 0.04 to 0.28. An audited row takes 15 ms, because an audit with rewinds is still not one prefill: a wrong guess's rows write to the same page as the right ones, and no device can copy a page.
+Displaced answers still run alone.
+
+At 9baa7885, single turns on 12 busy cores gave 0.299: 126 requests, 3 canaries and 31 audits; 67, 611 and 9 s against 2,299 alone.

@@ -3,6 +3,8 @@
 [The floor was lowered for crowds](the-whole-load.md), gateways took all their cores, volunteers [sign batches](signing-batches.md), and [replays go first while broken attempts are set aside](mass-failure.md).
 So promise 5 was checked independently. **Both drills kept it, but far more canaries were late than before, and the crowds for which the floor changed were not drilled.**
 
+[What became of these findings](the-floor-in-a-crowd.md).
+
 ## The method
 
 Two drills of `scenarios/canaries/`, fixed beforehand: once each, unchanged, side by side on six cores each, with `HEARTHMESH_CANARY_SHARE=0.3`. Each had 400 s and 35,850 requests on the tiny model.

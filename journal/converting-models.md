@@ -18,8 +18,10 @@ importance matrix for W4. The code is `crates/model/src/language/convert/`.
 | **W8** | .0029 ± .0001 | .0022 | 97.1% | 107 |
 | `Q4_K_M` | .034 ± .001 | .024 | 90.1% | 74 |
 | **W4** | .039 ± .001 | .024 | 89.9% | 61 |
-| Gemma 3 270M from its `Q4_K_M` file, and measured against that: **W8** | .0059 ± .0002 | .0039 | 95.7% | 101 |
-| **W4** | .047 ± .001 | .029 | 89.9% | 59 |
+| Gemma 3 270M from its `Q4_K_M` file, and measured against that in `f32`: `Q8_0` | .0030 ± .0001 | .0022 | 97.2% | |
+| that very file, in llama.cpp | .0054 ± .0001 | .0039 | 96.0% | |
+| **W8** | .0061 ± .0002 | .0041 | 96.2% | 101 |
+| **W4** | .050 ± .002 | .030 | 89.2% | 59 |
 
 The text is about 9,000 characters each of Python's `specialnames` topic, the GFDL, `argparse.py` and Perl's `TPJ13.pod`: 16 chunks of 512 tokens, whose second halves
 are scored. Ours is `cargo run --release --example conversion_quality -- MODEL w4 text=FILE`, on the processor's integer kernel in eight stages. Theirs is
@@ -73,6 +75,31 @@ Not kept:
 - Two bytes for every `down`: .0043 to .0040 on the 1.7B, for a quarter more products.
 - Taking the mean row out of the head: .0049 to .0051, on the built-in text.
 
+### Where W8's loss lies on the 1.7B
+
+One rounding at a time was simulated in NumPy, with the converter's smoothing, mixing and balance. The text was six pieces of 128 tokens, of which 672 positions were scored, so the shares are rough.
+
+| only this is rounded | KL | share |
+| --- | --- | --- |
+| weights: queries, keys and values; attention's output, gate and up; `down`; the head | .00019, .00050, .00034, .00012 | 35% |
+| inputs: of queries, keys and values; of attention's output; of gate and up; of `down` | .00016, .00019, .00049, .00031 | 34% |
+| queries and keys in attention | .00047 | 14% |
+| rows: the embedding; seven crossings; the last row and the head's input | .00004, .00025, .00019 | 14% |
+| cached values | .00008 | 2% |
+| their sum | .0033 | |
+
+The guess was that one part would stand out. None does, and the factor of three has a plain cause. A mixed row is nearly Gaussian, and has one scale: its largest value was 3.6 to 4.1 times its root mean square for weights,
+and 3.6 to 6.9 for inputs. Among the 32 Gaussian values that share a scale in `Q8_0` it is about 2.3. The error goes with the square of that. One scale for a row is also what lets a whole sum stay in integers, and so what makes the kernels fast.
+
+| design that leaves the definition alone | most that it could remove | |
+| --- | --- | --- |
+| error feedback for W8 | 35%, if weights were exact | It gave 17% on the 135M, and W8 would no longer have the same bytes on every machine. |
+| two bytes for every input | 34% | Twice the products. |
+| mixing each head's values, folded into the two matrices | 1.5%: .00008 became .00003 | Simulated. |
+| further rotations | next to nothing, but for two kinds of input | The other rows are at a Gaussian's 3.6 already. |
+
+With exact weights and inputs, 31% would be left, which is about `Q8_0`'s whole loss. So no converter reaches that goal, and none of these was built.
+
 ### W4
 
 GPTQ is done with one Cholesky factor and no inverse, by rounding the columns from last to first. A group's byte is not chosen before its codes, as
@@ -96,7 +123,7 @@ that values and `down` matter most, as in llama.cpp's recipe. They do not: for e
 factor of about 2. The exceptions are the `down` matrices with huge inputs, and the last layer, with 12% of the loss in both models. So there is no search for a mixture.
 
 The first damping, 0.1, came from trials that calibrated on text of the same sources as they tested. The built-in text has about 9,000 tokens, and the
-1.7B's `down` has 8,192 inputs, so GPTQ pushed its errors into directions that only seemed unused. More text is the next thing to try; a 70B's `down` has 28,672 inputs.
+1.7B's `down` has 8,192 inputs, so GPTQ pushed its errors into directions that only seemed unused. Two and a half times the text, with 48 KB of this project's documents and code (`calibration=FILE`), took the 1.7B from .086 to .083 (± .004) and the 135M from .038 to .036, at the same damping and on a new cut of the same four texts. That nearly doubles the time, and was not kept. A 70B's `down` has 28,672 inputs.
 
 ## Other decisions
 
@@ -108,5 +135,5 @@ The first damping, 0.1, came from trials that calibrated on text of the same sou
 ## What never ran
 
 No model above 1.7B, so the memory and time of a 70B are unmeasured. No real Qwen, Llama 3 or 16-bit Gemma could be downloaded: Qwen 2 and 3 ran with random
-weights only (under .002 in W8 and .08 in W4, in `crates/model/tests/convert`), and their and Llama 3's `tokenizer.json` never. llama.cpp was not run on Gemma.
+weights only (under .002 in W8 and .08 in W4, in `crates/model/tests/convert`), and their and Llama 3's `tokenizer.json` never. So Gemma's W4 has no `Q4_K_M` to be held against.
 No 4-bit SmolLM2 was measured as a source.

@@ -42,7 +42,7 @@ There the draft model is the reference itself. A displaced answer is the referen
 has some of that. So only routes in `exact` get drafts, where both answers have the same bits.
 The same drill then kept the promise, with 0.493, and 0.500 (0.485 to 0.514) at the first stage.
 In `drafts.toml` one volunteer then had 0.502 (0.479 to 0.525), and the first stage 0.514 (0.491 to 0.537). With 1,058 canaries scored, that is too short to show 0.52. Its first stage saw 60,075 drafts and 5,512 rewinds.
-Run for 660 s at 63796f91, with 5,504 canaries scored, its highest AUC was **0.517 (0.508 to 0.526)**. That still does not show 0.52, and the interval now leaves out 0.5, so there may be a faint leak. Its source has not been looked for.
+Run for 660 s at 63796f91, with 5,504 canaries scored, its highest AUC was **0.517 (0.508 to 0.526)**. That still does not show 0.52, and the interval now leaves out 0.5, so there may be a faint leak. [It was found later](two-faint-leaks.md), and was not the drafts'.
 
 ## Smaller choices
 

@@ -61,8 +61,18 @@ conda-forge's llama.cpp (9222) has no AVX instruction at all, so beating it woul
 
 A load is sessions x rows @ position: `1x512@0` is a prompt, and `32x1@128` a step of 32 streams.
 The 135M had one round only, with the first version of the kernels: 3.6 to 5.1 times for prompts and 32 streams with VNNI, and 1.9 to 2.8 with AVX2.
-Its one stream had 1.1 to 2.0 times. **The 70B in W8 with AVX2 was not measured:** the rounds did not end in the time that they had.
+Its one stream had 1.1 to 2.0 times. **The 70B in W8 with AVX2 was not measured then:** the rounds did not end in the time that they had.
 In that first round the 1.7B's one stream in W8 had 0.88 times, which led to the changes below.
+
+A later run on three cores, at a load of 80 to 115, gave these rows a second. Its 70B had one layer.
+
+| | a prompt: `exact`, llama.cpp | times | 32 streams | times |
+| --- | --- | --- | --- | --- |
+| 1.7B, VNNI, W8 | 3,141 (3,120 to 3,334), 376 (372 to 396) | 8.36 | 1,864 (1,301 to 1,873), 308 (304 to 336) | 6.06 |
+| 1.7B, VNNI, W4 | 3,610 (2,931 to 3,855), 807 (785 to 1,163) | 4.47 | 2,526 (1,775 to 2,738), 590 (552 to 807) | 4.28 |
+| 1.7B, AVX2, W8 | 698 (697 to 746), 385 (373 to 390) | 1.81 | 700 (573 to 741), 328 (327 to 335) | 2.13 |
+| 1.7B, AVX2, W4 | 1,287 (1,001 to 1,475), 802 (520 to 822) | 1.60 | 1,091 (890 to 1,497), 632 (489 to 676) | 1.73 |
+| 70B, AVX2, W8 | 175 (160 to 274), 83 (81 to 137) | 2.11 | 170 (164 to 183), 121 (88 to 133) | 1.40 |
 
 ## The rooflines
 
@@ -87,6 +97,32 @@ At position 4,096 the 135M spends about half of its time in the products' loop a
 
 So the goal is met in most runs that have their cores to themselves, but not for the 1.7B in W4, not for the 135M, and not under load.
 On one thread, two layers of an 8B in W8 ran at 33.7 GB/s against 34.2. No quiet machine with VNNI could be had.
+
+### One stream again
+
+**The second yardstick was wrong in two ways.** It ran seconds apart from the stage, while three cores' rate swung between 31 and 90 GB/s. And each thread read the same 27 MB again and again, beside an L3 cache of 32 MB.
+`examples/roofline.rs` now alternates a token with one read of as many bytes, by threads that begin together, and gives the median of 200 such pairs.
+
+| % of that read, on three cores at a load of 80 to 90 | W8 | W4 |
+| --- | --- | --- |
+| 1.7B | 88, 97, 86 | **73, 70, 73** |
+| one layer of a 70B | 114, 112, 105 | 97, 108, 86 |
+
+A stage can pass 100% since its threads take over each other's work, and the readers do not. So under load this yardstick is too kind. In a quieter hour, before the branch below was removed, the 1.7B in W4 had 84, 82 and 85%,
+and 77% on one thread. Beside a compiler on the same cores it had 47 to 58%. **That goal counts as missed.**
+
+Variants ran as processes that took turns call by call: the 1.7B in W4, on three cores of a very busy machine, in GB/s, three times.
+
+| change | without | with | kept |
+| --- | --- | --- | --- |
+| no branch in a thin tile's loop, which had made the compiler spill | 23.5, 24.5, 15.2 | 23.1, 26.1, 16.0 | yes |
+| `vpdpwssd` as one instruction, which the compiler had split | 30.2, 26.1, 29.6 | 35.2, 27.8, 32.8 | yes |
+| a thin tile prefetches into the L1 cache, and not the L2 | 33.5, 30.4, 31.1 | 35.2, 27.8, 32.8 | yes: 15.4 to 16.1 on one thread |
+| also prefetching the lines of groups, seals and scales | 33.6, 28.4, 32.1 | 35.2, 27.8, 32.8 | no |
+| **all that was kept** | 22.9, 22.8, 14.6 | 23.1, 26.1, 16.0 | |
+| the same with AVX2 | 17.9, 20.5, 12.3 | 20.1, 23.3, 13.3 | |
+
+So the kernel gained 1 to 14% with VNNI, but nothing on one thread, and 8 to 14% with AVX2. W8 stayed within the noise. Prefetching 1, 2, 4, 8 and 32 KB ahead gave 24.1, 28.8, 30.4, 29.8 and 28.8, so it stays at 8. Prefetches that bypass the caches gained nothing.
 
 ## What each change gained
 

@@ -44,10 +44,24 @@ Small runs take 155. The rest has no peak: `malloc` has a tenth, and much is cac
 **A common beat.** Sessions on slow routes were woken only every 4 ms, so that threads would wake less often. It gave 280 µs, against 273 and 255 without, and no fewer sleeps.
 I had taken the sleeps for idle threads, and they were waits for locks.
 
+**Another allocator.** jemalloc was preloaded into the gateway, in turn with glibc, under the command above.
+
+| | µs a token | tokens a second | MiB |
+| --- | --- | --- | --- |
+| glibc | 298, 259, 255 | 15,513; 20,814; 19,305 | 2,140 to 2,250 |
+| jemalloc | 250 | 19,146 | 2,450 |
+| jemalloc with huge pages | 232, 238 | 20,844; 20,923 | 2,550 to 2,670 |
+
+The host took much of the first run's time. With 2,400 streams on a busy machine, and every node preloaded, a volunteer's row took 63 and 57 µs with glibc, 58 and 56 with jemalloc, and 55 and 59 with mimalloc.
+Huge pages gave 54, at twice the memory. So under a tenth is to be had, for more memory and a further C library to build. Not kept.
+
+**Blaming the locks.** In all six runs the gateway was 29 to 43% idle, and its log had a floor of 0.67 to 0.89 s a token. Streams were waiting for the canaries' pace.
+The code that takes the core's lock had under 1% of the profile, so a token still takes it twice. A quick head now takes no lock; that was not timed.
+
 ## What is left
 
-- In those runs no thread was over 70% busy, and two to three cores were idle. The run without canaries points to their floor, which follows auditors that share their cores with volunteers here.
-- A token still takes the core's lock twice, and the head's once. glibc's arenas are locks too; no other allocator was tried.
+- With the floor mended, a gateway on a machine of its own carries 21,000 tokens a second at about 225 µs, and then falls behind. Its network's tunnel and other guests took a quarter of that machine, and a fifth stayed idle, for a cause that we did not find.
+  At that cost 30,000 would need nearly seven whole cores. See [the-whole-load](the-whole-load.md). The command above was not run again.
 - All open prompts' rows may take 2 GiB, which on a wide model is far fewer than 15,000 streams.
 
 The drill of canaries passed, but only just: on `short-language.toml` the first stage's AUC was 0.520 (0.498 to 0.541), and one volunteer's 0.508.

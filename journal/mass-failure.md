@@ -64,4 +64,4 @@ Simulated as above, on three seeds: all 7,137 requests are answered, none is han
 - The canary of an answer that a dead auditor was computing ends, and that user's rest is a new request on volunteers, without a replay's priority.
 - **A large, busy pool does not get its speed back.** On [separate machines](the-whole-load.md), with 86,000 streams, the loss of 800 volunteers took 115,000 tokens a second to 24,000 for 10 s. It stayed near 62,000 after they were back.
   Each replay picks its own stand-ins, so a volunteer had 48 links where it had had 6, and its batches fell to about one step. A small pool cannot show that.
-  Next to try: mend each pipeline once, with one lasting stand-in for each empty seat, and deal replays by uplinks only where those are what limits them.
+  Pipelines are now [mended once for all their streams](mending-pipelines.md).

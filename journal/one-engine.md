@@ -73,8 +73,20 @@ In three alternating runs the 1.7B's speed stayed within the noise. One row of a
 It already drew by Gumbel noise from the seed, the place and the token. But it called the system's `exp` and `log`, whose last bit differs between libraries. It now has its own, and a test pins picks and log-probabilities, which are those
 that it gave before. That test has run on x86-64 only. For 128,256 tokens a pick went from 342 to 85 µs, with `top_p` from 557 to 257, and with log-probabilities from 491 to 239. A greedy one takes 20.
 
+## Where a pool of the 1.7B spends its time
+
+These are single runs with default settings, on three cores of a very busy machine, in processor seconds.
+
+| | tokens a second | volunteers | auditor | gateway, with its head and sampler | verifier |
+| --- | --- | --- | --- | --- | --- |
+| one stream | 11.4 | 29.9 | 2.2 | 2.2 | 0.2 |
+| 32 users | 113 | 87.9 | 13.0 | 5.4 | 0.3 |
+
+So a free head and sampler would gain 6% at most. Those cores read about 37 GB/s, which allows one stream 21 tokens a second. With 32 users the volunteers' kernels decide: a stage took 7.2 ms for 12 rows and 10.7 for 32.
+Batches of 32 would so help nodes that share cores, but slow every token where each has its own machine. They stay at 12.
+
 ## Left
 
 - **One signature for a batch** was not built. Each hop would carry a path through a tree, on every later stage's uplink. Checking many at once costs no bytes, but accepts some signatures that a single check refuses, so evidence would have to change its rule too.
-- A gateway still books a prompt and up to 1,024 rows, and not what an answer really uses. A trusted node's GPU takes two longest sessions for each stage at once.
-- One stream of the 1.7B in W4 reads 21 GB/s on one core, and is still short of the memory's roofline. Nothing was changed for it.
+- Caches have since been [booked by use](booking-by-use.md). A trusted node's GPU takes two longest sessions for each stage at once.
+- One stream of the 1.7B in W4 reads 21 GB/s on one core, and is still short of the memory's roofline. [That was looked at again](exact-on-processors.md#one-stream-again).

@@ -8,7 +8,7 @@ Labels and waiting hits were the one part that no simulation ran. They were test
 
 `crates/sim` runs the product's `trust`, `dispatch` and `judge`, the verifiers' state machine and keyring, and the ledger with openraft and redb, on tokio's paused clock. The ledger's simulated disks, links and faults moved to `crates/testbed`, and its own tests use them from there.
 
-A seed draws a pool (1, 3 or 5 verifiers, 1 to 3 gateways, 1 or 2 auditors), its own odds for each of 16 kinds of fault, and 3 to 8 faults that overlap. Volunteers cheat, flip bits, withhold, join late, and come back with a second key. Then all is calm, and 20 invariants read the history.
+A seed draws a pool (1, 3 or 5 verifiers, 1 to 3 gateways, 1 or 2 auditors), its own odds for each of 16 kinds of fault, and 3 to 8 faults that overlap. Volunteers cheat, flip bits, withhold, join late, and come back with a second key. Then all is calm, and 21 invariants read the history.
 
 | choice | the other way | why |
 | --- | --- | --- |
@@ -37,46 +37,28 @@ Two more were seen in reading the code in order to drive it: the state machine n
 
 It also showed that only the leader's own pool file goes into a restored ledger by itself. If that is old, gateways go on refusing a new auditor's key. The simulated operator therefore publishes again after each restore.
 
-## The 100,000: one seed still fails
+## The 100,000
 
-**Of seeds 0 to 99,999, all hold but 85654,** which breaks `saved_taints_are_shown`. It is a real fault, and is open.
+**Seed 85654 lost a taint.** A gateway's key was replaced, and it signed its kept taint anew. The ledger was then restored, with a pool file that did not list the new key yet. The table passed over the record, and the leader's reply did not say so. Each outbox took the taint for delivered.
+Now kept records go again under each new edition.
 
-A gateway's key was replaced, and it signed its kept taint anew. The ledger was then restored, with a pool file that did not list the new key yet. The table passes over such a record, but the leader's reply never refuses a record of answers. So each outbox took the taint for delivered, and did not send it again once the key was listed. There the answer ended as `unverified`. From the code, the same can happen without a restore, and the answer could then stay `audited`. No schedule has shown that.
+**That was only part of it.** A new invariant, that saved [later volunteers](later-volunteers.md) reach the ledger, failed in 6 of the first 29,000 schedules. Moves are far commoner than taints, so they found two more ways to lose either:
 
-This fix sends kept records again under each new edition. It is not merged.
+| way | fix |
+| --- | --- |
+| The first try kept a record if the ledger's edition was older than the node's. But a node can have a new key and an old pool file. | The leader refuses a record whose key it does not know yet. |
+| The log passed a record over, then took the pool file that lists its key, and only then did the leader answer (seed 4283). | News of answers goes again if the answer shows another edition or epoch than the last. |
 
-```diff
---- a/crates/trust/src/outbox/mod.rs
-+++ b/crates/trust/src/outbox/mod.rs
-@@ -5,3 +5,3 @@
- //! - It is deleted only once the ledger has it, will never take it, or a later one covers it.
--//! - Bans stay for ever and taints until they expire. Those are delivered again in each new epoch. Findings are not:
-+//! - Bans stay for ever and taints until they expire. Those are delivered again in each new epoch or edition. Findings are not:
- //!   a restored ledger lacks the other runs' counts, so their volunteer would look worse than it was.
-@@ -68,3 +68,4 @@ pub struct Outbox {
-     delivering: Vec<u64>,
--    epoch: Option<Epoch>,
-+    /// The ledger's epoch and the edition of its pool file, as last heard.
-+    ledger: (Option<Epoch>, u64),
-     ask_epoch_ms: u64,
-@@ -136,3 +137,3 @@ impl Outbox {
-             delivering: Vec::new(),
--            epoch: None,
-+            ledger: (None, 0),
-             ask_epoch_ms: 0,
-@@ -325,4 +326,5 @@ impl Outbox {
-     pub fn handle_delivered(&mut self, now_ms: u64, answer: &Delivered, edition: u64) {
--        let epoch = answer.ledger.map(|it| it.epoch);
--        if std::mem::replace(&mut self.epoch, epoch) != epoch {
-+        // Under an earlier edition, the ledger has passed over any taint that a newer key had signed.
-+        let ledger = (answer.ledger.map(|it| it.epoch), answer.edition);
-+        if std::mem::replace(&mut self.ledger, ledger) != ledger {
-             for held in std::mem::take(&mut self.kept).into_values() {
-```
+**In seed 36291 the check was wrong.** The last copy of a taint was signed by a later key of its gateway, which was then replaced as stolen. Every other copy was lost with its disk, and the ledger was restored. To believe that copy would let a thief taint any answer after the rotation. The answer read `unverified`.
+The check now goes by the key that signed each copy. That is also stricter in one way: a taint that a good key has signed anew must be shown, though the answer's own key was stolen.
 
-With it, the seeds are dealt anew, and all of the 100,000 hold but 36291. That one looks like a fault of the check. The last copy of a taint was signed by a later key of its gateway, which was then replaced as stolen, so the ledger rightly ignores it. The check excuses only a theft of the key that gave the answer. It should go by the key that signed the saved record, and does not yet.
+With these fixes seeds 0 to 47,999 held. Later changes to other crates dealt the seeds anew.
 
-Of the first 85,800 schedules without the fix, the rarest states were reached by 1,688 (two keys of one invitation put out), 2,095 (a hit that the log never took) and 3,333 (another's hit signed again).
+**In seed 9051 the check was wrong too.** A long stream ended during the last wait, for expiry, and the end was read 252 ms after its audit, while its good news was still lingering. The schedule now waits for the pool to be idle again, within the same 30 s.
+
+**On the final code all 100,000 held,** each run once: seeds 0 to 79,999 in 22 minutes on a busy machine, and the rest in three on 20 cores.
+
+Of the first 85,800 schedules before these fixes, the rarest states were reached by 1,688 (two keys of one invitation put out), 2,095 (a hit that the log never took) and 3,333 (another's hit signed again).
 
 ## Checks that were wrong
 
@@ -136,4 +118,4 @@ Twelve cases went. The test of a second restore went too, and is back: checked i
 
 The shells here are copies. So a bug that is planted in one proves an invariant, and says nothing of the real shell. That is why `test_stale_leader.py`, `test_starts.py`, `test_keys.py` and `test_saved.py` stay whole, as does one test for each way in which a real shell saves, carries or repairs a record. So does the test of a cheater with a new key, which alone checks the messages.
 
-Not simulated: locks, the outbox's file, proofs that travel in pieces, canaries, cells, turns, a lost run's rechecks, audits that another gateway takes over, a new issuer's or verifier's key, thieves who forge, wrong dates, and format 1.
+Not simulated: locks, the index that reminds a restored ledger of later volunteers, the outbox's file, proofs that travel in pieces, canaries, cells, turns, a lost run's rechecks, audits that another gateway takes over, a new issuer's or verifier's key, thieves who forge, wrong dates, and format 1.

@@ -695,7 +695,7 @@ The recorder's slow links lose packets but add no delay, it cuts only volunteers
 ## Labels from the ledger, outboxes, cells and draining
 
 All gateways had their default settings, but in 5002 and 5004, where the first displaced a fifth of its answers, and where an option such as `prefixes` or `guesses` names another. Runs shared a busy machine, two to four at a time.
-The tables below have only the last commit's runs. These came before:
+These came before the runs of 66739e28:
 
 | commit | seed | requests | faults | result |
 | --- | --- | --- | --- | --- |
@@ -744,6 +744,150 @@ And the simulation replaces twelve orders of faults, but in 300 schedules it cat
 
 **Not recorded:** more than one cell, a rolling upgrade, a GPU, `campaign.py`, `labels.py`, `interruptions.py` and `named.py`.
 
+At 66739e28, six of nine runs held, with 51,148 requests and 721 faults: seeds 5005, 5011 to 5014 and 5016. Seeds 5006, 5015 and 5017 broke as above.
+
+## Two cells, and the last programs of version 2
+
+The recorder now runs a pool of two cells, loses a whole cell or a third of each stage at once, and drains nodes one at a time. It has six more checks.
+Each node was its own process, with default settings unless an option such as `prefixes` names another. Runs shared four cores of a busy machine, up to three at a time, and those were often under 10% idle.
+These came before the last fixes:
+
+| commit | seed | pool | requests | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 20ced15e | 6000 | tiny, `exact` with coarse guests | 1,607 | 132 | held |
+| 20ced15e | 6001 | tiny, mixed | 1,444 | 111 | **1** |
+| 20ced15e | 6002 | SmolLM2, mixed | 234 | 72 | held |
+| 20ced15e | 6003 | tiny, `exact` | 4,107 | 79 | **1** |
+| 20ced15e | 6004 | tiny, `exact`, two cells | 2,715 | 8 | held |
+| 20ced15e | 6005 | tiny, mixed, two cells | 1,772 | 107 | **2** |
+| 20ced15e | 6006 | tiny, `exact`, lost regions | 3,463 | 26 | held |
+| 20ced15e | 6007 | tiny, `exact`, drains | 4,104 | 23 | held, but the drains overlapped, so U10 was untested |
+| 20ced15e | 6008 | tiny, `exact` | | | the recorder crashed |
+| 20ced15e | 6009 | SmolLM2, `exact` | 311 | 74 | **3** |
+| 20ced15e | 6010 | the stand-in, two cells | 6,637 | 118 | held, after a false alarm |
+| fb2ac83b | 6008 | tiny, `exact` | 2,479 | 117 | held |
+| fb2ac83b | 6011 | tiny, mixed | 1,475 | 120 | held |
+| fb2ac83b | 6012 | SmolLM2, `exact`, two cells | 333 | 67 | held |
+| fb2ac83b | 6013 | tiny, `exact`, drafts | 1,554 | 69 | **2** |
+| fb2ac83b | 6014 | | | | the recorder did not start |
+| fb2ac83b | 6015 | tiny, mixed, two cells | 1,490 | 99 | **4**, and the same false alarm |
+| fb2ac83b | 6016 | tiny, `exact` | 2,532 | 69 | **2**, **4** |
+
+1. **One gateway told of a taint in an outage, and another then said `unverified`** (R4), for a fraction of a second after the majority was back. That met one answer in each run, and both ended `tainted`. A look-up asks no other gateway, so this stays open.
+2. **A verdict missed an answer whose later volunteers the ledger did not have** (R3). Five answers read `unverified` in place of `tainted`. Four stayed so, since their gateway lost its disk or its key, and one turned `tainted` when its paused gateway went on. None of the five was wrong.
+   Such routes now go to two carriers. It stays open for a gateway that has reached nobody.
+3. **Two short prompts had no first token for 28 s and for over 43 s** (F13). Both began in the second in which an auditor came back that had been paused during its start. It could keep a single timing of itself, and a session kept the costs that it began with.
+   Both are fixed. The cause is by reading: five tries at pausing a starting auditor did not bring it back.
+4. **Five prompts of about 3,000 tokens waited 36 to 53 s for their first token** (F13), on cores that were 7% idle. That is the known issue of long prompts. Whether the floor or the volunteers held them was not traced.
+
+The checks of 1, 2 and 4 are as they were, so the tables call those promises broken wherever a run meets them. Each has a test that is expected to fail.
+A new check holds the part of 1 that no limit touches: what a look-up has shown as `tainted`, every later one does.
+
+**The last programs, 9baa7885: five of eight runs held,** with 10,015 requests and 440 faults. Seeds 6100 to 6107 were fixed beforehand, and each ran once.
+Nobody honest was flagged, no verdict was lost, no honest route gave a wrong answer, and no wrong answer was `checked`. Honest volunteers that were published as `stopped`, which is no blame: 3. Breaks 1 to 3 did not come again, which so few runs cannot make much of.
+The cores were 0 to 8% idle, on a machine whose load was 87 to 230. So these runs were slow, and they are lighter than the earlier ones. Three broke:
+
+5. **6100: a bystander's cache was gone after another user's 48 prompts** (T5). That costs a replay. Its first answer had been displaced, so its cache was on a canary's route, which no client sees.
+   A volunteer was flagged meanwhile, and would rightly have taken the cache with it. But that one's diary has no hop that clearly fits, so the cause is not known. It has no test.
+6. **6106: an unstreamed answer of 328 tokens had not ended after 120 s,** when its client gave up (F4). Others of 227 to 347 tokens took 36 to 99 s there. So it may only have been slow, but the record cannot tell that from a hang. It has no test.
+7. **6106 and 6107: two streams had no first token within 30 s** (F13), with prompts of 3,482 and 3,408 tokens. Compare 4.
+8. **6107: a request with a prompt of 3,372 tokens was refused after 18 s,** with its gateway and every stage up (F1). The error was "the pool is overloaded; try again shortly". The check excuses an overload only if the recorder made it. It has no test of its own.
+
+| `python tests/promises/record.py` | requests | faults |
+| --- | --- | --- |
+| `--seed 6100 --duration 160 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 2.0 --more errands,customers,exact,roaming` | 1,396 | 54 |
+| `--seed 6101 --duration 160 --model smol --faults nodes,power,regions --rate 0.7 --pace 2.0 --more exact,roaming` | 161 | 54 |
+| `--seed 6102 --duration 160 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 4.0 --pace 2.0 --cheaters hiding --more errands,roaming` | 962 | 60 |
+| `--seed 6103 --duration 140 --faults nodes,machines,cells,regions --rate 5.0 --pace 1.5 --more errands,exact,roaming,cells` | 1,182 | 42 |
+| `--seed 6104 --duration 160 --model smol --faults nodes,machines,partial --rate 0.7 --pace 2.0 --more roaming` | 166 | 61 |
+| `--seed 6105 --duration 140 --faults turns --rate 4.0 --cheaters none --more exact` | 1,052 | 4 |
+| `--seed 6106 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial,drains,cells --rate 6.0 --pace 2.0 --more errands,customers,roaming,cells` | 1,884 | 75 |
+| `--seed 6107 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial,drains --rate 12.0 --rarer 4.0 --pace 2.0 --more errands,customers,guests,exact,prefixes` | 3,212 | 90 |
+
+F21 met no stream in these runs. It held for 3 in 6004, and 5 in 6006.
+
+**Mistakes of the checker.**
+
+- R9's alarm in 5017 had been put down to the list, which was said to leave out open streams. By reading it has them, and the recorder dropped each listed receipt whose stream had not ended. The check is unchanged.
+- T5 now passes over a route whose guest left meanwhile, as it does one that met a fault. That and R9's mending were checked independently.
+- With two cells, a fault of the third or fourth gateway or auditor was taken for calm. So 6010 and 6015 blamed a gateway that was down or had just started. Both records were judged again.
+- It copied the disk of a node that had not made its folder yet, and crashed.
+
+**Where the checker grants more than the promises do.** None of these is new.
+
+- A share of 0.1% is rounded up, so one `unverified` or failed answer passes even among fewer than 1,000.
+- An honest volunteer needs only half of its stage's mean, in quarantine or not, and is judged only if that mean is 50 or more.
+- The 1% of hops in quarantine leaves out neighbours that lost their disks within 25 s of each other.
+- The 2 s in which the flagged must get no more work count from when that gateway first showed the verdict, and not from when anybody did.
+- A coarse answer is wrong only if a token's log-probability is over 1 nat off, and a `checked` one only at a divergence of 0.31, for 0.3.
+- A refusal is excused while nodes share one core with busy loops.
+
+**Tests that others changed** were read for strictness, and not run. Two differ in what they hold:
+
+- The simulation excuses a lost taint by the key that signed each copy, and no longer by the key that gave the answer. That is stricter in one history and looser in another. It never allows a good label.
+- The test of floods in a crowd now has sixteen, and a limit of 1.12 for 1.5, but only one of its four pairs of crowd and share of canaries.
+
+**Not recorded:** more than two cells, volunteers that join a pool of several cells, separate machines, promise 5, a rolling upgrade, a GPU, `campaign.py`, `labels.py`, `interruptions.py` and `named.py`.
+
+## Why 6100, 6106 and 6107 broke
+
+Their logs were gone, so each was recorded again with its seed and options, to find the cause and not to get a pass. A throwaway build logged the reason for refusals, and how long the floor held each slow session.
+These are all the runs. The first three shared their cores with a compiler and a further pool.
+
+| commit | seed | cores | idle | requests | result |
+| --- | --- | --- | --- | --- | --- |
+| c8121b9f | 6100 | 2, shared | 7% | 1,297 | held |
+| c8121b9f | 6106 | 2, shared | 3% | 1,936 | **25 answers not ended in 120 s, 15 long pauses, 8 late first tokens, 2 late refusals** |
+| c8121b9f | 6107 | 2, shared | 1% | 3,021 | **99 requests and 14 look-ups refused, 1 late first token, a 503 for a 400** |
+| with logs | 6106 | 2 | 18% | 1,990 | held |
+| with logs | 6107 | 2 | 17% | 3,286 | held |
+| with logs | 6106 | 1 | 6% | 1,877 | **14 answers not ended, 6 long pauses, 12 late first tokens** |
+| with logs | 6107 | 1 | 9% | 2,929 | **10 requests and 6 look-ups refused, 3 late first tokens** |
+| c8121b9f | 6900: SmolLM2, two cells | 4 | 76% | 179 | held |
+| c619f662, with both fixes | 6100 | 2 | 15% | 1,397 | held |
+| c619f662 | 6107 | 1 | 2% | 2,928 | **3 requests refused, 5 late first tokens** |
+| c619f662 | 6901: mixed, with a withholding pair | 3 | 11% | 2,076 | **2 coarse streams ended `unverified` at a stop** (O5), which is a known issue |
+
+- **6100 lost no cache, and had nothing to do with load.** A displaced answer always said `cached_tokens: 0`, and a turn that follows a displaced one is displaced too. A calm pool showed that 12 times in 12. It is fixed, and has a test.
+  Two guesses were wrong: that a flagged volunteer had taken the cache, and that the check should excuse routes which it cannot see. The check was right. A repeat held only because the coin picks one bystander in fifty.
+- **6107: one request with 16 choices was an overload of its user, once one of two auditors was down.** The pace then counts each session twice. On a busy machine it forecast 61 s for that user's other prompt, of 2,216 tokens, and refused it.
+  That was logged once and repeated in virtual time. It is fixed, and has a test. It fits the first refusal, after 18 s, but nothing can now prove that it was the same.
+- **6106 was slow, and did not hang.** In its repeats, sessions of 25 s or more spent under 1% of their time at the floor. On one core the twelve longest had each picked 68 to 312 tokens. Nothing limits sessions by how fast volunteers compute, so the backlog after a fault shares whatever CPU there is.
+  **That stays open,** with the refusals that remain on one core. Those come after about 3 s, so by reading they are the HTTP server's, which sheds requests that have queued for 2 s. `tests/test_recorded_breaks.py` has both runs, as expected to fail.
+
+**`campaign.py` runs again.** It had put `env` before each command, which the rig took for the program. At c8121b9f it found all three planted faults, and then held through 1,050 faults, with 80,019 requests, 75 verdicts and 416 revocations. The pool resumed in 1.1 s at the median, and 5.4 s at most.
+
+**Changed tests,** checked independently:
+
+| change | as strict? |
+| --- | --- |
+| The simulation's last wait, for seed 9051 | Yes. The checks are the same, and the waits add up to no more than before. |
+| Booking by use | Yes, for what is still promised. That a second request is booked in full went with the design, and [the list](../tests/promises/README.md#narrowed) now says so. |
+| The simulator avoids whoever is silent for 0.3 s | No assertion changed, but its world is kinder. There every gateway learns of one gateway's ping. It lacks the real sweep, which errs the other way. |
+| Floods in a crowd | **No.** Three of four cases had gone. Run again, the four gave 1.01 to 1.06 against the limit of 1.5, and they are back. That a user with 1,000 streams keeps 0.7 of the speed had gone too, and would fail at 0.03 to 0.07. It is now tested only on routes slow enough for streams to rest. |
+| An answer that outgrows its room pauses; a stop in `exact`; an uplink's flows are told their lengths; a written sample for the fuzzer | Yes, by reading, as is every other change to a test up to 61ac7cd8. |
+| The lab's balancer chooses among living gateways | Yes, and the old one was wrong: it gave a dead gateway's neighbour nearly all new requests. That gateway now has less to bear, so a better figure for a lost region is partly the test's. |
+
+## The final programs, 61ac7cd8
+
+**Six of nine runs held,** with 16,536 requests and 458 faults. Twelve seeds were fixed beforehand, there was time for the first nine, and each ran once. The tables below have them.
+Settings were the defaults, but for the declared prefix in 7007. Each run had four cores, which a simulation at low priority shared, so they were only 2 to 5% idle. When it was read once, the machine's load was 157, and its host took 23% of the time.
+
+Nobody honest was flagged, no verdict was lost, no honest route gave a wrong answer, and no wrong answer was `checked`. One honest volunteer was published as `stopped`, which is no blame. All three runs of SmolLM2 held.
+
+1. **7006: five of 31,077 look-ups got a 503 though a majority was healthy** (R11). The leader's links had 100 kB/s and 5% loss for 6.7 s. It kept the lead, and each look-up gave up after 3 s. No label was wrong. **This is new and open.** `tests/test_recorded_breaks.py` has its seed.
+2. **7002: five answers on coarse routes ended `unverified`** (O5). Each was open through a withholding pair when that was stopped. That is a known issue, and it meets answers that are not streamed too.
+3. **7002: one look-up said `unverified` a second after a verdict on a later volunteer** (R3). An outage had just ended, and the answer's own gateway was partly cut off, so the ledger lacked its whole route. The receipt said so, and read `tainted` a second later. It is a brief form of a known issue, with no disk lost.
+4. **7003: a prompt of 3,573 tokens had no first token for 44 s** (F13). Its whole cell was paused for about 7 of them. That is the known issue of long prompts.
+
+**7006 and 7002 ran once more, to see whether their seeds would do as tests,** by mistake beside a test suite and a benchmark. 7006 broke R11 again, in 28 look-ups, and F13 once.
+7002 did not repeat its breaks, but broke R4 once: an answer was handed over `tainted` around an outage, and within a second another gateway said `unverified`. We take that for the known issue of a taint that is not yet committed, and did not trace it.
+
+**The tables' break of H1, in 7002, is a false alarm.** That check wants a flagged cheater's own diary to show a hop beyond the bound. This one altered every request from 27 s on, and was killed at 41.6 s. A diary has only sessions that have closed: here three altered ones, all coarse and inside the bound.
+But clients got seven wrong `exact` answers through it, one with no other cheater on its route. The verdict's grounds are `exact`, and its evidence rechecks. The check should take such an answer as a witness too. It is not mended.
+
+**Not recorded on these programs:** more than two cells, drafts, answers that pause for room, separate machines, promise 5, a rolling upgrade, a GPU, `--plant`, `campaign.py`, `labels.py`, `interruptions.py` and `named.py`.
+
 ## Latest results
 
 The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and the section above explains each break.
@@ -753,206 +897,207 @@ The last table names the tests that hold what no client can see.
 
 | run | commit | `python tests/promises/record.py` | requests | faults |
 | --- | --- | --- | --- | --- |
-| 1 | 66739e28 | `--seed 5005 --duration 200 --faults power,partial,nodes --rate 5.0 --pace 1.5 --cheaters none --more errands,customers,exact,prefixes,roaming,mishaps,oddities` | 1,810 | 80 |
-| 2 | 66739e28 | `--seed 5006 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial,drains --rate 5.0 --pace 3.0 --more errands,customers,guests,exact,prefixes,roaming` | 1,568 | 125 |
-| 3 | 66739e28 | `--seed 5011 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --cheaters hiding --more errands,customers,hostile,prefixes,roaming` | 1,495 | 106 |
-| 4 | 66739e28 | `--seed 5012 --duration 200 --model stand-in --faults nodes,disks,keys,machines,power --rate 30.0 --rarer 20.0 --pace 4.0 --more errands,customers,mishaps` | 6,853 | 162 |
-| 5 | 66739e28 | `--seed 5013 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 15.0 --rarer 4.0 --pace 2.0 --more errands,customers,exact` | 4,768 | 63 |
-| 6 | 66739e28 | `--seed 5014 --duration 200 --model smol --faults nodes,power,partial --rate 1.0 --pace 2.0 --more errands,exact,roaming` | 307 | 80 |
-| 7 | 66739e28 | `--seed 5015 --duration 200 --faults drains --rate 15.0 --cheaters none --more exact` | 4,034 | 24 |
-| 8 | 66739e28 | `--seed 5016 --duration 170 --model stand-in --faults overloads --rate 150.0 --more backends` | 28,735 | 13 |
-| 9 | 66739e28 | `--seed 5017 --duration 200 --faults nodes,disks,machines --rate 5.0 --pace 2.0 --more errands,exact,parts,guesses,drafts` | 1,578 | 68 |
+| 1 | 61ac7cd8 | `--seed 7000 --duration 160 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 12.0 --pace 2.0 --more errands,customers,exact,roaming` | 2,965 | 48 |
+| 2 | 61ac7cd8 | `--seed 7001 --duration 160 --model smol --faults nodes,power,regions --rate 0.7 --pace 2.0 --more exact,roaming` | 301 | 49 |
+| 3 | 61ac7cd8 | `--seed 7002 --duration 160 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 8.0 --pace 2.0 --cheaters hiding --more errands,roaming` | 1,914 | 53 |
+| 4 | 61ac7cd8 | `--seed 7003 --duration 140 --faults nodes,machines,cells,regions --rate 12.0 --pace 1.5 --more errands,exact,roaming,cells` | 2,743 | 34 |
+| 5 | 61ac7cd8 | `--seed 7004 --duration 160 --model smol --faults nodes,machines,partial --rate 0.7 --pace 2.0 --more roaming` | 249 | 71 |
+| 6 | 61ac7cd8 | `--seed 7005 --duration 140 --faults turns --rate 12.0 --cheaters none --more exact` | 2,787 | 4 |
+| 7 | 61ac7cd8 | `--seed 7006 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial,drains,cells --rate 6.0 --pace 2.0 --more errands,customers,roaming,cells` | 1,860 | 63 |
+| 8 | 61ac7cd8 | `--seed 7007 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial,drains --rate 12.0 --rarer 4.0 --pace 2.0 --more errands,customers,guests,exact,prefixes` | 3,548 | 83 |
+| 9 | 61ac7cd8 | `--seed 7008 --duration 160 --model smol --faults nodes,machines,cells,regions --rate 0.7 --pace 2.0 --more exact,roaming,cells` | 169 | 53 |
 
 | promise | latest result | commit | tested in runs | broke in runs |
 | --- | --- | --- | --- | --- |
-| F1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F3 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `a_taint_is_never_taken_back_by_a_current_receipt` in 2; `answers_through_the_flagged_say_tainted_from_the_verdict_on` in 2, 9 |
-| F4 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
-| F5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F6 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
-| F7 | held, but for a known issue | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F8 | held | 66739e28 | 2, 4, 5, 9 |  |
-| F9 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F10 | held | 66739e28 | 3, 4, 5, 9 |  |
-| F11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
-| F12 | held | 66739e28 | 1 |  |
-| F13 | held, but for a known issue | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| F14 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| F15 | held | 66739e28 | 1 |  |
+| F1 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F3 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `answers_through_the_flagged_say_tainted_from_the_verdict_on` in 3 |
+| F4 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `a_stream_begins_or_is_refused_within_30_s` in 4 |
+| F5 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F6 | held, but for a known issue | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F7 | held, but for a known issue | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F8 | held | 61ac7cd8 | 1, 3, 7 |  |
+| F9 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F10 | held | 61ac7cd8 | 1, 3, 8 |  |
+| F11 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F12 | see below |  |  |  |
+| F13 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `a_stream_begins_or_is_refused_within_30_s` in 4 |
+| F14 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| F15 | see below |  |  |  |
 | F16 | see below |  |  |  |
 | F17 | see below |  |  |  |
 | F18 | see below |  |  |  |
-| F19 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| F20 | held | 66739e28 | 1, 2, 4, 5, 6, 7 |  |
-| F21 | not tested |  |  |  |
-| F22 | not tested |  |  |  |
-| H1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| H2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| H3 | held, but for a known issue | 66739e28 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
-| H4 | held, but for a known issue | 66739e28 | 1 |  |
-| H5 | held | 66739e28 | 2 |  |
-| H6 | held | 66739e28 | 2 |  |
-| H7 | held | 66739e28 | 2 |  |
-| H8 | held | 66739e28 | 2 |  |
+| F19 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| F20 | held | 61ac7cd8 | 1, 2, 6, 7, 8 |  |
+| F21 | held | 61ac7cd8 | 4 |  |
+| F22 | held | 61ac7cd8 | 4, 7, 9 |  |
+| H1 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `nobody_is_flagged_before_a_hop_of_its_own_is_beyond_the_bound` in 3 |
+| H2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| H3 | held, but for a known issue | 61ac7cd8 | 1, 3, 4, 6, 7, 8 |  |
+| H4 | see below |  |  |  |
+| H5 | held | 61ac7cd8 | 8 |  |
+| H6 | held | 61ac7cd8 | 8 |  |
+| H7 | held | 61ac7cd8 | 8 |  |
+| H8 | held | 61ac7cd8 | 8 |  |
 | H9 | see below |  |  |  |
-| H10 | held | 66739e28 | 3 |  |
-| H11 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| H12 | held | 66739e28 | 1, 4 |  |
+| H10 | not tested |  |  |  |
+| H11 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| H12 | see below |  |  |  |
 | H13 | see below |  |  |  |
 | H14 | see below |  |  |  |
 | H15 | see below |  |  |  |
-| C1 | held, but for a known issue | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| C2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| C1 | held, but for a known issue | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| C2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
 | C3 | see below |  |  |  |
-| C4 | held, but for a known issue | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| C5 | held | 66739e28 | 3 |  |
-| C6 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| C7 | held | 66739e28 | 3, 4, 5, 6, 9 |  |
+| C4 | held, but for a known issue | 61ac7cd8 | 1, 2, 3, 4, 7, 8, 9 |  |
+| C5 | held | 61ac7cd8 | 3 |  |
+| C6 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| C7 | held | 61ac7cd8 | 4, 7, 8 |  |
 | C8 | see below |  |  |  |
-| C9 | held | 66739e28 | 2, 3, 9 |  |
+| C9 | held | 61ac7cd8 | 3, 4, 7 |  |
 | C10 | see below |  |  |  |
-| C11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
+| C11 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
 | C12 | see below |  |  |  |
 | C13 | see below |  |  |  |
 | C14 | see below |  |  |  |
 | C15 | see below |  |  |  |
-| C16 | not tested |  |  |  |
-| C17 | not tested |  |  |  |
-| L1 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| L2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| L3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| L4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| L5 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
-| L6 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| L7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| L8 | held | 66739e28 | 2, 3, 4 |  |
-| L9 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| L10 | held | 66739e28 | 1, 4 |  |
-| L11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| C16 | held | 61ac7cd8 | 6 |  |
+| C17 | see below |  |  |  |
+| L1 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| L2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L3 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L4 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L5 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
+| L6 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| L7 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| L8 | not tested |  |  |  |
+| L9 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| L10 | see below |  |  |  |
+| L11 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
 | L12 | see below |  |  |  |
 | L13 | see below |  |  |  |
 | L14 | see below |  |  |  |
 | L15 | see below |  |  |  |
 | L16 | see below |  |  |  |
 | L17 | not tested |  |  |  |
-| O1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| O2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| O4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O6 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| O7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O8 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| A1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A4 | held | 66739e28 | 3 |  |
-| A5 | held | 66739e28 | 2, 3, 5, 9 |  |
-| A6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A7 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
-| A8 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| A9 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| A10 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| A11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A12 | held | 66739e28 | 2, 3, 5, 9 |  |
-| A13 | held | 66739e28 | 2, 3, 4, 5, 6, 7, 9 |  |
-| A14 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| O1 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| O2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| O3 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| O4 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| O5 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `answers_are_audited_from_5_s_after_the_faults` in 3 |
+| O6 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 9 |  |
+| O7 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| O8 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 9 |  |
+| A1 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A3 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A4 | held | 61ac7cd8 | 3, 7 |  |
+| A5 | held | 61ac7cd8 | 1, 4, 7 |  |
+| A6 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A7 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A8 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A9 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
+| A10 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A11 | held | 61ac7cd8 | 1, 3, 4, 5, 6, 7, 8, 9 |  |
+| A12 | held | 61ac7cd8 | 1, 2, 3, 4, 7, 8, 9 |  |
+| A13 | held | 61ac7cd8 | 1, 3, 4, 6, 7, 8, 9 |  |
+| A14 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
 | A15 | see below |  |  |  |
-| A16 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A17 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| A18 | held, but for a known issue | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| A16 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A17 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A18 | held, but for a known issue | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
 | A19 | see below |  |  |  |
-| A20 | held | 66739e28 | 1 |  |
-| A21 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A20 | not tested |  |  |  |
+| A21 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
 | A22 | see below |  |  |  |
 | A23 | see below |  |  |  |
-| A24 | held | 66739e28 | 1, 2, 3, 5 |  |
+| A24 | held | 61ac7cd8 | 1, 7, 8 |  |
 | A25 | see below |  |  |  |
 | A26 | see below |  |  |  |
 | A27 | see below |  |  |  |
-| A28 | not tested |  |  |  |
-| R1 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
-| R2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R3 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `answers_through_the_flagged_say_tainted_from_the_verdict_on` in 2, 9 |
-| R4 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `a_taint_is_never_taken_back_by_a_current_receipt` in 2 |
-| R5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
-| R8 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R9 | **broken** | 66739e28 | 4, 5, 6, 8, 9 | `a_complete_list_has_every_tainted_answer` in 9 |
-| R10 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R12 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `a_complete_list_has_every_tainted_answer` in 9 |
-| R13 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| R14 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
-| R15 | see below |  |  |  |
-| R16 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
-| R17 | held | 66739e28 | 2, 3, 4, 5 |  |
+| A28 | see below |  |  |  |
+| A29 | not tested |  |  |  |
+| R1 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 7 |
+| R2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R3 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 | `answers_through_the_flagged_say_tainted_from_the_verdict_on` in 3 |
+| R4 | held, but for a known issue | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| R5 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R6 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R7 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| R8 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| R9 | held | 61ac7cd8 | 1, 2, 3, 4, 7, 8, 9 |  |
+| R10 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 7 |
+| R11 | **broken** | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 7 |
+| R12 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| R13 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
+| R14 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| R15 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| R16 | held | 61ac7cd8 | 1, 7, 8 |  |
+| R17 | held | 61ac7cd8 | 1, 7, 8 |  |
 | R18 | see below |  |  |  |
 | R19 | see below |  |  |  |
-| S1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| S2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| S3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| S4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| S5 | held | 66739e28 | 1 |  |
-| S6 | held | 66739e28 | 1, 2, 4, 8 |  |
-| S7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| S1 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| S2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| S3 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| S4 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
+| S5 | see below |  |  |  |
+| S6 | held | 61ac7cd8 | 8 |  |
+| S7 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
 | S8 | see below |  |  |  |
 | S9 | see below |  |  |  |
-| S10 | held | 66739e28 | 3, 5, 6, 9 |  |
+| S10 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
 | S11 | see below |  |  |  |
 | S12 | not tested |  |  |  |
-| S13 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
-| S14 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
-| T1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| T2 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| T3 | held | 66739e28 | 2, 3, 5, 6, 9 |  |
-| T4 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| T5 | **broken** | 66739e28 | 1, 2, 5, 9 | `one_users_many_conversations_push_out_nobody_elses` in 2 |
-| T6 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| T7 | held | 66739e28 | 1, 2, 3 |  |
+| S13 | held | 61ac7cd8 | 1, 7, 8 |  |
+| S14 | held | 61ac7cd8 | 1, 7, 8 |  |
+| T1 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| T2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| T3 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| T4 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| T5 | held | 61ac7cd8 | 3, 7 |  |
+| T6 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
+| T7 | held | 61ac7cd8 | 8 |  |
 | T8 | not tested |  |  |  |
-| G1 | held | 66739e28 | 9 |  |
-| G2 | held | 66739e28 | 9 |  |
+| G1 | not tested |  |  |  |
+| G2 | see below |  |  |  |
 | K1 | not tested |  |  |  |
-| K2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| K3 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| K4 | held | 66739e28 | 2 |  |
-| K5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| K6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| K2 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| K3 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
+| K4 | held | 61ac7cd8 | 8 |  |
+| K5 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
+| K6 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
 | K7 | see below |  |  |  |
 | K8 | see below |  |  |  |
 | K9 | see below |  |  |  |
 | K10 | see below |  |  |  |
 | K11 | see below |  |  |  |
-| K12 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| K12 | held | 61ac7cd8 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
 | K13 | see below |  |  |  |
 | K14 | see below |  |  |  |
 | K15 | see below |  |  |  |
 | U1 | see below |  |  |  |
 | U2 | see below |  |  |  |
-| U3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| U3 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
 | U4 | see below |  |  |  |
 | U5 | see below |  |  |  |
-| U6 | not tested |  |  |  |
+| U6 | see below |  |  |  |
 | U7 | see below |  |  |  |
 | U8 | see below |  |  |  |
 | U9 | not tested |  |  |  |
-| U10 | held | 66739e28 | 7 |  |
-| U11 | not tested |  |  |  |
-| V1 | held | 66739e28 | 2 |  |
-| V2 | held | 66739e28 | 1 |  |
-| V3 | held | 66739e28 | 2 |  |
+| U10 | held | 61ac7cd8 | 6 |  |
+| U11 | see below |  |  |  |
+| V1 | held | 61ac7cd8 | 8 |  |
+| V2 | see below |  |  |  |
+| V3 | held | 61ac7cd8 | 8 |  |
 | V4 | see below |  |  |  |
-| V5 | held | 66739e28 | 2 |  |
-| V6 | held | 66739e28 | 2 |  |
-| V7 | not tested |  |  |  |
+| V5 | held | 61ac7cd8 | 8 |  |
+| V6 | held | 61ac7cd8 | 8 |  |
+| V7 | see below |  |  |  |
 | V8 | not tested |  |  |  |
-| V9 | not tested |  |  |  |
-| E1 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
-| E2 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
-| E3 | held | 66739e28 | 2 |  |
+| V9 | see below |  |  |  |
+| E1 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
+| E2 | held | 61ac7cd8 | 1, 3, 4, 7, 8 |  |
+| E3 | held | 61ac7cd8 | 8 |  |
 
 | promise | test or command | latest result | commit |
 | --- | --- | --- | --- |
@@ -993,6 +1138,7 @@ The last table names the tests that hold what no client can see.
 | C14 | `tickets_that_were_held_back_push_no_later_hop_off_the_disk` | not run |  |
 | C14 | `afterwards_sessions_of_that_size_are_unverified_before_any_draw_and_hold_nobody_up` | not run |  |
 | C15 | `cheaters_who_are_told_which_requests_are_canaries_are_flagged_within_2000` | not run |  |
+| C17 | `audits_from_tokens::an_auditors_cache_is_not_shared_between_cache_keys` | not run |  |
 | L5 | `a_wiped_majority_stops_and_founds_no_second_history` | not run |  |
 | L5 | `verifiers_that_all_go_back_together_refuse_to_show_fewer_verdicts` | not run |  |
 | L9 | `tensors_that_no_verdict_can_need_are_deleted_and_the_others_are_not` | not run |  |
@@ -1016,6 +1162,7 @@ The last table names the tests that hold what no client can see.
 | A25 | `apis::an_echoed_prompt_has_the_scores_that_its_tokens_had_as_an_answer` | not run |  |
 | A26 | `apis::an_earlier_response_can_be_referred_to_by_its_own_user_if_it_was_stored` | not run |  |
 | A27 | `displaced::an_answer_is_the_same_if_its_auditor_fails_in_the_middle` | not run |  |
+| A28 | `integer_pools::a_backend_serves_only_among_coarse_volunteers_and_one_exact_hop_makes_a_route_exact` | not run |  |
 | R15 | `a_gateway_that_holds_another_runs_bad_news_warns_of_it_and_commits_it_before_it_shows_a_label` | not run |  |
 | R18 | `power_cuts::the_check_of_an_exact_answer_needs_no_volunteer` | not run |  |
 | R19 | `pages::a_chat_and_its_draft_survive_a_reload_until_it_is_cleared` | not run |  |
@@ -1058,12 +1205,16 @@ The last table names the tests that hold what no client can see.
 | U4 | `formats::the_log_of_each_known_version_gives_the_same_verdicts_and_state_and_its_evidence_holds` | not run |  |
 | U4 | `scripts/roll-upgrade` | not run | |
 | U5 | `scripts/try-release` | not run | |
+| U6 | `added_nodes::running_volunteers_open_their_hops_to_a_new_auditor` | not run |  |
 | U7 | `upgrade::every_receipt_reads_the_same` | not run |  |
 | U7 | `upgrade::saved_verdicts_stay_and_the_hits_that_waited_give_the_same_one` | not run |  |
 | U8 | `change_model::a_running_pool_takes_a_new_model_and_volunteers_fetch_it` | not run |  |
 | U8 | `change_model::a_pool_of_format_1_is_converted_and_loses_nothing` | not run |  |
+| U11 | `cells::a_cell_is_added_with_no_restart_and_its_receipts_are_known_in_the_others` | not run |  |
 | V2 | `volunteer_limits::upload_is_capped_without_failing_a_request_and_the_status_says_so` | not run |  |
 | V4 | `this_machine_is_dialled_under_no_name_unless_the_pool_is_on_it` | not run |  |
 | V4 | `nat::a_volunteer_dials_no_address_that_is_more_private_than_its_pool` | not run |  |
 | V5 | `hops_in_memory_survive_a_crash_and_reach_the_disk_only_at_a_clean_stop` | not run |  |
+| V7 | `joining::unequal_machines_fill_the_stages_evenly` | not run |  |
+| V9 | `joining::an_owner_pauses_a_machine_and_sees_what_it_gave_over_its_life` | not run |  |
 | E1 | `evidence::an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict` | not run |  |

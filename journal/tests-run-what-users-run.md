@@ -38,12 +38,37 @@ It took 1,198 s on 32 cores: 323 for two builds in turn, 222 for Rust's tests, a
 Together they gave about 980 s, with other pools running beside it: 188 for the build, 226 for Rust's tests and 547 for Python's, which now wait for the pace too. An earlier run beside several builds took about 1,190 s.
 The changes were not timed singly, and some tests came and went meanwhile.
 
-## Three tests that fail on a crowded machine
+## Three tests that failed on a crowded machine
 
-With a load of over 200 on 32 cores, 3 of 791 failed. None was changed, and the causes are from reading.
+With a load of over 200 on 32 cores, 3 of 791 failed. The causes are from their logs and from reading; none was made to fail again.
 
-| test | likely cause |
-| --- | --- |
-| `test_it_serves_only_in_its_hours_by_its_own_time_zone` | Its hours last 4 s, and the self-test took 10. |
-| `test_a_gateway_on_a_slow_line_follows_a_large_change_of_the_roster` | The test edits a pool file that the nodes share, and one saved the previous edition over the edit. |
-| `test_a_leaver_is_done_though_a_gateway_dies_meanwhile_and_says_so` | The gateway was frozen before its welcome had reached the volunteer. |
+| test | cause | fix |
+| --- | --- | --- |
+| `test_it_serves_only_in_its_hours_by_its_own_time_zone` | Its hours lasted 4 s, and the self-test took 10. | They last ten minutes, and the volunteer's date is put 4 s short of each end. |
+| `test_a_gateway_on_a_slow_line_follows_a_large_change_of_the_roster` | A node found the shared pool file half written, and saved its own over the edit one slow sync later. | A node looks again after the sync. The test edits in one step. |
+| `test_a_leaver_is_done_though_a_gateway_dies_meanwhile_and_says_so` | The volunteer left with no word of the gateway. Either that still answered after `SIGSTOP` was sent, or it was dead before the volunteer looked. | The test waits until it has stopped, and a leaver names a gateway that has gone already. |
+
+The first guess for the third, a welcome that had not arrived, was wrong: a link counts from before its hello.
+
+## The simulator and the drill
+
+`both_kinds_of_scores_agree_with_a_drill` failed once, with 2.5 spoilt answers for each cheater in the drill and 7.98 in the simulator. **The simulator has not drifted.**
+
+| | requests to a verdict | spoilt answers |
+| --- | --- | --- |
+| five drills, on a busy machine | 92, 93, 102, 156, 167 | 4.5 to 6.5 |
+| 600 simulated runs of 25 s: mean and deviation | 108 and 23 | 5.3 and 1.25 |
+| secret seed 1, the highest of all 600 | 231 | 10.6 |
+| the test's two runs with real scores, seeds 1 and 2 | 170 | 7.98 |
+
+So the test's yardstick was half as high again as the true mean, and about one ordinary run in 200 falls under a third of it. Seed 1 is also the scenario's seed, but that is no cause: 24 further pairs of equal seeds gave 105.
+Real and pooled scores gave the same figures for each of four seeds. The test now divides the real runs' mean by the luck that the same seeds had among the 20 pooled runs. Its seeds, load and factors are as they were.
+By a fitted gamma distribution that leaves about one failure in 10,000 on that side. On the other, verdicts come later on a busy machine: beside a build on four cores the pushing pair carried 68 requests, and about 110 are allowed.
+
+## Scripts that had not run since the restructuring
+
+- **A rolling restart,** as `scripts/roll-upgrade` makes it but with one build on both sides, ran to its end on four cores that were never idle. Four checks of waiting and refusals broke: of 3,954 requests, 89 hung for 120 s and 245 were refused. No other check broke.
+  It was later run once on six cores, which were 23% idle: all 58 checks held, and of 4,988 requests none hung or was refused. With the same build and seed on two cores, 124 of 4,775 hung, 67 were refused, and five checks of waiting, refusals and full checks broke.
+  So it takes an overload, and that is not mended. Admission counts caches and not processors. Moves may feed it, since 1,249 answers moved against 78; that was not traced.
+- **`tests/promises/campaign.py` proved nothing.** With `HEARTHMESH_PROGRAMS` set, it looked for `env` in that folder when it started a node again.
+- **Every edit of `scripts/plant-bugs` still applies.** None was built and run again, and `later-volunteers-not-copied` never has been.

@@ -6,12 +6,14 @@ import json
 import re
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
 from common import BINARY, eventually
 from pool import Pool
+from pool.date import Date
 
 pytestmark = pytest.mark.no_canaries("the pace that hides them, and not a volunteer's cap, would limit what it sends")
 
@@ -128,11 +130,18 @@ def test_the_only_volunteer_of_a_stage_holds_its_cap_under_long_prompts_and_the_
     capped.stop()
 
 
-def test_it_serves_only_in_its_hours_by_its_own_time_zone(pool):
+def test_it_serves_only_in_its_hours_by_its_own_time_zone(pool, tmp_path):
     zone = datetime.timezone(datetime.timedelta(hours=5, minutes=30))
     at = lambda seconds: (datetime.datetime.now(zone) + datetime.timedelta(seconds=seconds)).strftime("%H:%M:%S")
-    options = ["--join", pool.url, "--invitation", pool.invite(1), "--hours", f"{at(4)}-{at(8)}"]
-    volunteer = pool.run("evenings", "env", "TZ=IST-5:30", BINARY, "volunteer", *options)
+    options = ["--join", pool.url, "--invitation", pool.invite(1), "--hours", f"{at(0)}-{at(600)}"]
+    date, began = Date(tmp_path), time.time()
+    date.set_off(-600)
+    volunteer = pool.run("evenings", *date.prefix, "TZ=IST-5:30", BINARY, "volunteer", *options)
+    volunteer.says("Resting")
+    # Its date is put just short of each end of its hours, which it then passes by itself.
+    date.set_off(round(began - 4 - time.time()))
+    volunteer.says("Joined as")
+    date.set_off(round(began + 596 - time.time()))
     name = volunteer.says(r"(?s)Resting.*Joined as (s1-\d+).*Left after.*Resting")
     eventually(lambda: pool.get(f"/v1/volunteers/{name}")["standing"] == "away", "it is away")
 

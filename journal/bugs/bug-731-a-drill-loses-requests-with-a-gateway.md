@@ -25,3 +25,4 @@ Cut to 30 s on four cores beside a compiler, none was refused. The whole drill h
 
 **Taken back on a wrong guess.** b2115697 refused late requests only once they had kept coming for 4 s, which spares a burst. Then `an_overloaded_pool_refuses_what_is_too_much_…` failed, with its client out of files,
 and I blamed that change and took it back. The test failed just the same: the lab's own limit on open requests had been raised above the limit on files. The change has not been tried again, and is the next thing to try.
+It still applies cleanly. But it puts off the first refusals by 4 s, and that test needs some within its 15 s, so run it many times before taking the change.

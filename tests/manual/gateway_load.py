@@ -25,6 +25,7 @@ from common import eventually
 from pool import Pool
 
 GATEWAY = "gateway:0"
+STAGES = 8
 PROMPT_TOKENS = 32
 ANSWER_TOKENS = (128, 384)
 STREAMS_FOR_A_PROCESS = 4_000
@@ -121,6 +122,14 @@ def count_sleeps(pid: int) -> int:
     return sum(int(it.split("\nvoluntary_ctxt_switches:")[1].split()[0]) for it in texts)
 
 
+def volunteers_use(pool: Pool) -> tuple[float, float]:
+    """The processor seconds of all volunteers, and the mean of their own memory in MiB."""
+    pids = [node["pid"] for name, node in pool.nodes.items() if ":" not in name]
+    pages = [[int(it) for it in Path(f"/proc/{pid}/statm").read_text().split()[1:3]] for pid in pids]
+    own_bytes = sum(resident - shared for resident, shared in pages) * os.sysconf("SC_PAGESIZE")
+    return sum(processor_s(pid)["all"] for pid in pids), own_bytes / 2**20 / len(pids)
+
+
 def measure(pool: Pool, args: argparse.Namespace) -> dict[str, object]:
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         users = list(threads.map(lambda it: pool.new_token(f"user-{it}"), range(args.users or args.streams)))
@@ -133,9 +142,11 @@ def measure(pool: Pool, args: argparse.Namespace) -> dict[str, object]:
         time.sleep(measured_from - time.monotonic())
         print(f"measuring process {pid}", flush=True)
         before, slept = processor_s(pid), count_sleeps(pid)
+        volunteers_before_s, _ = volunteers_use(pool)
         time.sleep(args.seconds)
         used = {name: now - before.get(name, 0) for name, now in processor_s(pid).items()}
         sleeps = count_sleeps(pid) - slept
+        volunteers_s, volunteer_mib = volunteers_use(pool)
         pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
         counts: Counter[str | int] = sum((it.result() for it in results), Counter())
     gaps_ms = sorted(it for it in counts.elements() if isinstance(it, int))
@@ -147,6 +158,8 @@ def measure(pool: Pool, args: argparse.Namespace) -> dict[str, object]:
         "sleeps_per_token": round(sleeps / count, 2),
         "busiest_thread": round(max(used.values()) / args.seconds, 2),
         "mib": pages * os.sysconf("SC_PAGESIZE") >> 20,
+        "volunteer_us_per_row": round(1e6 * (volunteers_s - volunteers_before_s) / count / STAGES, 1),
+        "volunteer_mib": round(volunteer_mib),
         "gap_ms": {"p50": gaps_ms[len(gaps_ms) // 2], "p99": gaps_ms[len(gaps_ms) * 99 // 100], "most": gaps_ms[-1]},
         "answers": {ending: number for ending, number in counts.items() if isinstance(ending, str)},
         "verdicts": pool.verdicts(),

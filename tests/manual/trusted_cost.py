@@ -6,7 +6,8 @@
 
 Sizes are drawn from data/azure-conv.csv. The pool has eight stages, one gateway, one auditor and three verifiers, with
 default settings, which variables such as HEARTHMESH_CANARY_SHARE change. The rival is the example `serve_alone`.
-It is given just what the pool has served by the time at which all users hang up.
+It is given just what the pool has served. An answer that is hung up on is always audited, so users stop asking well
+before the last of them hang up.
 
 It prints one line of JSON. `share` is as measured. In a short run the luck of the draw moves that by a fifth, so
 `share_at_usual_draw` scales the auditor's time to the rows that these conversations have audited on average.
@@ -36,7 +37,8 @@ STAGES = 8
 LONG_S = 1800
 RAMP_S = 50
 ROLES = ("gateway", "auditor", "verifier")
-CORES = [f"s{1 + core // 3}" for core in range(3 * STAGES)] + ["auditor"] * 5 + ["gateway"] * 2 + ["verifier"]
+CORES_MIN = 16
+CORES = {"auditor": slice(5), "gateway": slice(5, 7), "verifier": slice(5, 7), "volunteer": slice(7, None)}
 TRACE = Path(__file__).parents[2] / "data" / "azure-conv.csv"
 ROWS_MAX = 4096
 PAGE_ROWS = 64
@@ -88,8 +90,8 @@ def answer(pool: Pool, token: str, prompt: list[int], length: int, until: float)
     return tokens
 
 
-def converse(pool: Pool, token: str, turns: Conversation, until: float) -> tuple[Conversation, bool]:
-    """What was served of these `turns` by then, and whether a request failed."""
+def converse(pool: Pool, token: str, turns: Conversation, asks_until: float, until: float) -> tuple[Conversation, str]:
+    """What was served of these `turns` by then, and how the last of those ended."""
     history: list[int] = []
     served: Conversation = []
     for prompt, length in turns:
@@ -97,12 +99,14 @@ def converse(pool: Pool, token: str, turns: Conversation, until: float) -> tuple
         tokens = answer(pool, token, history, length, until)
         history += tokens
         served += [(prompt, len(tokens))] if tokens else []
-        if time.monotonic() > until:
-            break
         if len(tokens) < length:
+            if time.monotonic() > until:
+                return served, "hung_up"
             time.sleep(2)
-            return served, True
-    return served, False
+            return served, "failed"
+        if time.monotonic() > asks_until:
+            break
+    return served, "whole"
 
 
 def processor_s(pid: int) -> float:
@@ -120,10 +124,11 @@ def serve_in_pool(pool: Pool, pids: dict[str, list[int]], args: argparse.Namespa
     before = {role: sum(map(processor_s, each)) for role, each in pids.items()}
     began, places = time.monotonic(), threading.Semaphore(args.streams)
     drawn, until = draw_conversations(args.turns, random.Random(args.seed)), began + args.seconds
-    running: list[Future[tuple[Conversation, bool]]] = []
+    running: list[Future[tuple[Conversation, str]]] = []
     with ThreadPoolExecutor(args.streams) as threads:
         while places.acquire() and time.monotonic() < until:
-            running.append(threads.submit(converse, pool, pool.new_token(f"user-{len(running)}"), next(drawn), until))
+            token = pool.new_token(f"user-{len(running)}")
+            running.append(threads.submit(converse, pool, token, next(drawn), until, until + args.patience))
             running[-1].add_done_callback(lambda _: places.release())
             # Users do not all come in the same second.
             time.sleep(RAMP_S / args.streams * (len(running) < args.streams))
@@ -133,9 +138,10 @@ def serve_in_pool(pool: Pool, pids: dict[str, list[int]], args: argparse.Namespa
     return talks, {
         "conversations": len(talks),
         "requests": sum(map(len, talks)),
-        "failed": sum(it.result()[1] for it in running),
+        **{end: sum(it.result()[1] == end for it in running) for end in ("failed", "hung_up")},
         "unverified": metric(pool, "gateway:0", 'requests_total{outcome="unverified"}'),
         "canaries": metric(pool, "gateway:0", "canaries_total"),
+        "long_audits": metric(pool, "gateway:0", "long_audits_total"),
         "attempts": metric(pool, "gateway:0", "attempts_total"),
         "audits": metric(pool, "gateway:0", "hops_recomputed_total") / STAGES,
         "audited_rows": metric(pool, "auditor:0", "auditor_rows_total") / STAGES,
@@ -146,11 +152,11 @@ def serve_in_pool(pool: Pool, pids: dict[str, list[int]], args: argparse.Namespa
 
 
 @contextmanager
-def on_cores(node: str) -> Iterator[None]:
-    """What starts meanwhile has the cores of that `node` to itself, as on a machine of its own, if there are enough."""
+def on_cores(role: str) -> Iterator[None]:
+    """What starts meanwhile has the cores of that `role`, as on machines of their own, if there are enough."""
     cores = sorted(os.sched_getaffinity(0))
-    if len(cores) >= len(CORES):
-        os.sched_setaffinity(0, [core for core, owner in zip(cores, CORES, strict=False) if owner == node])
+    if len(cores) >= CORES_MIN:
+        os.sched_setaffinity(0, cores[CORES[role]])
     try:
         yield
     finally:
@@ -159,7 +165,8 @@ def on_cores(node: str) -> Iterator[None]:
 
 def measure_pool(args: argparse.Namespace) -> Served:
     host = own_loopback_address()
-    lay_out(args.folder, {"verifier": [host] * 3, "auditor": [host], "gateway": [host]}, ["--model", args.model])
+    options = ["--model", args.model, *(["--draft-model", args.draft_model] if args.draft_model else [])]
+    lay_out(args.folder, {"verifier": [host] * 3, "auditor": [host], "gateway": [host]}, options)
     with Pool(args.folder) as pool:
         pids, volunteers = {}, []
         for role in ROLES:
@@ -167,7 +174,7 @@ def measure_pool(args: argparse.Namespace) -> Served:
                 pids[role] = [pool.start(name).child.pid for name in pool.named(role)]
         command = [BINARY, "volunteer", "--pool", pool.cluster["pool"], *args.volunteer_options.split(), "--invitation"]
         for stage in range(1, STAGES + 1):
-            with on_cores(f"s{stage}"):
+            with on_cores("volunteer"):
                 volunteers.append(pool.run(f"s{stage}", *command, pool.invite(stage)))
         for volunteer in volunteers:
             volunteer.says("Joined as", LONG_S)
@@ -177,7 +184,8 @@ def measure_pool(args: argparse.Namespace) -> Served:
 
 def measure_alone(args: argparse.Namespace, talks: list[Conversation]) -> dict[str, float]:
     """With as many threads as the auditor had."""
-    threads = min(len(os.sched_getaffinity(0)), CORES.count("auditor"))
+    with on_cores("auditor"):
+        threads = len(os.sched_getaffinity(0))
     command = [BINARY.parent / "examples" / "serve_alone", args.model, str(threads), str(args.batch)]
     printed = subprocess.run(command, input=json.dumps(talks), stdout=subprocess.PIPE, text=True, check=True).stdout
     return {part: round(seconds, 1) for part, seconds in json.loads(printed).items()}
@@ -187,11 +195,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model", type=Path, help="a pool's model folder, of eight stages in integers")
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--seconds", type=int, default=300, help="after which all users hang up")
+    parser.add_argument("--seconds", type=int, default=300, help="after which no request begins")
+    parser.add_argument("--patience", type=int, default=300, help="the seconds from then until users hang up")
     parser.add_argument("--turns", type=float, default=1, help="of a conversation, on average")
     parser.add_argument("--streams", type=int, default=16, help="conversations at a time in the pool")
     parser.add_argument("--batch", type=int, default=64, help="conversations at a time when serving alone")
     parser.add_argument("--seed", type=int, default=1, help="of the sizes")
+    parser.add_argument("--draft-model", type=Path, help="links have no delay, so set HEARTHMESH_GUESS_ABOVE_MS=0 too")
     parser.add_argument("--volunteer-options", default="", help="such as less memory for their caches")
     args = parser.parse_args()
     common.COMMAND_TIMEOUT_S = LONG_S

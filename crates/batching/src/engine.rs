@@ -7,6 +7,7 @@
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -17,6 +18,9 @@ use crate::{Keeping, RIGHT_OF_WAY, Scheduler, Step, StepError, StepId};
 
 /// Callers name their sessions below this, and [`Engine::new_session`] from here on.
 const FIRST_OWN_SESSION: u64 = 1 << 62;
+/// Steps with a deadline have a stage to themselves for so long, before a batch takes others along. On a small model,
+/// a few rows far into an audit cost many times what a token does, and the auditor would seem so many times as slow.
+const HURRIED_MAX: Duration = Duration::from_millis(2);
 
 /// One stage on a device, with its sessions.
 pub struct Engine {
@@ -33,6 +37,8 @@ struct State {
     advancing: Vec<(u64, StepId)>,
     /// None while a batch is under way.
     kernel: Option<Box<dyn StageKernel>>,
+    /// What batches have taken since one last had room for rows without a deadline.
+    hurried: Duration,
 }
 
 impl Engine {
@@ -44,6 +50,7 @@ impl Engine {
                 scheduler: Scheduler::new(width, pages),
                 advancing: Vec::new(),
                 kernel,
+                hurried: Duration::ZERO,
             }),
             batch_ended: Condvar::new(),
             next_session: FIRST_OWN_SESSION.into(),
@@ -145,10 +152,12 @@ impl Engine {
         };
         if let Err(later) = may_begin {
             state.kernel = Some(kernel);
-            self.batch_ended.wait_until(state, later);
-            return;
+            // If it listened for batches' ends, each step with a deadline would pay for waking it.
+            return MutexGuard::unlocked(state, || thread::sleep(later - began));
         }
-        if let Some(batch) = state.scheduler.poll_batch() {
+        let is_hurried = has_deadline && state.hurried < HURRIED_MAX;
+        let poll = if is_hurried { Scheduler::poll_hurried_batch } else { Scheduler::poll_batch };
+        if let Some(batch) = poll(&mut state.scheduler) {
             let run = || kernel.run(&batch.chunks(), &batch.input);
             let output = MutexGuard::unlocked(state, run);
             if let Err(damage @ DeviceError::Damaged(_)) = &output {
@@ -160,6 +169,7 @@ impl Engine {
             true => _ = RIGHT_OF_WAY.lock().claim(Instant::now(), began.elapsed()),
             false => RIGHT_OF_WAY.lock().end_other(Instant::now(), began.elapsed()),
         }
+        state.hurried = if is_hurried { state.hurried + began.elapsed() } else { Duration::ZERO };
         state.kernel = Some(kernel);
         self.batch_ended.notify_all();
     }

@@ -6,7 +6,8 @@
 //! - A step has all its pages before its first row is computed, so a step that has begun ends.
 //! - A step waits for pages only while another is being computed, so none waits for ever.
 //! - Every batch takes the tokens that wait, and some rows of a prompt if one does.
-//! - Steps with a deadline get pages and rows first, the earliest first. The others still get a few rows.
+//! - Steps with a deadline get pages and rows first, the earliest first. The others still get a few rows, unless the batch is
+//!   [a hurried one](Scheduler::poll_hurried_batch).
 
 use std::{collections::VecDeque, time::Instant};
 
@@ -219,13 +220,21 @@ impl Scheduler {
 
     /// What to compute next. If there is nothing, every step has its result.
     pub fn poll_batch(&mut self) -> Option<Batch> {
+        self.form_batch(YIELDING_ROWS)
+    }
+
+    /// The same, with no other rows beside those that have a deadline.
+    pub fn poll_hurried_batch(&mut self) -> Option<Batch> {
+        self.form_batch(0)
+    }
+
+    fn form_batch(&mut self, mut yielding_room: usize) -> Option<Batch> {
         self.start_waiting();
         self.running.make_contiguous().sort_by_key(|it| it.step.rank());
         let has_deadline = self.running.front()?.step.deadline.is_some();
         let mut foremost =
             self.running.iter().filter(|it| it.step.deadline.is_some() == has_deadline);
         let has_tokens = foremost.any(|it| it.rows_left() <= TOKEN_ROWS);
-        let mut yielding_room = YIELDING_ROWS;
         let mut token_room = BATCH_TOKEN_ROWS;
         let mut prompt_room = if has_tokens { MIXED_PROMPT_ROWS } else { BATCH_PROMPT_ROWS };
         let mut batch = Batch { parts: Vec::new(), input: Rows::new(self.width) };

@@ -179,6 +179,19 @@ fn steps_with_a_deadline_go_first_the_earliest_first_and_starve_nobody() {
 }
 
 #[test]
+fn a_hurried_batch_leaves_other_rows_out_only_while_some_have_a_deadline() {
+    let mut scheduler = Scheduler::new(WIDTH, 100);
+    scheduler.handle_step(firm(1, 0, 1_000));
+    scheduler.handle_step(Step { deadline: Some(Instant::now()), ..firm(2, 0, 1) });
+    for rows in [1, 256] {
+        let batch = scheduler.poll_hurried_batch().unwrap();
+        let output = batch.input.clone();
+        assert_eq!(output.count(), rows);
+        scheduler.handle_output(batch, Ok(output));
+    }
+}
+
+#[test]
 fn a_step_with_a_deadline_finds_pages_at_once_and_its_session_keeps_them_longest() {
     let spare = |session| Step { keeping: Keeping::Spare, ..firm(session, 0, 6 * PAGE_ROWS) };
     let mut scheduler = Scheduler::new(WIDTH, 24);

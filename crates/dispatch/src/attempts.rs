@@ -127,6 +127,12 @@ pub(crate) struct Sent {
 }
 
 impl Departure {
+    /// The rows that it sends of its prompt, or zero if `position` is past those.
+    pub fn prompt_rows_at(&self, position: u32) -> u32 {
+        let rows = self.payload.rows;
+        if position < rows { rows.saturating_sub(self.reused) } else { 0 }
+    }
+
     /// A step has come back, and so has kept its hops on every disk for longer. Until then, any stage
     /// could have held it back from those after it.
     pub(crate) fn handle_return(&mut self, volunteers: &Volunteers, Sent { at_ms, begun }: Sent) {

@@ -89,6 +89,8 @@ pub struct Session {
     unrouted: Option<(u64, NoRoute)>,
     waits: Waits,
     is_covered: bool,
+    /// It has stopped, but its request has not ended.
+    is_paused: bool,
     actions: VecDeque<Action>,
 }
 
@@ -131,6 +133,7 @@ impl Session {
             waits: dispatcher.timeouts[usize::from(payload.exact)]
                 .waits(steps.next(&RouteUplinks::default(), 0, payload.rows), steps),
             is_covered: true,
+            is_paused: false,
             actions: VecDeque::new(),
         }
     }
@@ -245,10 +248,11 @@ impl Session {
                 let at = find(&|it| it.phase == Phase::Held(serial))?;
                 if tainted { self.discard(at) } else { self.finish(at) }
             }
-            Event::Cancelled if self.state == State::Running => {
+            Event::Cancelled | Event::Paused if self.state == State::Running => {
+                self.is_paused = matches!(event, Event::Paused);
                 self.stop(dispatcher, SessionError::Cancelled)
             }
-            Event::Cancelled => {}
+            Event::Cancelled | Event::Paused => {}
         }
         Some(())
     }

@@ -5,18 +5,23 @@
 //! holds a volunteer to a hop that a flood of cancelled requests has pushed off its disk. A [`Keep`] that the
 //! volunteer has answered counts as a step.
 
-use std::{collections::VecDeque, ops::Index, sync::Arc};
+use std::{
+    collections::VecDeque,
+    ops::Index,
+    sync::{Arc, OnceLock},
+};
 
 use hearthmesh_judge::Budget;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Cell, HOPS_KEPT, Member, Name, Orders, PerStage, PublicKey, RequestId, Roster, RosterUpdate,
-    Route, Seats, Share, Stage, StageSet, Standing, VolunteerId,
+    Cell, Change, HOPS_KEPT, Member, Name, Orders, PerStage, PublicKey, RequestId, Roster,
+    RosterUpdate, Route, Seats, Share, Stage, StageSet, Standing, VolunteerId,
 };
 use rustc_hash::FxHashMap;
 
 use crate::{
     pace::Pace,
+    routing::Pipelines,
     uplink::{RouteUplinks, Uplink},
 };
 
@@ -213,6 +218,8 @@ pub struct Volunteers {
     /// The gateway's share of their room.
     pub(crate) share: Share,
     each: FxHashMap<VolunteerId, Volunteer>,
+    /// Emptied whenever a seat changes hands, or it changes who can work.
+    pipelines: OnceLock<Pipelines>,
 }
 
 impl Index<VolunteerId> for Volunteers {
@@ -242,16 +249,26 @@ impl Volunteers {
         match update {
             RosterUpdate::Changes(changes) if changes.is_empty() => return Vec::new(),
             RosterUpdate::Changes(changes) => {
+                let is_own_seat =
+                    |it: &Change| matches!(it, Change::Seat(_, at, _) if at.cell() == self.cell);
+                if changes.iter().any(is_own_seat) {
+                    self.pipelines.take();
+                }
                 let roster = Arc::make_mut(&mut self.roster);
                 changes.into_iter().for_each(|change| roster.apply(change));
             }
-            RosterUpdate::Whole(roster) => self.roster = roster.into(),
+            RosterUpdate::Whole(roster) => {
+                self.roster = roster.into();
+                self.pipelines.take();
+            }
         }
         let has_look_back = |id: &VolunteerId| {
             let member =
                 self.roster.members.get(id).filter(|it| self.roster.cell_of(it) == self.cell);
             let Some(&Member { standing, class, orders, .. }) = member else {
-                self.each.remove(id);
+                if self.each.remove(id).is_some() {
+                    self.pipelines.take();
+                }
                 return false;
             };
             let it = self.each.entry(*id).or_default();
@@ -260,8 +277,11 @@ impl Volunteers {
             it.is_away = standing == Standing::Away
                 && (it.serving || it.is_away)
                 && orders.look_backs <= it.orders.look_backs;
-            (it.serving, it.declares_exact) =
-                (standing == Standing::Serving && !it.is_barred, class == Class::Exact);
+            let serving = standing == Standing::Serving && !it.is_barred;
+            if serving != it.serving {
+                self.pipelines.take();
+            }
+            (it.serving, it.declares_exact) = (serving, class == Class::Exact);
             orders.look_backs > std::mem::replace(&mut it.orders, orders).look_backs
         };
         touched.into_iter().filter(has_look_back).collect()
@@ -272,6 +292,16 @@ impl Volunteers {
         let lags = |it: &Member| it.key == key && it.standing != Standing::Flagged;
         let id = self.roster.members.iter().find(|(_, it)| lags(it)).map(|(id, _)| *id);
         self.update(id.as_slice(), |_, it| (it.is_barred, it.serving) = (true, false));
+        self.pipelines.take();
+    }
+
+    /// Whether the gateway can get work to the volunteer with this `id`, as of about `now_ms`.
+    pub(crate) fn handle_reachable(&mut self, now_ms: u64, id: VolunteerId, reachable: bool) {
+        if let Some(it) = self.each.get_mut(&id).filter(|it| it.reachable != reachable) {
+            (it.reachable, it.changed_ms) = (reachable, now_ms);
+            it.pace.handle_reachable(now_ms, reachable, it.begun);
+            self.pipelines.take();
+        }
     }
 
     /// Changes those of `ids` that are still on the roster.
@@ -388,9 +418,15 @@ impl Volunteers {
         self.roster.seats_in(self.cell)
     }
 
-    /// Who has this seat, if it can be given work.
-    pub(crate) fn holder(&self, stage: Stage, pipeline: usize) -> Option<VolunteerId> {
-        self.seats().at(stage).get(pipeline)?.filter(|id| self.can_work(*id))
+    /// Those of them that can be given work, in whole pipelines as far as they go.
+    pub(crate) fn pipelines(&self) -> &Pipelines {
+        self.pipelines.get_or_init(|| {
+            let row = |stage| {
+                let seats = self.seats().at(stage).iter();
+                seats.map(|seat| seat.filter(|id| self.can_work(*id))).collect()
+            };
+            Pipelines::mend(Stage::all(self.stages).map(row).collect())
+        })
     }
 
     /// The seated volunteers of `stage` that can be given work.
@@ -404,10 +440,8 @@ impl Volunteers {
         stage: Stage,
         pipeline: usize,
     ) -> impl Iterator<Item = VolunteerId> {
-        let seats = self.seats().at(stage).len();
-        let offsets =
-            (1..=seats).map(move |step| if step % 2 == 1 { step / 2 } else { seats - step / 2 });
-        offsets.filter_map(move |offset| self.holder(stage, (pipeline + offset) % seats))
+        let pipelines = self.pipelines();
+        pipelines.around(pipeline).filter_map(move |other| pipelines.holder(stage, other))
     }
 
     /// How many seated volunteers of each stage can be given work.

@@ -44,7 +44,8 @@ impl Model {
         Some(Self { shape, layers, tokens })
     }
 
-    fn stage_weights(&self) -> usize {
+    /// How many weights a stage has.
+    pub fn stage_weights(&self) -> usize {
         let shape = &self.shape;
         self.layers
             * shape.width

@@ -31,8 +31,13 @@ pub trait Generator: Send + Sync {
     /// Forgets every token, released or not, since its user has seen none. Another session follows.
     fn restart(&mut self) {}
 
-    /// Returns once the user has hung up. May be dropped and called again.
+    /// Returns once the user has hung up, or it [is paused](Self::is_paused). May be dropped and called again.
     async fn cancelled(&self);
+
+    /// Whether its session has to end, and another is to go on with its answer.
+    fn is_paused(&self) -> bool {
+        false
+    }
 
     /// Hears its prompt's tokens, before its first pick.
     fn begin(&mut self, _prompt: &[u32]) {}
@@ -51,7 +56,7 @@ pub trait Generator: Send + Sync {
         None
     }
 
-    /// The tokens that it has picked.
+    /// The tokens that it has picked in this session.
     fn tokens(&self) -> &[u32] {
         &[]
     }

@@ -92,6 +92,8 @@ pub struct Counters {
     pub canaries: u64,
     /// Those that had to wait for the reference, which volunteers can notice.
     pub late_canaries: u64,
+    /// Audits of sessions that were too long to be left to the draw.
+    pub long_audits: u64,
     /// Hops that volunteers signed for.
     pub hops_served: u64,
     /// Hops that auditors recomputed for this gateway.

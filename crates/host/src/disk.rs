@@ -71,11 +71,7 @@ pub fn replace(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
 }
 
 /// The same, if that `is_wanted` once it is this writer's turn. Several processes may share the file.
-pub fn replace_if(
-    path: &Path,
-    parts: &[&[u8]],
-    is_wanted: impl FnOnce() -> bool,
-) -> io::Result<()> {
+pub fn replace_if(path: &Path, parts: &[&[u8]], is_wanted: impl Fn() -> bool) -> io::Result<()> {
     let (dir, partial) =
         (std::path::absolute(path)?.with_file_name(""), path.with_added_extension("partial"));
     fs::create_dir_all(&dir)?;
@@ -86,6 +82,10 @@ pub fn replace_if(
     let written = parts.iter().try_for_each(|part| file.write_all(part));
     // It would keep the last of a full disk's room.
     written.and_then(|()| file.sync_data()).inspect_err(|_| _ = fs::remove_file(&partial))?;
+    // A sync can take long, and an editor takes no turn.
+    if !is_wanted() {
+        return fs::remove_file(partial);
+    }
     fs::rename(partial, path)?;
     files::sync_folder(&dir)
 }

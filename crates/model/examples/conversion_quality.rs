@@ -1,8 +1,9 @@
 //! Converts a model in 8 stages, keeps nothing, and prints what that lost and cost.
 //!
-//! `conversion_quality MODEL w8|w4 [text=FILE] [without=TECHNIQUE]..`
+//! `conversion_quality MODEL w8|w4 [text=FILE [calibration=FILE]] [without=TECHNIQUE]..`
 //!
 //! With a text, it scores the positions that `llama-perplexity -c 512` does: the second half of each chunk.
+//! Text for calibration is added to the built-in one.
 
 use std::{env, error::Error, fs, io, path::Path, time::Instant};
 
@@ -37,6 +38,10 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let held_out = chunks(&Text::of(&ends)?, &fs::read_to_string(file)?)?;
                 let built_in = Sessions::built_in(&ends, options.weights)?;
                 options.sessions = Some(Sessions { held_out, ..built_in });
+            }
+            Some(("calibration", file)) => {
+                let more = chunks(&Text::of(&ends)?, &fs::read_to_string(file)?)?;
+                options.sessions.as_mut().ok_or("give `text` first")?.calibration.extend(more);
             }
             _ => return Err(format!("`{setting}` is no setting").into()),
         }

@@ -12,6 +12,7 @@ mod known;
 pub mod lanes;
 pub mod language;
 mod model;
+pub mod packed;
 pub mod progress;
 mod rewinds;
 mod sealed;

@@ -72,6 +72,8 @@ pub struct Speed {
     pub probe: f64,
     /// How many times its best the last probe took.
     pub slowness: f64,
+    /// The same for its first few steps, which find threads asleep and caches cold, as an answer's first step does.
+    pub first_slowness: f64,
     /// How many answers it can give a token in the time that one alone takes.
     pub tokens_at_once: usize,
 }

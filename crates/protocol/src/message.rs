@@ -69,6 +69,7 @@ pub struct Job {
     #[serde(deserialize_with = "at_most::<STAGES_MAX, _, _>")]
     pub signed_hops: Vec<SignedHop>,
     /// What the stage before passed on.
+    #[serde(with = "hearthmesh_model::packed")]
     pub input: Tensor,
 }
 
@@ -223,6 +224,7 @@ pub struct Return {
     #[serde(deserialize_with = "at_most::<STAGES_MAX, _, _>")]
     pub signed_hops: Vec<SignedHop>,
     /// What the last of them passed on.
+    #[serde(with = "hearthmesh_model::packed")]
     pub output: Tensor,
 }
 

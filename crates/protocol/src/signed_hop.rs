@@ -109,6 +109,8 @@ pub struct Ticket {
     pub is_only_step: bool,
     /// Its user waits in mid-answer, so its rows go ahead of new prompts' on an uplink.
     pub is_replay: bool,
+    /// All that are sent of the prompt that this step is part of, or zero. The shortest goes first on an uplink.
+    pub prompt_rows: u32,
     /// The values in each row.
     pub width: u32,
     /// What the first stage has been given so far; none when verification is off.
@@ -441,6 +443,7 @@ mod tests {
             rewinds: Rewinds::default(),
             is_only_step: true,
             is_replay: false,
+            prompt_rows: 0,
             width: 1,
             input: Some(Digest { element: Element::F32, hash: [0; _] }),
             route: route.into(),

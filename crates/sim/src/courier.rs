@@ -152,9 +152,9 @@ fn records_of(parcels: &[Arc<Parcel>]) -> Vec<Record> {
 
 /// Tells the history of the news in a record that the disk of `node` has.
 pub fn log_saved(world: &World, node: NodeId, stored: &Stored) {
-    news_in(&stored.parcel.record)
-        .into_iter()
-        .for_each(|news| world.log(Event::Saved { node, news }));
+    let record = &stored.parcel.record;
+    let signer = if let Record::Answers(signed) = record { Some(signed.key) } else { None };
+    news_in(record).into_iter().for_each(|news| world.log(Event::Saved { node, news, signer }));
 }
 
 /// How many records wait at `node`. A carrier that has given a hit away for repair asks about it ever more seldom, so
@@ -169,7 +169,7 @@ pub fn records_owed(world: &World, node: &Node) -> usize {
     node.outbox.borrow().waiting().filter(|record| !is_spare(record)).count()
 }
 
-fn news_in(record: &Record) -> Vec<News> {
+pub fn news_in(record: &Record) -> Vec<News> {
     match record {
         Record::Finding(finding) => {
             let hops = finding.body.hits().map(|(_, proof)| proof.hop);
@@ -178,10 +178,9 @@ fn news_in(record: &Record) -> Vec<News> {
         Record::Answers(signed) => {
             let Answers { run, rows, .. } =
                 hearthmesh_protocol::decode(&signed.body).expect("a record");
-            rows.with(Fact::Tainted)
-                .iter()
-                .map(|number| News::Taint { run: run.0, number })
-                .collect()
+            let taints =
+                rows.with(Fact::Tainted).iter().map(|number| News::Taint { run: run.0, number });
+            taints.chain(rows.moved().map(|number| News::Move { run: run.0, number })).collect()
         }
         Record::Ban(Ban::Flag(flag)) => vec![News::Flag(flag.key)],
         Record::Ban(Ban::Revocation(Serial::Token(token), _)) => {

@@ -133,7 +133,7 @@ fn fates_of_hits(history: &History) -> Vec<State> {
     let mut waiting = BTreeMap::<_, (NodeId, Vec<State>)>::new();
     for (_, event) in history.iter() {
         match *event {
-            Event::Saved { node, news: News::Hit(hop) } if !taken.contains(&hop) => {
+            Event::Saved { node, news: News::Hit(hop), .. } if !taken.contains(&hop) => {
                 waiting.entry(hop).or_insert((node, Vec::new()));
             }
             Event::DiskLost(node) => {

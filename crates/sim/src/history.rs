@@ -27,9 +27,27 @@ pub struct Hop {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum News {
     Hit(Hop),
-    Taint { run: u64, number: u64 },
+    Taint {
+        run: u64,
+        number: u64,
+    },
+    /// That answer has later volunteers.
+    Move {
+        run: u64,
+        number: u64,
+    },
     Flag(PublicKey),
-    Revocation { token: u64 },
+    Revocation {
+        token: u64,
+    },
+}
+
+/// One disk's copy of some news: see [`Event::Saved`].
+pub struct SavedNews {
+    node: NodeId,
+    pub at: Moment,
+    pub news: News,
+    pub signer: Option<PublicKey>,
 }
 
 /// Who gave a label.
@@ -106,11 +124,9 @@ pub enum Event {
         ordinal: u64,
         is_wrong: bool,
     },
-    /// By the gateway that has this `key`.
     AnswerBegun {
         answer: Answer,
         id: AnswerId,
-        key: PublicKey,
     },
     /// The hop's output went into the answer. It `is_sound` if it is right, and would be shown to an auditor.
     Served {
@@ -136,6 +152,8 @@ pub enum Event {
     Saved {
         node: NodeId,
         news: News,
+        /// The key on whose word alone the news rests, as a taint does.
+        signer: Option<PublicKey>,
     },
     /// The same, on the machine of a gateway that has been cloned. No process will ever read that disk.
     SavedInVain {
@@ -157,6 +175,8 @@ pub enum Event {
         is_vouched_for: bool,
     },
     CaseChanged(Case),
+    /// The table has the answer's later volunteers, or has no more use for them.
+    MoveTaken(Answer),
     /// The answer is settled and `audited`.
     Settled(Answer),
     /// The ledger's time has passed the answer's window.
@@ -213,6 +233,10 @@ impl News {
     pub fn taint(id: AnswerId) -> Self {
         Self::Taint { run: id.run.0, number: id.number }
     }
+
+    pub fn moved(id: AnswerId) -> Self {
+        Self::Move { run: id.run.0, number: id.number }
+    }
 }
 
 impl History {
@@ -237,6 +261,15 @@ impl History {
 
     pub fn has_restore_between(&self, first: Moment, last: Moment) -> bool {
         self.0[first.place..last.place].iter().any(|(_, event)| matches!(event, Event::Restored(_)))
+    }
+
+    pub fn is_stolen(&self, key: PublicKey) -> bool {
+        self.iter().any(|(_, event)| matches!(event, Event::Stolen(stolen) if *stolen == key))
+    }
+
+    /// A restore puts the ledger's time back, so an answer that has expired may be `unverified` again.
+    pub fn has_expired(&self, answer: Answer) -> bool {
+        self.iter().any(|(_, event)| matches!(event, Event::Expired(it) if *it == answer))
     }
 
     pub fn labels(&self) -> impl DoubleEndedIterator<Item = (Moment, Shown)> {
@@ -271,17 +304,19 @@ impl History {
         self.labels().map(|(_, shown)| shown).rfind(is_final).map(|shown| shown.label)
     }
 
-    /// The news that some disk has saved and was not lost with, each with the moment at which it was saved.
-    pub fn surviving_news(&self) -> Vec<(Moment, News)> {
+    /// Each copy of news that a disk has saved and was not lost with.
+    pub fn surviving_news(&self) -> Vec<SavedNews> {
         let mut saved = Vec::new();
         for (at, event) in self.iter() {
             match *event {
-                Event::Saved { node, news } => saved.push((node, at, news)),
-                Event::DiskLost(lost) => saved.retain(|(node, ..)| *node != lost),
+                Event::Saved { node, news, signer } => {
+                    saved.push(SavedNews { node, at, news, signer })
+                }
+                Event::DiskLost(lost) => saved.retain(|it| it.node != lost),
                 _ => {}
             }
         }
-        saved.into_iter().map(|(_, at, news)| (at, news)).collect()
+        saved
     }
 
     pub fn hash(&self) -> [u8; 32] {

@@ -85,8 +85,8 @@ impl Observer {
         self.majority_ms.fetch_max(since_ms, Relaxed);
     }
 
-    /// The gateway with this `key` has begun an answer. Two that nothing in their receipts tells apart are one to the ledger, and here.
-    pub fn handle_receipt(&self, receipt: Receipt, key: PublicKey) -> Answer {
+    /// A gateway has begun an answer. Two that nothing in their receipts tells apart are one to the ledger, and here.
+    pub fn handle_receipt(&self, receipt: Receipt) -> Answer {
         let mut answers = self.answers.lock();
         let same =
             answers.iter().position(|it| News::taint(it.receipt.id) == News::taint(receipt.id));
@@ -97,7 +97,7 @@ impl Observer {
             is_settled: false,
             is_expired: false,
         }));
-        self.log(Event::AnswerBegun { answer, id: receipt.id, key });
+        self.log(Event::AnswerBegun { answer, id: receipt.id });
         answer
     }
 
@@ -177,6 +177,11 @@ impl Observer {
             if followed.receipt.id.expires_ms < reading.horizon_ms && !followed.is_expired {
                 followed.is_expired = true;
                 self.log(Event::Expired(answer));
+            }
+            if (!reading.row.later.is_empty() || followed.is_expired)
+                && news.insert(News::moved(followed.receipt.id))
+            {
+                self.log(Event::MoveTaken(answer));
             }
             if matches!(label, Label::Tainted | Label::Expired) {
                 news.insert(News::taint(followed.receipt.id));

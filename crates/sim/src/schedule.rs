@@ -90,10 +90,14 @@ async fn play(pool: &'static Pool) {
     // An answer is marked as settled only with the report after its last audit.
     let stays_idle =
         async || undone(pool).is_empty() && sleep_ms(300).map(|()| undone(pool).is_empty()).await;
+    let began = tokio::time::Instant::now();
     within(DRAIN_WITHIN, stays_idle).await;
+    let time_left = DRAIN_WITHIN.saturating_sub(began.elapsed());
     if world.plan.retention_ms < world.observer.now_ms() {
         // A gateway does not settle an answer that has expired, and the ledger's time is so far behind its own.
         sleep_ms(EXPIRES_LATE_MS).await;
+        // A long stream may have ended meanwhile.
+        within(time_left, stays_idle).await;
     }
 }
 

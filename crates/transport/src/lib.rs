@@ -34,7 +34,7 @@ pub use error::{Closed, DialError, LinkError, PeerMisbehaved};
 pub use lane::{Lane, Party};
 pub use link::{Cork, Link, Reply, Traffic};
 pub use pacer::Pacer;
-pub use queue::{Seat, admit, party_at};
+pub use queue::{OwnTurns, Seat, admit, party_at};
 pub use quic::local_ip_towards;
 pub use relay::{RelayPass, RelayServer};
 pub use schedule::{Flow, Priority};

@@ -50,11 +50,29 @@ struct Standing {
     /// Where its task is queued when it wakes.
     lane: Lane,
     party: Party,
+    /// In place of those two, while it has [`OwnTurns`].
+    own_turns: Option<(Lane, Party)>,
     /// Whose seats it counts among. All connections of which that is not known count together.
     holder: Option<Party>,
     is_served: bool,
     /// When any of that last changed.
     since: Instant,
+}
+
+/// While this is kept, a connection is a party by itself.
+pub struct OwnTurns(Seat);
+
+impl Drop for OwnTurns {
+    fn drop(&mut self) {
+        self.0.0.lock().own_turns = None;
+    }
+}
+
+impl Standing {
+    fn new(lane: &Lane, party: Party, holder: Option<Party>) -> Self {
+        let (lane, since) = (lane.clone(), Instant::now());
+        Self { lane, party, own_turns: None, holder, is_served: false, since }
+    }
 }
 
 /// The party that an address stands for. One IPv6 subscriber has a whole /64 to dial from.
@@ -193,14 +211,14 @@ fn thin(seated: &mut Vec<(Seat, Task<()>)>, seats: Option<usize>) {
 
 impl Seat {
     fn new(lane: &Lane, party: Party) -> Self {
-        let (lane, since) = (lane.clone(), Instant::now());
-        Self(Arc::new(Standing { lane, party, holder: None, is_served: false, since }.into()))
+        Self(Arc::new(Standing::new(lane, party, None).into()))
     }
 
     fn spawn<T: Send + 'static>(self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let (runnable, task) = async_task::spawn(Box::pin(work), move |runnable| {
             let standing = self.0.lock();
-            let (lane, party) = (standing.lane.clone(), standing.party);
+            let shared = || (standing.lane.clone(), standing.party);
+            let (lane, party) = standing.own_turns.clone().unwrap_or_else(shared);
             drop(standing);
             lane.push(party, runnable);
         });
@@ -210,8 +228,7 @@ impl Seat {
 
     /// From now on the connection is `holder`'s, and works for `party` in `lane`. Waits for its turn.
     pub async fn queue_in(&self, lane: &Lane, party: Party, holder: Option<Party>) {
-        let (lane, since) = (lane.clone(), Instant::now());
-        *self.0.lock() = Standing { lane, party, holder, is_served: false, since };
+        *self.0.lock() = Standing::new(lane, party, holder);
         let mut has_queued = false;
         poll_fn(|cx| {
             if std::mem::replace(&mut has_queued, true) {
@@ -221,6 +238,13 @@ impl Seat {
             Poll::Pending
         })
         .await;
+    }
+
+    /// From its next wake-up on, it has turns of its own in `lane`, on any thread. That is only for work of which
+    /// its holder's share has been decided elsewhere.
+    pub fn take_own_turns(&self, lane: &Lane) -> OwnTurns {
+        self.0.lock().own_turns = Some((lane.clone(), party_of(Arc::as_ptr(&self.0))));
+        OwnTurns(self.clone())
     }
 
     /// Says whether the pool is working for it. From its next wake-up on, it runs in `lane`.
@@ -298,6 +322,35 @@ mod tests {
         go.send_replace(true);
         let before = done_before_a_user(dial, done).await;
         assert!(before < 500, "{before}");
+    }
+
+    /// One user has half of all connections, and each always has work. Gives its share of the first turns.
+    async fn share_of_a_busy_user(keeps_own_turns: bool) -> f64 {
+        const EACH: u64 = 50;
+        let (lane, (tell, mut told)) = (Lane::new(Duration::from_millis(1)), mpsc::channel(1_000));
+        let connect = |user: Party| {
+            let (seat, tell) = (Seat::new(&lane, user), tell.clone());
+            let own_turns = Some(seat.take_own_turns(&lane)).filter(|_| keeps_own_turns);
+            seat.spawn(poll_fn(move |cx| {
+                let _kept = &own_turns;
+                handshake(&AtomicUsize::new(0));
+                _ = tell.try_send(user);
+                cx.waker().wake_by_ref();
+                Poll::<()>::Pending
+            }))
+        };
+        let _tasks = Vec::from_iter((1..=EACH).flat_map(|other| [USER, USER + other]).map(connect));
+        let mut own = 0;
+        for _ in 0..2 * EACH {
+            own += u64::from(told.recv().await == Some(USER));
+        }
+        own as f64 / (2 * EACH) as f64
+    }
+
+    #[tokio::test]
+    async fn each_of_a_users_connections_has_a_turn_only_while_they_have_their_own() {
+        assert_eq!(share_of_a_busy_user(true).await, 0.5);
+        assert!(share_of_a_busy_user(false).await < 0.25);
     }
 
     #[tokio::test]

@@ -7,7 +7,7 @@
 //! - Work is never further ahead of the line's speed than [`URGENT_AHEAD`] and one message.
 //! - The messages of one flow leave in order, and only one message is in pieces at a time.
 //! - If the line is too slow for both, urgent messages and the others get half of it each.
-//! - Among the others, a flow that has sent little has a larger share than one that has sent much. So a short
+//! - Among the others, the shortest flow has a far larger share than each longer one. So a short
 //!   prompt hardly waits for a long one, and a long one never stops.
 //! - What was sent past the schedule is paid back by the work after it, which slows but never stops.
 
@@ -21,12 +21,10 @@ const URGENT_AHEAD: Duration = Duration::from_millis(50);
 const CATCH_UP: Duration = Duration::from_millis(5);
 /// While there is a debt, work pays back up to so many times its own cost.
 const REPAYMENT: u32 = 3;
-/// A flow's share is divided by one more for each such time that it has had the line, up to so many.
-const AGEING: (Duration, u32) = (Duration::from_millis(150), 8);
-/// A pressing flow has so many times the share of a new one, and does not age.
+/// The shortest flow that waits has so many times the share of a longer one. See journal/late-gaps.md.
+const SHORTEST_SHARES: u32 = 8;
+/// A pressing flow has so many times the share of the shortest.
 const PRESSING_SHARES: u32 = 8;
-/// The flows whose past is remembered.
-const FLOWS_MAX: usize = 64;
 
 /// Names messages that must stay in order.
 pub type Flow = [u8; 16];
@@ -38,8 +36,8 @@ pub enum Priority {
     Urgent,
     /// It is one of many, and gets nearly all that urgent ones leave: a chunk of a replay.
     Pressing,
-    /// It is one of many: a chunk of a prompt.
-    Bulk,
+    /// It is one of many: a chunk of a prompt, which has this length.
+    Bulk(u32),
 }
 
 /// What to do now.
@@ -55,17 +53,10 @@ pub(crate) enum Next<M> {
 struct Waiting<M> {
     message: M,
     flow: Flow,
+    priority: Priority,
     unsent: Range<usize>,
-    /// Bulk messages leave in the order of these, as in weighted fair queueing.
-    turn: Duration,
-}
-
-/// What one flow has queued in bulk so far.
-#[derive(Default)]
-struct History {
-    flow: Flow,
-    line_time: Duration,
-    latest_turn: Duration,
+    /// The schedule's turn when it became its flow's next in bulk.
+    since: Option<Duration>,
 }
 
 /// Times are on any clock that does not jump.
@@ -74,9 +65,7 @@ pub(crate) struct Schedule<M> {
     pub bytes_per_s: f64,
     urgent: VecDeque<Waiting<M>>,
     bulk: VecDeque<Waiting<M>>,
-    /// The latest last.
-    histories: VecDeque<History>,
-    /// That of the bulk message that began last.
+    /// That of the bulk message that began last. They leave in the order of these, as in weighted fair queueing.
     turn: Duration,
     /// When the line will have carried all the work that was let out.
     paid_at: Duration,
@@ -87,17 +76,8 @@ pub(crate) struct Schedule<M> {
 
 impl<M: Clone> Schedule<M> {
     pub fn new() -> Self {
-        let (urgent, bulk, histories, turn, paid_at, debt, urgent_lead) = Default::default();
-        Self {
-            bytes_per_s: f64::INFINITY,
-            urgent,
-            bulk,
-            histories,
-            turn,
-            paid_at,
-            debt,
-            urgent_lead,
-        }
+        let (urgent, bulk, turn, paid_at, debt, urgent_lead) = Default::default();
+        Self { bytes_per_s: f64::INFINITY, urgent, bulk, turn, paid_at, debt, urgent_lead }
     }
 
     /// What has yet to leave.
@@ -110,29 +90,32 @@ impl<M: Clone> Schedule<M> {
         let has_flow = |queue: &VecDeque<Waiting<M>>| queue.iter().any(|it| it.flow == flow);
         let is_urgent =
             has_flow(&self.urgent) || priority == Priority::Urgent && !has_flow(&self.bulk);
-        let waiting = Waiting { message, flow, unsent: 0..bytes, turn: Duration::ZERO };
-        if is_urgent {
-            return self.urgent.push_back(waiting);
-        }
-        let turn = self.next_turn(flow, self.time_for(bytes), priority);
-        let place = self.bulk.partition_point(|it| it.turn <= turn);
-        self.bulk.insert(place, Waiting { turn, ..waiting });
+        let since = (!has_flow(&self.bulk)).then_some(self.turn);
+        let queue = if is_urgent { &mut self.urgent } else { &mut self.bulk };
+        queue.push_back(Waiting { message, flow, priority, unsent: 0..bytes, since });
     }
 
-    /// For a message of `flow` that takes so long. It is before neither that flow's last, nor one that has begun.
-    fn next_turn(&mut self, flow: Flow, cost: Duration, priority: Priority) -> Duration {
-        let known = self.histories.iter().position(|it| it.flow == flow);
-        let History { line_time, latest_turn, .. } =
-            known.and_then(|at| self.histories.remove(at)).unwrap_or_default();
-        let age = 1 + line_time.div_duration_f32(AGEING.0).min((AGEING.1 - 1) as f32) as u32;
-        let weighed =
-            if priority == Priority::Pressing { cost / PRESSING_SHARES } else { age * cost };
-        let latest_turn = latest_turn.max(self.turn) + weighed;
-        while self.histories.len() >= FLOWS_MAX && self.histories[0].latest_turn <= self.turn {
-            self.histories.pop_front();
-        }
-        self.histories.push_back(History { flow, line_time: line_time + cost, latest_turn });
-        latest_turn
+    /// Brings the bulk message with the earliest turn to the front, unless one has begun.
+    fn choose_bulk(&mut self) -> Option<()> {
+        self.bulk.front().filter(|it| it.unsent.start == 0)?;
+        let lengths = self.bulk.iter().filter_map(|it| match it.priority {
+            Priority::Bulk(length) => Some(length),
+            _ => None,
+        });
+        let shortest = lengths.min();
+        let turns = self.bulk.iter().enumerate().filter_map(|(at, it)| {
+            let (since, cost) = (it.since?, self.time_for(it.unsent.len()));
+            let weighed = match it.priority {
+                Priority::Pressing => cost / PRESSING_SHARES,
+                Priority::Bulk(length) if Some(length) > shortest => cost * SHORTEST_SHARES,
+                _ => cost,
+            };
+            Some((since + weighed, at))
+        });
+        let (turn, at) = turns.min()?;
+        self.turn = self.turn.max(turn);
+        self.bulk.make_contiguous()[..=at].rotate_right(1);
+        Some(())
     }
 
     /// Drops the messages of `flow` that have not begun to leave.
@@ -157,12 +140,15 @@ impl<M: Clone> Schedule<M> {
             self.urgent_lead = Duration::ZERO;
         }
         let is_urgent = !self.urgent.is_empty() && self.urgent_lead < URGENT_AHEAD;
+        if !is_urgent && self.paid_at <= now {
+            self.choose_bulk();
+        }
         let piece_bytes = piece_bytes(self.bytes_per_s);
         let (queue, due, bytes_max) = match is_urgent {
             true => (&mut self.urgent, self.paid_at.saturating_sub(URGENT_AHEAD), usize::MAX),
             false => (&mut self.bulk, self.paid_at, with_headers(HEAD_BYTES + piece_bytes)),
         };
-        let Some(Waiting { message, unsent, turn, .. }) = queue.front_mut() else {
+        let Some(Waiting { message, unsent, .. }) = queue.front_mut() else {
             return Next::Idle;
         };
         if due > now {
@@ -170,8 +156,13 @@ impl<M: Clone> Schedule<M> {
         }
         let part = unsent.start..unsent.start + unsent.len().min(bytes_max);
         let message = message.clone();
-        (unsent.start, self.turn) = (part.end, self.turn.max(*turn));
-        queue.pop_front_if(|it| it.unsent.is_empty());
+        unsent.start = part.end;
+        if let Some(sent) = queue.pop_front_if(|it| it.unsent.is_empty())
+            && !is_urgent
+            && let Some(next) = queue.iter_mut().find(|it| it.flow == sent.flow)
+        {
+            next.since = Some(self.turn);
+        }
         self.pay(self.time_for(part.len()), is_urgent);
         Next::Send(message, part)
     }
@@ -227,7 +218,7 @@ mod tests {
 
     #[test]
     fn it_keeps_its_speed_with_late_timers_and_saves_nothing_up() {
-        for priority in [Urgent, Bulk] {
+        for priority in [Urgent, Bulk(100)] {
             let mut line = Line::new();
             line.1 = 60_000 * MS;
             (0..100).for_each(|flow| line.push(flow, 20_000, priority));
@@ -239,7 +230,7 @@ mod tests {
     #[test]
     fn a_token_leaves_at_once_in_the_middle_of_anothers_chunk_but_behind_its_own() {
         let mut line = Line::new();
-        line.push(1, 1_000_000, Bulk);
+        line.push(1, 1_000_000, Bulk(100));
         line.nth(10);
         let then = line.1;
         line.push(1, 9_000, Urgent);
@@ -252,7 +243,7 @@ mod tests {
     fn tokens_that_fill_the_line_leave_half_of_it_to_a_prompt() {
         let mut line = Line::new();
         (0..1_000).for_each(|_| line.push(2, 9_000, Urgent));
-        line.push(1, 1_000_000, Bulk);
+        line.push(1, 1_000_000, Bulk(100));
         line.find(|(flow, part)| (*flow, part.end) == (1, 1_000_000));
         assert!((1_900 * MS..2_100 * MS).contains(&line.1), "{:?}", line.1);
     }
@@ -260,10 +251,10 @@ mod tests {
     #[test]
     fn a_short_prompt_passes_most_of_a_long_one_and_neither_is_cut_into_the_other() {
         let mut line = Line::new();
-        (0..100).for_each(|_| line.push(1, 20_000, Bulk));
+        (0..100).for_each(|_| line.push(1, 20_000, Bulk(100)));
         line.by_ref().filter(|(_, part)| part.start == 0).nth(60);
         let then = line.1;
-        (0..10).for_each(|_| line.push(2, 20_000, Bulk));
+        (0..10).for_each(|_| line.push(2, 20_000, Bulk(10)));
         let (mut begun, mut ended) = (Some(1), 0);
         while ended < 10 {
             let (flow, part) = line.next().unwrap();
@@ -274,11 +265,20 @@ mod tests {
     }
 
     #[test]
+    fn a_long_prompt_that_comes_later_hardly_slows_a_short_one_and_still_goes_on() {
+        let mut line = Line::new();
+        (0..40).for_each(|_| line.push(1, 20_000, Bulk(40)));
+        (0..100).for_each(|_| line.push(2, 20_000, Bulk(100)));
+        line.by_ref().filter(|(flow, part)| (*flow, part.end) == (1, 20_000)).nth(39);
+        assert!((860 * MS..920 * MS).contains(&line.1), "{:?}", line.1);
+    }
+
+    #[test]
     fn a_replay_hardly_waits_for_new_prompts_which_still_go_on() {
         let mut line = Line::new();
         for _ in 0..50 {
             line.push(1, 20_000, Pressing);
-            [2, 3].into_iter().for_each(|flow| line.push(flow, 20_000, Bulk));
+            [2, 3].into_iter().for_each(|flow| line.push(flow, 20_000, Bulk(100)));
         }
         line.by_ref().filter(|(flow, part)| (*flow, part.end) == (1, 20_000)).nth(49);
         assert!((1_100 * MS..1_300 * MS).contains(&line.1), "{:?}", line.1);
@@ -288,7 +288,7 @@ mod tests {
     fn what_went_past_it_is_paid_back_without_a_standstill() {
         let mut line = Line::new();
         line.0.handle_unpaced(line.1, 2_000_000);
-        line.push(1, 1_000_000, Bulk);
+        line.push(1, 1_000_000, Bulk(100));
         let mut before = line.1;
         while line.next().is_some() {
             assert!(line.1 - std::mem::replace(&mut before, line.1) < 50 * MS);
@@ -299,7 +299,7 @@ mod tests {
     #[test]
     fn a_forgotten_flow_ends_with_the_message_that_has_begun() {
         let mut line = Line::new();
-        (0..3).for_each(|_| line.push(1, 50_000, Bulk));
+        (0..3).for_each(|_| line.push(1, 50_000, Bulk(100)));
         let (_, first) = line.next().unwrap();
         line.0.forget([1; _]);
         assert_eq!(first.len() + line.map(|(_, part)| part.len()).sum::<usize>(), 50_000);

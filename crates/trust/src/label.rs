@@ -66,13 +66,16 @@ pub fn label(receipt: &Receipt, reading: &Reading) -> Label {
     };
     // A restored ledger may have lost a taint, and a thief can sign anything.
     let is_disowned = own_epoch.is_none() || own_epoch != *epoch || *voucher == Voucher::Thief;
+    // Only its end shows whether an open answer outlives a stop.
+    let is_stopped =
+        row.has(Fact::Ended) && *stopped_at > receipt.roster_version.max(row.outlived_stops);
     let lines = [
         (!flagged.is_empty(), Label::Tainted),
         (receipt.id.expires_ms < *horizon_ms, Label::Expired),
         (row.has(Fact::Tainted), Label::Tainted),
         (is_disowned, Label::Unverified),
         (row.has(Fact::Checked), Label::Checked),
-        (row.has(Fact::Doubted) || *stopped_at > receipt.roster_version, Label::Unverified),
+        (row.has(Fact::Doubted) || is_stopped, Label::Unverified),
         (!row.has(Fact::Ended), Label::NotEnded),
     ];
     lines.into_iter().find(|(applies, _)| *applies).map_or(Label::Audited, |(_, label)| label)

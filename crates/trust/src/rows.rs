@@ -61,6 +61,9 @@ pub struct Row {
     pub later: Vec<Holder>,
     /// Its latest full check.
     pub check: Option<Check>,
+    /// The roster's version at its end, if it was all in `exact` and a volunteer of it was stopped while it was open.
+    /// Otherwise 0. Such a stop does not doubt it: it is drawn after the stop, and its audit asks no volunteer.
+    pub outlived_stops: u64,
 }
 
 impl Row {
@@ -84,6 +87,7 @@ impl Row {
         let is_decided = self.has(Fact::Checked) || self.has(Fact::Tainted);
         Fact::ALL.into_iter().all(|it| it == Fact::Settled || self.has(it) || !other.has(it))
             && other.later.iter().all(|it| self.later.contains(it))
+            && self.outlived_stops >= other.outlived_stops
             && (is_decided || self.check >= other.check)
     }
 }
@@ -97,6 +101,7 @@ pub struct Rows {
     facts: [RoaringTreemap; Fact::ALL.len()],
     later: BTreeMap<u64, Vec<PackedHolder>>,
     checks: BTreeMap<u64, Check>,
+    outlived_stops: BTreeMap<u64, u64>,
 }
 
 impl Rows {
@@ -113,6 +118,7 @@ impl Rows {
             facts: Fact::ALL.map(|it| self.with(it).contains(number)),
             later: self.later.get(&number).into_iter().flatten().map(unpack).collect(),
             check: self.checks.get(&number).copied(),
+            outlived_stops: self.outlived_stops.get(&number).copied().unwrap_or(0),
         }
     }
 
@@ -121,6 +127,7 @@ impl Rows {
         let pack = |it: &Holder| (it.name.stage, it.name.index, it.invitation);
         self.add_later(number, row.later.iter().map(pack));
         row.check.into_iter().for_each(|check| self.add_check(number, check));
+        self.add_outlived_stops(number, row.outlived_stops);
         for fact in Fact::ALL.into_iter().filter(|it| row.has(*it)) {
             self.add_fact(number, fact);
         }
@@ -150,6 +157,13 @@ impl Rows {
         }
     }
 
+    /// See [`Row::outlived_stops`].
+    pub(crate) fn add_outlived_stops(&mut self, number: u64, version: u64) {
+        if version > self.outlived_stops.get(&number).copied().unwrap_or(0) {
+            self.outlived_stops.insert(number, version);
+        }
+    }
+
     /// Adds all that `other` knows.
     pub fn merge(&mut self, other: &Self) {
         self.facts.iter_mut().zip(&other.facts).for_each(|(own, more)| *own |= more);
@@ -159,6 +173,7 @@ impl Rows {
         }
         other.later.iter().for_each(|(number, it)| self.add_later(*number, it.iter().copied()));
         other.checks.iter().for_each(|(number, check)| self.add_check(*number, *check));
+        other.outlived_stops.iter().for_each(|(number, it)| self.add_outlived_stops(*number, *it));
     }
 
     /// All that it knows of the answers with these `numbers`.
@@ -170,6 +185,10 @@ impl Rows {
                 .filter_map(|it| Some((it, self.later.get(&it)?.clone())))
                 .collect(),
             checks: numbers.iter().filter_map(|it| Some((it, *self.checks.get(&it)?))).collect(),
+            outlived_stops: numbers
+                .iter()
+                .filter_map(|it| Some((it, *self.outlived_stops.get(&it)?)))
+                .collect(),
         }
     }
 
@@ -177,13 +196,19 @@ impl Rows {
     pub fn bad_news(&self) -> Self {
         let if_bad =
             |it: Fact| if it.is_bad() { self.with(it).clone() } else { Default::default() };
-        Self { facts: Fact::ALL.map(if_bad), later: self.later.clone(), checks: BTreeMap::new() }
+        Self { facts: Fact::ALL.map(if_bad), later: self.later.clone(), ..Self::default() }
     }
 
     /// Whether it has more than that.
     pub(crate) fn has_good_news(&self) -> bool {
         Fact::ALL.iter().any(|it| !it.is_bad() && !self.with(*it).is_empty())
             || !self.checks.is_empty()
+            || !self.outlived_stops.is_empty()
+    }
+
+    /// The numbers of the answers that have later volunteers.
+    pub fn moved(&self) -> impl Iterator<Item = u64> {
+        self.later.keys().copied()
     }
 
     /// The lowest number of which it knows anything.
@@ -208,6 +233,7 @@ impl Rows {
         }
         self.later = self.later.split_off(&number);
         self.checks = self.checks.split_off(&number);
+        self.outlived_stops = self.outlived_stops.split_off(&number);
     }
 }
 

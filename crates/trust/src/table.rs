@@ -189,7 +189,8 @@ impl Table {
     }
 }
 
-fn is_heard(key: PublicKey, pool: &Pool) -> bool {
+/// Whether the table takes bad news that this `key` has signed.
+pub(crate) fn is_heard(key: PublicKey, pool: &Pool) -> bool {
     let mut nodes = [&pool.gateways, &pool.auditors, &pool.verifiers].into_iter().flatten();
     nodes.any(|it| it.key == key) || pool.routine_keys.contains(&key)
 }

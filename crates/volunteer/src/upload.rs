@@ -21,6 +21,10 @@ use super::{Config, Node};
 const UNLIMITED_BYTES_PER_S: f64 = 62.5e6;
 /// Work keeps just below the measured speed, so that no queue builds up in the home's router.
 const USED_SHARE: f64 = 0.97;
+/// A line that takes this long for a row carries a few thousand a second, and so limits its volunteer.
+const NARROW_ROW_TIME: Duration = Duration::from_micros(250);
+/// A model with rows of so many bytes is served on GPUs, and its head costs a gateway far more than its signatures.
+const WIDE_ROW_BYTES: f64 = 6_000.0;
 /// A probe grows from the first to the last of these, until it takes long enough to be timed well.
 const PROBE_BYTES: [usize; 2] = [32 << 10, 1 << 20];
 const PROBE_TIME: Duration = Duration::from_millis(60);
@@ -50,6 +54,11 @@ impl Upload {
         upload
     }
 
+    /// Whether the line is scarcer than processor time, so that nothing should be sent or bunched to save that.
+    pub fn is_bottleneck(&self, config: &Config) -> bool {
+        row_bytes(config) > WIDE_ROW_BYTES.max(*self.speed.borrow() * NARROW_ROW_TIME.as_secs_f64())
+    }
+
     fn set_speed(&self, config: &Config, measured: f64) {
         let line = if measured < UNLIMITED_BYTES_PER_S { measured } else { f64::INFINITY };
         let speed = USED_SHARE * config.upload_bytes_per_s.map_or(line, |cap| cap.min(line));
@@ -65,19 +74,17 @@ pub fn priority(ticket: &Ticket, output: &Tensor) -> Priority {
     } else if ticket.is_replay {
         Priority::Pressing
     } else {
-        Priority::Bulk
+        Priority::Bulk(ticket.prompt_rows)
     }
 }
 
 /// Keeps the gateway at the other end of `link` told of this volunteer's line. Never ends.
 pub async fn keep_told(node: &Node, link: &Link) {
-    let (config, mut speed) = (&node.config, node.upload.speed.subscribe());
-    let row_bytes = config.element(config.class).row_bytes(config.pool.width);
-    let row_bytes = with_headers((row_bytes as f64 * padding(config)) as usize) as f64;
+    let (row_bytes, mut speed) = (row_bytes(&node.config), node.upload.speed.subscribe());
     let tell = async {
         loop {
             let row_time = Duration::from_secs_f64(row_bytes / *speed.borrow_and_update());
-            let line = Line { row_time, takes_tokens: config.embedding.is_some() };
+            let line = Line { row_time, takes_tokens: node.config.embedding.is_some() };
             _ = link.send(encode(&ToGateway::Line(line)));
             _ = speed.changed().await;
         }
@@ -135,6 +142,12 @@ async fn measure(config: &Config, link: &Link) -> Option<f64> {
         }
     }
     speeds.into_iter().reduce(f64::max)
+}
+
+/// What one row takes on the line.
+fn row_bytes(config: &Config) -> f64 {
+    let bytes = config.element(config.class).row_bytes(config.pool.width);
+    with_headers((bytes as f64 * padding(config)) as usize) as f64
 }
 
 fn padding(config: &Config) -> f64 {

@@ -213,9 +213,11 @@ struct Worker<'a> {
 }
 
 impl Worker<'_> {
-    /// Over long links, each token would come alone and pay for a whole pass and its wake-ups.
+    /// Over long links, each token would come alone and pay for a whole pass and its wake-ups. But a narrow
+    /// line parts a batch again, and its last token waits for all the others.
     fn linger(&self) {
         if self.node.config.stage() == Stage::FIRST
+            && !self.node.upload.is_bottleneck(&self.node.config)
             && let Some(gap) = self.node.sessions.crowded_gap()
         {
             std::thread::sleep(gap.min(LINGER_GAP_MAX).mul_f32(LINGER_SHARE));
@@ -389,7 +391,9 @@ impl Worker<'_> {
         // So that each gateway has few signatures to check.
         steps.sort_by_key(|it| it.task.ticket().gateway);
         let hops = steps.iter().flat_map(|it| it.hop).collect_vec();
-        let mut signed = Hop::sign_all(&hops, &config.identity).into_iter();
+        // A shared signature adds a path to each hop, on every later line.
+        let together = if self.node.upload.is_bottleneck(config) { 1 } else { usize::MAX };
+        let mut signed = hops.chunks(together).flat_map(|it| Hop::sign_all(it, &config.identity));
         let add_own = |Concluded { task, hop, output }| {
             let mut signed_hops = task.arrival.job.signed_hops.clone();
             if let Some(hop) = hop

@@ -201,6 +201,7 @@ impl Rig {
             position: 0,
             is_only_step: true,
             is_replay: false,
+            prompt_rows: 0,
             needed_ms: 0,
             begun: Default::default(),
             rows: tensors[0].rows() as u32,

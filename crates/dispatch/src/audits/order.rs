@@ -84,6 +84,11 @@ impl AuditOrder {
         Self { recheck: Some(recheck), ..Self::patient(serial, hops, answer, Cause::LookBack) }
     }
 
+    /// Whether it is due for a session that was too long to be left to the draw.
+    pub fn is_long(&self) -> bool {
+        self.scope.due && self.scope.user.is_some()
+    }
+
     /// Those that were reported for not opening, if it is their recheck.
     pub(crate) fn reported(&self) -> StageSet {
         self.recheck.map_or(StageSet::NONE, |it| it.reported)

@@ -33,12 +33,7 @@ impl Dispatcher {
 
     /// Whether this gateway can get work to a member of its roster.
     pub fn handle_reachable(&mut self, volunteer: VolunteerId, reachable: bool) {
-        self.volunteers.update(&[volunteer], |_, it| {
-            if std::mem::replace(&mut it.reachable, reachable) != reachable {
-                it.changed_ms = self.settlement.asked_at_ms();
-                it.pace.handle_reachable(self.settlement.asked_at_ms(), reachable, it.begun);
-            }
-        });
+        self.volunteers.handle_reachable(self.settlement.asked_at_ms(), volunteer, reachable);
     }
 
     /// Whether one that can be given no new work is still there to finish what it has.

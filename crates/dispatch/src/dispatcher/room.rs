@@ -39,6 +39,11 @@ impl Dispatcher {
         lacks
     }
 
+    /// This gateway's part of all that its cell's gateways have together, which the leader deals out by load.
+    pub fn share(&self) -> f64 {
+        self.volunteers.share.size()
+    }
+
     /// This gateway's share of the attempts through one volunteer that may be unsettled.
     pub(super) fn quota(&self) -> usize {
         self.quota.get() as usize

@@ -42,10 +42,12 @@ impl Dispatcher {
         // Waiting for settlement keeps new requests out. One that has begun will end anyway, and waits then.
         let quota = (self.is_auditing(now_ms) && !history.is_replay).then(|| self.quota());
         let user = payload.user;
-        let is_ahead = quota.is_some() && self.is_ahead(user);
-        let lacks_memory = quota.is_some() && self.lacks_memory(now_ms, user, payload.rows);
+        // A replay does not wait for its user's long audits, but is marked, so that it adds none to them.
+        let is_ahead = self.is_auditing(now_ms) && self.is_ahead(user);
+        let is_over_share =
+            quota.is_some() && (self.lacks_memory(now_ms, user, payload.rows) || is_ahead);
         if quota.is_some() && self.queue.is_full(Kind::Due)
-            || (is_ahead || lacks_memory) && !self.settlement.handle_lack(now_ms, user)
+            || is_over_share && !self.settlement.handle_lack(now_ms, user)
         {
             return Err(NoRoute::Congested);
         }

@@ -1,7 +1,7 @@
 //! Picks a route for each attempt.
 //!
 //! A pipeline is drawn at random, and the attempt takes the cheapest route around it. Normally that
-//! is the pipeline as it was dealt. Penalties make a route dearer, and a volunteer that has been
+//! is the pipeline as it was dealt, or [mended](super::Pipelines). Penalties make a route dearer, and a volunteer that has been
 //! passed over makes it cheaper, by more for each turn that it is owed.
 //!
 //! Invariants:
@@ -12,6 +12,7 @@
 //!   otherwise soon be refused. If all others keep failing with one of the two, they meet in `exact`.
 //! - Pipelines are drawn evenly. A slow volunteer gives up its own turns, and never its neighbours'.
 //!   So does one whose uplink is busy, to whoever would have sent the prompt on soonest.
+//!   Only a replay, which is extra work, looks for a pipeline that is less busy.
 //! - A conversation keeps its route, but only while that has no penalty and is not much busier than a
 //!   pipeline drawn at random. So no user can bring its load to bear on a volunteer of its choice.
 
@@ -26,6 +27,9 @@ use crate::volunteers::{Volunteer, Volunteers};
 /// So many of each stage are tried first, those nearest the pipeline, so that each volunteer has few
 /// neighbours.
 const NEARBY: usize = 5;
+/// A replay takes the least busy of so many pipelines. After a mass failure the whole ones still have all their
+/// streams, and the mended ones none.
+const REPLAY_DRAWS: usize = 4;
 /// A pool is calm once so many attempts for each pipeline have gone as they were dealt.
 const ROUNDS_TO_CALM: u64 = 8;
 /// The most successes, or failures, in a row that count.
@@ -41,7 +45,7 @@ const BUSIER_BY: u32 = 6;
 const SLOWER_BY: Duration = Duration::from_secs(1);
 
 // What a route costs, from the least to the most. Between equals, whoever has waited longest goes.
-/// A volunteer from another pipeline.
+/// A volunteer from another pipeline. In an empty seat, one from the attempt's partner costs half.
 const STAND_IN: i64 = 1 << 24;
 /// Each turn that a volunteer is owed takes this off. One that is not nearby costs it twice.
 const TURN: i64 = 2 * STAND_IN;
@@ -140,14 +144,13 @@ impl Router {
         wish: &Wish<'_>,
         rng: &mut impl Rng,
     ) -> Result<Route, NoRoute> {
-        let pipeline = rng.random_range(0..volunteers.seats().pipelines().max(1));
+        let pipeline = draw(volunteers, wish, rng);
         if let Some(route) = wish.earlier.filter(|it| self.can_stay(volunteers, wish, it, pipeline))
         {
             self.penalties.handle_start(&route);
             return Ok(route);
         }
-        let holders =
-            Stage::all(volunteers.stages).filter_map(|stage| volunteers.holder(stage, pipeline));
+        let holders = volunteers.pipelines().members(pipeline);
         let due: Route = holders
             .filter(|id| {
                 self.is_free(wish, *id, &volunteers[*id])
@@ -187,7 +190,7 @@ impl Router {
         let elsewhere = Stage::all(route.len()).filter_map(soonest).max().unwrap_or_default();
         Stage::all(route.len()).zip(route).all(|(stage, &id)| {
             let before = stage.previous().map(|it| route[it.position()]);
-            let other = all.holder(stage, pipeline).unwrap_or(id);
+            let other = all.pipelines().holder(stage, pipeline).unwrap_or(id);
             all.can_work(id)
                 && self.is_free(wish, id, &all[id])
                 && all[id].uplink.time_with(wish.rows.len() as u32) <= 2 * elsewhere + SLOWER_BY
@@ -222,6 +225,8 @@ impl Router {
         rng: &mut impl Rng,
     ) -> Result<Path, NoRoute> {
         let (mut paths, mut longer) = (vec![Path::default()], Vec::new());
+        let pipelines = volunteers.pipelines();
+        let partner = if width > 1 { partner(volunteers, pipeline) } else { pipeline };
         for stage in Stage::all(volunteers.stages) {
             // Waiting for another to have room is better than an attempt that is bound to fail, or to
             // be late. But somebody has to serve.
@@ -238,7 +243,7 @@ impl Router {
             let candidates = volunteers
                 .workers_near(stage, pipeline)
                 .filter(|id| (wish.has_room)(*id, &volunteers[*id]) && may_serve(*id));
-            let holder = volunteers.holder(stage, pipeline);
+            let [holder, stand_in] = [pipeline, partner].map(|it| pipelines.holder(stage, it));
             let laggards = (!wish.failed.is_empty()).then(|| volunteers.laggards(stage));
             let mut candidates = candidates.take(width).peekable();
             let leaver = wish.latest.map(|route| route[stage.position()]);
@@ -262,7 +267,10 @@ impl Router {
                 path.cost += doubt + i64::from(rank >= NEARBY) * 2 * TURN;
                 path.cost +=
                     own_cost(&volunteers[id], holder == Some(id), volunteers.attempts, wish.now_ms);
-                path.cost += uplink_cost(&volunteers[id], holder == Some(id), wish);
+                // A seat whose holder is only passed over is best tried in many mixes, to find a sound one.
+                let has_turn = holder.or(stand_in) == Some(id);
+                path.cost -= i64::from(has_turn && holder.is_none()) * STAND_IN / 2;
+                path.cost += uplink_cost(&volunteers[id], has_turn, wish);
                 longer.push(path);
             }
             if longer.is_empty() {
@@ -341,6 +349,29 @@ impl Router {
     }
 }
 
+/// The pipeline around which an attempt's route is sought.
+fn draw(volunteers: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> usize {
+    let pipelines = volunteers.pipelines();
+    let mut any = || rng.random_range(0..pipelines.count().max(1));
+    if !wish.is_replay {
+        return any();
+    }
+    let streams =
+        |at: &usize| pipelines.members(*at).map(|id| volunteers[id].uplink.streams()).max();
+    std::iter::repeat_with(any).take(REPLAY_DRAWS).min_by_key(streams).expect("some are drawn")
+}
+
+/// Where the next attempt on `pipeline` fills all its empty seats from. Those nearby take turns.
+/// So a pipeline has a few routes, however many of its seats are empty, and not one for each mix of stand-ins.
+fn partner(volunteers: &Volunteers, pipeline: usize) -> usize {
+    let pipelines = volunteers.pipelines();
+    let nearby = pipelines.around(pipeline).skip(1).take(NEARBY);
+    let able = nearby.filter(|other| pipelines.completes(*other, pipeline)).take(NEARBY - 1);
+    let turn = pipelines.members(pipeline).next().map_or(0, |id| volunteers[id].begun) as usize;
+    let turn = turn.checked_rem(able.clone().count());
+    turn.and_then(|turn| able.clone().nth(turn)).unwrap_or(pipeline)
+}
+
 /// The cheapest of `paths`, which are sorted by cost, with the `penalty` for going on from its end.
 fn cheapest(paths: &[Path], penalty: impl Fn(VolunteerId) -> Option<i64>) -> Option<Path> {
     let mut best: Option<Path> = None;
@@ -363,9 +394,9 @@ fn cheapest(paths: &[Path], penalty: impl Fn(VolunteerId) -> Option<i64>) -> Opt
 }
 
 /// What its uplink adds.
-fn uplink_cost(volunteer: &Volunteer, is_holder: bool, wish: &Wish<'_>) -> i64 {
+fn uplink_cost(volunteer: &Volunteer, has_turn: bool, wish: &Wish<'_>) -> i64 {
     let rows = wish.rows.end;
-    if is_holder && !volunteer.uplink.gives_way(rows, wish.trip) {
+    if has_turn && !volunteer.uplink.gives_way(rows, wish.trip) {
         return 0;
     }
     let time_ms = volunteer.uplink.time_with(rows).as_millis().min(UPLINK.1);

@@ -96,7 +96,7 @@ impl Session {
         attempt.departure.is_early = attempt.departure.has_released
             && ending != Ending::Complete
             && self.finished_ms != Some(self.now_ms)
-            && !matches!(self.state, State::Stopped(Err(_)));
+            && (self.is_paused || !matches!(self.state, State::Stopped(Err(_))));
         let ended = dispatcher.end(self.now_ms, &attempt.departure, ending);
         let Some((serial, release)) = ended else { return };
         self.actions.push_back(Action::Ended(attempt.departure.request, serial));
@@ -133,6 +133,7 @@ impl Session {
             self.end(dispatcher, at);
             let attempt = &mut self.attempts[at];
             match attempt.phase {
+                Phase::Ending(_) if attempt.departure.has_released && self.is_paused => {}
                 // For its user the request has ended already, ahead of its place in the order.
                 Phase::Ending(_) if attempt.departure.has_released => self.is_covered = false,
                 Phase::Ending(_) => {

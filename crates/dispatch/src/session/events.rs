@@ -21,7 +21,7 @@ pub enum Event {
     Failed(RequestId, Option<Stage>),
     /// A volunteer on its route can no longer be reached. The step may be past it already.
     Stranded(RequestId),
-    /// Answers [`Action::Pick`]. No event but [`Cancelled`](Self::Cancelled) may come in its place.
+    /// Answers [`Action::Pick`]. Only [`Cancelled`](Self::Cancelled) or [`Paused`](Self::Paused) may come in its place.
     Picked {
         /// Whether the token ends the answer.
         is_last: bool,
@@ -30,6 +30,8 @@ pub enum Event {
     Audited(u64, Conclusion),
     /// The user has hung up.
     Cancelled,
+    /// The same, except that another session will go on with its request.
+    Paused,
 }
 
 /// What a session's driver has to do, in order.

@@ -2,6 +2,7 @@
 
 mod long_prompts;
 mod mass_failure;
+mod mending;
 mod uplinks;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -851,5 +852,6 @@ fn an_attempt_whose_request_goes_on_without_it_is_always_audited() {
         (0..100).filter(is_audited).count()
     };
     assert_eq!(audited(|request| Event::Failed(request, None)), 100);
+    assert_eq!(audited(|_| Event::Paused), 100);
     assert!(audited(|_| Event::Cancelled) < 40);
 }

@@ -348,7 +348,7 @@ impl<I: Isa> Attention<'_, I> {
             };
             bundle.multiply(self.isa, at, multiplication);
             for line in self.sheet(task, page).tail() {
-                self.isa.prefetch(std::ptr::from_ref(line).cast());
+                self.isa.prefetch(std::ptr::from_ref(line).cast(), false);
             }
         }
 

@@ -115,7 +115,10 @@ impl Pass {
             // SAFETY: the caller's promise is the same.
             *vector = isa.load(unsafe { &*lines.add(at) });
             sum = isa.weigh(sum, *vector, factors(lines)[at]);
-            isa.prefetch(self.ahead.wrapping_add(at * LINE_BYTES));
+            isa.prefetch(
+                self.ahead.wrapping_add(at * LINE_BYTES),
+                ROWS <= SUMMING_ROWS && WIDE == PANELS,
+            );
         }
         self.ahead = self.ahead.wrapping_add(WIDE * self.pace);
         if ROWS <= SUMMING_ROWS {
@@ -292,7 +295,8 @@ impl<I: Isa, const ROWS: usize, const WIDE: usize> Tile<I, ROWS, WIDE> {
             }
             for p in 0..WIDE {
                 let kept = scalings.get_unchecked_mut(self.panel + p);
-                if is_first {
+                // With no branch here, a thin tile's whole group stays in registers.
+                if is_first || ROWS <= SUMMING_ROWS {
                     let [steps, offsets] = scaling(groups, self.panel + p);
                     kept.write([Line(steps.0.map(|step| step * I::STEP_FACTOR)), offsets]);
                 }

@@ -1,5 +1,5 @@
-//! The receipts that this gateway has given, by date and user. It only proposes answers for lists: no label rests
-//! on it, so an old, damaged or lost file costs a list its completeness and nothing else.
+//! The receipts that this gateway has given, by date and user. It proposes answers for lists, and reminds a restored
+//! ledger of their later volunteers. No good label rests on it, so it may be old, damaged or lost.
 //!
 //! Invariants:
 //! - It lacks no answer that began after its [last loss](Index::last_loss). Each start counts as one.
@@ -16,8 +16,8 @@ use std::{
 
 use anyhow::Result;
 use hearthmesh_host::checksum::{pack, unpack};
-use hearthmesh_protocol::Holder;
-use hearthmesh_trust::{Answers, Receipt, Row};
+use hearthmesh_protocol::{Epoch, Holder};
+use hearthmesh_trust::{Answers, BegunIn, Receipt, Row};
 use parking_lot::Mutex;
 use redb::{
     Builder, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError,
@@ -183,6 +183,12 @@ impl Index {
         };
         timeout(SCAN_WAIT_MAX, scanning).await.ok()?.ok()?.ok()
     }
+
+    /// The answers with later volunteers that began outside this `epoch`. None if the disk fails.
+    pub async fn moved_outside(self: &Arc<Self>, epoch: Epoch) -> Option<Vec<Line>> {
+        let index = self.clone();
+        spawn_blocking(move || index.read_moved_outside(epoch)).await.ok()?.ok()
+    }
 }
 
 // Everything here blocks.
@@ -279,6 +285,20 @@ impl Index {
         found.sort_by_key(|it| (it.receipt.time_ms, it.receipt.id));
         found.truncate(limit);
         Ok(found)
+    }
+
+    fn read_moved_outside(&self, epoch: Epoch) -> Result<Vec<Line>> {
+        let is_wanted =
+            |it: &Line| !it.later.is_empty() && it.receipt.begun_in != BegunIn::Epoch(epoch);
+        let unsaved = self.memory.lock().unsaved.clone();
+        let mut found = Vec::from_iter(unsaved.into_values().flatten().filter(is_wanted));
+        self.with_file(|file| {
+            for saved in file.begin_read()?.open_table(LINES)?.iter()? {
+                let line: Line = unpack(saved?.1.value()).ok_or(Damaged)?;
+                found.extend(Some(line).filter(is_wanted));
+            }
+            Ok(found)
+        })
     }
 
     fn with_file<T>(&self, work: impl FnOnce(&Database) -> Result<T>) -> Result<T> {

@@ -7,13 +7,14 @@
 //! Invariants:
 //! - A user gets more of a resource only in proportion to what would be left of it. So there is
 //!   room for a user who has none.
-//! - What a request takes is known, tested as a whole, and booked, before it starts.
+//! - What a request takes is known, tested as a whole, and booked, before it starts. Only its [`caches`] grow.
 //! - Memory is never overbooked, and the largest request fits beside all that any one user holds.
 //!   For anything else, a user's first request never waits. Nor do short ones wait for others' caches.
 //! - No user has over four fifths of the pool's sessions, however short they are.
 //! - A user who owes nothing and has no open request takes no memory for long.
 //! - A language request whose turn would not come in time is refused at once; see [`Line`].
 
+mod caches;
 mod line;
 
 use std::{sync::Arc, time::Duration};
@@ -33,6 +34,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
+pub use self::caches::Growth;
 use self::line::Line;
 use super::usage::{Tab, Usage};
 
@@ -43,9 +45,6 @@ const HELD_FOR_EACH_FREE: usize = 4;
 const SHORT_SESSIONS: usize = 64;
 /// All users' together fit in the quarter of the caches that is kept for retries.
 const SHORT_ROWS: usize = PLANNED_ROWS / 8;
-/// Where caches are paged, a user's only session books so many rows for its answer at most. Few answers are
-/// longer, and a request that names no `max_tokens` would otherwise book the whole context.
-const LIKELY_ANSWER_ROWS: usize = 1_024;
 /// The stand-in's largest request is so much [`Resource::Work`], and its smallest is 1.
 pub const LARGEST_WORK: usize = 16;
 /// Of each kind of memory, a request may have a third and a user a half.
@@ -114,15 +113,6 @@ pub struct Needs {
     /// None if it has no cache.
     pub rows: Option<Growth>,
     pub input_bytes: usize,
-}
-
-/// The rows of a session's cache.
-#[derive(Clone, Copy)]
-pub struct Growth {
-    /// Those that it is sure to have.
-    pub prompt: usize,
-    /// The most that it may come to have.
-    pub most: usize,
 }
 
 type Amounts = [usize; Resource::CacheRows as usize + 1];
@@ -262,6 +252,8 @@ struct Account {
 #[derive(Default)]
 struct Queue {
     turn: Arc<tokio::sync::Mutex<()>>,
+    /// Answers that have outgrown their room take turns at this, ahead of all that have not begun.
+    paused: tokio::sync::Mutex<()>,
     freed: Notify,
     line: Mutex<Line>,
 }
@@ -517,31 +509,28 @@ impl Slot {
         (sessions, needs): (usize, Needs),
     ) -> Result<usize, Problem> {
         let is_short = sessions == 1 && needs.rows.is_some_and(|rows| rows.most <= SHORT_ROWS);
+        let (rows, may_grow) = needs.rows.map_or((0, false), |it| self.rows_to_book(it, sessions));
         let session = [
             (Resource::Sessions, 1),
             (Resource::InputBytes, needs.input_bytes),
             (Resource::Work, needs.work),
             (Resource::Caches, usize::from(needs.rows.is_some())),
-            (Resource::CacheRows, needs.rows.map_or(0, |rows| self.rows_to_book(rows, sessions))),
+            (Resource::CacheRows, rows),
         ];
         let with_rows = [whole, &session].concat();
         let without = [whole, &session[..4], &[(Resource::ShortSessions, 1)]].concat();
         // A short one takes whichever kind of room is free first, since its user's others wait behind it.
         let take = || match is_short && self.take(&without).is_ok() {
             true => Ok(()),
+            false if self.queue.paused.try_lock().is_err() => Err(self.admission.over_share()),
+            false if may_grow => {
+                self.require_room_to_grow(rows).and_then(|()| self.take(&with_rows))
+            }
             false => self.take(&with_rows),
         };
         self.wait_until(turn, take).await?;
         self.release(&[Resource::BodyBytes]);
         Ok(1 + (1..sessions).take_while(|_| self.take(&session).is_ok()).count())
-    }
-
-    /// What each of a request's `sessions` books of the caches.
-    fn rows_to_book(&self, Growth { prompt, most }: Growth, sessions: usize) -> usize {
-        let booking = self.admission.room().booking;
-        let held = self.held_by_user(Resource::CacheRows);
-        let books_likely = booking == Booking::Paged && held == 0 && sessions == 1;
-        booking.cache_rows(if books_likely { most.min(prompt + LIKELY_ANSWER_ROWS) } else { most })
     }
 
     /// Pays for so many of the model's `tokens` ahead.
@@ -583,6 +572,7 @@ mod tests {
     use tokio::time::{advance, sleep};
 
     use super::*;
+    use crate::language::CacheRoom;
 
     const ROOM: Room = Room {
         pipelines: 2,
@@ -610,7 +600,11 @@ mod tests {
     ) -> Result<(Slot, usize), Problem> {
         let slot = open(admission, user, 0)?;
         let turn = slot.turn(1).await?;
-        let needs = Needs { work, rows: Some(Growth { prompt: work, most: rows }), input_bytes: 1 };
+        let needs = Needs {
+            work,
+            rows: Some(Growth { prompt: work, least: work, most: rows }),
+            input_bytes: 1,
+        };
         let at_once = slot.start(&turn, &[], (choices, needs)).await?;
         Ok((slot, at_once))
     }
@@ -757,19 +751,89 @@ mod tests {
         }
     }
 
-    /// The room is that of a pipeline of SmolLM2 1.7B, with default settings.
-    #[tokio::test]
-    async fn paged_caches_take_thirty_users_who_name_no_limit_and_book_a_second_request_in_full() {
-        let room = Room { sessions: 240, booking: Booking::Paged, ..ROOM };
-        let admission = Admission::new(true, move || room);
-        let mut running = Vec::new();
-        for user in 0..30 {
-            running.push(ask(&admission, user, (100, 1, 8_192)).await.unwrap());
+    /// A pipeline of SmolLM2 1.7B has so many, with default settings.
+    const PAGED_ROWS: usize = 240 * 256;
+
+    fn paged() -> Arc<Admission> {
+        Admission::new(true, || Room { sessions: 240, booking: Booking::Paged, ..ROOM })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn paged_caches_take_ninety_users_who_name_no_limit_or_forty_behind_one_key() {
+        for users in [Vec::from_iter(0..90), vec![0; 40]] {
+            let (admission, mut running) = (paged(), Vec::new());
+            for user in &users {
+                let (slot, _) = ask(&admission, *user, (100, 1, 8_192)).await.unwrap();
+                slot.release(&[Resource::Work]);
+                running.push(slot);
+            }
+            assert_eq!(used(&admission, Resource::CacheRows), users.len() * 640);
+            (100..8_192).for_each(|rows| running[0].grow(rows, 8_192).unwrap());
+            assert_eq!(used(&admission, Resource::CacheRows), (users.len() - 1) * 640 + 8_192);
+            drop(running);
+            assert_eq!(admission.state.lock().used, Amounts::default());
         }
-        assert_eq!(used(&admission, Resource::CacheRows), 30 * 1_152);
-        running.push(ask(&admission, 0, (100, 1, 8_192)).await.unwrap());
-        running.push(ask(&admission, 1, (100, 1, 300)).await.unwrap());
-        assert_eq!(used(&admission, Resource::CacheRows), 30 * 1_152 + 8_192 + 320);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_that_all_run_long_stay_in_their_users_share_and_leave_room_for_others() {
+        let admission = paged();
+        let mut running = grab(&admission, 1, (1, 1, 8_192));
+        assert_eq!(running.len(), PAGED_ROWS / 2 / 576);
+        let (other, _) = ask(&admission, 2, (1, 1, 8_192)).await.unwrap();
+        for rows in 1..8_192 {
+            running.retain(|(slot, _)| slot.grow(rows, 8_192).is_ok());
+            other.grow(rows, 8_192).unwrap();
+            assert!(running.len() * rows <= PAGED_ROWS * 4 / 5);
+            assert!(ask(&admission, 3, (1, 1, 8_192)).await.is_ok());
+        }
+        assert_eq!(running.len(), PAGED_ROWS * 4 / 5 / 8_192, "all that fit come to their end");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_that_outgrow_their_share_all_end_however_many_more_their_user_asks_for() {
+        let (admission, began) = (paged(), Instant::now());
+        let run = async |(slot, _): (Slot, usize)| {
+            let mut pauses = 0;
+            for rows in (1..8_192).step_by(16) {
+                if !slot.extend(rows, 8_192) {
+                    slot.wait(rows, 8_192).await;
+                    pauses += 1;
+                }
+                assert!(slot.held.lock()[Resource::CacheRows as usize] >= rows);
+                assert!(used(&admission, Resource::CacheRows) <= PAGED_ROWS * 4 / 5);
+                sleep(Duration::from_secs(1)).await;
+            }
+            pauses
+        };
+        let answers = grab(&admission, 1, (1, 1, 8_192)).into_iter().map(run);
+        let flood = (0..100).map(async |_| {
+            loop {
+                let _slot = ask(&admission, 1, (1, 1, 500)).await;
+                sleep(Duration::from_secs(30)).await;
+            }
+        });
+        let pauses = tokio::select! {
+            pauses = futures::future::join_all(answers) => pauses,
+            _ = futures::future::join_all(flood) => unreachable!("it never ends"),
+        };
+        assert!(pauses.len() == 53 && (1..=4).contains(pauses.iter().max().unwrap()), "{pauses:?}");
+        // Six fit whole, and each takes 512 s.
+        assert!(began.elapsed().as_secs() <= 9 * 512, "{:?}", began.elapsed());
+        assert_eq!(admission.state.lock().used, Amounts::default());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_first_session_joins_caches_that_long_answers_have_filled() {
+        let (admission, mut running) = (paged(), Vec::new());
+        for user in 0..30 {
+            running.push(ask(&admission, user, (100, 1, 8_192)).await.unwrap().0);
+        }
+        running.iter().for_each(|slot| slot.grow(2_000, 8_192).unwrap());
+        assert!(ask(&admission, 30, (100, 1, 8_192)).await.is_ok());
+        assert!(ask(&admission, 0, (100, 1, 8_192)).await.is_err());
+        running.truncate(20);
+        assert!(ask(&admission, 0, (100, 1, 8_192)).await.is_ok());
     }
 
     #[tokio::test]

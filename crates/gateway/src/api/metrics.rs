@@ -67,6 +67,7 @@ pub fn register(registry: &mut Registry, core: &Gateway, disk_failing: bool, tal
         ("late_replays_total", "Those begun over 2 s after the last token", counts.late_replays),
         ("canaries_total", "Sessions whose place a canary took", counts.canaries),
         ("late_canaries_total", "Those that fell behind the pace", counts.late_canaries),
+        ("long_audits_total", "Audits of sessions too long for the draw", counts.long_audits),
         ("hops_served_total", "Hops that volunteers signed for", counts.hops_served),
         ("hops_recomputed_total", "Hops that auditors recomputed", counts.hops_recomputed),
         ("prompt_tokens_total", "Tokens in users' prompts", tally.prompt_tokens.get()),

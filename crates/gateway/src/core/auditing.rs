@@ -62,6 +62,7 @@ impl Core {
                 }
             }
             self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
+                counters.long_audits += u64::from(order.is_long());
                 counters.hops_recomputed +=
                     findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
                 records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));

@@ -43,7 +43,7 @@ use super::{
 };
 use crate::{
     generator::Generator,
-    language::{Completion, Completions, Displaced, Paced, Resumed, ShortPrompts},
+    language::{Completion, Completions, Displaced, Paced, ShortPrompts},
     pace::{self, Floor},
     reference::{Earlier, Reference, Seat, Stages},
 };
@@ -218,7 +218,7 @@ impl Canaries {
             Some((prefix, rows)) if rows > reused => (Some(Earlier::Prefix(prefix)), rows),
             _ => (caches.map(Earlier::Turn), reused),
         };
-        let floor = Floor::new(places.clone(), costs, new_rows(reused));
+        let floor = Floor::new(places.clone(), costs, new_rows(reused), answer.max_tokens());
         let refusal = SetOnce::new();
         let mut paced = Paced::new(answer, &floor, &refusal);
         let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
@@ -235,7 +235,7 @@ impl Canaries {
             tokio::select! {
                 biased;
                 () = refused(Some(&floor)) => return,
-                () = floor.wait_for_prompt() => {}
+                () = floor.wait_for_prompt(|| reference.costs()) => {}
             }
             if draft.is_refused.load(Relaxed) {
                 return;
@@ -273,12 +273,11 @@ impl Canaries {
         if paced.is_stranded() {
             paced.end(&Ok(())).await;
             self.core.lock().counters.late_canaries += 1;
-            let mut rest = Resumed::new(answer);
             let ((tokens, prompt), (earlier, prefixes, is_hurried)) =
-                (rest.prompt(tokens), Default::default());
+                (answer.resume(), Default::default());
             let turn = (owner, &tokens[..]);
             let request = Request { payload, prompt, turn, earlier, prefixes, draft, is_hurried };
-            return carry(&self.core, request, &mut rest).await;
+            return carry(&self.core, request, answer).await;
         }
         let ended = ended.map_err(|why| paced.explain(why));
         let has_failed = ended == Err(SessionError::Overloaded) && draft.waited().is_some();

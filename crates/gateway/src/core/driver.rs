@@ -189,7 +189,7 @@ pub(super) async fn carry(
         });
         if let Some((request, output)) = output {
             if !generator.wait_to_pick().await {
-                (event, is_cancelled) = (Some(Event::Cancelled), true);
+                (event, is_cancelled) = (Some(break_off(generator)), true);
                 continue;
             }
             let row = generator.pick(output).await;
@@ -208,7 +208,7 @@ pub(super) async fn carry(
             biased;
             () = generator.cancelled(), if !is_cancelled => {
                 is_cancelled = true;
-                Some(Event::Cancelled)
+                Some(break_off(generator))
             }
             Some(news) = news.recv() => driver.hear(news),
             () = core.vacancy.notified(), if driver.session.lacks_route() => Some(Event::Tick),
@@ -216,6 +216,10 @@ pub(super) async fn carry(
             () = &mut timer, if alarm.is_some() => Some(Event::Tick),
         };
     }
+}
+
+fn break_off(generator: &dyn Generator) -> Event {
+    if generator.is_paused() { Event::Paused } else { Event::Cancelled }
 }
 
 struct Driver<'a> {
@@ -240,6 +244,10 @@ struct Driver<'a> {
 impl Driver<'_> {
     /// Gives the session an event, and does the part of each action that needs the gateway's state.
     fn handle(&mut self, event: Event) -> Vec<Action> {
+        // Ahead of the draw, or volunteers could time the ordering of an audit, which every canary has.
+        if matches!(event, Event::Picked { is_last: true } | Event::Cancelled | Event::Paused) {
+            self.exchanges.iter_mut().for_each(|exchange| exchange.close(self.steps));
+        }
         // Every token takes the lock twice, and the allocator has locks of its own to wait for.
         let mut actions = Vec::with_capacity(2);
         let ((), audits) = self.core.decide_and_order(|state, now_ms| {
@@ -296,7 +304,7 @@ impl Driver<'_> {
                 let exchange = self.exchange(request);
                 if !std::mem::replace(&mut exchange.has_released, true) {
                     match is_canary {
-                        true => draft.enter_displaced(),
+                        true => draft.enter_displaced(exchange.departure.reused),
                         false => draft.enter(state.dispatcher.roster(), &exchange.departure),
                     }
                     self.link(state, now_ms, request);

@@ -100,6 +100,7 @@ pub(super) struct Exchange {
     output_digest: RunningDigest,
     /// The steps that are out, oldest first. None once it is closed.
     out: VecDeque<(Ticket, Tensor, Instant)>,
+    is_closed: bool,
     /// The rows sent so far, and where it went back over some.
     rows: u32,
     rewinds: Rewinds,
@@ -124,6 +125,7 @@ impl Exchange {
             input_digest,
             output_digest,
             out,
+            is_closed: false,
             rows: departure.reused,
             rewinds: Rewinds::default(),
             guessed: 0,
@@ -267,6 +269,7 @@ impl Exchange {
             rewinds: self.rewinds.clone(),
             is_only_step: steps == Steps::One,
             is_replay: self.departure.is_replay,
+            prompt_rows: self.departure.prompt_rows_at(position),
             width: input.width() as u32,
             input: pool.verification.then(|| self.input_digest.add(&input)).flatten(),
             route: self.contacts.iter().map(|contact| contact.waypoint.clone()).collect(),
@@ -333,10 +336,10 @@ impl Exchange {
         Some(if is_finite { Event::Returned(request) } else { Event::NotFinite(request, ran) })
     }
 
-    /// Has its volunteers park or free their KV caches.
+    /// Has its volunteers park or free their KV caches, unless they have been told.
     pub(super) fn close(&mut self, steps: Steps) {
         self.out.clear();
-        if steps == Steps::Many {
+        if !std::mem::replace(&mut self.is_closed, true) && steps == Steps::Many {
             self.tell(if self.rows_to_park().is_some() {
                 ToVolunteer::Park
             } else {

@@ -205,32 +205,42 @@ impl Gateway {
         generators: &mut [Completion],
         at_once: usize,
     ) -> Vec<Result<(), SessionError>> {
-        let user = (caller.user.0, caller.cache_key);
         // One failure fails the whole answer, so no session begins after it.
         let failure = &OnceLock::new();
-        let sessions =
-            generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
-                failure.get().copied().map_or(Ok(()), Err)?;
-                let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, &tokens[..]));
-                self.moves.bring(user, tokens).await;
-                let prefixes = self.prefixes.find(user, tokens, caller.declared);
-                self.moves.announce(user, tokens, prefixes.declared());
-                let request = Request {
-                    payload,
-                    prompt,
-                    turn,
-                    earlier: None,
-                    prefixes,
-                    draft,
-                    is_hurried: true,
-                };
-                self.canaries.generate(request, generator).await.inspect_err(|why| {
-                    if *why != SessionError::Cancelled {
-                        failure.get_or_init(|| *why);
-                    }
-                })
-            });
+        let sessions = generators.iter_mut().zip(prompts).map(|(generator, prompt)| async move {
+            failure.get().copied().map_or(Ok(()), Err)?;
+            self.make_choice(caller, prompt.clone(), draft, generator).await.inspect_err(|why| {
+                if *why != SessionError::Cancelled {
+                    failure.get_or_init(|| *why);
+                }
+            })
+        });
         stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
+    }
+
+    /// Runs one choice's session. If that outgrows its user's room in the caches, another goes on once there is
+    /// some. It is begun like any other, so volunteers see a user who hangs up and later asks for the rest.
+    async fn make_choice(
+        &self,
+        caller: Caller,
+        (mut prompt, mut tokens): (Tensor, Arc<[u32]>),
+        draft: &Draft<'_>,
+        choice: &mut Completion,
+    ) -> Result<(), SessionError> {
+        let user = (caller.user.0, caller.cache_key);
+        loop {
+            self.moves.bring(user, &tokens).await;
+            let prefixes = self.prefixes.find(user, &tokens, caller.declared);
+            self.moves.announce(user, &tokens, prefixes.declared());
+            let (payload, turn) = (caller.into(), (user, &tokens[..]));
+            let request =
+                Request { payload, prompt, turn, earlier: None, prefixes, draft, is_hurried: true };
+            let ended = self.canaries.generate(request, choice).await;
+            if !choice.wait_for_room(ended == Err(SessionError::Cancelled)).await {
+                return ended;
+            }
+            (tokens, prompt) = choice.resume();
+        }
     }
 
     /// Whether `draft` may be handed over. Nothing is made again for a `user` who has hung up.
@@ -382,6 +392,11 @@ impl Gateway {
 
     pub(super) fn roster(&self) -> Arc<Roster> {
         self.core.lock().dispatcher.roster().clone()
+    }
+
+    /// Its part of every limit that its cell has.
+    pub(super) fn share(&self) -> f64 {
+        self.core.lock().dispatcher.share()
     }
 
     pub(super) fn uptime(&self, volunteer: &PublicKey) -> Option<Duration> {

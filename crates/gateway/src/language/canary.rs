@@ -138,13 +138,6 @@ fn mix(rows: &Tensor) -> Tensor {
     Tensor::round(&values.slice(0..1), rows.element())
 }
 
-impl Completion {
-    /// Whether it needs the last stage's output for every row of its prompt, which no cache holds.
-    pub fn scores_prompt(&self) -> bool {
-        self.settings.scores_prompt
-    }
-}
-
 impl<'a> Paced<'a> {
     pub(crate) fn new(
         answer: &'a mut Completion,
@@ -207,7 +200,8 @@ impl<'a> Paced<'a> {
 
     /// Its session takes a refusal for a hang-up.
     pub fn explain(&self, why: SessionError) -> SessionError {
-        let is_refused = why == SessionError::Cancelled && !self.answer.was_cancelled();
+        let is_refused =
+            why == SessionError::Cancelled && !self.answer.was_cancelled() && !self.is_paused();
         if is_refused { SessionError::Overloaded } else { why }
     }
 
@@ -237,7 +231,7 @@ impl Canary {
     /// Waits for the displaced `answer`'s next token, and as long as its grammar took to allow it. False if
     /// none will come.
     async fn wait_for_token(&mut self, answer: &Completion) -> bool {
-        let (place, wanted, was_late) = (answer.picked(), Instant::now(), self.is_late);
+        let (place, wanted, was_late) = (answer.tokens().len(), Instant::now(), self.is_late);
         if place == self.written.len() {
             // It counts as late if it is cancelled meanwhile.
             self.is_late = true;
@@ -269,7 +263,7 @@ impl Generator for Paced<'_> {
     async fn wait_to_pick(&mut self) -> bool {
         let Self { answer, floor, refusal, canary } = self;
         let ready = async {
-            floor.wait_for_token(answer.picked()).await;
+            floor.wait_for_token(answer.tokens().len()).await;
             match canary {
                 Some(canary) => canary.wait_for_token(answer).await,
                 None => true,
@@ -284,7 +278,7 @@ impl Generator for Paced<'_> {
 
     async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
         self.refusal = None;
-        let (place, rows, answer) = (self.answer.picked(), self.floor.rows(), &mut *self.answer);
+        let (place, rows, answer) = (self.tokens().len(), self.floor.rows(), &mut *self.answer);
         let Some(canary) = &mut self.canary else { return answer.pick(output).await };
         let piece = canary.written[place].0.clone();
         let ends = answer.shared.model.text.ends().iter().filter(|_| !answer.settings.ignore_eos);
@@ -319,6 +313,10 @@ impl Generator for Paced<'_> {
         cancelled(self.answer, self.refusal).await;
     }
 
+    fn is_paused(&self) -> bool {
+        self.answer.is_paused()
+    }
+
     fn begin(&mut self, prompt: &[u32]) {
         self.answer.begin(prompt);
     }
@@ -335,11 +333,11 @@ impl Generator for Paced<'_> {
 
     async fn guess(&mut self, mut trip: Trip) -> Option<Tensor> {
         // The links cost nothing to a session that keeps up with its floor.
-        if self.floor.wait_for_token(self.answer.picked()).now_or_never().is_none() {
+        if self.floor.wait_for_token(self.tokens().len()).now_or_never().is_none() {
             trip.on_links = Duration::ZERO;
         }
         let Some(canary) = &self.canary else { return self.answer.guess(trip).await };
-        let (first, guessed) = (self.answer.picked(), self.answer.guess_tokens(trip).await?);
+        let (first, guessed) = (self.tokens().len(), self.answer.guess_tokens(trip).await?);
         let own =
             (first..first + guessed.len()).map(|place| canary.guess(self.floor.rows(), place));
         *canary.guessed.lock() = (first, guessed);
@@ -372,7 +370,7 @@ async fn write(
     // A first call to the auditor just now would hold up the canary's prompt, which volunteers can time.
     sleep(2 * TICK).await;
     loop {
-        let (asked, last) = (Instant::now(), answer.tokens.last().copied());
+        let (asked, last) = (Instant::now(), answer.tokens().last().copied());
         let outputs = async {
             match last {
                 Some(token) => Some(vec![seat.go_on(token).await?]),
@@ -406,7 +404,7 @@ async fn write(
         let piece = answer.take(picked.await.expect("a panic ends the process")).await;
         let is_last = piece.finish.is_some();
         _ = reader.send((piece, took, Instant::now()));
-        answer.release(answer.picked(), None);
+        answer.release(answer.tokens().len(), None);
         if is_last {
             break;
         }
@@ -435,7 +433,7 @@ mod tests {
             let settings = Settings { max_tokens: 30, ignore_eos: true, ..Settings::default() };
             let (mut answer, _reader) = Completion::new(shared.clone(), settings);
             let (began, place) = (Instant::now(), reference.enter(1));
-            let (floor, refusal) = (Floor::new(place.clone(), costs, 0..200), SetOnce::new());
+            let (floor, refusal) = (Floor::new(place.clone(), costs, 0..200, 30), SetOnce::new());
             let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let seat = is_canary.then(|| Seat::new(&reference, place, 230, None))?;
@@ -443,7 +441,7 @@ mod tests {
                 Some(Displaced { prompt: vec![5; 200], made_up, seat })
             };
             let opening = async {
-                floor.wait_for_prompt().await;
+                floor.wait_for_prompt(|| reference.costs()).await;
                 floor.open();
             };
             let session = async {
@@ -460,10 +458,59 @@ mod tests {
             assert!(!paced.end(&Ok(())).await, "it was late");
             assert!(times[0] < Duration::from_millis(30), "it left after {:?}", times[0]);
             assert!(times[1].as_secs_f64() >= 1.5 * costs.prompt(0..200));
-            assert!((times[30] - times[1]).as_secs_f64() >= 1.5 * costs.tokens(200, 29));
+            let tokens_s = costs.tokens(200, 29) * costs.usual_token();
+            assert!((times[30] - times[1]).as_secs_f64() >= 1.5 * tokens_s);
             both.push(times);
         }
         assert_eq!(both[0], both[1]);
+    }
+
+    /// An answer of 30 tokens, in sessions of equal length of which some `are_canaries`.
+    async fn in_sessions(are_canaries: &[bool]) -> Vec<Piece> {
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        let (reference, _) = open(4096, 0.02);
+        let sampling =
+            Sampling { temperature: 1.5, seed: 1, frequency_penalty: 0.5, ..Sampling::default() };
+        let (prompt, stops) = ([5, 6, 7].into(), vec!["e never".into(), "t never".into()]);
+        let settings = Settings {
+            prompt,
+            sampling,
+            stops,
+            max_tokens: 30,
+            ignore_eos: true,
+            ..Settings::default()
+        };
+        let (mut answer, mut reader) = Completion::new(shared.clone(), settings);
+        for is_canary in are_canaries {
+            let ((tokens, mut rows), place) = (answer.resume(), reference.enter(1));
+            let (costs, refusal) = (reference.costs().unwrap(), SetOnce::new());
+            let floor = Floor::new(place.clone(), costs, 0..tokens.len(), answer.max_tokens());
+            let mut paced = Paced::new(&mut answer, &floor, &refusal);
+            let displaced = async {
+                let seat = is_canary.then(|| Seat::new(&reference, place, 33, None))?;
+                let made_up = shared.make_up((None, tokens.len()), Vec::new(), None).await;
+                Some(Displaced { prompt: tokens.to_vec(), made_up, seat })
+            };
+            let opening = floor.wait_for_prompt(|| reference.costs());
+            tokio::join!(opening, paced.wait_to_leave(displaced)).1.unwrap();
+            floor.open();
+            for count in 1..=30 / are_canaries.len() {
+                assert!(paced.wait_to_pick().await);
+                rows = paced.pick(rows.clone()).await.unwrap_or(rows);
+                paced.release(count, None);
+            }
+            paced.end(&Ok(())).await;
+        }
+        std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_is_the_same_in_several_sessions_whichever_are_canaries() {
+        let whole = in_sessions(&[false]).await;
+        assert!(whole.len() == 30 && whole[29].finish.is_some());
+        for bits in 0..8 {
+            assert_eq!(in_sessions(&[1, 2, 4].map(|it| bits & it > 0)).await, whole, "{bits:b}");
+        }
     }
 
     /// Of the oldest of forty users' displaced answers. The others are in sessions that are `later` turns
@@ -479,7 +526,7 @@ mod tests {
             let place = reference.enter(user);
             places.push(reference.enter(user));
             let (floor, refusal) =
-                (Floor::new(place.clone(), reference.costs().unwrap(), 0..9), SetOnce::new());
+                (Floor::new(place.clone(), reference.costs().unwrap(), 0..9, 21), SetOnce::new());
             let mut paced = Paced::new(&mut answer, &floor, &refusal);
             let displaced = async {
                 let kept = later.then(|| (vec![5], shared.model.embed(&[5])));

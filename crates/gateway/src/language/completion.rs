@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - The reader gets released tokens only, each once and in order, unless the answer is made again.
+//! - An answer may take several sessions, one after another. Each has the tokens so far at the end of its prompt.
 //! - The session never waits for the reader. What piles up for a slow one is at most `max_tokens`.
 
 use std::{
@@ -15,7 +16,10 @@ use hearthmesh_model::{
     Tensor,
     text::{Allowed, Decoder, Pick, Sampling, Steering},
 };
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::{
+    SetOnce,
+    mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+};
 
 use super::{Completions, Grammar, drafts::Outlook, guessing::Guesser, head::Order};
 use crate::{answers::Entry, generator::Generator, trips::Trip};
@@ -91,6 +95,16 @@ pub struct Reader {
     pub receipt: Arc<OnceLock<String>>,
 }
 
+/// Books volunteers' caches for an answer that has so many `rows`, and may come to have `most`.
+#[async_trait]
+pub trait CacheRoom: Send + Sync {
+    /// False if there is none. Then it has given up all that it had, and has to [wait](Self::wait).
+    fn extend(&self, rows: usize, most: usize) -> bool;
+
+    /// Returns once it has room again.
+    async fn wait(&self, rows: usize, most: usize);
+}
+
 /// The session's end.
 pub struct Completion {
     pub(super) shared: Arc<Completions>,
@@ -102,8 +116,14 @@ pub struct Completion {
     prompt_outputs: Vec<Tensor>,
     /// Only what this allows is picked.
     pub grammar: Option<Grammar>,
+    /// Asked after each token.
+    pub room: Option<Arc<dyn CacheRoom>>,
+    /// The rows that there was no room for. Volunteers see the session end as if the user had hung up.
+    outgrown: SetOnce<usize>,
     /// Every token picked, released or not.
     pub(super) tokens: Vec<u32>,
+    /// So many of them came of earlier sessions.
+    earlier: usize,
     /// If the gateway guesses.
     guesser: Option<Guesser>,
     reader: UnboundedSender<Piece>,
@@ -137,12 +157,19 @@ impl Completion {
         (each.collect(), Reader { pieces, receipt })
     }
 
-    /// The same choice from its start, with this one's grammar. Nobody reads it, and the head does not
+    /// The same choice from its session's start, with this one's grammar. Nobody reads it, and the head does not
     /// wait for it.
     pub(super) fn twin(&mut self) -> Self {
         let (shared, settings) = (self.shared.clone(), self.settings.clone());
         let twin = Self::blank(shared, settings, self.choice, unbounded_channel().0);
-        Self { grammar: self.grammar.take(), ..twin }
+        Self {
+            grammar: self.grammar.take(),
+            tokens: self.tokens.clone(),
+            earlier: self.earlier,
+            released: self.released,
+            decoder: self.decoder.clone(),
+            ..twin
+        }
     }
 
     fn blank(
@@ -159,7 +186,10 @@ impl Completion {
             choice,
             prompt_outputs: Vec::new(),
             grammar: None,
+            room: None,
+            outgrown: SetOnce::new(),
             tokens: Vec::new(),
+            earlier: 0,
             guesser: None,
             reader,
             receipt: Arc::default(),
@@ -203,9 +233,18 @@ impl Completion {
         self.tokens.len()
     }
 
-    /// How many it may come to have.
+    /// How many its present session may pick in all.
     pub fn max_tokens(&self) -> usize {
-        self.settings.max_tokens
+        self.settings.max_tokens - self.earlier
+    }
+
+    fn rows_max(&self) -> usize {
+        self.settings.prompt.len() + self.settings.max_tokens
+    }
+
+    /// Whether it needs the last stage's output for every row of its prompt, which no cache holds.
+    pub fn scores_prompt(&self) -> bool {
+        self.settings.scores_prompt && self.earlier == 0
     }
 
     /// Whether the session heard that its user had hung up.
@@ -273,16 +312,41 @@ impl Completion {
         self.push(piece, self.decoder.clone());
     }
 
-    /// Goes on by itself after the tokens that were released, which its own decoder has yet to see.
-    pub(super) fn leave_twin(&mut self) {
-        self.rewind(self.released);
+    /// Makes ready for another session, after the tokens that were released. Gives that one's prompt, in tokens
+    /// and as the first stage takes it.
+    pub fn resume(&mut self) -> (Arc<[u32]>, Tensor) {
+        self.earlier = self.released;
+        self.rewind(0);
+        // It has not seen the tokens that a twin took.
+        self.decoder = self.shared.model.text.calls().decoder(&self.settings.allowed);
         for (place, token) in self.tokens.iter().enumerate() {
             self.decoder.push(self.shared.model.text.shown(*token), self.settings.stops_at(place));
+        }
+        let tokens: Arc<[u32]> = [&self.settings.prompt[..], &self.tokens].concat().into();
+        let rows = self.shared.model.embed(&tokens);
+        (tokens, rows)
+    }
+
+    /// Its session has ended. If that `was_cut` short for want of room, waits until there is some.
+    /// Says whether it is to be [resumed](Self::resume).
+    pub async fn wait_for_room(&mut self, was_cut: bool) -> bool {
+        let outgrown = std::mem::take(&mut self.outgrown).into_inner().filter(|_| was_cut);
+        let (Some(rows), Some(room)) = (outgrown, &self.room) else { return false };
+        tokio::select! {
+            biased;
+            () = self.cancelled() => false,
+            () = room.wait(rows, self.rows_max()) => true,
         }
     }
 
     fn push(&mut self, piece: Piece, decoder: Decoder) {
         self.tokens.push(piece.pick.token);
+        let rows = self.settings.prompt.len() + self.picked();
+        if let (Some(room), None) = (&self.room, piece.finish)
+            && !room.extend(rows, self.rows_max())
+        {
+            _ = self.outgrown.set(rows);
+        }
         self.guesser.iter_mut().for_each(|it| it.push(piece.pick.token));
         self.unreleased.push_back((piece, decoder));
     }
@@ -316,7 +380,8 @@ impl Generator for Completion {
         if let Some(entry) = entry {
             self.receipt.get_or_init(|| entry.id.clone());
         }
-        for (piece, decoder) in self.unreleased.drain(..count.saturating_sub(self.released)) {
+        let new = (self.earlier + count).saturating_sub(self.released);
+        for (piece, decoder) in self.unreleased.drain(..new) {
             self.decoder = decoder;
             self.released += 1;
             _ = self.reader.send(piece);
@@ -324,6 +389,7 @@ impl Generator for Completion {
     }
 
     fn rewind(&mut self, count: usize) {
+        let count = self.earlier + count;
         self.unreleased.truncate(count - self.released);
         self.guesser.iter_mut().for_each(|it| it.forget(self.tokens.len() - count));
         self.tokens.truncate(count);
@@ -331,17 +397,26 @@ impl Generator for Completion {
 
     fn restart(&mut self) {
         self.decoder = self.shared.model.text.calls().decoder(&self.settings.allowed);
-        self.released = 0;
+        (self.earlier, self.released) = (0, 0);
         self.rewind(0);
     }
 
     async fn cancelled(&self) {
-        self.reader.closed().await;
-        self.hung_up.get_or_init(|| ());
+        tokio::select! {
+            biased;
+            () = self.reader.closed() => *self.hung_up.get_or_init(|| ()),
+            _ = self.outgrown.wait() => {}
+        }
+    }
+
+    fn is_paused(&self) -> bool {
+        self.outgrown.initialized() && !self.was_cancelled()
     }
 
     fn begin(&mut self, prompt: &[u32]) {
-        self.guesser = self.shared.guessing.get().map(|it| it.begin(prompt));
+        if self.earlier == 0 {
+            self.guesser = self.shared.guessing.get().map(|it| it.begin(prompt));
+        }
     }
 
     fn hear_outputs(&mut self, outputs: &[Tensor]) {
@@ -360,18 +435,19 @@ impl Generator for Completion {
     }
 
     fn tokens(&self) -> &[u32] {
-        &self.tokens
+        &self.tokens[self.earlier..]
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
+    use futures::{FutureExt, future::join_all};
     use hearthmesh_audit::Calibrated;
     use hearthmesh_model::{
         Model,
         language::{Quantisation, Stored, tiny},
     };
+    use tokio::task::unconstrained;
 
     use super::*;
 
@@ -406,6 +482,42 @@ mod tests {
         assert_eq!(reader.pieces.len(), 198, "only what was released is shown");
         generator.release(200, None);
         std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect()
+    }
+
+    /// Has room for any number of rows but this one.
+    struct FullAt(usize);
+
+    #[async_trait]
+    impl CacheRoom for FullAt {
+        fn extend(&self, rows: usize, _: usize) -> bool {
+            rows != self.0
+        }
+
+        async fn wait(&self, rows: usize, _: usize) {
+            assert_eq!(rows, self.0);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_is_refused_room_to_grow_pauses_unless_it_has_its_last_token() {
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        for (max_tokens, is_refused, hangs_up) in
+            [(7, false, false), (8, true, false), (8, true, true)]
+        {
+            let prompt = [5, 6, 7].into();
+            let settings = Settings { prompt, max_tokens, ignore_eos: true, ..Settings::default() };
+            let (mut answer, reader) = Completion::new(shared.clone(), settings);
+            answer.room = Some(Arc::new(FullAt(10)));
+            for _ in 0..7 {
+                assert!(unconstrained(answer.cancelled()).now_or_never().is_none());
+                answer.pick(shared.model.embed(&[5])).await;
+            }
+            assert_eq!(unconstrained(answer.cancelled()).now_or_never().is_some(), is_refused);
+            assert_eq!(answer.is_paused(), is_refused);
+            let _reader = (!hangs_up).then_some(reader);
+            assert_eq!(answer.wait_for_room(true).await, is_refused && !hangs_up);
+            assert_eq!((answer.is_paused(), answer.was_cancelled()), (false, hangs_up));
+        }
     }
 
     /// A product may take another way for each type of weights, and for few rows or many.

@@ -9,7 +9,10 @@
 use std::{
     collections::VecDeque,
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -48,6 +51,8 @@ type Waiting = (Order, oneshot::Sender<(Pick, Tensor)>);
 pub(super) struct Head {
     queue: Mutex<Queue>,
     wanted: Condvar,
+    /// Some pass took less than [`HAND_OVER`].
+    is_quick: AtomicBool,
     /// Each session holds a copy, so that they can be counted.
     pub sessions: Arc<()>,
 }
@@ -89,12 +94,11 @@ impl Head {
 
     fn begin(&self, model: &TextModel, mut order: Order) -> oneshot::Receiver<(Pick, Tensor)> {
         let (reply, picked) = oneshot::channel();
-        let mut queue = self.queue.lock();
-        if queue.quickest_pass.is_some_and(|it| it < HAND_OVER) {
-            drop(queue);
+        if self.is_quick.load(Relaxed) {
             pick_all(model, vec![(order, reply)]);
             return picked;
         }
+        let mut queue = self.queue.lock();
         let (sessions, now) = (Arc::strong_count(&self.sessions) - 1, Instant::now());
         let before = queue.due(sessions, now);
         order.due = order.due.min(now + WAITED_PASSES * queue.quickest_pass.unwrap_or_default());
@@ -122,8 +126,9 @@ impl Head {
                     }
                     MutexGuard::unlocked(&mut queue, || pick_all(model, batch));
                     queue.threads_at_work -= 1;
-                    queue.quickest_pass =
-                        Some(now.elapsed().min(queue.quickest_pass.unwrap_or(Duration::MAX)));
+                    let quickest = now.elapsed().min(queue.quickest_pass.unwrap_or(Duration::MAX));
+                    queue.quickest_pass = Some(quickest);
+                    self.is_quick.store(quickest < HAND_OVER, Relaxed);
                 }
             }
         }

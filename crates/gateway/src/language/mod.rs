@@ -14,7 +14,6 @@ mod look_up;
 mod loosening;
 mod openings;
 mod patterns;
-mod resumed;
 mod scores;
 mod short_prompts;
 mod template;
@@ -34,12 +33,11 @@ pub(super) use self::canary::Displaced;
 pub use self::{
     canary::Paced,
     comparison::Given,
-    completion::{Completion, Finish, Piece, Reader, Settings},
+    completion::{CacheRoom, Completion, Finish, Piece, Reader, Settings},
     drafts::Drafter,
     grammar::{Grammar, serve_grammars},
     guessing::Guessing,
     openings::{common_start, openings},
-    resumed::Resumed,
     short_prompts::ShortPrompts,
     template::{run_template, serve_templates},
 };

@@ -12,6 +12,8 @@ use super::{NOTHING, RISK};
 pub(super) struct Displacement {
     /// Of sessions, which the coin picks.
     share: f64,
+    /// How many gateways with as many sessions share each auditor.
+    gateways: f64,
     /// How many users have each weight, by its bits. Those of positive numbers sort as the numbers do.
     weights: BTreeMap<u64, usize>,
     /// What [`likely_most`] has given, by the number of other sessions.
@@ -20,7 +22,11 @@ pub(super) struct Displacement {
 
 impl Displacement {
     pub fn new(share: f64) -> Self {
-        Self { share, weights: BTreeMap::new(), known: FxHashMap::default() }
+        Self { share, gateways: 1.0, weights: BTreeMap::new(), known: FxHashMap::default() }
+    }
+
+    pub fn set_gateways(&mut self, gateways: f64) {
+        self.gateways = gateways;
     }
 
     /// A user's weight has changed. One who has no sessions has 0.
@@ -33,9 +39,14 @@ impl Displacement {
         }
     }
 
-    /// If one of so many `sessions` is displaced: how many of them are at most, but for the [`RISK`].
+    /// If one of so many `sessions` is displaced: how many answers its auditor has at most, but for the [`RISK`].
     pub fn most_among(&mut self, sessions: f64) -> f64 {
-        let others = (sessions - 1.0 - NOTHING).ceil() as usize;
+        self.most_at(self.gateways, sessions)
+    }
+
+    /// The same if so many `gateways` shared that auditor.
+    pub fn most_at(&mut self, gateways: f64, sessions: f64) -> f64 {
+        let others = ((sessions - 1.0) * gateways - NOTHING).ceil() as usize;
         let most = self.known.entry(others).or_insert_with(|| likely_most(others, self.share));
         most.map_or(sessions.max(1.0), |count| count as f64 + 1.0)
     }

@@ -5,9 +5,10 @@
 //! Each session takes a [`Place`] before its coin is tossed, and is allowed the time that the reference
 //! would need for it. That time is counted on its user's clock, which runs slower the more sessions that
 //! user has. Users' clocks are driven by a common one, which runs slower the more sessions there are.
+//! A session counts only while the reference would be working for it, which is a small part of a slow route's time.
 //!
 //! Invariants:
-//! - Only sessions and probes change a clock's speed. No coin does, and no displaced answer.
+//! - Only sessions, probes and roll calls change a clock's speed. No coin does, and no displaced answer.
 //! - The displaced answers never ask for more than the reference can do, but for a chance of
 //!   [`RISK`] at any moment. Those beyond that are [stretched](Pace::stretch), and are late.
 //! - No one user makes the others' clocks more than half as slow again.
@@ -16,14 +17,7 @@
 mod displacement;
 mod floor;
 
-use std::{
-    collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -36,6 +30,9 @@ const RISK: f64 = 0.001;
 /// The reference is allowed so many times what it takes, and never over so many times its best.
 const SLACK: f64 = 2.0;
 const SLACK_MAX: f64 = 16.0;
+/// An answer that can have no other beside it needs less, if the reference is steady: so many times the probes' allowance.
+/// That is one and a half times what they take, since audits may have a quarter of the time, and probes a ninth.
+const LONE_SLACK: f64 = 1.2 * SLACK;
 /// What it usually takes is a mean over about so many probes.
 const USUAL_PROBES: f64 = 16.0;
 /// For threads to wake, and for a made-up prompt to be written first. It grows with the highest allowance,
@@ -67,48 +64,89 @@ const WAIT_SHARES: [f64; 2] = [0.8, 0.5];
 const CROWDED: f64 = 2.0;
 /// A user who may be choosing its answers is remembered this long, and for as long as it then has sessions.
 const CHOOSER_KEPT: Duration = Duration::from_secs(600);
-/// Among many users, one may have so many answers computed at once for each of them. At the usual share of
-/// canaries that is half of the least that they ask for together.
-const OWN_ANSWERS_PER_USER: f64 = 0.01;
 /// Less is an error of rounding.
 const NOTHING: f64 = 1e-6;
 
-/// One gateway's. Work is counted in the seconds that it takes the reference on an idle core.
+/// One gateway's.
 pub(super) struct Pace {
     clock: Mutex<Clock>,
+}
+
+/// What the reference can do, at its best.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Capacity {
+    /// The seconds that it takes for one unit of work. Sessions that are under way follow any change.
+    pub(super) unit_s: f64,
+    /// How many answers it works on at the speed of one. At least two.
+    pub(super) at_once: usize,
+    /// How many gateways share each auditor, at least one. The others are taken to be as busy as this one.
+    pub(super) gateways: f64,
+}
+
+impl Capacity {
+    /// What one user's displaced answers may ask for.
+    fn own_at_once(self) -> f64 {
+        (self.at_once / 2) as f64
+    }
 }
 
 /// The common one.
 struct Clock {
     /// What it read at that instant.
     read: (f64, Instant),
-    /// How many answers the reference works on at the speed of one.
-    at_once: usize,
-    /// See [`Pace::of_streams`].
-    own_answers_per_user: f64,
-    /// The answers that each of those places is taken to be shared by, at least 1.
+    capacity: Capacity,
+    /// The answers that each of the reference's places is taken to be shared by, at least 1.
     crowd: f64,
     /// When it was last overloaded, or would have been with a session that asked for room.
     overloaded: Option<Instant>,
     slack: f64,
     peak_slack: f64,
-    /// How many times its best the last probe took, and one usually does.
-    probed: f64,
-    usual: f64,
+    /// At most `slack`; see [`LONE_SLACK`].
+    lone_slack: f64,
+    /// How much of the reference the displaced answers beside one may take, from 0 to 1.
+    company: f64,
+    probes: Probes,
+    first_steps: Probes,
     users: HashMap<u64, OwnClock>,
     displacement: Displacement,
     /// When each user was last [noted](Place::note_choosing).
     choosers: HashMap<u64, Instant>,
 }
 
+/// How many times their best some timings have taken.
+#[derive(Clone, Copy)]
+struct Probes {
+    /// For these two, each counts as at least 1.
+    last: f64,
+    usual: f64,
+    mean: f64,
+}
+
+impl Probes {
+    /// It has yet to show that it is steady.
+    const NONE: Self = Self { last: 1.0, usual: 1.0, mean: SLACK / LONE_SLACK };
+
+    /// Gives the slack that they now call for. One alone says little: the whole process may have paused.
+    fn note(&mut self, times: f64) -> f64 {
+        let times = times.min(SLACK_MAX / SLACK);
+        self.mean += (times - self.mean) / USUAL_PROBES;
+        let times = times.max(1.0);
+        self.usual += (times - self.usual) / USUAL_PROBES;
+        let lately = times.min(std::mem::replace(&mut self.last, times));
+        SLACK * lately.max(self.usual)
+    }
+}
+
 struct OwnClock {
     /// What it read at that reading of the common one.
     read: (f64, f64),
     sessions: f64,
-    /// Places that have [given way](Place::gives_way) or whose prompts are due, and are not yet dropped.
+    /// Places that do not [count](Standing::Counted), and are not yet dropped.
     uncounted: usize,
     /// How many times slower it is. Each of its sessions weighs as many times less.
     crowd: f64,
+    /// Its sessions would be an overload even if its gateway had an auditor to itself. So one that is lost costs time alone.
+    is_flooding: bool,
     overloaded: Option<Instant>,
     is_choosing: bool,
 }
@@ -119,7 +157,29 @@ pub(super) struct Place {
     pub(super) user: u64,
     /// Its clock's reading when it was taken.
     pub(super) began: f64,
-    is_uncounted: AtomicBool,
+    /// Locked before the clock is.
+    standing: Mutex<Standing>,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    /// It slows the clocks. Its own reads less than its user's, by as long as it has `rested`.
+    Counted { rested: f64 },
+    /// Its clock stands `at` this reading.
+    Resting { at: f64 },
+    /// Its prompt is due, or it has [given way](Place::gives_way).
+    Done,
+}
+
+impl Standing {
+    /// The reading of its place's clock, at this one of its `user`'s.
+    fn at(self, user: f64) -> f64 {
+        match self {
+            Self::Counted { rested } => user - rested,
+            Self::Resting { at } => at,
+            Self::Done => user,
+        }
+    }
 }
 
 /// One session's, on the pace of prompts and on that of tokens.
@@ -146,17 +206,17 @@ impl Pace {
     /// For a reference that works on so many answers `at_once`, and a coin that picks this `share`.
     pub(super) fn new(share: f64, at_once: usize) -> Arc<Self> {
         let (read, (overloaded, users, choosers)) = ((0.0, Instant::now()), Default::default());
-        let (slack, peak_slack, [crowd, probed, usual]) = (SLACK, SLACK, [1.0; 3]);
         let clock = Clock {
             read,
-            at_once,
-            own_answers_per_user: 0.0,
-            crowd,
+            capacity: Capacity { unit_s: 1.0, at_once, gateways: 1.0 },
+            crowd: 1.0,
             overloaded,
-            slack,
-            peak_slack,
-            probed,
-            usual,
+            slack: SLACK,
+            peak_slack: SLACK,
+            lone_slack: SLACK,
+            company: 0.0,
+            probes: Probes::NONE,
+            first_steps: Probes::NONE,
             users,
             displacement: Displacement::new(share),
             choosers,
@@ -165,27 +225,26 @@ impl Pace {
         Arc::new(Self { clock })
     }
 
-    /// The same, but what one user may ask for grows with the crowd. Streams stay for long, so there may be
-    /// thousands, and a busy user's clock would be slowed by its own sessions times everybody's.
-    pub(super) fn of_streams(share: f64, at_once: usize) -> Arc<Self> {
-        let pace = Self::new(share, at_once);
-        pace.clock.lock().own_answers_per_user = OWN_ANSWERS_PER_USER.min(share / 2.0);
-        pace
-    }
-
-    /// How many times slower all the sessions make the common clock.
-    pub(super) fn crowd(&self) -> f64 {
-        self.clock.lock().crowd
-    }
-
-    /// How many times its work a session is allowed, if its user has few.
+    /// The seconds that a session is allowed for a unit of work, if its user has few.
     pub(super) fn slowness(&self) -> f64 {
         self.clock.lock().slowness()
     }
 
-    /// Takes effect when a session next begins or ends.
-    pub(super) fn set_at_once(&self, at_once: usize) {
-        self.clock.lock().at_once = at_once;
+    /// How many times its best the reference is allowed, crowds aside.
+    pub(super) fn slack(&self) -> f64 {
+        self.clock.lock().slack
+    }
+
+    /// Takes effect at once, on every user's clock.
+    pub(super) fn set_capacity(&self, capacity: Capacity) {
+        let clock = &mut *self.clock.lock();
+        clock.advance();
+        clock.capacity = capacity;
+        clock.displacement.set_gateways(capacity.gateways);
+        for own in clock.users.values_mut().filter(|it| it.sessions > 1.0) {
+            own.count(0.0, clock.read, capacity, &mut clock.displacement);
+        }
+        clock.count_crowd();
     }
 
     /// Whether no session has a place.
@@ -208,7 +267,12 @@ impl Pace {
     /// Call it before the coin is tossed.
     pub(super) fn enter(self: &Arc<Self>, user: u64) -> Arc<Place> {
         let began = self.count(&mut self.clock.lock(), user, 1.0);
-        Arc::new(Place { pace: self.clone(), user, began, is_uncounted: false.into() })
+        Arc::new(Place {
+            pace: self.clone(),
+            user,
+            began,
+            standing: Standing::Counted { rested: 0.0 }.into(),
+        })
     }
 
     /// Whether a new session of `user`, whose prompt is so much `work`, may begin. In an overload, its first token
@@ -226,15 +290,19 @@ impl Pace {
         self.clock.lock().is_overloaded(user)
     }
 
-    /// A probe took so many `times` its best. One alone says little: the whole process may have paused.
+    /// A probe calls for so many `times` the usual slack.
     pub(super) fn note_probe(&self, times: f64) {
         let clock = &mut *self.clock.lock();
         clock.advance();
-        let times = times.clamp(1.0, SLACK_MAX / SLACK);
-        clock.usual += (times - clock.usual) / USUAL_PROBES;
-        let lately = times.min(std::mem::replace(&mut clock.probed, times));
-        clock.slack = SLACK * lately.max(clock.usual);
+        clock.slack = clock.probes.note(times);
+        clock.lone_slack = clock.slack.min(LONE_SLACK * clock.probes.mean.max(times));
         clock.peak_slack = clock.slack.max(PEAK_KEPT * clock.peak_slack);
+    }
+
+    /// The same for its first steps. They bear on the margin alone.
+    pub(super) fn note_first_steps(&self, times: f64) {
+        let clock = &mut *self.clock.lock();
+        clock.peak_slack = clock.peak_slack.max(clock.first_steps.note(times));
     }
 
     /// How many times its work is to be counted for the displaced answer `at` that place among all, whose
@@ -250,9 +318,11 @@ impl Pace {
         }));
         answers.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         let (allowed, mut taken, mut excess, mut is_excess) =
-            (clock.crowd * clock.at_once as f64, 0.0, 0.0, false);
+            (clock.crowd * clock.capacity.at_once as f64, 0.0, 0.0, false);
         for (own, _, weight, place) in answers {
-            if own + weight < clock.own_at_once() + NOTHING && taken + weight < allowed + NOTHING {
+            if own + weight < clock.capacity.own_at_once() + NOTHING
+                && taken + weight < allowed + NOTHING
+            {
                 taken += weight;
             } else {
                 (excess, is_excess) = (excess + weight, is_excess || place == at);
@@ -263,29 +333,25 @@ impl Pace {
 
     /// Counts so many `more` sessions of `user`, and gives the reading of its clock.
     fn count(&self, clock: &mut Clock, user: u64, more: f64) -> f64 {
-        let (now, instant, own_at_once) = (clock.advance(), clock.read.1, clock.own_at_once());
+        let now = clock.advance();
         let is_choosing = clock.choosers.get(&user).is_some_and(|it| it.elapsed() < CHOOSER_KEPT);
         let new = OwnClock {
             read: (now, now),
             sessions: 0.0,
             uncounted: 0,
             crowd: 1.0,
+            is_flooding: false,
             overloaded: None,
             is_choosing,
         };
         let own = clock.users.entry(user).or_insert(new);
-        let (reading, sessions) = (own.at(now), own.sessions + more);
-        let weight_before = own.sessions / own.crowd;
-        let crowd = (clock.displacement.most_among(sessions) / own_at_once).max(1.0);
-        let overloaded = (crowd > OVERLOADED).then_some(instant).or(own.overloaded);
-        let is_choosing = is_choosing || own.is_choosing;
-        *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, is_choosing, ..*own };
-        if sessions == 0.0 && own.uncounted == 0 {
+        own.is_choosing |= is_choosing;
+        own.count(more, clock.read, clock.capacity, &mut clock.displacement);
+        let reading = own.read.0;
+        if own.sessions == 0.0 && own.uncounted == 0 {
             clock.users.remove(&user);
         }
-        clock.displacement.reweigh(weight_before, sessions / crowd);
-        clock.crowd = (clock.displacement.most_in_all(own_at_once) / clock.at_once as f64).max(1.0);
-        clock.overloaded = (clock.crowd > OVERLOADED).then_some(instant).or(clock.overloaded);
+        clock.count_crowd();
         reading
     }
 }
@@ -297,19 +363,24 @@ impl Clock {
         self.read.0
     }
 
-    /// What one user's displaced answers may ask for.
-    fn own_at_once(&self) -> f64 {
-        ((self.at_once / 2) as f64).max(self.own_answers_per_user * self.users.len() as f64)
+    /// Call it after [`advance`](Self::advance), so that the new speed holds only from now.
+    fn count_crowd(&mut self) {
+        let most = self.displacement.most_in_all(self.capacity.own_at_once());
+        self.crowd = (most / self.capacity.at_once as f64).max(1.0);
+        self.company = ((most - 1.0) / (self.capacity.at_once - 1) as f64).clamp(0.0, 1.0);
+        self.overloaded = (self.crowd > OVERLOADED).then_some(self.read.1).or(self.overloaded);
     }
 
     fn slowness(&self) -> f64 {
-        self.slack * self.crowd
+        let slack = self.lone_slack + self.company * (self.slack - self.lone_slack);
+        slack * self.crowd * self.capacity.unit_s
     }
 
     fn is_overloaded(&self, user: u64) -> bool {
-        let own = self.users.get(&user).map(|it| (it.crowd, it.overloaded));
-        own.into_iter().chain([(self.crowd, self.overloaded)]).any(|(crowd, overloaded)| {
-            crowd > OVERLOADED || overloaded.is_some_and(|it| it.elapsed() < OVERLOAD_KEPT)
+        let own = self.users.get(&user).map(|it| (it.is_flooding, it.overloaded));
+        let all = (self.crowd > OVERLOADED, self.overloaded);
+        own.into_iter().chain([all]).any(|(is_now, overloaded)| {
+            is_now || overloaded.is_some_and(|it| it.elapsed() < OVERLOAD_KEPT)
         })
     }
 }
@@ -320,18 +391,37 @@ impl OwnClock {
         self.read.0 + (common - self.read.1) / self.crowd
     }
 
-    /// The reverse.
-    fn common(&self, reading: f64) -> f64 {
-        self.read.1 + (reading - self.read.0) * self.crowd
+    /// Counts so many `more` sessions, from this reading of the `common` clock on.
+    fn count(
+        &mut self,
+        more: f64,
+        common: (f64, Instant),
+        capacity: Capacity,
+        displacement: &mut Displacement,
+    ) {
+        let weight_before = self.sessions / self.crowd;
+        self.read = (self.at(common.0), common.0);
+        self.sessions += more;
+        self.crowd = (displacement.most_among(self.sessions) / capacity.own_at_once()).max(1.0);
+        self.is_flooding =
+            displacement.most_at(1.0, self.sessions) / capacity.own_at_once() > OVERLOADED;
+        self.overloaded = self.is_flooding.then_some(common.1).or(self.overloaded);
+        displacement.reweigh(weight_before, self.sessions / self.crowd);
     }
 }
 
 impl Place {
     /// Its clock's reading.
     pub(super) fn now(&self) -> f64 {
-        let clock = &mut *self.pace.clock.lock();
-        let now = clock.advance();
-        clock.users[&self.user].at(now)
+        match *self.standing.lock() {
+            // Most tokens of a crowd come this way, and do not queue for the common clock.
+            Standing::Resting { at } => at,
+            standing => {
+                let clock = &mut *self.pace.clock.lock();
+                let now = clock.advance();
+                standing.at(clock.users[&self.user].at(now))
+            }
+        }
     }
 
     pub(super) fn pace(&self) -> &Pace {
@@ -340,16 +430,41 @@ impl Place {
 
     /// Until that `reading` of its clock, at its present speed.
     pub(super) fn time_until(&self, reading: f64) -> Duration {
-        let clock = &mut *self.pace.clock.lock();
-        let left = clock.users[&self.user].common(reading) - clock.advance();
-        Duration::from_secs_f64((left * clock.slowness()).max(0.0))
+        let (standing, mut clock) = (self.standing.lock(), self.pace.clock.lock());
+        let now = clock.advance();
+        let own = &clock.users[&self.user];
+        let left = reading - standing.at(own.at(now));
+        Duration::from_secs_f64((left * own.crowd * clock.slowness()).max(0.0))
     }
 
-    fn uncount(&self, clock: &mut Clock) {
-        if !self.is_uncounted.swap(true, Relaxed) {
+    /// It slows the clocks no longer. Its `new` standing is made from its own clock's reading.
+    fn uncount(&self, standing: &mut Standing, clock: &mut Clock, new: fn(f64) -> Standing) {
+        if let Standing::Counted { .. } = standing {
             clock.users.entry(self.user).and_modify(|own| own.uncounted += 1);
-            self.pace.count(clock, self.user, -1.0);
+            *standing = new(standing.at(self.pace.count(clock, self.user, -1.0)));
         }
+    }
+
+    /// Stops its clock, and leaves its share of the reference to others.
+    fn rest(&self) {
+        let standing = &mut *self.standing.lock();
+        if let Standing::Counted { .. } = standing {
+            self.uncount(standing, &mut self.pace.clock.lock(), |at| Standing::Resting { at });
+        }
+    }
+
+    /// Its clock goes on from where it stopped.
+    fn resume(&self) {
+        let standing = &mut *self.standing.lock();
+        if let Standing::Resting { at } = *standing {
+            let clock = &mut *self.pace.clock.lock();
+            clock.users.entry(self.user).and_modify(|own| own.uncounted -= 1);
+            *standing = Standing::Counted { rested: self.pace.count(clock, self.user, 1.0) - at };
+        }
+    }
+
+    pub(super) fn is_resting(&self) -> bool {
+        matches!(*self.standing.lock(), Standing::Resting { .. })
     }
 
     /// Its user has hung up, or gone on with a displaced conversation, and so may be choosing to keep
@@ -365,7 +480,7 @@ impl Place {
     /// crowd would keep its first `work` for longer than is `left` of the time that it had to end `within`.
     /// If so it counts no more from this moment, since a displaced answer's place is dropped later than another.
     pub(super) fn gives_way(&self, work: f64, (left, within): (Duration, Duration)) -> bool {
-        let clock = &mut *self.pace.clock.lock();
+        let (mut standing, mut clock) = (self.standing.lock(), self.pace.clock.lock());
         let (now, slack, crowd) = (clock.advance(), clock.slack, clock.crowd);
         let own = &clock.users[&self.user];
         let crowding = crowd * own.crowd;
@@ -373,7 +488,7 @@ impl Place {
         let spare = within.mul_f64(if crowding > CROWDED { 1.0 - WAIT_SHARES[0] } else { 0.0 });
         let gives_way = crowding > 1.0 && needed_s > left.saturating_sub(spare).as_secs_f64();
         if gives_way {
-            self.uncount(clock);
+            self.uncount(&mut standing, &mut clock, |_| Standing::Done);
         }
         gives_way
     }
@@ -403,15 +518,15 @@ impl Place {
         self.wait_until_before(self.began + work, LEAD_MAX_S).await;
     }
 
-    /// Waits until its first `work` is due, and for a margin. That work may have had to wait for a `probe`,
-    /// and for the `step` of any other session. Once it is due, this session slows the clocks no longer.
-    pub(super) async fn wait_for_prompt(&self, work: f64, probe: f64, step: f64) {
+    /// Waits until its first `work` is due, and for a margin. That work may have met such `delays` as trips and a
+    /// probe, and the `step` of any other session. Once it is due, this session slows the clocks no longer.
+    pub(super) async fn wait_for_prompt(&self, work: f64, delays: f64, step: f64) {
         self.wait_until(self.began + work).await;
-        self.uncount(&mut self.pace.clock.lock());
+        self.uncount(&mut self.standing.lock(), &mut self.pace.clock.lock(), |_| Standing::Done);
         let margin_s = |it: &Clock| {
             let own = &it.users[&self.user];
             let is_alone = it.users.len() == 1 && own.sessions == 0.0 && own.uncounted == 1;
-            it.peak_slack * MARGIN_S + it.slack * (probe + if is_alone { 0.0 } else { step })
+            it.peak_slack * MARGIN_S + it.slack * (delays + if is_alone { 0.0 } else { step })
         };
         let mut waited_s = 0.0;
         while let margin_s = { margin_s(&self.pace.clock.lock()) }
@@ -425,7 +540,8 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let (clock, is_uncounted) = (&mut *self.pace.clock.lock(), *self.is_uncounted.get_mut());
+        let is_uncounted = !matches!(self.standing.get_mut(), Standing::Counted { .. });
+        let clock = &mut *self.pace.clock.lock();
         clock.users.entry(self.user).and_modify(|it| it.uncounted -= usize::from(is_uncounted));
         self.pace.count(clock, self.user, if is_uncounted { 0.0 } else { -1.0 });
     }
@@ -481,17 +597,35 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn in_a_crowd_of_streams_a_busy_user_keeps_up_and_a_flood_slows_the_others_by_half_at_most()
-     {
+    async fn at_any_share_of_canaries_one_flood_makes_a_crowd_at_most_half_as_slow_again() {
         for (share, users) in [(0.005, 4_000), (0.02, 300), (0.02, 4_000), (0.3, 300)] {
-            let pace = Pace::of_streams(share, 2);
+            let pace = Pace::new(share, 2);
             let _others = Vec::from_iter((1..=users).map(|user| pace.enter(user)));
             let before = pace.slowness();
-            let mut own = Vec::from_iter((0..1_000).map(|_| pace.enter(0)));
-            assert!(users < 4_000 || weight(&own[0]) > 0.7, "{}", weight(&own[0]));
-            own.extend((0..4_000).map(|_| pace.enter(0)));
+            let _flood = Vec::from_iter((0..5_000).map(|_| pace.enter(0)));
             assert!(pace.slowness() <= 1.5 * before, "{users} users at {share}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_a_crowd_even_sixteen_floods_slow_the_others_little() {
+        let pace = Pace::new(0.02, 2);
+        let _others = Vec::from_iter((16..4_016).map(|user| pace.enter(user)));
+        let before = pace.slowness();
+        let _floods = Vec::from_iter((0..16 * 2_048).map(|it| pace.enter(it % 16)));
+        assert!(pace.slowness() <= 1.12 * before, "{} times", pace.slowness() / before);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_users_clock_follows_the_capacity_though_none_of_its_sessions_begins_or_ends() {
+        let time_with = |at_once, gateways| {
+            let pace = Pace::new(0.02, 64);
+            let places = Vec::from_iter((0..500).map(|_| pace.enter(1)));
+            pace.set_capacity(Capacity { unit_s: 1.0, at_once, gateways });
+            places[0].time_until(1.0).as_secs_f64() / SLACK
+        };
+        // The coin may pick 22 of 500 sessions, and 62 of 2,000.
+        assert_eq!([time_with(64, 1.0), time_with(2, 1.0), time_with(2, 4.0)], [1.0, 22.0, 62.0]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -520,6 +654,23 @@ mod tests {
             assert!((2..100).contains(&places.len()), "{}", places.len());
             places.last().unwrap().wait_for_prompt(work, 0.0, 0.0).await;
             assert!(began.elapsed() < wait_max(work));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_auditor_makes_no_overload_of_one_requests_choices() {
+        for (sessions, is_overload) in [(16, false), (64, true)] {
+            let pace = Pace::new(0.02, 2);
+            (0..2).for_each(|_| pace.note_probe(8.0));
+            let _places = Vec::from_iter((0..sessions).map(|_| pace.enter(1)));
+            for gateways in [1.0, 2.0] {
+                pace.set_capacity(Capacity { unit_s: 1.0, at_once: 2, gateways });
+                assert_eq!(
+                    pace.has_room(1, 0.38, WAIT_MAX),
+                    !is_overload,
+                    "{sessions}, {gateways}"
+                );
+            }
         }
     }
 
@@ -634,6 +785,30 @@ mod tests {
     #[should_panic(expected = "it is late")]
     async fn known_issue_532_they_make_an_older_canary_late_if_its_user_has_hung_up_too() {
         assert!(stretch_of_the_oldest(40) < SLACK, "it is late");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_lone_session_at_an_auditor_that_has_been_steady_has_less_slack() {
+        let (pace, at_best) = (Pace::new(0.02, 2), 0.625);
+        let _alone = pace.enter(1);
+        let has = |slack: f64| (slowness(&pace) - slack).abs() < 0.01;
+        assert!(has(2.0));
+        (0..100).for_each(|_| pace.note_probe(at_best));
+        assert!(has(1.5));
+        let second = pace.enter(2);
+        assert!(has(2.0));
+        drop(second);
+        assert!(has(1.5));
+        pace.note_probe(1.4 * at_best);
+        assert!(has(2.0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_first_steps_lengthen_a_first_tokens_margin_and_leave_the_clock_alone() {
+        let (pace, began) = (Pace::new(0.02, 2), Instant::now());
+        (0..2).for_each(|_| pace.note_first_steps(8.0));
+        pace.enter(1).wait_for_prompt(1.0, 0.0, 0.0).await;
+        assert!((2_200..2_205).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

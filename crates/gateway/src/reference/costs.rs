@@ -1,4 +1,7 @@
-//! The seconds that auditors would take for an answer, at their best, with the trips to them.
+//! What auditors would take for an answer, at their best.
+//!
+//! A prompt is counted in their seconds, without the trips to them, which keep nobody busy. Tokens are counted
+//! with their trips, in [usual tokens](Costs::usual_token), so that a stream follows what is learnt after it began.
 
 use std::{iter::successors, ops::Range};
 
@@ -47,10 +50,10 @@ impl Costs {
     pub(super) fn step(self, earlier: usize, rows: usize) -> f64 {
         let products = rows as f64 * (earlier as f64 + rows as f64 / 2.0);
         let attention = ATTENTION_COSTS[usize::from(rows == 1)] * self.attention * products;
-        WAKING_S + self.trips + self.lone_row.max(self.row * rows as f64) + attention
+        WAKING_S + self.lone_row.max(self.row * rows as f64) + attention
     }
 
-    pub(super) fn pick(self) -> f64 {
+    fn pick(self) -> f64 {
         WAKING_S + self.head
     }
 
@@ -59,24 +62,29 @@ impl Costs {
         self.chunks(rows).map(|it| self.step(it.start, it.len())).sum::<f64>() + self.pick()
     }
 
-    /// Of so many `tokens` more.
+    /// The seconds for which those are on their way.
+    pub fn trips_for(self, rows: Range<usize>) -> f64 {
+        self.chunks(rows).count() as f64 * self.trips
+    }
+
+    /// The seconds from one token to the next, after so many `rows`.
+    fn token(self, rows: usize) -> f64 {
+        self.trips + self.step(rows, 1) + self.pick()
+    }
+
+    /// The same at a usual place in a conversation.
+    pub fn usual_token(self) -> f64 {
+        self.token(USUAL_ROWS)
+    }
+
+    /// How many of those so many `tokens` more come to, after these `rows`.
     pub fn tokens(self, rows: usize, tokens: usize) -> f64 {
-        (self.step(rows + tokens / 2, 1) + self.pick()) * tokens as f64
+        self.token(rows + tokens / 2) * tokens as f64 / self.usual_token()
     }
 
     /// How many batches of other answers' tokens an auditor computes while this one's is on its way.
     pub(super) fn batches_in_a_trip(self) -> f64 {
-        self.trips / self.pass()
-    }
-
-    /// How many times slower such a batch is, if it loses as much time as a probe's step of this `slowness` did.
-    pub(super) fn batch_slowness(self, slowness: f64) -> f64 {
-        1.0 + (slowness - 1.0) * self.lone_row / self.pass()
-    }
-
-    /// What a usual token takes at the auditors themselves.
-    fn pass(self) -> f64 {
-        Self { trips: 0.0, ..self }.step(USUAL_ROWS, 1)
+        self.trips / self.step(USUAL_ROWS, 1)
     }
 
     /// Of a long step, which nothing interrupts.

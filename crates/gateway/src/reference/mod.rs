@@ -7,6 +7,8 @@
 //! - It takes any number of answers, so no coin is ever ignored.
 
 mod costs;
+#[cfg(test)]
+mod crowds;
 mod kept;
 mod seat;
 #[cfg(test)]
@@ -38,7 +40,7 @@ pub(super) use self::{
     costs::Costs,
     seat::{Earlier, Seat},
 };
-use super::pace::{Pace, Places};
+use super::pace::{Capacity, Pace, Place, Places};
 
 /// The room for KV caches is so many rows, or so many whole contexts if that is more.
 const ROOM_ROWS: usize = 1 << 18;
@@ -56,8 +58,6 @@ const AUDIT_BATCH_ROWS: f64 = 256.0;
 /// A pace allows twice the best, which covers an auditor that is a little slower than that. One that is much slower
 /// is allowed a quarter more than it takes.
 const SLOWNESS_SHARE: f64 = 0.625;
-/// From so many times one stream's floor, the wait for a batch of an audit is a small part of it.
-const CROWD_MIN: f64 = 8.0;
 const ROLL_EVERY: Duration = Duration::from_millis(250);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The trip is the shortest of late. It may grow so many times at each roll call.
@@ -114,6 +114,8 @@ struct Taken {
     /// The rows that it may come to have.
     booked: usize,
     has_prompt: bool,
+    /// Its session's, on the pace of tokens.
+    place: Arc<Place>,
 }
 
 impl Reference {
@@ -132,7 +134,7 @@ impl Reference {
             known: vec![Known::default(); auditors.held().len()].into(),
             auditors,
             prompts: Pace::new(share, PROMPTS_AT_ONCE),
-            tokens: Pace::of_streams(share, PROMPTS_AT_ONCE),
+            tokens: Pace::new(share, PROMPTS_AT_ONCE),
             room: ROOM_ROWS.max(CONTEXTS_MIN * context),
             seats: Mutex::default(),
             freed: Notify::new(),
@@ -242,33 +244,30 @@ impl Reference {
         self.known.lock()[seat].speed = Some((speed, trip_s));
 
         let ready = self.ready();
-        // A trip delays an answer, but keeps no auditor busy.
-        let costs = self.costs().unwrap_or_default();
-        let in_a_batch = ready.iter().map(|it| it.1.tokens_at_once).min().unwrap_or(0);
-        let holders = |stage| ready.iter().filter(|it| it.0.contains(stage)).count();
-        let auditors = Stage::all(self.stages).map(holders).min().unwrap_or(0);
-        let own_share = (auditors as f64 / self.auditors.gateways() as f64).min(1.0);
-        let on_their_way = in_a_batch.max(1) * (own_share * costs.batches_in_a_trip()) as usize;
-        self.tokens.set_at_once(in_a_batch.max(PROMPTS_AT_ONCE) + on_their_way);
         let is_slowest = ready.iter().all(|it| it.1.slowness <= speed.slowness);
         if is_slowest && before.is_none_or(|it| it.0 != speed) {
+            tracing::debug!(speed.slowness, speed.first_slowness, "a probe");
             self.prompts.note_probe(SLOWNESS_SHARE * speed.slowness);
-            // A small model's probe is many times slower if it meets one batch of an audit. In a crowd,
-            // multiplying every trip by that would come to seconds for each token.
-            let is_crowd = on_their_way > 0 && self.tokens.crowd() >= CROWD_MIN;
-            let slowness =
-                if is_crowd { costs.batch_slowness(speed.slowness) } else { speed.slowness };
-            self.tokens.note_probe(SLOWNESS_SHARE * slowness);
+            self.prompts.note_first_steps(SLOWNESS_SHARE * speed.first_slowness);
+            self.tokens.note_probe(SLOWNESS_SHARE * speed.slowness);
         }
-        let floor_s = costs.tokens(0, 1) * self.tokens.slowness();
-        tracing::debug!(
-            floor_s,
-            in_a_batch,
-            on_their_way,
-            speed.slowness,
-            ?costs,
-            "a token's floor"
-        );
+        self.set_capacities();
+    }
+
+    fn set_capacities(&self) {
+        let (Some(costs), ready) = (self.costs(), self.ready()) else { return };
+        let holders = |stage| ready.iter().filter(|it| it.0.contains(stage)).count();
+        let auditors = Stage::all(self.stages).map(holders).min().unwrap_or(0).max(1);
+        let gateways = (self.auditors.gateways() as f64 / auditors as f64).max(1.0);
+        self.prompts.set_capacity(Capacity { unit_s: 1.0, at_once: PROMPTS_AT_ONCE, gateways });
+
+        // A trip delays an answer, but keeps no auditor busy.
+        let in_a_batch = ready.iter().map(|it| it.1.tokens_at_once).min().unwrap_or(0);
+        let on_their_way = (in_a_batch.max(1) as f64 * costs.batches_in_a_trip()) as usize;
+        let at_once = in_a_batch.max(PROMPTS_AT_ONCE) + on_their_way;
+        self.tokens.set_capacity(Capacity { unit_s: costs.usual_token(), at_once, gateways });
+        let (floor_s, slack) = (self.tokens.slowness(), self.tokens.slack());
+        tracing::debug!(floor_s, slack, at_once, ?costs, "a token's floor");
     }
 
     /// The stages, speed and round trip of each auditor that is ready.

@@ -1,6 +1,6 @@
 //! One displaced answer's share of the reference: its room, and when each of its steps is due.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use hearthmesh_model::Tensor;
 
@@ -42,8 +42,9 @@ impl Seat {
             Some(Earlier::Prefix(it)) => (Kept::new(reference, user, Some(&it)).into(), Some(it)),
             None => (Kept::new(reference, user, None).into(), None),
         };
+        let place = places.tokens.clone();
         Self {
-            number: reference.take_seat(Taken { user, booked: rows, has_prompt: false }),
+            number: reference.take_seat(Taken { user, booked: rows, has_prompt: false, place }),
             costs: reference.costs().unwrap_or_default(),
             reference: reference.clone(),
             due: places.prompt.began,
@@ -72,7 +73,12 @@ impl Seat {
         self.prefix.take_if(|_| self.rows == 0);
         let mut outputs = Vec::new();
         for chunk in self.costs.chunks(self.rows..prompt.len()) {
-            outputs.push(self.step(&prompt[chunk], wants_all).await?);
+            let trip = Duration::from_secs_f64(self.reference.prompts.slack() * self.costs.trips);
+            // Its floor follows the costs down.
+            let work = |costs: Costs| costs.step(chunk.start, chunk.len());
+            let latest = self.reference.costs().unwrap_or(self.costs);
+            let due_in = self.allow(work(self.costs).min(work(latest))) + trip;
+            outputs.push(self.step(&prompt[chunk], due_in, wants_all).await?);
         }
         (self.has_prompt, self.due) = (true, self.places.tokens.now());
         self.reference.seats.lock().entry(self.number).and_modify(|it| it.has_prompt = true);
@@ -81,21 +87,28 @@ impl Seat {
 
     /// The same for the answer's next `token`.
     pub async fn go_on(&mut self, token: u32) -> Option<Tensor> {
-        self.due += self.costs.pick();
-        self.step(&[token], false).await
+        let due_in = self.allow(self.costs.tokens(self.rows, 1));
+        self.step(&[token], due_in, false).await
     }
 
-    async fn step(&mut self, tokens: &[u32], wants_all: bool) -> Option<Tensor> {
+    /// The time until its next step is due, which is so much `work`.
+    fn allow(&mut self, work: f64) -> Duration {
         let place = if self.has_prompt { &self.places.tokens } else { &self.places.prompt };
         let stretch = {
             let seats = self.reference.seats.lock();
-            let rivals = || seats.iter().rev().filter(|it| it.1.has_prompt == self.has_prompt);
-            let newer = rivals().take_while(|it| *it.0 > self.number).count();
-            place.pace().stretch(rivals().map(|it| it.1.user), newer)
+            // One whose clock rests is written further ahead only in time that the others leave.
+            let is_rival = |it: &Taken| it.has_prompt == self.has_prompt && !it.place.is_resting();
+            let rivals = seats.iter().rev().filter(|it| *it.0 == self.number || is_rival(it.1));
+            let rivals = Vec::from_iter(rivals);
+            let newer = rivals.partition_point(|it| *it.0 > self.number);
+            place.pace().stretch(rivals.iter().map(|it| it.1.user), newer)
         };
-        self.due += stretch * self.costs.step(self.rows, tokens.len());
-        let (prefix, due_in, position) =
-            (self.prefix.take(), place.time_until(self.due), self.rows);
+        self.due += if place.is_resting() { work } else { stretch * work };
+        place.time_until(self.due)
+    }
+
+    async fn step(&mut self, tokens: &[u32], due_in: Duration, wants_all: bool) -> Option<Tensor> {
+        let (prefix, position) = (self.prefix.take(), self.rows);
         self.rows += tokens.len();
         self.kept
             .step(Rows { tokens, position, fork_of: prefix.as_deref(), due_in, wants_all })

@@ -6,13 +6,15 @@ use hearthmesh_model::Model;
 use hearthmesh_protocol::displaced::StepInput;
 
 use super::*;
+use crate::pace::Floor;
 
 /// An auditor whose stages change nothing.
 pub struct Echo {
     model: Model,
     pub is_dead: AtomicBool,
     pub step_time: Mutex<Duration>,
-    trip: Mutex<Duration>,
+    pub trip: Mutex<Duration>,
+    pub speed: Mutex<Speed>,
     steps: Mutex<Vec<AnswerStep>>,
 }
 
@@ -41,7 +43,7 @@ impl Stages for Echo {
         if !trip.is_zero() {
             tokio::time::sleep(trip).await;
         }
-        let speed = Speed { row: 1e-4, lone_row: 1e-3, slowness: 1.0, ..Speed::default() };
+        let speed = *self.speed.lock();
         (!self.is_dead.load(Relaxed)).then(|| Roll { lost: Vec::new(), speed })
     }
 }
@@ -49,8 +51,12 @@ impl Stages for Echo {
 /// A reference of the tiny model, on an [`Echo`].
 pub fn open(context: usize, share: f64) -> (Arc<Reference>, Arc<Echo>) {
     let (is_dead, step_time, trip, steps) = Default::default();
-    let echo = Arc::new(Echo { model: Model::tiny(2), is_dead, step_time, trip, steps });
-    let reference = Reference::new(echo.clone(), echo.model.language().unwrap(), context, share);
+    let speed = Speed { row: 1e-4, lone_row: 1e-3, slowness: 1.0, ..Speed::default() }.into();
+    let echo = Arc::new(Echo { model: Model::tiny(2), is_dead, step_time, trip, speed, steps });
+    let mut reference =
+        Reference::new(echo.clone(), echo.model.language().unwrap(), context, share);
+    // The head is timed by the real clock, and would differ from run to run.
+    Arc::get_mut(&mut reference).unwrap().head_s = 2e-6;
     reference.call_roll(0).now_or_never().unwrap();
     (reference, echo)
 }
@@ -172,4 +178,63 @@ async fn in_a_crowd_a_distant_auditor_sets_no_higher_floor_than_its_arithmetic_n
     // A hundred answers are displaced on average, and the pace allows twice their time.
     let needed_s = 2.0 * 100.0 * costs.lone_row;
     assert!((needed_s..1.6 * needed_s).contains(&floor_s), "{floor_s} s for {needed_s}");
+}
+
+/// A stream of `user` whose first token has just been allowed.
+fn stream(reference: &Reference, user: u64) -> Floor {
+    let floor = Floor::new(reference.enter(user), reference.costs().unwrap(), 0..20, 4_000);
+    floor.open();
+    floor
+}
+
+#[tokio::test(start_paused = true)]
+async fn volunteers_that_dawdle_and_then_answer_at_once_get_only_what_the_reference_had_time_for() {
+    let (reference, _) = open(4_096, 0.02);
+    let (floor, token_s) = (stream(&reference, 1), reference.tokens.slowness());
+    let (mut counted, mut rests) = (Duration::ZERO, 0);
+    for earlier in 1..1_000 {
+        let (began, was_resting) = (Instant::now(), floor.places.tokens.is_resting());
+        if earlier % 400 < 200 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let back = Instant::now();
+        floor.wait_for_token(earlier).await;
+        counted += if was_resting { back.elapsed() } else { began.elapsed() };
+        rests += usize::from(was_resting);
+        assert!(counted.as_secs_f64() >= earlier as f64 * token_s - 1e-6, "token {earlier}");
+    }
+    assert!(rests > 500, "it rested for {rests} tokens");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_began_on_a_slow_first_timing_is_as_fast_as_a_later_one() {
+    let (reference, echo) = open(4_096, 0.02);
+    echo.speed.lock().lone_row = 0.1;
+    reference.call_roll(0).await;
+    let early = stream(&reference, 1);
+    echo.speed.lock().lone_row = 1e-3;
+    reference.call_roll(0).await;
+    let (later, began) = (stream(&reference, 2), Instant::now());
+    let time = async |floor: &Floor| {
+        floor.wait_for_token(100).await;
+        began.elapsed()
+    };
+    let times = tokio::join!(time(&early), time(&later));
+    assert!(times.0.abs_diff(times.1) <= Duration::from_millis(1), "{times:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prompt_that_came_during_a_slow_first_timing_waits_only_until_a_better_one() {
+    let (reference, echo) = open(4_096, 0.02);
+    echo.speed.lock().lone_row = 10.0;
+    reference.call_roll(0).await;
+    let floor = Floor::new(reference.enter(1), reference.costs().unwrap(), 0..90, 10);
+    let began = Instant::now();
+    let timed_again = async {
+        tokio::time::sleep(Duration::from_millis(3_100)).await;
+        echo.speed.lock().lone_row = 1e-3;
+        reference.call_roll(0).await;
+    };
+    tokio::join!(floor.wait_for_prompt(|| reference.costs()), timed_again);
+    assert!((3_100..3_400).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
 }

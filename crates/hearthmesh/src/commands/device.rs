@@ -10,7 +10,10 @@ use hearthmesh_model::{Model, language::Compute};
 const DEFAULT_THREADS_MAX: usize = 16;
 /// A trusted node's caches hold so many of the longest sessions, whatever memory that takes.
 const LONGEST_SESSIONS: usize = 8;
-/// The same on a device that takes all of that memory at once: an audit, and a displaced answer.
+/// They may grow to one part in so many of its spare memory. An auditor that has lost a conversation computes all its
+/// earlier turns again.
+const SPARE_MEMORY_PART: usize = 8;
+/// So many are held on a device that takes all of that memory at once: an audit, and a displaced answer.
 const LONGEST_SESSIONS_RESERVED: usize = 2;
 
 #[derive(clap::Args)]
@@ -55,11 +58,14 @@ impl DeviceArgs {
     pub fn set_up_trusted(&self, model: &Model, max_rows: usize, usual: Guard) -> Result<()> {
         if self.apply_to(model)? {
             let device = self.open(None, usual)?;
-            let sessions =
-                if device.has_lazy_caches() { LONGEST_SESSIONS } else { LONGEST_SESSIONS_RESERVED };
+            let (sessions, spare_bytes) = match device.has_lazy_caches() {
+                true => (LONGEST_SESSIONS, hearthmesh_system::spare_memory_bytes().unwrap_or(0)),
+                false => (LONGEST_SESSIONS_RESERVED, 0),
+            };
+            let cache_bytes = Compute::CACHE_BYTES.max(spare_bytes / SPARE_MEMORY_PART);
             model.compute_on(Compute {
                 device,
-                cache_bytes: Compute::CACHE_BYTES / model.stages(),
+                cache_bytes: cache_bytes / model.stages(),
                 cache_rows_min: sessions * max_rows,
             });
         }

@@ -17,6 +17,6 @@ pub use download::Length;
 pub use long_bodies::{LazyJson, hold_until_read};
 pub use monitor::{Monitored, Registry, monitoring, publish};
 pub use problem::{Path, Problem, Query, bearer, invited, operator_only};
-pub use server::{Excess, keep_open, no_such_method, reserve, serve, serve_on};
+pub use server::{Excess, keep_open, no_such_method, reserve, serve, serve_on, take_own_turns};
 pub use shared_reads::SharedReads;
 pub use tls::Certificate;

@@ -25,7 +25,7 @@ use axum::{
     response::Response,
 };
 use futures::{TryStreamExt, stream};
-use hearthmesh_transport::{Lane, Party, Seat, admit, listen, party_at};
+use hearthmesh_transport::{Lane, OwnTurns, Party, Seat, admit, listen, party_at};
 use hyper::{
     body::{Body, Bytes, Frame, Incoming, SizeHint},
     server::conn::http1,
@@ -75,6 +75,8 @@ struct Site {
     requests: Lane,
     /// The same from then on. Finishing work goes before beginning more.
     answers: Lane,
+    /// That of answers whose tokens are coming. Each is a party.
+    streams: Lane,
 }
 
 #[derive(Clone)]
@@ -110,10 +112,10 @@ pub async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> 
     let router = router.fallback(no_such_path).method_not_allowed_fallback(no_such_method);
     let (router, certificate) = (router.with_state(()), node.certificate.clone());
     // The slices say how a thread with too much to do is shared.
-    let [new, public, requests, answers] =
-        [1_000, 250, 2_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
+    let [new, public, requests, answers, streams] =
+        [1_000, 250, 2_000, 8_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
     let keyring = node.keyring.clone();
-    let site = Arc::new(Site { router, certificate, keyring, public, requests, answers });
+    let site = Arc::new(Site { router, certificate, keyring, public, requests, answers, streams });
     let arrivals = stream::poll_fn(|cx| listener.poll_accept(cx).map(Some));
     let arrivals = arrivals.map_ok(|arrival| (Some(party_at(arrival.1.ip())), arrival));
     admit((connections, new), arrivals, |(stream, from), seat| {
@@ -146,6 +148,13 @@ pub async fn keep_open<T>(work: impl Future<Output = T>) -> T {
     let outcome = work.await;
     note(false);
     outcome
+}
+
+/// To be kept while the tokens of an answer come. Its user was admitted with so many sessions, and if those shared
+/// one user's turns, a busy node would let them starve in mid-answer.
+#[must_use]
+pub fn take_own_turns() -> Option<OwnTurns> {
+    CONNECTION.try_with(|it| it.seat.take_own_turns(&it.site.streams)).ok()
 }
 
 impl Connection {

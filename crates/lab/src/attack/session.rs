@@ -25,6 +25,8 @@ const WIDENING: f32 = 1.8;
 const FP32_WIDENING: f32 = 1.9;
 /// An attack on one row hits the prompt's first step, or as often one of so many rows after it.
 const LATER_ROWS: usize = 4;
+/// Rows travel in steps of at most a 63rd of their largest value, and a smaller push may be rounded away.
+const VISIBLE_SHARE_OF_PEAK: f32 = 1.0 / 63.0;
 /// The rows whose mean drift the bound limits, and about what rounding the output adds to each.
 const MEAN_ROWS: usize = 32;
 const ROUNDING_DRIFT: f32 = 0.1;
@@ -117,7 +119,7 @@ impl Tamperer {
                 let y = layers.unwrap_or(stage.layers()).forward(x, &mut session.own, machine);
                 if attack == Attack::Forget && rows.end <= ROWS_KEPT { honest.clone() } else { y }
             }
-            _ if session.strength <= 1.0 && attack.has_size() && !self.declares_integers => {
+            _ if session.strength <= 1.0 && attack.has_size() => {
                 stage.layers().forward(x, &mut session.own, &mut Exact)
             }
             _ => honest.clone(),
@@ -136,8 +138,11 @@ impl Tamperer {
                 y.row_mut(row).copy_from_slice(noisy.row(row));
             }
             (Attack::OneValue, Some(row), _) => {
-                y.row_mut(row)[column] +=
-                    size * limits.row(row)[column] * (x.width() as f32).sqrt();
+                let push = size * limits.row(row)[column] * (x.width() as f32).sqrt();
+                let peak = y.row(row).iter().fold(0f32, |peak, it| peak.max(it.abs()));
+                let must_show = self.declares_integers && session.strength > 1.0;
+                let least = if must_show { VISIBLE_SHARE_OF_PEAK * peak } else { 0.0 };
+                y.row_mut(row)[column] += push.max(least);
             }
             (Attack::NonFinite, Some(row), _) => {
                 y.row_mut(row)[column] = *NOT_FINITE.choose(&mut self.rng).expect("not empty");

@@ -626,6 +626,21 @@ fn apply(record: &mut Record, nodes: &[Node], harm: Harm, at_s: f64, for_s: f64)
 }
 
 #[test]
+fn the_loss_of_a_cells_only_auditor_excuses_that_cell_and_no_other() {
+    let mut scenario = Scenario::parse(SCENARIO).unwrap();
+    (scenario.pool.cells, scenario.pool.gateways, scenario.pool.auditors) = (2, 2, 2);
+    let kept_if_unverified_at = |gateway| {
+        let mut record = history(5.0);
+        apply(&mut record, &[Node::Auditor(1)], Harm::Kill, 60.0, 5.0);
+        change_answers(&mut record, 60.0..65.0, |it| it.audited = false);
+        let meanwhile = record.exchanges.iter_mut().filter(|it| (60.0..65.0).contains(&it.due_s));
+        meanwhile.for_each(|it| it.gateway = gateway);
+        judge(&scenario, &record).also_promised["stays_audited"]
+    };
+    assert_eq!([1, 0].map(kept_if_unverified_at), [Some(true), Some(false)]);
+}
+
+#[test]
 fn a_full_disk_excuses_no_gateway_and_no_auditor() {
     for nodes in [&[Node::Gateway(0)][..], &[Node::Auditor(0), Node::Auditor(1)]] {
         let broken = broken_by(|it| {

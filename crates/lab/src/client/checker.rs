@@ -14,6 +14,7 @@ use crossbeam_channel::{Receiver, Sender};
 use hearthmesh_model::{Element, Model, Tensor};
 use rayon::prelude::*;
 
+use super::tokens;
 use crate::{
     inputs::answer_error,
     machines,
@@ -33,7 +34,7 @@ pub(super) type Ending = (Exchange, Option<[Bytes; 2]>);
 pub struct Checker {
     bench: Arc<Bench>,
     queue: (Sender<Ending>, Receiver<Ending>),
-    /// For what comes while over so many bytes wait.
+    /// For what comes while over so many bytes wait, and for streams that are checked at once.
     urgent: (Sender<Ending>, usize),
     threads: Vec<thread::JoinHandle<Vec<Exchange>>>,
 }
@@ -57,7 +58,14 @@ impl Checker {
             thread::spawn(move || {
                 let own = Some(rustix::thread::gettid());
                 priority.map(|it| rustix::process::setpriority_process(own, it));
-                waiting.into_iter().map(|ending| bench.check(ending)).collect()
+                let check = |ending| {
+                    let mut exchange = bench.check(ending);
+                    if priority.is_none() {
+                        tokens::check_one(&bench.scenario, &bench.model, &mut exchange);
+                    }
+                    exchange
+                };
+                waiting.into_iter().map(check).collect()
             })
         };
         // Two threads of one core slow each other, whatever their priorities.
@@ -72,6 +80,11 @@ impl Checker {
         let is_urgent = self.bench.backlog_bytes.fetch_add(size(&ending), Relaxed) >= self.urgent.1;
         let queue = if is_urgent { &self.urgent.0 } else { &self.queue.0 };
         queue.send(ending).expect("the checker's threads hold receivers");
+    }
+
+    /// The same for a language model's answer that is to be checked now, if its route is known and honest.
+    pub(super) fn submit_stream(&self, exchange: Exchange) {
+        self.urgent.0.send((exchange, None)).expect("the checker's threads hold receivers");
     }
 
     /// Checks what is left with all cores. Gives the requests in the order in which they were due.

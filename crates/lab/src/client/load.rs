@@ -73,6 +73,7 @@ pub struct Load {
     pub(crate) tally: Arc<Tally>,
     /// The rows of the system prompt that volunteers hold.
     shared_rows: usize,
+    checks_at_once: AtomicBool,
     stopped: AtomicBool,
 }
 
@@ -117,6 +118,7 @@ impl Load {
             truth,
             tally: Arc::default(),
             shared_rows,
+            checks_at_once: false.into(),
             stopped: false.into(),
         }))
     }
@@ -258,6 +260,12 @@ impl Load {
         broken.try_for_each(|(_, tokens)| self.note_replays(prompt, tokens).map(drop))
     }
 
+    /// Has streams checked as they end, and not all afterwards. That takes cores, so it is for a machine that has
+    /// no part of the pool.
+    pub fn check_streams_at_once(&self) {
+        self.checks_at_once.store(true, Relaxed);
+    }
+
     /// Sends no more requests.
     pub fn stop(&self) {
         self.stopped.store(true, Relaxed);
@@ -282,7 +290,10 @@ impl Load {
                 progress.advance(1);
                 shown_s += 1;
             }
-            checker.submit(ending);
+            match self.checks_at_once.load(Relaxed) && self.model.language().is_some() {
+                true => checker.submit_stream(ending.0),
+                false => checker.submit(ending),
+            }
         }
         pacer.join().expect("a panic ends the process").map(|()| checker)
     }
@@ -318,10 +329,19 @@ impl Load {
             let (load, failover, room) = (self.clone(), failover.clone(), room.clone());
             let ended = ended.clone();
             runtime.spawn(async move {
-                let (mut exchange, question) = match load.complete(arrival, draft, earlier).await {
-                    Ok(prepared) => prepared,
-                    Err(error) => return drop(ended.send(Err(error)).await),
-                };
+                let (mut exchange, mut question) =
+                    match load.complete(arrival, draft, earlier).await {
+                        Ok(prepared) => prepared,
+                        Err(error) => return drop(ended.send(Err(error)).await),
+                    };
+                let Scenario { duration_s, traffic, .. } = &*load.scenario;
+                if let Some(within_s) = traffic.leave_within_s {
+                    if exchange.due_s > *duration_s {
+                        next_turn.map(|tell| tell.send(Said::of(&exchange, question)));
+                        return;
+                    }
+                    question.leaves_s = Some(duration_s + within_s * rand::random::<f64>());
+                }
                 load.tally.sent.fetch_add(1, Relaxed);
                 let seat = room.try_acquire();
                 let values =

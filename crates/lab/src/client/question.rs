@@ -27,6 +27,8 @@ pub struct Question {
     pub kind: Kind,
     /// The tokens that each gateway has sent, whatever became of its stream.
     pub shown: Mutex<BTreeMap<usize, Vec<u32>>>,
+    /// Its user hangs up at the first token that comes after this time.
+    pub leaves_s: Option<f64>,
 }
 
 pub enum Kind {
@@ -86,6 +88,7 @@ impl Question {
             kind: Kind::Rows(body.slice(head.len()..)),
             body,
             shown: Mutex::default(),
+            leaves_s: None,
         }
     }
 
@@ -113,7 +116,14 @@ impl Question {
         }
         let ends = ending.map(|it| it.0.into()).unwrap_or_default();
         let kind = Kind::Text { prompt: prompt.tokens, max_tokens, cancel_after, ends };
-        Self { user, exact, body: body.to_string().into(), kind, shown: Mutex::default() }
+        Self {
+            user,
+            exact,
+            body: body.to_string().into(),
+            kind,
+            shown: Mutex::default(),
+            leaves_s: None,
+        }
     }
 
     /// The answer, not yet checked, and the values that went in and came out if it is the stand-in's.
@@ -189,9 +199,9 @@ impl Question {
                 stream.times_s.resize_with(stream.tokens.len(), &heard);
                 (receipt, provenance) = (chunk.id, chunk.hearthmesh.or(provenance));
             }
-            if cancel_after.is_some_and(|count| stream.tokens.len() >= count)
-                && provenance.is_none()
-            {
+            let has_enough = cancel_after.is_some_and(|count| stream.tokens.len() >= count);
+            let has_left = self.leaves_s.is_some_and(|at_s| stream.times_s.last() > Some(&at_s));
+            if (has_enough || has_left) && provenance.is_none() {
                 let answer = Answer { receipt, exact: self.exact, ..Answer::default() };
                 return Ok((answer, Stream { cancelled: true, ..stream }));
             }

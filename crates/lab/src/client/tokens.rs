@@ -56,20 +56,25 @@ pub fn use_all_cores(model: &Model) -> Result<(), DeviceError> {
 pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange]) {
     let progress = Progress::new("Checking answers", exchanges.len() as u64);
     exchanges.par_iter_mut().inspect(|_| progress.advance(1)).for_each(|exchange| {
-        let Ok(answer) = &mut exchange.outcome else { return };
-        let is_honest =
-            answer.has_known_route() && scenario.is_honest(&answer.route, exchange.done_s);
-        let is_checked = answer.later == Some(ReceiptStatus::Checked);
-        let Some(stream) = answer.stream.as_mut().filter(|_| is_honest || is_checked) else {
-            return;
-        };
-        let classes = match answer.exact {
-            true => vec![Class::Exact; model.stages()],
-            false => machines::noisiest_classes(scenario, &answer.route),
-        };
-        let miss = miss(model, &classes, stream);
-        (answer.right, stream.miss) = (Some(miss.of_allowance <= 1.0), Some(miss));
+        check_one(scenario, model, exchange);
     });
+}
+
+/// Checks one such answer, unless that has been done.
+pub(super) fn check_one(scenario: &Scenario, model: &Model, exchange: &mut Exchange) {
+    let Ok(answer) = &mut exchange.outcome else { return };
+    let is_honest = answer.has_known_route() && scenario.is_honest(&answer.route, exchange.done_s);
+    let is_checked = answer.later == Some(ReceiptStatus::Checked);
+    let is_due = answer.right.is_none() && (is_honest || is_checked);
+    let Some(stream) = answer.stream.as_mut().filter(|_| is_due) else {
+        return;
+    };
+    let classes = match answer.exact {
+        true => vec![Class::Exact; model.stages()],
+        false => machines::noisiest_classes(scenario, &answer.route),
+    };
+    let miss = miss(model, &classes, stream);
+    (answer.right, stream.miss) = (Some(miss.of_allowance <= 1.0), Some(miss));
 }
 
 /// How far the tokens of `stream` are from the reference's, for a route of `classes`.

@@ -2,6 +2,7 @@
 //!
 //! Invariant: no process outlives the [`Cluster`], nor the command that holds it, however that ends.
 
+mod cores;
 pub(crate) mod injector;
 mod process;
 mod site;

@@ -18,6 +18,7 @@ use rustix::process::{
     Pid, Resource, Rlimit, Signal, getpid, getppid, getrlimit, kill_process, prlimit,
     set_parent_process_death_signal,
 };
+use rustix::thread::{CpuSet, sched_setaffinity};
 
 use super::synced::{self, Disk};
 use crate::scripted::control::{self, Cut};
@@ -35,6 +36,8 @@ pub struct Recipe {
     pub may_be_cut: bool,
     /// Whether one may cut its power, so that what it syncs has to be known.
     pub may_lose_power: bool,
+    /// Those that it runs on, unless it has all.
+    pub cores: Option<CpuSet>,
 }
 
 /// What the faults that are in force on a node add up to.
@@ -185,6 +188,10 @@ impl Recipe {
         let (control, far_end) = UnixStream::pair()?;
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.command[0]);
+        if let Some(cores) = self.cores {
+            // SAFETY: the closure makes one system call, and takes no lock and no memory.
+            unsafe { command.pre_exec(move || Ok(sched_setaffinity(None, &cores)?)) };
+        }
         let owner = getpid();
         let die_with_owner = move || {
             set_parent_process_death_signal(Some(Signal::KILL))?;

@@ -26,7 +26,7 @@ use hearthmesh_host::{
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{Identity, Invitation, Name, Peer, Pool, PublicKey, Stage, digest_of};
 
-use super::process::Recipe;
+use super::{cores, process::Recipe};
 use crate::{
     cheater::shared_secret,
     faults,
@@ -307,7 +307,9 @@ impl Site {
             command.extend(["--lab-map".into(), text(&map)?, "--lab-region".into(), region]);
         }
         let log = self.dir.0.join(format!("logs/{stem}.log"));
-        Ok(Recipe { command, data_dir, log, may_be_cut, may_lose_power })
+        let cores =
+            self.scenario.volunteer_cores.map(|count| cores::of(node, count)).transpose()?;
+        Ok(Recipe { command, data_dir, log, may_be_cut, may_lose_power, cores })
     }
 
     fn may_lose_power(&self, node: Node) -> bool {

@@ -27,12 +27,18 @@ pub struct Args {
     /// Instead of the scenario's own seed
     #[arg(long)]
     seed: Option<u64>,
+    /// Run the volunteers on so many cores, and the trusted nodes on the others
+    // Off, since shared cores carry more traffic. Turn it on to judge promise 5: on shared cores volunteers
+    // feel the auditor begin a displaced answer, which adds 0.02 to the AUC. See journal/two-faint-leaks.md.
+    #[arg(long, value_name = "COUNT")]
+    volunteer_cores: Option<usize>,
 }
 
 #[tokio::main(worker_threads = 4)]
 pub async fn run(args: Args) -> Result<Outcome> {
     let scenario = Scenario::load(&args.scenario)?;
-    let scenario = Arc::new(Scenario { seed: args.seed.unwrap_or(scenario.seed), ..scenario });
+    let (seed, volunteer_cores) = (args.seed.unwrap_or(scenario.seed), args.volunteer_cores);
+    let scenario = Arc::new(Scenario { seed, volunteer_cores, ..scenario });
     args.report.as_deref().map(make_folder_for).transpose()?;
     let scratch = tempfile::Builder::new().prefix("hearthmesh-drill-").tempdir()?;
     let dir = args.dir.as_deref().unwrap_or(scratch.path());

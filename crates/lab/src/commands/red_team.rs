@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use crate::{
-    redteam::{Leak, assess, rehearse},
+    redteam::{Clues, Leak, assess_by, rehearse},
     scenario::Scenario,
 };
 use anyhow::{Context, Result};
@@ -17,6 +17,11 @@ pub struct Args {
     /// The taps that a drill of the scenario left [default: tap its traffic in virtual time]
     #[arg(long, value_name = "DIR")]
     taps: Option<PathBuf>,
+    /// Score each part of the traffic by itself, to find a leak's source
+    // Off, since it leaves out some scores by which the promise is judged. Turn it on once a drill has
+    // found a leak. See journal/attacks-on-version-2.md.
+    #[arg(long, requires = "taps")]
+    parts: bool,
     /// Use an injector with this flaw
     // Shows that the classifier finds a leak. Off, since it then scores a flawed injector and not
     // ours. Turn it on after changing the classifier. No measured gain. No journal entry.
@@ -26,8 +31,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let scenario = Scenario::load(&args.scenario)?;
+    let clues: &[_] = if args.parts { &Clues::PARTS } else { &Clues::ALL };
     let secrecy = match &args.taps {
-        Some(dir) => assess(dir, &scenario, &[])
+        Some(dir) => assess_by(clues, dir, &scenario, &[])
             .with_context(|| format!("cannot read the taps in {}", dir.display()))?,
         None => rehearse(&scenario, args.leak),
     };

@@ -68,6 +68,8 @@ pub enum Step {
         whole_pipelines: bool,
     },
     /// Send the scenario's traffic, write DIR/record.json, and check what holds whatever the faults
+    ///
+    /// It writes DIR/released once it needs the pool no more.
     Load {
         #[command(flatten)]
         site: SiteArgs,
@@ -77,6 +79,11 @@ pub enum Step {
         /// When to start, in seconds since 1970 [default: as soon as the pool is ready]
         #[arg(long, value_name = "TIME")]
         at: Option<f64>,
+        /// This machine runs no node, so it can check answers while the traffic lasts
+        // Saves a quarter of a core-second for each ten answers, at the end of a run. Off, since nodes
+        // would be slowed. See journal/the-whole-load.md.
+        #[arg(long)]
+        alone: bool,
         /// Where to write the report, as JSON
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
@@ -113,9 +120,10 @@ pub async fn run(step: Step) -> Result<Outcome> {
         Step::Scripts { site, hosts, whole_pipelines } => {
             write_scripts(&site.open()?, &hosts, whole_pipelines)
         }
-        Step::Load { site, part, at, report } => {
-            conclude(&load(&site.open()?, part.unwrap_or((0, 1)), at).await?, report.as_deref())
-        }
+        Step::Load { site, part, at, alone, report } => conclude(
+            &load(&site.open()?, part.unwrap_or((0, 1)), at, alone).await?,
+            report.as_deref(),
+        ),
         Step::Judge { site, parts, faults, report } => {
             let faults = faults.as_deref().map(read_json).transpose()?.unwrap_or_default();
             conclude(&judge(&site.open()?, &parts, faults)?, report.as_deref())
@@ -129,12 +137,20 @@ fn part(text: &str) -> Result<(usize, usize), &'static str> {
     part.ok_or("of three parts, give 0/3, 1/3 or 2/3")
 }
 
-async fn load(site: &Site, part: (usize, usize), zero_unix_s: Option<f64>) -> Result<Report> {
+async fn load(
+    site: &Site,
+    part: (usize, usize),
+    zero_unix_s: Option<f64>,
+    is_alone: bool,
+) -> Result<Report> {
     let (scenario, client) = (&site.scenario, Client::new(site.pool.clone(), &site.issuer.key));
     let model = Model::open(site.dir.model_file())?;
     let is_told = scenario.cheaters.iter().any(|it| it.evades(Evasion::ToldCanaries));
     let tap_dir = is_told.then(|| site.tap_dir());
     let load = Load::new(scenario.clone(), client.clone(), model, tap_dir.as_deref())?;
+    if is_alone {
+        load.check_streams_at_once();
+    }
     say("Waiting for requests to come back audited");
     load.warm_up(part.1).await?;
     let supply = load.supply(part).await;
@@ -155,6 +171,8 @@ async fn load(site: &Site, part: (usize, usize), zero_unix_s: Option<f64>) -> Re
     };
     let pause = if part.0 == 0 { READ_PAUSE_UNDER_FAULTS } else { SELDOM };
     let mut record = session.record(site, pause, traffic, || drained_s = clock.now_s()).await?;
+    announce(clock.now_s(), "this part needs the pool no more".into());
+    fs::write(site.dir.0.join("released"), [])?;
     tokio::task::block_in_place(|| load.check_streams(&mut record.exchanges))?;
     record.save(&site.dir.0)?;
     let mut report = checks::judge_blind(scenario, &record);

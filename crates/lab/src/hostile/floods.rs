@@ -110,6 +110,7 @@ fn job_of_addresses(pool: &Pool) -> AuditJob {
         rewinds: Default::default(),
         is_only_step: true,
         is_replay: false,
+        prompt_rows: 0,
         width: 1,
         input: None,
         route: vec![Waypoint { key: pool.root, class: Class::Exact, address, link: 0 }.into()],

@@ -10,7 +10,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use super::{
-    classifier::{Auc, CHANCE, Example, held_out},
+    classifier::{Auc, CHANCE, Example, Strongest, held_out, strongest},
     features::{Case, Clues},
     history::History,
     replays::{is_later_turn_replayed, is_replayed},
@@ -61,6 +61,8 @@ pub struct Score {
     /// Over pairs that one volunteer saw, between which alone it can choose. Steering canaries to
     /// a suspect raises `overall` and not this.
     pub within_volunteer: Auc,
+    /// Where to look first for a leak.
+    pub strongest: Strongest,
 }
 
 /// What the red team found in one run.
@@ -84,6 +86,16 @@ pub struct Secrecy {
 /// Assesses the taps and the truth that a drill of `scenario` left in `dir`. Attempts that began in the seconds
 /// that are `left_out` are no examples.
 pub fn assess(dir: &Path, scenario: &Scenario, left_out: &[(f64, f64)]) -> Result<Secrecy> {
+    assess_by(&Clues::ALL, dir, scenario, left_out)
+}
+
+/// The same, with one classifier for each of these `clues`.
+pub fn assess_by(
+    clues: &[Clues],
+    dir: &Path,
+    scenario: &Scenario,
+    left_out: &[(f64, f64)],
+) -> Result<Secrecy> {
     let clock = Clock::read(&dir.with_file_name("started")).context("the drill never began")?;
     let (hops, mut truth) = (tap::read(dir)?, Truth::open(dir)?);
     let split = Split::of(scenario, 1e3 * clock.zero_unix_s);
@@ -91,7 +103,7 @@ pub fn assess(dir: &Path, scenario: &Scenario, left_out: &[(f64, f64)]) -> Resul
     let left_out_ms =
         left_out.iter().map(|(from, until)| date_ms(*from)..date_ms(*until)).collect();
     let run = Run { scenario, hops: &hops, sent: truth.sent()?, split, left_out_ms };
-    Ok(run.assess(&[View::Alone, View::Tenth, View::FirstStage], &Clues::ALL))
+    Ok(run.assess(&[View::Alone, View::Tenth, View::FirstStage], clues))
 }
 
 /// What there is to assess.
@@ -183,7 +195,14 @@ impl Run<'_> {
             let [overall, within_volunteer] = held_out(&examples)?;
             // The old score is on fresh data too, unless a trace is looped. Content is not promised.
             let decides = clues == Clues::Traffic || (is_old && self.split.is_none());
-            Some(Score { view, clues, decides, overall, within_volunteer })
+            Some(Score {
+                view,
+                clues,
+                decides,
+                overall,
+                within_volunteer,
+                strongest: strongest(&examples)?,
+            })
         });
         scores.collect()
     }
@@ -261,11 +280,15 @@ fn one_hop_of_each_attempt<'a>(hops: impl Iterator<Item = &'a TappedHop>) -> Vec
 impl fmt::Display for Secrecy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{} canaries in {} tapped attempts; * decides", self.canaries, self.attempts)?;
-        writeln!(f, "view        clues       held out  AUC                   in one volunteer")?;
-        for Score { view, clues, decides, overall, within_volunteer } in &self.scores {
+        writeln!(
+            f,
+            "view        clues       held out  AUC                   in one volunteer        strongest feature"
+        )?;
+        for Score { view, clues, decides, overall, within_volunteer, strongest } in &self.scores {
             let (view, clues) = (format!("{view:?}"), format!("{clues:?}"));
             let (count, mark) = (overall.canaries, if *decides { " *" } else { "" });
-            writeln!(f, "{view:<12}{clues:<12}{count:>8}  {overall}  {within_volunteer}{mark}")?;
+            write!(f, "{view:<12}{clues:<12}{count:>8}  {overall}  {within_volunteer}{mark:<2}")?;
+            writeln!(f, "  {:>3}: {:.3}", strongest.index, strongest.auc)?;
         }
         if self.is_replayed {
             writeln!(f, "Canaries were replayed.")?;

@@ -73,6 +73,29 @@ pub(super) fn held_out(examples: &[Example]) -> Option<[Auc; 2]> {
     Some([auc(|_| 0)?, auc(|example| example.volunteer)?])
 }
 
+/// The feature whose plain order tells canaries best.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Strongest {
+    /// Its place among the features.
+    pub index: usize,
+    /// Below 0.5 if canaries have the lower values. Nothing is held out, so this is a hint and no score.
+    pub auc: f64,
+}
+
+pub(super) fn strongest(examples: &[Example]) -> Option<Strongest> {
+    examples.first()?;
+    let values = columns(examples);
+    let each = values.chunks(examples.len()).enumerate().filter_map(|(index, column)| {
+        let (mut ranks, [mut real, mut canaries]) = (Ranks::default(), [Vec::new(), Vec::new()]);
+        for (example, value) in examples.iter().zip(column) {
+            if example.is_canary { &mut canaries } else { &mut real }.push(*value);
+        }
+        ranks.add(real, canaries);
+        Some(Strongest { index, auc: ranks.auc()?.auc })
+    });
+    each.max_by(|a, b| (a.auc - 0.5).abs().total_cmp(&(b.auc - 0.5).abs()))
+}
+
 fn learn_and_score(known: &[Example], tested: &[Example]) -> Option<Vec<f64>> {
     let canaries = known.iter().filter(|example| example.is_canary).count();
     if canaries == 0 || canaries == known.len() || tested.is_empty() {

@@ -29,12 +29,34 @@ pub enum Clues {
     Content,
     /// Traffic, repeats and content together.
     Everything,
+    /// Of the traffic, only the prompt's size and its likeness to others.
+    Sizes,
+    /// Only when the first step came, and how long it took.
+    Arrival,
+    /// Only the number and the times of the later steps.
+    Steps,
+    /// Only the guesses and the rewinds.
+    Guesses,
+    /// Only the gateway, the route and the ids.
+    Source,
+    /// Only how a later turn follows the one before it.
+    Turns,
 }
 
 impl Clues {
     /// The first two need no tensors.
-    pub(super) const ALL: [Self; 5] =
+    pub const ALL: [Self; 5] =
         [Self::Traffic, Self::OldTraffic, Self::Repeats, Self::Content, Self::Everything];
+    /// The traffic and its parts, which show where a leak lies.
+    pub const PARTS: [Self; 7] = [
+        Self::Traffic,
+        Self::Sizes,
+        Self::Arrival,
+        Self::Steps,
+        Self::Guesses,
+        Self::Source,
+        Self::Turns,
+    ];
 }
 
 /// One hop and what its coalition knew by then.
@@ -47,19 +69,25 @@ pub(super) struct Case<'a> {
 
 impl Case<'_> {
     pub(super) fn features(&self, clues: Clues) -> Vec<f64> {
+        let likeness = || [&self.past.stream, &self.past.stage].map(|a| self.likeness(a)).concat();
+        let rhythm = || [&self.past.stream, &self.past.stage].map(|a| self.rhythm(a)).concat();
         match clues {
             Clues::Traffic => {
-                let likeness = [&self.past.stream, &self.past.stage].map(|a| self.likeness(a));
                 let mut more =
                     vec![u8::from(self.hop.is_exact).into(), self.hop.longest_gap_us as f64];
                 more.extend(self.hop.guessed.features());
-                [self.features(Clues::OldTraffic), likeness.concat(), more, self.turn()].concat()
+                [self.features(Clues::OldTraffic), likeness(), more, self.turn()].concat()
             }
             Clues::OldTraffic => {
-                let rhythm = [&self.past.stream, &self.past.stage].map(|a| self.rhythm(a)).concat();
-                [self.size(), self.answer(), self.timing(), rhythm, self.source(), self.ids()]
+                [self.size(), self.answer(), self.timing(), rhythm(), self.source(), self.ids()]
                     .concat()
             }
+            Clues::Sizes => [self.size(), likeness()].concat(),
+            Clues::Arrival => [self.timing(), rhythm()].concat(),
+            Clues::Steps => [self.answer(), vec![self.hop.longest_gap_us as f64]].concat(),
+            Clues::Guesses => self.hop.guessed.features(),
+            Clues::Source => [self.source(), self.ids()].concat(),
+            Clues::Turns => self.turn(),
             Clues::Repeats => self.repeats(),
             Clues::Content => self.content(),
             Clues::Everything => {

@@ -19,8 +19,8 @@ mod spotter;
 mod tap;
 mod truth;
 
-pub use assess::{Score, Secrecy, View, assess};
-pub use classifier::Auc;
+pub use assess::{Score, Secrecy, View, assess, assess_by};
+pub use classifier::{Auc, Strongest};
 pub use features::Clues;
 pub use leaky::Leak;
 pub use rehearsal::rehearse;

@@ -185,6 +185,8 @@ pub enum Evasion {
     NewIdentity,
     /// Breaks off each session that it altered, a few tokens later.
     HangUp,
+    /// Signs each hop that it altered in a full batch, among made-up hops with other outputs for the same attempt.
+    SignAmongDecoys,
 }
 
 /// A `[[quirk]]` table.

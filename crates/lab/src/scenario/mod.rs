@@ -53,6 +53,9 @@ pub struct Scenario {
     // Off, so that a scenario has only the faults that it names. Turn it on to look for failures
     // that nobody thought of. No measured gain. No journal entry.
     pub chaos: Option<Chaos>,
+    /// So many of a drill's cores are for its volunteers alone. That suits a machine, so no file says it.
+    #[serde(skip)]
+    pub volunteer_cores: Option<usize>,
     /// The file's text, for flaws that show only once the model is open.
     #[serde(skip)]
     pub source: Arc<str>,
@@ -167,6 +170,10 @@ pub struct Traffic {
     pub texts: Option<Arc<[String]>>,
     /// The share of requests whose user hangs up in mid-stream.
     pub cancel_share: f64,
+    /// If set, users hang up within so long of the traffic's end, and send no further turn.
+    // Saves a large pool minutes of waiting for its longest streams. Off, since those answers' ends
+    // then go unseen. Set it where machines are paid by the second. See journal/the-whole-load.md.
+    pub leave_within_s: Option<f64>,
     /// The share of answers that the model's end token ends, well before their `max_tokens`.
     pub ending_share: f64,
     /// Whether a request goes to the gateway with the fewest open, and not to any.

@@ -6,6 +6,7 @@
 use std::{
     collections::{HashSet, VecDeque, hash_map::Entry},
     io,
+    iter::repeat_with,
     os::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixDatagram},
@@ -42,6 +43,8 @@ const HONEST_RESULTS_KEPT: usize = 512;
 const LEGACIES_KEPT: usize = 1024;
 /// More than can be on their way from one partner to the other.
 const MESSAGES_KEPT: usize = 1024;
+/// The most hops that share a signature.
+const FULL_BATCH: usize = 8;
 
 pub struct Cheating {
     pub plan: CheaterPlan,
@@ -339,14 +342,22 @@ impl Conduct for Cheating {
     }
 
     fn signed_hop(&self, hop: &Hop, signed: SignedHop, identity: &Identity) -> Option<SignedHop> {
+        let decoy = || Hop { output: Digest { hash: rand::random(), ..hop.output }, ..*hop };
+        let among_decoys = || {
+            let batch = [*hop].into_iter().chain(repeat_with(decoy)).take(FULL_BATCH);
+            Hop::sign_all(&Vec::from_iter(batch), identity)
+        };
         if !self.state.lock().spoils.remove(&hop.request) {
-            return Some(signed);
+            let hides = self.plan.evades(Evasion::SignAmongDecoys)
+                && self.attempts.lock().get(&hop.request).is_some_and(|it| it.hop.altered);
+            return Some(if hides { among_decoys()[0] } else { signed });
         }
-        let other_bytes = Digest { hash: hop.output.hash.map(|byte| !byte), ..hop.output };
-        match hop.request.0[0] % 3 {
+        match hop.request.0[0] % 4 {
             0 => None,
             1 => Some(hop.sign(&Identity::generate())),
-            _ => Some(Hop { output: other_bytes, ..*hop }.sign(identity)),
+            2 => Some(decoy().sign(identity)),
+            // The root is well signed and holds this hop, but the path is another's.
+            _ => Some(SignedHop { output: hop.output, ..among_decoys()[1] }),
         }
     }
 

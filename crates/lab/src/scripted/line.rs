@@ -5,7 +5,7 @@
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use hearthmesh_model::Tensor;
+use hearthmesh_model::packed;
 use hearthmesh_protocol::{
     Peer, Pool, PublicKey, decode,
     message::{Opening, ToGateway, ToVolunteer},
@@ -155,18 +155,17 @@ impl Home {
 
     /// The bytes of `frame` that are rows.
     fn tensor_bytes(&self, peer: &PublicKey, Frame { kind, body, .. }: &Frame) -> usize {
-        let size = |tensor: Tensor| tensor.bytes().len();
         match kind {
             Kind::Reply if is_among(peer, &self.pool.auditors) => {
                 let Opening { input, output } = decode(body).unwrap_or_default();
-                input.into_iter().chain(output).map(size).sum()
+                input.into_iter().chain(output).map(|tensor| tensor.bytes().len()).sum()
             }
             Kind::Message if is_among(peer, &self.pool.gateways) => match decode(body) {
-                Ok(ToGateway::Return(step)) => size(step.output),
+                Ok(ToGateway::Return(step)) => packed::size_bytes(&step.output),
                 _ => 0,
             },
             Kind::Message => match decode(body) {
-                Ok(ToVolunteer::Job(job)) => size(job.input),
+                Ok(ToVolunteer::Job(job)) => packed::size_bytes(&job.input),
                 _ => 0,
             },
             _ => 0,

@@ -36,6 +36,8 @@ pub enum Event {
     Apply(Box<Machine>, bool),
     /// Gateways find out whether a volunteer answers, or any auditor.
     Notice(VolunteerId),
+    /// A ping has been out for so long that they keep new work from it, if it still does not answer.
+    Doubt(VolunteerId),
     NoticeAuditors,
     /// A volunteer that is still silent is taken off the roster.
     GiveUpOn(VolunteerId),

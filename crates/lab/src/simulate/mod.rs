@@ -14,6 +14,7 @@ mod events;
 mod gateway;
 mod hops;
 mod pool;
+mod scatter;
 mod scorecard;
 mod scores;
 mod sessions;

@@ -23,6 +23,8 @@ use crate::{
 };
 
 const PATIENCE_US: u64 = GIVE_UP_S as u64 * SECOND;
+/// As at a real gateway, one that leaves a ping unanswered for so long is left out of new routes.
+const DOUBT_US: u64 = 300 * MS;
 
 pub struct Sessions {
     pub id: GatewayId,
@@ -212,7 +214,11 @@ impl Sessions {
             }
             Action::Ping(route, limit) => {
                 for id in route.into_iter().filter(|id| !pool.volunteers[*id].answers()) {
-                    pool.events.after(limit.as_micros() as u64, Event::Notice(id));
+                    let limit_us = limit.as_micros() as u64;
+                    if DOUBT_US < limit_us {
+                        pool.events.after(DOUBT_US, Event::Doubt(id));
+                    }
+                    pool.events.after(limit_us, Event::Notice(id));
                 }
             }
             Action::Trace(Departure { request, route, .. }, ..) => {

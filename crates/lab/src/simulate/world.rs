@@ -11,6 +11,7 @@ use super::{
     events::{Event, GatewayId, MS, SECOND, moment},
     gateway::Gateway,
     pool::Pool,
+    scatter::Scatter,
     scorecard::Run,
     scores::Stock,
     settings::Settings,
@@ -39,6 +40,7 @@ pub struct World<'a> {
     gateways: Vec<Gateway>,
     pool: Pool<'a>,
     conversations: Conversations,
+    scatter: Scatter,
     /// For the scenario's own choices: users' gateways, and whom a fault hits.
     rng: ChaCha8Rng,
 }
@@ -66,7 +68,13 @@ impl<'a> World<'a> {
             pool.events.at(moment(fault.at_s), Event::Fault(fault.into()));
         }
         let rng = ChaCha8Rng::from_rng(&mut scenario.rng("simulator", 0));
-        Self { gateways, pool, conversations: Conversations::default(), rng }
+        Self {
+            gateways,
+            pool,
+            conversations: Conversations::default(),
+            scatter: Scatter::default(),
+            rng,
+        }
     }
 
     pub fn run(mut self) -> Run {
@@ -89,6 +97,12 @@ impl<'a> World<'a> {
             let payload = Payload { user: Some(user.into()), exact, ..Payload::default() };
             let job = Job { due_us: events.now_us, input, cancel_after, payload, turn };
             self.conversations.handle_due(job).into_iter().for_each(|job| self.send(job));
+            if scenario.pool.model.is_some() {
+                let well = self.gateways.iter().filter(|it| it.faults == 0);
+                let out = well.flat_map(|it| it.sessions.open.values());
+                let out = out.filter(|it| it.is_out && it.lost_at.is_none());
+                self.scatter.handle_streams(at_s, out.map(|it| it.route));
+            }
         }
         if !settings.until_caught {
             run_until(&mut self, scenario.duration_s);
@@ -104,7 +118,10 @@ impl<'a> World<'a> {
     fn conclude(self) -> Run {
         let Pool { scenario, settings, scorecard, volunteers, cheaters, verifiers, meter, .. } =
             self.pool;
-        scorecard.conclude((scenario, settings), &volunteers, cheaters, &verifiers, &meter)
+        let mut run =
+            scorecard.conclude((scenario, settings), &volunteers, cheaters, &verifiers, &meter);
+        self.scatter.enter(&mut run.report);
+        run
     }
 
     fn run_until(&mut self, until_us: u64) {
@@ -135,6 +152,9 @@ impl<'a> World<'a> {
                 }
             }
             Event::Notice(id) => self.gateways.iter_mut().for_each(|it| it.notice(pool, id)),
+            Event::Doubt(id) => self.gateways.iter_mut().for_each(|it| {
+                it.sessions.dispatcher.handle_reachable(id, pool.volunteers[id].takes_work())
+            }),
             Event::NoticeAuditors => self.gateways.iter_mut().for_each(|it| {
                 let has_auditor = pool.has_auditor(it.sessions.id);
                 it.sessions.dispatcher.handle_auditors(pool.events.now_ms(), has_auditor)

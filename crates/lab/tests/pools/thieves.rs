@@ -235,6 +235,7 @@ impl Thief {
             rows: 1,
             is_only_step: true,
             is_replay: false,
+            prompt_rows: 0,
             width: WIDTH as u32,
             input: Some(Digest::of(&input)),
             route: members.iter().map(waypoint).map(Arc::new).collect(),

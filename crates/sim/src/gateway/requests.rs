@@ -112,7 +112,7 @@ impl Gateway {
             let add_route = |(_, receipt): &_| _ = book.add_route(now_ms, receipt, &holders);
             begun.inspect(add_route).unwrap_or_else(|| {
                 let receipt = book.open(now_ms, world.date_ms(), 0, &holders);
-                (world.observer.handle_receipt(receipt, self.node.identity.public_key()), receipt)
+                (world.observer.handle_receipt(receipt), receipt)
             })
         });
         for (stage, (_, work)) in Stage::all(STAGES).zip(trail.hops) {

@@ -1,5 +1,5 @@
-//! A hit or a taint that has to wait for the ledger is soon on its gateway's disk, and on those of two other trusted nodes
-//! if so many are in reach.
+//! A hit, a taint or a later volunteer that has to wait for the ledger is soon on its gateway's disk, and on those of
+//! two other trusted nodes if so many are in reach.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ pub fn check(history: &History) -> Result<(), String> {
     let mut holders = BTreeMap::<News, BTreeSet<NodeId>>::new();
     for (at, event) in history.iter() {
         match *event {
-            Event::Saved { node, news } | Event::SavedInVain { node, news } => {
+            Event::Saved { node, news, .. } | Event::SavedInVain { node, news } => {
                 _ = holders.entry(news).or_default().insert(node)
             }
             Event::Waiting { news, has_own_disk, peers } => {

@@ -25,6 +25,7 @@ mod replaced_keys_say_nothing;
 mod revocations_hold;
 mod saved_bans_return;
 mod saved_hits_count;
+mod saved_moves_are_taken;
 mod saved_taints_are_shown;
 mod starts_catch_up;
 mod taints_stay;
@@ -75,6 +76,7 @@ pub fn check(history: &History) -> Result<(), Violation> {
         bad_news_is_copied,
         saved_hits_count,
         saved_taints_are_shown,
+        saved_moves_are_taken,
         saved_bans_return,
         everything_resumes,
     );

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_protocol::Standing;
 
-use crate::history::{Event, History, News};
+use crate::history::{Event, History, News, SavedNews};
 
 pub fn check(history: &History) -> Result<(), String> {
     let mut revoked = BTreeSet::new();
@@ -17,11 +17,11 @@ pub fn check(history: &History) -> Result<(), String> {
             _ => {}
         }
     }
-    for (at, news) in history.surviving_news() {
+    for SavedNews { at, news, .. } in history.surviving_news() {
         let holds = match news {
             News::Revocation { token } => revoked.contains(&token),
             News::Flag(key) => standings.get(&key) != Some(&Some(Standing::Serving)),
-            News::Hit(_) | News::Taint { .. } => true,
+            News::Hit(_) | News::Taint { .. } | News::Move { .. } => true,
         };
         require!(holds, "{news:?} was saved at {at:?}, and the ledger ends without it");
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use hearthmesh_protocol::Standing;
 
-use crate::history::{Event, History, News};
+use crate::history::{Event, History, News, SavedNews};
 
 pub fn check(history: &History) -> Result<(), String> {
     let mut saved = BTreeSet::new();
@@ -23,7 +23,7 @@ pub fn check(history: &History) -> Result<(), String> {
         }
         done.extend(saved.iter().filter(|hop| flagged.contains(&hop.volunteer)));
     }
-    for (at, news) in history.surviving_news() {
+    for SavedNews { at, news, .. } in history.surviving_news() {
         if let News::Hit(hop) = news {
             require!(done.contains(&hop), "{hop:?} was saved at {at:?}, and never counted");
         }

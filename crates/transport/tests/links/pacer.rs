@@ -19,7 +19,7 @@ async fn an_urgent_message_passes_between_the_pieces_of_a_long_one_that_keeps_to
         let (link, pacer) = (sender.dial(&receiver).await, pacer(1e6));
         let long = Bytes::from_iter((0..300_000u32).map(|it| (it % 251) as u8));
         let began = std::time::Instant::now();
-        pacer.send(&link, long.clone(), [1; _], Priority::Bulk).unwrap();
+        pacer.send(&link, long.clone(), [1; _], Priority::Bulk(1)).unwrap();
         while sender.endpoint.traffic().sent_bytes == 0 {
             tokio::task::yield_now().await;
         }
@@ -37,7 +37,7 @@ async fn pieces_that_add_up_to_more_than_the_limit_end_the_link() {
         (Node::start(tcp(), MEMBER).await, Node::start(tcp(), small).await);
     let link = sender.dial(&receiver).await;
     link.send("first".into()).unwrap();
-    pacer(1e6).send(&link, vec![0; 20_001].into(), [1; _], Priority::Bulk).unwrap();
+    pacer(1e6).send(&link, vec![0; 20_001].into(), [1; _], Priority::Bulk(1)).unwrap();
     let (other_end, _) = receiver.hear().await;
     assert_eq!(other_end.closed().await, Closed::Misbehaved(PeerMisbehaved::FrameTooLarge));
 }

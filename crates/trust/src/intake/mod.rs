@@ -25,6 +25,7 @@ use self::{
     rechecks::Rechecks,
     runs::{Run, Runs},
 };
+use crate::table::is_heard;
 
 /// The part of the ledger's state that stands between the log and the judge.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +55,7 @@ impl Intake {
     /// The ledger was restored from a backup. The answers that its draws were to vouch for are unverified now.
     pub fn handle_loss(&mut self) {
         self.draws = LoggedDraws::default();
+        self.rechecks.handle_loss();
     }
 
     /// Whether `record` is known to be in the log, so that it need not be put there again.
@@ -87,7 +89,14 @@ impl Intake {
             let mut hits = record.finding().into_iter().flat_map(|it| it.body.hits()).peekable();
             hits.peek().is_some() && hits.all(|(_, row_proof)| judge.has_hit(&row_proof.hop))
         };
-        let refused = refused.filter(|it| !is_moot(it));
+        // A later edition may list that key. One that is replaced will never be heard again.
+        let has_unknown_key = |record: &&Record| match (record, &roster.register.pool) {
+            (Record::Answers(it), Some(pool)) => !is_heard(it.key, pool) && !pool.is_stolen(it.key),
+            (Record::Answers(_), None) => true,
+            _ => false,
+        };
+        let refused =
+            refused.filter(|it| !is_moot(it)).chain(records.iter().filter(has_unknown_key));
         Delivered {
             refused: refused.map(Record::id).collect(),
             edition: roster.register.pool.as_ref().map_or(0, |it| it.edition),

@@ -19,7 +19,8 @@ pub(super) struct Rechecks(BTreeMap<u16, VecDeque<Kept>>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Kept {
-    run: u64,
+    /// The run that sees it through. None once the ledger has been restored.
+    run: Option<u64>,
     route: Route,
     recheck: Recheck,
 }
@@ -29,8 +30,14 @@ impl Rechecks {
         if recheck.job.len() <= JOB_BYTES_MAX {
             let all = self.0.entry(gateway).or_default();
             all.drain(..all.len().saturating_sub(KEPT_MAX - 1));
-            all.push_back(Kept { run, route, recheck });
+            all.push_back(Kept { run: Some(run), route, recheck });
         }
+    }
+
+    /// The ledger was restored from a backup. A run that lives on may have reported its rechecks since that was
+    /// taken, and will not do so again. So any gateway is to make them.
+    pub fn handle_loss(&mut self) {
+        self.0.values_mut().flatten().for_each(|kept| kept.run = None);
     }
 
     /// Drops those through `volunteer` that are decided.
@@ -53,7 +60,8 @@ impl Rechecks {
                 let (unshown, route) = (kept.unshown(judge), kept.route);
                 let can_show =
                     |stage: Stage| in_reach.binary_search(&route[stage.position()]).is_ok();
-                if is_gone(*gateway, kept.run) && unshown.iter().any(can_show) {
+                if kept.run.is_none_or(|run| is_gone(*gateway, run)) && unshown.iter().any(can_show)
+                {
                     let recheck = kept.recheck.clone();
                     lost.insert(recheck.request, LostRecheck { route, unshown, recheck });
                 }

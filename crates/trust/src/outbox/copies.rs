@@ -1,6 +1,8 @@
 //! Which records go to which other trusted nodes.
 //!
 //! - A node's own findings and taints go to two, if any are in reach, so that they outlive its disk in an outage.
+//! - Once the ledger is late, so do answers' later volunteers, without whom a verdict would miss those answers.
+//!   Taints then go to every gateway too, so that none shows a better label in the moment when the ledger is back.
 //! - A gateway gives its bans to all, so that they outlive a restore of the ledger.
 //! - A hit that the ledger has refused goes to a gateway, since no other node can repair it. Its carrier keeps it
 //!   until the ledger has the hit, since that gateway may lose its disk.
@@ -9,9 +11,12 @@ use std::sync::Arc;
 
 use hearthmesh_protocol::{Parcel, Record};
 
-use super::{Held, Origin, Outbox, Step, one_call, pieces::Pieces};
+use super::{Content, Held, Origin, Outbox, Step, one_call, pieces::Pieces};
 
 const COPIES_WANTED: usize = 2;
+/// A ledger that answers sooner is as quick as a copy. Each copy costs it a further entry, and a failure in a large
+/// pool moves thousands of answers.
+const LEDGER_LATE_MS: u64 = 250;
 /// A carrier that has failed is passed over for this long, and is the last choice afterwards.
 const REST_MS: u64 = 1_000;
 /// A gateway gets this long for a repair, and twice as long each further time.
@@ -127,16 +132,22 @@ impl Outbox {
             let is_gateway = |it: &usize| self.carriers[*it].kind == NodeKind::Gateway;
             return self.in_reach(now_ms).find(is_gateway) == Some(peer);
         }
-        let is_bad_news = match held.record() {
-            Record::Finding(_) => Pieces::can_hold(held.bytes()),
-            Record::Answers(_) => held.kept_until_ms.is_some(),
-            Record::Counts(_) | Record::Ban(_) => false,
+        if held.stored.origin != Origin::Own || held.copied_to.contains(&peer) {
+            return false;
+        }
+        let is_late = self.unanswered_since_ms.is_some_and(|ms| now_ms >= ms + LEDGER_LATE_MS);
+        let needs_copies = match held.content {
+            Content::Taints { .. } if is_late && self.carriers[peer].kind == NodeKind::Gateway => {
+                return true;
+            }
+            Content::Taints { .. } => true,
+            Content::Finding => Pieces::can_hold(held.bytes()),
+            Content::LaterVolunteers { .. } => is_late,
+            Content::Ban | Content::Other => false,
         };
         let wanted = COPIES_WANTED.saturating_sub(held.copied_to.len());
         let lacking = self.in_reach(now_ms).filter(|it| !held.copied_to.contains(it));
-        is_bad_news
-            && held.stored.origin == Origin::Own
-            && lacking.take(wanted).any(|it| it == peer)
+        needs_copies && lacking.take(wanted).any(|it| it == peer)
     }
 
     /// The peers that have not just failed, best first.

@@ -3,8 +3,8 @@
 //! Invariants:
 //! - A record is written, delivered and copied at once, and none of the three waits for another.
 //! - It is deleted only once the ledger has it, will never take it, or a later one covers it.
-//! - Bans stay for ever and taints until they expire. Those are delivered again in each new epoch. Findings are not:
-//!   a restored ledger lacks the other runs' counts, so their volunteer would look worse than it was.
+//! - Bans stay for ever and taints until they expire. Those are delivered again in each new epoch or edition.
+//!   Findings are not: a restored ledger lacks the other runs' counts, so their volunteer would look worse than it was.
 //! - A record that the ledger refuses holds up no other.
 //! - It is bounded. What it carries for others never crowds out its own.
 
@@ -66,7 +66,10 @@ pub struct Outbox {
     writing: Changes,
     /// The places of the records that are on their way to the leader.
     delivering: Vec<u64>,
-    epoch: Option<Epoch>,
+    /// When the first of the calls was made that the leader has not answered.
+    unanswered_since_ms: Option<u64>,
+    /// The ledger's epoch and the edition of its pool file, as last heard.
+    ledger: (Option<Epoch>, u64),
     ask_epoch_ms: u64,
     roster_version: u64,
 }
@@ -98,13 +101,29 @@ struct Held {
     stored: Stored,
     /// Without its pieces.
     record_bytes: usize,
-    /// The ledger's horizon until which it is kept after its commit, if it is.
-    kept_until_ms: Option<u64>,
+    content: Content,
     step: Step,
     /// The carriers that have it on their disks.
     copied_to: BTreeSet<usize>,
     /// How often it has been given to a gateway for repair.
     repairs_asked: u32,
+}
+
+/// What a record tells of, as far as that decides who gets a copy and how long it is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Content {
+    Finding,
+    Ban,
+    /// Of answers that have all expired by this time of the ledger.
+    Taints {
+        expires_ms: u64,
+    },
+    /// Volunteers who joined such answers half way, and no taint.
+    LaterVolunteers {
+        expires_ms: u64,
+    },
+    /// Counts of hops, or other news of answers.
+    Other,
 }
 
 /// What a waiting record needs next.
@@ -134,7 +153,8 @@ impl Outbox {
             unwritten: Changes::new(),
             writing: Changes::new(),
             delivering: Vec::new(),
-            epoch: None,
+            unanswered_since_ms: None,
+            ledger: (None, 0),
             ask_epoch_ms: 0,
             roster_version: 0,
         }
@@ -198,12 +218,12 @@ impl Outbox {
         }
         self.ids.insert(id);
         self.unwritten.insert(id, Some(stored.clone()));
-        let (kept_until_ms, step) = (kept_until_ms(record), Step::Delivery(due_ms));
+        let (content, step) = (Content::of(record), Step::Delivery(due_ms));
         let held = Held {
             id,
             stored,
             record_bytes,
-            kept_until_ms,
+            content,
             step,
             copied_to: [].into(),
             repairs_asked: 0,
@@ -318,13 +338,20 @@ impl Outbox {
         let parcels;
         (self.delivering, parcels) = one_call(self.waiting.iter().filter(|(_, it)| is_due(it)));
         let asks_epoch = !self.kept.is_empty() && now_ms >= self.ask_epoch_ms;
-        (!parcels.is_empty() || asks_epoch).then_some(parcels)
+        if parcels.is_empty() && !asks_epoch {
+            return None;
+        }
+        self.unanswered_since_ms.get_or_insert(now_ms);
+        Some(parcels)
     }
 
     /// Takes the leader's answer. If this node's pool file has another `edition`, the two have to exchange theirs.
     pub fn handle_delivered(&mut self, now_ms: u64, answer: &Delivered, edition: u64) {
-        let epoch = answer.ledger.map(|it| it.epoch);
-        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+        self.unanswered_since_ms = None;
+        // Under an earlier edition, the ledger has passed over any news of answers that a newer key had signed.
+        let ledger = (answer.ledger.map(|it| it.epoch), answer.edition);
+        let has_changed = std::mem::replace(&mut self.ledger, ledger) != ledger;
+        if has_changed {
             for held in std::mem::take(&mut self.kept).into_values() {
                 self.waiting.insert(self.next_place, held);
                 self.next_place += 1;
@@ -334,14 +361,18 @@ impl Outbox {
             (answer.roster_version, now_ms + ASK_EPOCH_EVERY_MS);
         for place in std::mem::take(&mut self.delivering) {
             let Some(mut held) = self.waiting.remove(&place) else { continue };
-            if answer.refused.contains(&held.id) && answer.edition != edition {
+            let is_refused = answer.refused.contains(&held.id);
+            if is_refused && answer.edition != edition {
                 held.step = Step::Delivery(now_ms + OTHER_EDITION_WAIT_MS);
                 self.waiting.insert(place, held);
-            } else if answer.refused.contains(&held.id) && held.has_hit() {
+            } else if is_refused && held.has_hit() {
                 held.step = Step::Repair(now_ms);
                 held.copied_to.clear();
                 self.waiting.insert(place, held);
-            } else if let Some(until_ms) = held.kept_until_ms {
+            } else if has_changed && matches!(held.record(), Record::Answers(_)) {
+                // The log may have had this record just ahead of the edition that lists its key.
+                self.waiting.insert(place, held);
+            } else if let Some(until_ms) = held.content.kept_until_ms(is_refused) {
                 self.kept.insert((until_ms, place), held);
             } else {
                 self.delete(&held);
@@ -365,6 +396,34 @@ impl Held {
 
     fn bytes(&self) -> usize {
         self.record_bytes + self.stored.parcel.pieces.iter().map(Bytes::len).sum::<usize>()
+    }
+}
+
+impl Content {
+    fn of(record: &Record) -> Self {
+        match record {
+            Record::Finding(_) => Self::Finding,
+            Record::Ban(_) => Self::Ban,
+            Record::Counts(_) => Self::Other,
+            Record::Answers(signed) => match Answers::open(signed) {
+                Some(it) if it.has_taint() => Self::Taints { expires_ms: it.expires_ms },
+                Some(it) if it.rows.moved().next().is_some() => {
+                    Self::LaterVolunteers { expires_ms: it.expires_ms }
+                }
+                _ => Self::Other,
+            },
+        }
+    }
+
+    /// The ledger's horizon until which it is kept after its delivery, if it is. News of answers
+    /// `is_refused` until the ledger lists its signer.
+    fn kept_until_ms(self, is_refused: bool) -> Option<u64> {
+        match self {
+            Self::Ban => Some(u64::MAX),
+            Self::Taints { expires_ms } => Some(expires_ms),
+            Self::LaterVolunteers { expires_ms } => is_refused.then_some(expires_ms),
+            Self::Finding | Self::Other => None,
+        }
     }
 }
 
@@ -396,16 +455,6 @@ fn sign_anew(record: &mut Record, key: &Identity) {
             }
         }
         Record::Ban(_) => {}
-    }
-}
-
-fn kept_until_ms(record: &Record) -> Option<u64> {
-    match record {
-        Record::Finding(_) | Record::Counts(_) => None,
-        Record::Ban(_) => Some(u64::MAX),
-        Record::Answers(signed) => {
-            Answers::open(signed).filter(Answers::has_taint).map(|it| it.expires_ms)
-        }
     }
 }
 

@@ -91,3 +91,32 @@ fn an_answer_is_as_bad_as_its_worst_attempt_and_settles_after_its_rechecks() {
     links.mark(0, book, 0, Fact::Tainted);
     assert!(book.row(id).has(Fact::Tainted));
 }
+
+/// A known issue. Nobody but the lost gateway knew who took over, and a receipt holds only the first route.
+#[test]
+#[should_panic(expected = "the verdict misses it")]
+fn a_verdict_on_a_later_volunteer_taints_an_answer_whose_gateway_was_lost_before_it_told_anybody() {
+    let mut ledger = Ledger::new();
+    let mut lost = ledger.start(0, 1);
+    let moved = ledger.open(&mut lost);
+    lost.book.add_route(0, &moved, &[holder("s2-1")]);
+    ledger.change(Change::Flag(flag("s2-1")));
+    assert!(!matches!(ledger.label(&moved), Label::Audited | Label::Checked));
+    assert_eq!(ledger.label(&moved), Label::Tainted, "the verdict misses it");
+}
+
+/// A known issue. A look-up asks no other gateway, and this one has reached nobody.
+#[test]
+#[should_panic(expected = "another gateway has not heard")]
+fn no_gateway_shows_a_better_label_once_one_has_warned_of_a_taint() {
+    let mut ledger = Ledger::new();
+    let (mut cut_off, mut asked) = (ledger.start(0, 1), ledger.start(1, 2));
+    let spoilt = ledger.answer(&mut cut_off);
+    cut_off.book.mark(0, spoilt.id.number, Fact::Tainted);
+    assert_eq!(cut_off.book.peek(&spoilt), Label::Tainted);
+    let next = asked.book.handle_reading(&spoilt, &ledger.table.read(&spoilt, &ledger.roster));
+    assert!(
+        next != Next::Show || ledger.label(&spoilt) == Label::Tainted,
+        "another gateway has not heard"
+    );
+}

@@ -120,3 +120,19 @@ fn a_taint_goes_again_in_a_new_epoch_until_it_expires() {
     ledger.serve(1_000, &mut outbox);
     assert_eq!(outbox.records().count(), 0);
 }
+
+#[test]
+fn a_taint_goes_again_once_the_ledger_lists_the_key_that_signed_it() {
+    let (mut ledger, mut outbox) = (Ledger::new(), Outbox::new(NodeKind::Other, []));
+    let (id, mut row) = (AnswerId { run: RunId(7), number: 0, expires_ms: 50 }, Row::default());
+    row.set(Fact::Tainted, true);
+    outbox.add(Record::Answers(Answers::of_one(id, &row).sign(&key(99))));
+    ledger.serve(0, &mut outbox);
+    assert_eq!(outbox.waiting().count(), 0);
+
+    let time = LedgerTime { epoch: ledger.epoch, horizon_ms: ledger.horizon_ms };
+    ledger.publish(|pool| pool.gateways[0] = peer(99));
+    assert!(outbox.poll_delivery(1_000).unwrap().is_empty());
+    outbox.handle_delivered(1_000, &ledger.intake.answer(&ledger.judge, &[], time), 2);
+    assert_eq!(outbox.waiting().count(), 1);
+}

@@ -4,5 +4,6 @@ mod batches;
 mod carrying;
 mod counting;
 mod keys;
+mod later_volunteers;
 mod rig;
 mod silences;

@@ -62,3 +62,23 @@ fn the_rechecks_of_a_run_that_has_gone_are_handed_out_until_they_are_decided() {
         assert_eq!(lost(&ledger).first().map(|it| it.unshown), left);
     }
 }
+
+#[test]
+fn a_recheck_whose_outcome_a_restore_has_lost_is_handed_out_though_its_run_lives_on() {
+    let mut ledger = Ledger::new();
+    let mut run = Run::new(&ledger, 0, 7);
+    run.gather(vec![begun(1), silence(1), recheck(1)]);
+    ledger.serve(0, &mut run.outbox);
+    let backup = ledger.clone();
+    run.gather([FIRST, SECOND].map(Report::Withheld).into());
+    ledger.serve(0, &mut run.outbox);
+
+    let mut ledger = backup.restored();
+    let handed_out =
+        |it: &Ledger| it.intake.lost_rechecks(&it.judge, (&[FIRST], None), |_, _| false).len();
+    assert_eq!((handed_out(&backup), handed_out(&ledger)), (0, 1));
+    run.gather([FIRST, SECOND].map(Report::Withheld).into());
+    ledger.serve(0, &mut run.outbox);
+    assert!(ledger.verdicts.iter().map(|it| it.kind).eq([VerdictKind::Stopped; 2]));
+    assert_eq!(handed_out(&ledger), 0);
+}

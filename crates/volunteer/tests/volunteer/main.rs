@@ -227,6 +227,7 @@ impl Rig {
             position: 0,
             is_only_step: true,
             is_replay: false,
+            prompt_rows: 0,
             needed_ms: 0,
             begun: [self.begun.get(); 8].into_iter().collect(),
             rows: input.rows() as u32,

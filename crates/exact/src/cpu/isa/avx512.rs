@@ -48,7 +48,7 @@ impl Isa for Avx512Vnni {
 
     #[inline(always)]
     fn weigh(self, sums: __m512i, words: __m512i, factors: i32) -> __m512i {
-        unsafe { _mm512_dpwssd_epi32(sums, words, _mm512_set1_epi32(factors)) }
+        unsafe { add_pairs(sums, words, _mm512_set1_epi32(factors)) }
     }
 
     #[inline(always)]
@@ -69,7 +69,7 @@ impl Isa for Avx512Vnni {
     ) -> __m512i {
         unsafe {
             let sums = _mm512_add_epi32(sums, _mm512_mullo_epi32(partial, steps));
-            _mm512_sub_epi32(sums, _mm512_madd_epi16(offsets, _mm512_set1_epi32(total)))
+            add_pairs(sums, offsets, _mm512_set1_epi32(-total))
         }
     }
 
@@ -84,6 +84,22 @@ impl Isa for Avx512Vnni {
             *values = bytemuck::cast(x);
         }
     }
+}
+
+/// `_mm512_dpwssd_epi32` as one instruction. The compiler would make two of it, and put the additions off until it
+/// ran out of registers.
+#[inline]
+#[target_feature(enable = "avx512f,avx512vnni")]
+fn add_pairs(mut sums: __m512i, a: __m512i, b: __m512i) -> __m512i {
+    // SAFETY: it changes only that register.
+    unsafe {
+        std::arch::asm!(
+            "vpdpwssd {}, {}, {}",
+            inout(zmm_reg) sums, in(zmm_reg) a, in(zmm_reg) b,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sums
 }
 
 /// One level of mixing. The `upper` one of each pair becomes the `other` minus itself.

@@ -89,21 +89,26 @@ pub trait Isa: Copy + Send + Sync + 'static {
         a * b + c
     }
 
-    /// Starts to bring a line into the cache. Any address will do.
+    /// Starts to bring a line into the cache. Any address will do. One that `is_next` to be read goes
+    /// into the nearest cache on x86.
     #[inline(always)]
-    fn prefetch(self, address: *const u8) {
+    fn prefetch(self, address: *const u8, is_next: bool) {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: every x86-64 has it, and it never faults.
         unsafe {
-            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T1>(address.cast());
+            use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+            if is_next {
+                _mm_prefetch::<_MM_HINT_T0>(address.cast());
+            } else {
+                _mm_prefetch::<_MM_HINT_T1>(address.cast());
+            }
         }
         #[cfg(target_arch = "aarch64")]
         // SAFETY: every 64-bit ARM has it, and it never faults.
         unsafe {
             std::arch::asm!("prfm pldl2keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
         }
-        let _ = address;
+        let _ = (address, is_next);
     }
 
     #[inline(always)]

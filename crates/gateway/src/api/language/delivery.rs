@@ -17,7 +17,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hearthmesh_dispatch::SessionError;
-use hearthmesh_host::http::{Problem, hold_until_read, keep_open};
+use hearthmesh_host::http::{Problem, hold_until_read, keep_open, take_own_turns};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -108,7 +108,7 @@ impl Service {
 
 async fn whole(mut running: Running, first: Token) -> Result<Response, Problem> {
     let mut choices = Vec::from_iter(running.answer.choices.iter().map(|_| Vec::new()));
-    let mut update = Update::Token(first);
+    let (mut update, own_turns) = (Update::Token(first), take_own_turns());
     let about = loop {
         match update {
             Update::Token(token) => {
@@ -122,6 +122,7 @@ async fn whole(mut running: Running, first: Token) -> Result<Response, Problem> 
         }
         update = running.next().await.expect("the end comes first");
     };
+    drop(own_turns);
     let Running { mut answer, mut writer, slot, service, .. } = running;
     // Unless the prompt is written out too, this takes little beside what the tokens took.
     let is_long = writer.repeats_prompt();
@@ -137,7 +138,8 @@ async fn whole(mut running: Running, first: Token) -> Result<Response, Problem> 
 
 /// A stream that fails ends with an error, and never with its API's usual last event.
 fn events(running: Running, first: Token) -> impl Stream<Item = Event> {
-    let batches = stream::unfold((running, Some(first)), async |(mut running, first)| {
+    let start = (running, Some(first), take_own_turns());
+    let batches = stream::unfold(start, async |(mut running, first, own_turns)| {
         let update = match first {
             Some(first) => Update::Token(first),
             None => running.next().await?,
@@ -155,7 +157,7 @@ fn events(running: Running, first: Token) -> impl Stream<Item = Event> {
                 writer.break_off(answer, &problem)
             }
         };
-        Some((stream::iter(events), (running, None)))
+        Some((stream::iter(events), (running, None, own_turns)))
     });
     batches.flatten()
 }

@@ -2,12 +2,15 @@
 //!
 //! A receipt holds only the first route. The ledger keeps every further volunteer for the retention window, at about
 //! nine bytes each, so this bounds what users can add to its snapshot.
+//!
+//! Each cell has an equal part, which its gateways divide by load. So a busy one has about half, however many there are.
 
 use hearthmesh_host::{http::Problem, operator::UserId};
 
 use crate::api::admission::{Admission, Meter, Rate};
 
-/// For the whole pool. As many may be spent ahead, so an hour's window of eight-stage routes takes at most 38 MB.
+/// For the whole pool. As many may be spent ahead, so an hour's window of eight-stage routes takes at most 38 MB
+/// while shares stand still. If the load moves from gateway to gateway, each can spend its largest share ahead.
 const ROUTES_AN_HOUR: usize = 1 << 18;
 /// One user may have this part of a gateway's.
 const USERS_PART: usize = 4;
@@ -21,15 +24,17 @@ pub(super) struct FurtherRoutes {
 }
 
 impl FurtherRoutes {
-    /// Charges `user` for so many, at one of so many `gateways`.
+    /// Charges `user` for so many, at a gateway with this `share` of the pool's allowance.
     pub fn charge(
         admission: &Admission,
-        gateways: usize,
+        share: impl FnOnce() -> f64,
         user: UserId,
         count: usize,
     ) -> Result<Self, Problem> {
+        // Asking for the share takes a lock, which most requests can do without.
+        let routes = if count > 0 { (ROUTES_AN_HOUR as f64 * share()) as usize } else { 0 };
         let rate =
-            |part| Rate::of(Meter::FurtherRoutes, (ROUTES_AN_HOUR / gateways / part) as u32, 3_600);
+            |part: usize| Rate::of(Meter::FurtherRoutes, (routes / part).max(1) as u32, 3_600);
         let (own, all) = (rate(USERS_PART), rate(1));
         let spend = || {
             admission.spend(user, own, count)?;
@@ -64,7 +69,7 @@ mod tests {
         let admission = Admission::new(true, || unreachable!("no session begins"));
         // That leaves a gateway 64 routes, and a user 16.
         let charge = |user, count| {
-            FurtherRoutes::charge(&admission, ROUTES_AN_HOUR / 64, UserId(user), count)
+            FurtherRoutes::charge(&admission, || 64.0 / ROUTES_AN_HOUR as f64, UserId(user), count)
         };
         charge(1, 16).ok().unwrap().settle(&admission, 6);
         assert_eq!(charge(1, 11).err().unwrap().status, 429);

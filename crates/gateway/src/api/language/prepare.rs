@@ -161,9 +161,9 @@ impl Service {
                 kept.and(booked)?;
             }
         }
-        let (gateways, further) =
-            (self.api.node.pool.gateways.len(), if compares { 0 } else { choices - 1 });
-        let routes = FurtherRoutes::charge(&self.api.admission, gateways, slot.user, further)
+        let further = if compares { 0 } else { choices - 1 };
+        let share = || self.api.core.share() / self.api.node.pool.cells().count() as f64;
+        let routes = FurtherRoutes::charge(&self.api.admission, share, slot.user, further)
             .inspect_err(|_| slot.settle(prepaid, fine))?;
         Ok(Prepared {
             fitted,
@@ -208,10 +208,12 @@ impl Service {
         }
         let longest = inputs.iter().map(Vec::len).max().unwrap_or(0);
         let most = settings.iter().map(|it| it.prompt.len() + it.max_tokens).max();
+        let sure = |it: &Settings| if it.ignore_eos { it.max_tokens } else { it.min_tokens };
+        let least = longest + settings.iter().map(sure).min().unwrap_or(0);
         let needs = Needs {
             // Each stage has at most one step of a prompt at a time.
             work: longest.min(pool.stages * STEP_ROWS_MAX as usize),
-            rows: most.map(|most| Growth { prompt: longest, most }),
+            rows: most.map(|most| Growth { prompt: longest, least, most }),
             input_bytes,
         };
         slot.start(turn, &whole, (choices, needs)).await

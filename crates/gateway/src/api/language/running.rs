@@ -63,6 +63,9 @@ impl Running {
         let prompts = Vec::from_iter(prompts);
         let (mut choices, reader) = Completion::several(service.completions.clone(), settings);
         choices.iter_mut().zip(grammars).for_each(|(it, grammar)| it.grammar = Some(grammar));
+        if let [only] = &mut choices[..] {
+            only.room = Some(slot.clone());
+        }
         let (api, held, started) = (service.api.clone(), slot.clone(), Instant::now());
         let run = async move {
             let (exact, check) = (manner.assurance.is_exact(), manner.assurance.check);
