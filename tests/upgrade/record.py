@@ -53,13 +53,14 @@ class History:
         return answer
 
     def check(self, answer: Json) -> str:
-        """The label after a full check."""
+        """The label after a full check. In an outage only a taint is told, as a refusal's warning."""
         gateway, path = self.pool.gateways[0], f"/v1/receipts/{answer['receipt']}"
         gateway.call("POST", path + "/check", self.notes["token"])
 
         def outcome() -> str | None:
             known = gateway.call("GET", path, self.notes["token"]).json()
-            return None if (known.get("check") or {}).get("state") == "running" else known.get("status")
+            is_running = (known.get("check") or {}).get("state") == "running"
+            return None if is_running else known.get("status") or known.get("warning")
 
         return str(eventually(outcome, "the check ends"))
 
@@ -87,8 +88,6 @@ class History:
         self.stop_gateways()
         pool.kill(*pool.named("verifier"))
         sample.restore_verifiers(pool, backup)
-        for name in pool.named("gateway"):
-            Path(pool.nodes[name]["data_dir"], "roster").unlink()
         pool.restart(*pool.named("gateway"))
         sample.await_service(pool)
 
@@ -122,7 +121,7 @@ class History:
         pool.restart(*pool.named("verifier"))
         sample.await_service(pool)
 
-        pool.command("rotate", "gateway-1")
+        pool.command("rotate", "gateway-1", "--routine")
         pool.kill("gateway:1")
         pool.restart("gateway:1")
         sample.await_service(pool)
@@ -146,7 +145,7 @@ class History:
         [(other_name, other)] = cheaters.items()
         for answer in filter(None, [self.ask(period, 0) for _ in range(ANSWERS_PER_PERIOD)]):
             # Trusted machines have computed one that a canary displaced.
-            assert (label := self.check(answer)) == "tainted" or not answer["route"], (label, answer)
+            assert not answer["route"] or self.check(answer) == "tainted", answer
         other.stop()
         self.notes |= {"caught_in_the_outage": other_name, "unconvicted": [name]}
         time.sleep(3)
@@ -175,6 +174,11 @@ def pack(pool: Pool, notes: Json, archive: Path) -> None:
         packed.add(pool.folder, ".", filter=if_stored)
 
 
+def write_shown(shown: Json, file: Path) -> None:
+    """With a line for each receipt."""
+    file.write_text(json.dumps(shown, separators=(",", ":")).replace('},"', '},\n"') + "\n")
+
+
 def model_for(kind: str, folder: Path) -> str:
     """What `init --model` takes. The stand-in is narrow, to keep the sample small."""
     if kind == "language":
@@ -186,6 +190,9 @@ def model_for(kind: str, folder: Path) -> str:
 def record(kind: str, scratch: Path, pinned: Path, history_of: type[History] = History) -> None:
     (scratch / "live").mkdir()
     options = ["--stages", 2, "--model", model_for(kind, scratch)]
+    if kind == "language":
+        # On converted weights a cheater's backend is not called beside honest volunteers in `exact`.
+        options += ["--weights", "original"]
     archive = pinned / f"{kind}.tar.xz"
     with Pool.by_hand(scratch / "live", options=options, gateways=2) as pool:
         history = history_of(pool)
@@ -196,7 +203,7 @@ def record(kind: str, scratch: Path, pinned: Path, history_of: type[History] = H
         sample.start(pool, notes)
         time.sleep(3)
         shown = sample.read(pool, notes)
-    (pinned / f"{kind}.json").write_text(json.dumps(shown, separators=(",", ":")).replace('},"', '},\n"') + "\n")
+    write_shown(shown, pinned / f"{kind}.json")
 
 
 def main() -> None:
