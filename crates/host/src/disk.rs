@@ -1,17 +1,19 @@
 //! A node's folder, and files that are replaced whole.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File, OpenOptions, TryLockError},
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_protocol::{VERSION, check_version};
+use hearthmesh_protocol::{PublicKey, VERSION, check_version};
 use hearthmesh_system::files;
 
 /// An empty file's name, which no damage to contents can change.
 const MARK: &str = "format-";
+/// Another's, which ends with the root key of the pool that the folder belongs to.
+const POOL_MARK: &str = "of-pool-";
 /// Commits before the first release left this, beside files that would now be taken for damaged.
 const UNRELEASED_MARK: &str = "version-1";
 
@@ -50,6 +52,36 @@ pub fn claim(dir: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Fails if `dir` is marked as the folder of another pool than that of `root`.
+pub fn check_pool(dir: &Path, root: PublicKey) -> Result<()> {
+    ensure!(
+        read_mark(dir, POOL_MARK)?.is_none_or(|it| it == root.to_string()),
+        "{} holds the data of another pool; give --data-dir this pool's folder, or an empty one",
+        dir.display()
+    );
+    Ok(())
+}
+
+/// Marks `dir` as a folder of the pool of `root`.
+pub fn mark_pool(dir: &Path, root: PublicKey) {
+    write_mark(dir, &format!("{POOL_MARK}{root}"));
+}
+
+/// The rest of the name of the mark in `dir` that begins with `prefix`, if there is one.
+pub(crate) fn read_mark(dir: &Path, prefix: &str) -> io::Result<Option<String>> {
+    let rest = |file: fs::DirEntry| Some(file.file_name().to_str()?.strip_prefix(prefix)?.into());
+    Ok(fs::read_dir(dir)?.flatten().find_map(rest))
+}
+
+/// A node starts on a full disk too, and leaves its mark at a later start.
+pub(crate) fn write_mark(dir: &Path, name: &str) {
+    if !dir.join(name).exists()
+        && let Err(error) = File::create(dir.join(name))
+    {
+        tracing::warn!(%error, dir = %dir.display(), "cannot mark this folder");
+    }
+}
+
 /// Shuts others out of `dir`: a trusted node's holds users' conversations.
 pub fn make_private(dir: &Path) {
     if files::make_private(dir).is_err() {
@@ -71,34 +103,61 @@ pub fn replace(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
 }
 
 /// The same, if that `is_wanted` once it is this writer's turn. Several processes may share the file.
-pub fn replace_if(
-    path: &Path,
-    parts: &[&[u8]],
-    is_wanted: impl FnOnce() -> bool,
-) -> io::Result<()> {
-    let (dir, partial) =
-        (std::path::absolute(path)?.with_file_name(""), path.with_added_extension("partial"));
-    fs::create_dir_all(&dir)?;
-    let mut file = take_turn(&partial)?;
+pub fn replace_if(path: &Path, parts: &[&[u8]], is_wanted: impl Fn() -> bool) -> io::Result<()> {
+    fs::create_dir_all(std::path::absolute(path)?.with_file_name(""))?;
+    let mut next = Replacement::begin(path, File::options())?;
     if !is_wanted() {
-        return fs::remove_file(partial);
+        return Ok(());
     }
-    let written = parts.iter().try_for_each(|part| file.write_all(part));
-    // It would keep the last of a full disk's room.
-    written.and_then(|()| file.sync_data()).inspect_err(|_| _ = fs::remove_file(&partial))?;
-    fs::rename(partial, path)?;
-    files::sync_folder(&dir)
+    parts.iter().try_for_each(|part| next.file.write_all(part))?;
+    next.file.sync_data()?;
+    // A sync can take long, and an editor takes no turn.
+    if is_wanted() { next.finish() } else { Ok(()) }
 }
 
-/// An empty file at `path`, which no other writer touches until it is closed.
-fn take_turn(path: &Path) -> io::Result<File> {
-    loop {
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        // Some file systems have no locks.
-        let (is_locked, own) = (file.lock().is_ok(), file.metadata()?);
-        // Whoever held the lock may have renamed it.
-        if !is_locked || files::is_at(&file, path)? {
-            return if own.len() == 0 { Ok(file) } else { file.set_len(0).map(|()| file) };
+/// One writer's turn at replacing a file. If it is dropped unfinished, nothing has changed.
+pub struct Replacement {
+    /// The next contents. It is empty at first, and no other writer touches it.
+    pub file: File,
+    partial: PathBuf,
+    path: PathBuf,
+    is_in_place: bool,
+}
+
+impl Replacement {
+    /// Waits until nobody else is replacing the file at `path`. The new one is made with these `options`.
+    pub fn begin(path: &Path, mut options: OpenOptions) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let partial = path.with_added_extension("partial");
+        options.read(true).write(true).create(true).truncate(false);
+        loop {
+            let file = options.open(&partial)?;
+            // Some file systems have no locks.
+            let is_locked = file.lock().is_ok();
+            // Whoever held the lock may have renamed it.
+            if is_locked && !files::is_at(&file, &partial)? {
+                continue;
+            }
+            if file.metadata()?.len() > 0 {
+                file.set_len(0)?;
+            }
+            return Ok(Self { file, partial, path, is_in_place: false });
+        }
+    }
+
+    /// Puts the new file, which its writer has synced, in the place of the old.
+    pub fn finish(mut self) -> io::Result<()> {
+        fs::rename(&self.partial, &self.path)?;
+        self.is_in_place = true;
+        files::sync_folder(&self.path.with_file_name(""))
+    }
+}
+
+impl Drop for Replacement {
+    /// A leftover would keep the last of a full disk's room.
+    fn drop(&mut self) {
+        if !self.is_in_place {
+            _ = fs::remove_file(&self.partial);
         }
     }
 }
@@ -125,6 +184,21 @@ mod tests {
         fs::write(older.path().join("ledger.redb"), "verdicts").unwrap();
         assert!(claim(older.path()).unwrap_err().to_string().contains("before version 1"));
         assert_eq!(fs::read_dir(older.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn an_edit_that_is_made_while_the_replacement_is_written_stays() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = &dir.path().join("pool.toml");
+        fs::write(path, "first").unwrap();
+        let is_unedited = || {
+            let found = fs::read_to_string(path).unwrap();
+            fs::write(path, "edited").unwrap();
+            found == "first"
+        };
+        replace_if(path, &[b"second"], is_unedited).unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "edited");
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }
 
     #[test]
