@@ -26,7 +26,9 @@ pub use handle::Ledger;
 pub use peers::{Network, call_timeout};
 pub use raft::Command;
 pub use status::{Phase, Refusal, Settings, Status};
-pub use storage::{BadBackup, Directory, Disk, Fault, Machine, Pin, check_backup, restore_into};
+pub use storage::{
+    BadBackup, CheckedBackup, Directory, Disk, Fault, Machine, Pin, check_backup, restore_into,
+};
 
 /// A verifier's place in the pool's list, from 0. It outlives disks, keys and machines.
 pub type Seat = usize;

@@ -10,11 +10,15 @@ use hearthmesh_host::Keyring;
 use hearthmesh_judge::{Budget, Judge, Verdict};
 use hearthmesh_ledger::{Draft, Hash, Machine};
 use hearthmesh_protocol::{
-    AnswerUpdates, Batch, Identity, Report, VERSIONS, decode, encode, split_version,
+    AnswerUpdates, Batch, BatchId, Identity, Notice, PublicKey, Report, VERSIONS, decode, encode,
+    split_version,
 };
 use hearthmesh_trust::{Entry, Intake, Table};
 
 use super::Decision;
+
+const OTHER_POOL: &str =
+    "it is another pool's; stop this verifier, and move its data directory away";
 
 /// What every verifier replicates.
 pub struct StateMachine {
@@ -54,6 +58,40 @@ impl StateMachine {
             keyring,
             signer,
         }
+    }
+
+    /// The root key of the pool that a `snapshot` is of. None if its ledger had yet to save a pool file.
+    pub fn root_of(snapshot: &[u8]) -> Result<Option<PublicKey>, Box<dyn Error + Send + Sync>> {
+        let keyring = Keyring::new(Arc::default(), None);
+        let mut machine = Self::new(keyring, Identity::generate(), Budget::default());
+        machine.load(snapshot)?;
+        Ok(machine.root())
+    }
+
+    fn root(&self) -> Option<PublicKey> {
+        self.judge.roster().register.pool.as_ref().map(|pool| pool.root)
+    }
+
+    fn check_root(&self, root: PublicKey) -> Result<(), &'static str> {
+        if root == self.keyring.pool().root { Ok(()) } else { Err(OTHER_POOL) }
+    }
+
+    fn load(&mut self, snapshot: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>> {
+        match split_version(snapshot)? {
+            (1, state) => {
+                (self.judge, self.updates, self.founded_ms, self.attachments) = decode(state)?;
+                (self.version, self.answers, self.intake) =
+                    (1, Table::default(), Default::default());
+            }
+            (version, state) => {
+                self.version = version;
+                (
+                    (self.judge, self.answers, self.updates, self.founded_ms, self.attachments),
+                    self.intake,
+                ) = decode(state)?;
+            }
+        }
+        Ok(())
     }
 
     fn keep_updates(&mut self, batch: &Batch) {
@@ -112,6 +150,19 @@ impl Machine for StateMachine {
         Ok(drafts)
     }
 
+    fn recognise(&self, command: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>> {
+        // One that cannot be read stops the replica only if it turns out to be committed.
+        let Ok((_, entry)) = Entry::decode(command) else { return Ok(()) };
+        // A gateway can put anything in a batch of its own.
+        let batches = entry.batches.iter().filter(|it| it.id.gateway == BatchId::VERIFIER);
+        for report in batches.flat_map(|it| &it.reports) {
+            if let Report::Notice(Notice::Pool(pool)) = report {
+                self.check_root(pool.root)?;
+            }
+        }
+        Ok(())
+    }
+
     fn handle_loss(&mut self) {
         self.judge.handle_loss();
         self.intake.handle_loss();
@@ -139,19 +190,9 @@ impl Machine for StateMachine {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>> {
-        match split_version(snapshot)? {
-            (1, state) => {
-                (self.judge, self.updates, self.founded_ms, self.attachments) = decode(state)?;
-                (self.version, self.answers, self.intake) =
-                    (1, Table::default(), Default::default());
-            }
-            (version, state) => {
-                self.version = version;
-                (
-                    (self.judge, self.answers, self.updates, self.founded_ms, self.attachments),
-                    self.intake,
-                ) = decode(state)?;
-            }
+        self.load(snapshot)?;
+        if let Some(root) = self.root() {
+            self.check_root(root)?;
         }
         self.keyring.follow(&self.judge.roster().register);
         Ok(())

@@ -2,17 +2,20 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufReader},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, lchown},
+    io::{self, BufReader, Seek},
+    os::unix::fs::{MetadataExt, lchown},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, bail, ensure};
 use hearthmesh_host::{disk, http::get};
-use hearthmesh_ledger::{Directory, Head, check_backup};
+use hearthmesh_ledger::{CheckedBackup, Directory, check_backup};
+use hearthmesh_protocol::{Peer, Pool, PublicKey};
+use hearthmesh_system::files::private_file;
+use hearthmesh_verifier::StateMachine;
 
-use super::Outcome;
-use crate::settings::OperatorArgs;
+use super::{Outcome, register};
+use crate::settings::{OperatorArgs, PoolArgs};
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -29,47 +32,92 @@ pub struct RestoreArgs {
     /// The data directory of a stopped verifier that has lost its ledger
     #[arg(long, env = "HEARTHMESH_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
+    /// The pool file, by which another pool's backup is refused [default: pool.toml, if that is here]
+    #[arg(long, env = "HEARTHMESH_POOL", value_name = "FILE")]
+    pool: Option<PathBuf>,
 }
 
 pub fn backup(args: BackupArgs) -> Result<Outcome> {
     let (pool, issuer) = args.pool.load()?;
     let file = args.file.display();
-    let earlier = match fs::metadata(&args.file).is_ok_and(|it| it.len() > 0) {
-        true => chain_in(&args.file).with_context(|| format!("{file} is in the way"))?,
-        false => Vec::new(),
-    };
     // An earlier backup of that name stays until the new one has been read back whole.
-    let partial = args.file.with_added_extension("partial");
+    let mut next = disk::Replacement::begin(&args.file, private_file())
+        .with_context(|| format!("cannot write beside {file}"))?;
+    let earlier =
+        earlier_backup(&args.file, &pool).with_context(|| format!("{file} is in the way"))?;
     for verifier in &pool.verifiers {
-        match download(&verifier.url, &issuer.token_for("backup")?, &partial) {
-            Ok(chain) if !chain.starts_with(&earlier) => {
-                fs::remove_file(partial).ok();
-                eprintln!("ALARM: the ledger has lost verdicts that {file} holds. Keep that file.");
-                return Ok(Outcome::Failed);
+        let backup = match download(verifier, &issuer.token_for("backup")?, &mut next.file) {
+            Ok(backup) => backup,
+            Err(error) => {
+                eprintln!("No backup from {}: {error:#}", verifier.url);
+                continue;
             }
-            Ok(chain) => {
-                fs::rename(&partial, &args.file).and_then(|()| disk::sync_name(&args.file))?;
-                println!("Saved {} verdicts and the judge's state in {file}.", chain.len());
-                return Ok(Outcome::Fine);
-            }
-            Err(error) => eprintln!("No backup from {}: {error:#}", verifier.url),
+        };
+        if let Some(lost) = earlier.as_ref().and_then(|earlier| loss_between(earlier, &backup)) {
+            eprintln!("ALARM: the ledger has lost {lost} that {file} holds. Keep that file.");
+            return Ok(Outcome::Failed);
         }
+        next.finish().with_context(|| format!("cannot write {file}"))?;
+        println!("Saved {} verdicts and the judge's state in {file}.", backup.chain.len());
+        return Ok(Outcome::Fine);
     }
-    fs::remove_file(partial).ok();
     bail!("no verifier gave a backup; that takes a running majority")
 }
 
-fn download(url: &str, token: &str, to: &Path) -> Result<Vec<Head>> {
-    let body = get(&format!("{}/v1/backup", url.trim_end_matches('/')), Some(token))?;
-    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(to);
-    let mut file = file.with_context(|| format!("cannot write {}", to.display()))?;
-    io::copy(&mut body.into_reader(), &mut file)?;
-    file.sync_all()?;
-    chain_in(to)
+/// Fails if anything but a backup of `pool` is at `path`.
+fn earlier_backup(path: &Path, pool: &Pool) -> Result<Option<CheckedBackup>> {
+    if !fs::exists(path)? || fs::metadata(path)?.len() == 0 {
+        return Ok(None);
+    }
+    let backup = read_whole(&File::open(path)?)?;
+    ensure!(
+        root_of(&backup.state)?.is_none_or(|it| it == pool.root),
+        "it is another pool's backup"
+    );
+    Ok(Some(backup))
 }
 
-fn chain_in(backup: &Path) -> Result<Vec<Head>> {
-    Ok(check_backup(BufReader::new(File::open(backup)?))?)
+/// What the ledger has lost between two backups, if anything.
+fn loss_between(earlier: &CheckedBackup, later: &CheckedBackup) -> Option<&'static str> {
+    if !later.chain.starts_with(&earlier.chain) {
+        return Some("verdicts");
+    }
+    later.is_behind(earlier).then_some("entries")
+}
+
+fn download(verifier: &Peer, token: &str, to: &mut File) -> Result<CheckedBackup> {
+    let body = get(&register::url(verifier, "backup"), Some(token))?;
+    to.set_len(0)?;
+    to.rewind()?;
+    io::copy(&mut body.into_reader(), to)?;
+    to.sync_all()?;
+    read_whole(to)
+}
+
+fn read_whole(mut backup: &File) -> Result<CheckedBackup> {
+    backup.rewind()?;
+    Ok(check_backup(BufReader::new(backup))?)
+}
+
+fn root_of(state: &[u8]) -> Result<Option<PublicKey>> {
+    StateMachine::root_of(state).map_err(Error::from_boxed)
+}
+
+impl RestoreArgs {
+    /// Fails if the pool file, or else the data directory, shows a backup's `state` to be another pool's.
+    fn check_pool(&self, state: &[u8]) -> Result<()> {
+        let Some(root) = root_of(state)? else { return Ok(()) };
+        let in_this_folder = Some(PathBuf::from("pool.toml")).filter(|it| it.exists());
+        if let Some(pool) = self.pool.clone().or(in_this_folder) {
+            let files = PoolArgs { pool };
+            ensure!(
+                files.load()?.root == root,
+                "it is a backup of another pool than that of {}; take the right one, or give --pool its pool file",
+                files.pool.display()
+            );
+        }
+        disk::check_pool(&self.data_dir, root)
+    }
 }
 
 pub fn restore(args: RestoreArgs) -> Result<Outcome> {
@@ -80,7 +128,8 @@ pub fn restore(args: RestoreArgs) -> Result<Outcome> {
     let owner = fs::metadata(path.ancestors().nth(missing.len()).unwrap_or(&path))?;
     disk::claim(&args.data_dir)?;
     disk::make_private(&args.data_dir);
-    let head = Directory::new(&args.data_dir, None).restore(BufReader::new(backup));
+    let vet = |state: &[u8]| args.check_pool(state).map_err(|why| format!("{why:#}"));
+    let head = Directory::new(&args.data_dir, None).restore(BufReader::new(backup), vet);
     // Even after a failure, which leaves an empty ledger.
     let handed_over = hand_over(&path, &missing, &owner);
     let head = head.with_context(|| format!("cannot restore {file} into {directory}"))?;

@@ -17,7 +17,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{Change, Directory, Fault, Image, Standing, Store, tables};
 use crate::{
     Head, Record,
-    raft::{SnapshotMeta, Vote},
+    raft::{LogId, SnapshotMeta, Vote},
     rejoin::{Condition, Incarnations},
     wire::PIECE_BYTES,
 };
@@ -33,6 +33,9 @@ pub enum BadBackup {
     /// Restoring would destroy a ledger.
     #[error("the directory holds a ledger, which may be newer; to replace it, move it away first")]
     Occupied,
+    /// The host will not have it, for this reason.
+    #[error("{0}")]
+    Refused(String),
     /// A disk failed.
     #[error(transparent)]
     Disk(#[from] Fault),
@@ -62,35 +65,66 @@ pub fn export(
         .chain(attachments)
 }
 
-/// Reads a whole backup, and returns the head of its chain after each verdict.
-pub fn check_backup(backup: impl Read) -> Result<Vec<Head>, BadBackup> {
+/// What a whole backup holds.
+pub struct CheckedBackup {
+    /// The head of its chain after each verdict.
+    pub chain: Vec<Head>,
+    /// The machine's snapshot.
+    pub state: Bytes,
+    last: Option<LogId>,
+}
+
+impl CheckedBackup {
+    /// Whether its log ends before that of `other`. No later backup of one ledger does, restored or not.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        self.last < other.last
+    }
+}
+
+/// Reads a whole backup.
+pub fn check_backup(mut backup: impl Read) -> Result<CheckedBackup, BadBackup> {
     let mut chain = Vec::new();
-    unpack(backup, |change| {
+    let (meta, image) = read_snapshot(&mut backup)?;
+    unpack(&image, backup, |change| {
         if let Change::Verdicts(verdicts) = change {
             chain.extend(verdicts.iter().map(|(record, _)| record.head()));
         }
         Ok(())
     })?;
-    Ok(chain)
+    Ok(CheckedBackup { chain, state: image.state, last: meta.last_log_id })
 }
 
 impl Directory {
     /// Fills an empty directory from a backup, and returns the head of its chain. That is the
     /// operator's word that the pool may go on from there, if no other replica has more.
-    pub fn restore(&self, backup: impl Read) -> Result<Head, BadBackup> {
+    /// Nothing is touched unless the machine's snapshot passes `vet`.
+    pub fn restore(
+        &self,
+        mut backup: impl Read,
+        vet: impl FnOnce(&[u8]) -> Result<(), String>,
+    ) -> Result<Head, BadBackup> {
+        let snapshot = read_snapshot(&mut backup)?;
+        vet(&snapshot.1.state).map_err(BadBackup::Refused)?;
         // Stays open, and so locked, to keep a verifier from running here meanwhile.
         let (_present, contents) = tables::open(self)?;
         if contents.last_held().is_some_and(|last| last.index > 0) {
             return Err(BadBackup::Occupied);
         }
-        self.replace(|database| restore_into(database, backup))
+        self.replace(|database| fill(database, snapshot, backup))
     }
 }
 
 /// Fills an empty `database` from a backup, and returns the head of its chain.
-pub fn restore_into(database: &Database, backup: impl Read) -> Result<Head, BadBackup> {
-    let save = |change| tables::commit(database, &[change]);
-    let (meta, image) = unpack(backup, save)?;
+pub fn restore_into(database: &Database, mut backup: impl Read) -> Result<Head, BadBackup> {
+    fill(database, read_snapshot(&mut backup)?, backup)
+}
+
+fn fill(
+    database: &Database,
+    (meta, image): (SnapshotMeta, Image),
+    rest: impl Read,
+) -> Result<Head, BadBackup> {
+    unpack(&image, rest, |change| tables::commit(database, &[change]))?;
     let (last, head) = (meta.last_log_id.ok_or(BadBackup::Damaged)?, image.head);
     let known = Incarnations::new(meta.last_membership.voter_ids().count());
     let changes = [
@@ -103,14 +137,19 @@ pub fn restore_into(database: &Database, backup: impl Read) -> Result<Head, BadB
     Ok(head)
 }
 
-fn unpack(
-    mut backup: impl Read,
-    mut keep: impl FnMut(Change) -> Result<(), Fault>,
-) -> Result<(SnapshotMeta, Image), BadBackup> {
-    if read_array(&mut backup).ok().as_ref() != Some(MAGIC) {
+fn read_snapshot(backup: &mut impl Read) -> Result<(SnapshotMeta, Image), BadBackup> {
+    if read_array(backup).ok().as_ref() != Some(MAGIC) {
         return Err(BadBackup::Damaged);
     }
-    let (meta, image): (SnapshotMeta, Image) = unframe(&mut backup).ok_or(BadBackup::Damaged)?;
+    unframe(backup).ok_or(BadBackup::Damaged)
+}
+
+/// Reads what follows the snapshot that has this `image`.
+fn unpack(
+    image: &Image,
+    mut backup: impl Read,
+    mut keep: impl FnMut(Change) -> Result<(), Fault>,
+) -> Result<(), BadBackup> {
     let mut head = Head::default();
     while head != image.head {
         let verdicts: Vec<(Record, Bytes)> = unframe(&mut backup).ok_or(BadBackup::Damaged)?;
@@ -126,7 +165,7 @@ fn unpack(
         let bytes = unframe(&mut backup).filter(|bytes: &Bytes| blake3::hash(bytes) == *hash);
         keep(Change::Attachment(*hash, bytes.ok_or(BadBackup::Damaged)?))?;
     }
-    Ok((meta, image))
+    Ok(())
 }
 
 fn frame(value: &impl Serialize) -> Bytes {

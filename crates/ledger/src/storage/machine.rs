@@ -37,6 +37,11 @@ pub trait Machine: Send + 'static {
     /// cannot read would leave it quietly different from the others.
     fn apply(&mut self, command: &[u8]) -> Result<Vec<Draft>, Box<dyn Error + Send + Sync>>;
 
+    /// Fails if a command that was found on the disk at a start shows that to be another ledger's.
+    fn recognise(&self, _command: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>> {
+        Ok(())
+    }
+
     /// Entries may have been lost here, in a restore from a backup. The log itself shows this, so every
     /// replica is told at the same place.
     fn handle_loss(&mut self) {}
@@ -77,6 +82,13 @@ impl<M: Machine> Applier<M> {
         progress: watch::Sender<()>,
         compact_after_bytes: usize,
     ) -> Result<Self, Fault> {
+        // Before any peer hears of this log: it might win an election, and take the place of theirs.
+        for entry in &store.contents().entries {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                let recognised = machine.recognise(&command.bytes);
+                recognised.map_err(|why| Fault::Unreadable(why.to_string()))?;
+            }
+        }
         let applied = Applied { machine, head: Head::default(), meta: SnapshotMeta::default() };
         let applied = Arc::new(Mutex::new(applied));
         let snapshot = store.contents().snapshot.clone();

@@ -24,7 +24,7 @@ use std::{
     time::Duration,
 };
 
-pub use backup::{BadBackup, check_backup, export, restore_into};
+pub use backup::{BadBackup, CheckedBackup, check_backup, export, restore_into};
 use bytes::Bytes;
 pub use disk::{Directory, Disk, Fault};
 pub use lineage::Lineage;
