@@ -12,7 +12,7 @@ use hearthmesh_audit::Form;
 use hearthmesh_host::{
     Keyring, Revocations, Trusted, disk,
     http::Certificate,
-    operator::{CopySecrets, Issuer, PoolDir, Role, has_manifest, read_secrets},
+    operator::{CopySecrets, Issuer, PoolDir, Role, check_unchanged, has_manifest, read_secrets},
 };
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{Identity, Peer, Pool, RoleSecret, SignedPool};
@@ -178,6 +178,9 @@ impl TrustedArgs {
         })?;
         ensure!(listen != http, "links and HTTP cannot share {http}; give each its own port");
         disk::claim(&self.data_dir)?;
+        disk::check_pool(&self.data_dir, pool.root)?;
+        disk::mark_pool(&self.data_dir, pool.root);
+        check_unchanged(&self.key, identity.public_key(), &self.data_dir)?;
         disk::make_private(&self.data_dir);
         let first = first(http)?;
         // A restore replaces a verifier's folder.

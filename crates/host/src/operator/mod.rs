@@ -11,5 +11,5 @@ pub use changing::has_manifest;
 pub use copy_secrets::CopySecrets;
 pub use founding::{Addresses, Plan, PoolDir, Role};
 pub use issuer::{Issued, Issuer};
-pub use secret_file::{read_secret, read_secrets, write_secret};
+pub use secret_file::{check_unchanged, read_secret, read_secrets, write_secret};
 pub use token::{BadToken, Grant, Rights, UserId};

@@ -1,10 +1,15 @@
 //! Keys on disk: a line of 64 hexadecimal digits for each secret, which only the owner can read.
+//!
+//! A damaged first line gives a key that nobody lists. Nothing shows that of the further ones, so a checksum follows them.
 
 use std::{fs, io::Write, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use hearthmesh_protocol::{PublicKey, digest_of};
 
 use crate::disk;
+
+const CHECKSUM_PREFIX: &str = "checksum-";
 
 /// The first secret of a file.
 pub fn read_secret(path: &Path) -> Result<[u8; 32]> {
@@ -20,7 +25,32 @@ pub fn read_secrets<const N: usize>(path: &Path) -> Result<[[u8; 32]; N]> {
 pub(super) fn read_all_secrets(path: &Path) -> Result<Vec<[u8; 32]>> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.split_whitespace().map_while(|word| hex::FromHex::from_hex(word).ok()).collect())
+    let words = Vec::from_iter(text.split_whitespace());
+    let secrets = Vec::from_iter(words.iter().map_while(|it| hex::FromHex::from_hex(it).ok()));
+    let written = words.iter().find(|it| it.contains(CHECKSUM_PREFIX));
+    let is_whole = written.is_none_or(|it| *it == checksum(&secrets));
+    ensure!(is_whole, "{} is damaged; copy it again", path.display());
+    Ok(secrets)
+}
+
+/// Fails if the file of a node's `key` is not what it was when the node first ran in `data_dir`. That is all
+/// that can be told of one from before there were checksums.
+pub fn check_unchanged(path: &Path, key: PublicKey, data_dir: &Path) -> Result<()> {
+    let (prefix, present) = (format!("of-key-{key}-"), checksum(&read_all_secrets(path)?));
+    if let Some(first) = disk::read_mark(data_dir, &prefix)? {
+        ensure!(
+            first == present,
+            "{} has changed since this node first ran; copy it again, or if it was damaged then, delete {}",
+            path.display(),
+            data_dir.join(prefix + &first).display()
+        );
+    }
+    disk::write_mark(data_dir, &(prefix + &present));
+    Ok(())
+}
+
+fn checksum(secrets: &[[u8; 32]]) -> String {
+    format!("{CHECKSUM_PREFIX}{:.16}", hex::encode(digest_of("hearthmesh key file", secrets)))
 }
 
 /// Writes and syncs a new file, whole or not at all. Never replaces one, since a lost key cannot be
@@ -31,6 +61,9 @@ pub fn write_secret(path: &Path, secrets: &[[u8; 32]]) -> Result<()> {
         let mut file =
             hearthmesh_system::files::private_file().write(true).create_new(true).open(&partial)?;
         secrets.iter().try_for_each(|secret| writeln!(file, "{}", hex::encode(secret)))?;
+        if secrets.len() > 1 {
+            writeln!(file, "{}", checksum(secrets))?;
+        }
         file.sync_all()?;
         match fs::hard_link(&partial, path) {
             // Some file systems have no links.
