@@ -11,7 +11,7 @@
 
 use std::{
     collections::HashSet,
-    fs,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -34,6 +34,7 @@ use crate::{
 
 /// How soon auditors and the relay hear of a revocation.
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
+const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(5);
 /// Four times the users that a pool is built for, in 4 MB.
 const TOKENS_KEPT: usize = 1 << 17;
@@ -109,9 +110,14 @@ impl Keyring {
 
     /// The same, once somebody does.
     pub async fn seated(&self, role: Role, seat: usize) -> Peer {
-        let mut pool = self.pool.subscribe();
-        let pool = pool.wait_for(|pool| seat < role.peers(pool).len()).await;
-        role.peers(&pool.expect("the sender is in `self`"))[seat].clone()
+        let pool = self.until(|pool| seat < role.peers(pool).len()).await;
+        role.peers(&pool)[seat].clone()
+    }
+
+    /// The latest pool file, once that meets a `condition`.
+    pub async fn until(&self, condition: impl Fn(&Pool) -> bool) -> Arc<Pool> {
+        let mut editions = self.pool.subscribe();
+        editions.wait_for(|pool| condition(pool)).await.expect("the sender is in `self`").clone()
     }
 
     /// Returns once `peer` sits there no longer.
@@ -132,7 +138,18 @@ impl Keyring {
 
     /// Takes a pool file that the ledger has saved, unless its own is a later edition of that.
     pub fn adopt_saved(&self, saved: &SignedPool) {
-        self.adopt_if(saved, |own| !own.succeeds(saved));
+        self.adopt_if(saved, |own| !own.is_later_than(saved));
+    }
+
+    /// For a node whose register is current: gives up a later pool file that the ledger will never take.
+    pub fn yield_to_ledger(&self) {
+        let Some(saved) = &self.register().pool else { return };
+        self.adopt_if(saved, |own| {
+            let refusal = own.check_succession(saved).err();
+            refusal
+                .inspect(|why| tracing::error!(%why, "this node's pool file is refused"))
+                .is_some()
+        });
     }
 
     fn adopt_if(&self, next: &SignedPool, beats: impl Fn(&Pool) -> bool) {
@@ -145,8 +162,8 @@ impl Keyring {
         let Some(before) = before else { return };
         tracing::info!(edition = next.edition, "the pool file has a new edition");
         if let Some(file) = self.file.clone() {
-            let pool = next.clone();
-            thread::spawn(move || save(&file.lock(), &before, &pool));
+            let (pool, latest) = (next.clone(), self.pool.subscribe());
+            thread::spawn(move || keep_saving(&file, &before, &pool, &latest));
         }
     }
 
@@ -199,6 +216,7 @@ impl Keyring {
             for seat in 0..seats {
                 while let Some(news) = ask(seat).await {
                     news.inspect(|it| self.follow(it)).inspect(|_| on_change());
+                    self.yield_to_ledger();
                     sleep(FOLLOW_EVERY).await;
                 }
             }
@@ -273,15 +291,26 @@ impl Keyring {
     }
 }
 
-fn save(path: &Path, before: &Pool, pool: &Pool) {
+/// Tries to save `pool` for as long as that is the `latest`.
+fn keep_saving(
+    file: &Mutex<PathBuf>,
+    before: &Pool,
+    pool: &Pool,
+    latest: &watch::Receiver<Arc<Pool>>,
+) {
+    let Err(error) = save(&file.lock(), before, pool) else { return };
+    tracing::error!(%error, "cannot save the pool file; make room, or copy it here before a restart");
+    while latest.borrow().text == pool.text && save(&file.lock(), before, pool).is_err() {
+        thread::sleep(SAVE_AGAIN_AFTER);
+    }
+}
+
+fn save(path: &Path, before: &Pool, pool: &Pool) -> io::Result<()> {
     // Nodes on one machine may share the file with each other, and with the operator.
     let saved = || fs::read_to_string(path).ok().and_then(|it| Pool::from_toml(&it).ok());
-    let is_due = || saved().is_none_or(|saved| pool.succeeds(&saved) || saved.text == before.text);
-    if is_due()
-        && let Err(error) = disk::replace_if(path, &[pool.text.as_bytes()], is_due)
-    {
-        tracing::error!(%error, "cannot save the pool file; copy it here before a restart");
-    }
+    let is_due =
+        || saved().is_none_or(|saved| pool.is_later_than(&saved) || saved.text == before.text);
+    if is_due() { disk::replace_if(path, &[pool.text.as_bytes()], is_due) } else { Ok(()) }
 }
 
 #[cfg(test)]

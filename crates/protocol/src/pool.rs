@@ -3,6 +3,7 @@
 
 mod cells;
 mod models;
+mod succession;
 
 use std::sync::Arc;
 
@@ -225,20 +226,14 @@ impl Pool {
         1 + usize::from(self.two_auditors)
     }
 
-    /// Whether it is a later edition of `other`. One that was made from an older copy is not, whatever
-    /// its number, if it could bring back a key that `other` has replaced. Nor is one with more or fewer
-    /// verifiers, from which none of them could start, or one that moves a node to another cell.
-    pub fn succeeds(&self, other: &Self) -> bool {
-        self.root == other.root
-            && self.edition > other.edition
-            && self.verifiers.len() == other.verifiers.len()
-            && self.keeps_cells_of(other)
-            && other.replaced().all(|key| self.replaced().any(|own| own == key))
+    /// Whether `key` was once the pool's, and is no longer.
+    pub fn is_replaced(&self, key: PublicKey) -> bool {
+        self.replaced().any(|it| *it == key)
     }
 
     /// Whether `key` has been replaced, and not as routine. What it vouched for is then in doubt.
     pub fn is_stolen(&self, key: PublicKey) -> bool {
-        self.replaced().any(|it| *it == key) && !self.routine_keys.contains(&key)
+        self.is_replaced(key) && !self.routine_keys.contains(&key)
     }
 
     fn replaced(&self) -> impl Iterator<Item = &PublicKey> {

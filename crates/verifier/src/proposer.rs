@@ -47,6 +47,18 @@ impl Proposer {
                 let seats = 0..self.keyring.pool().verifiers.len();
                 join_all(seats.filter(|seat| *seat != self.seat).map(ask)).await;
             }
+            self.settle_pool_file().await;
+        }
+    }
+
+    /// Has a new ledger save its first pool file, by which a backup is known to be this pool's. Gives up one that
+    /// the ledger will never take.
+    async fn settle_pool_file(&self) {
+        let own = self.keyring.pool();
+        match &self.keyring.register().pool {
+            None => _ = self.submit(Vec::new(), Vec::new()).await,
+            Some(saved) if saved.text == own.text || own.succeeds(saved) => {}
+            Some(_) => _ = self.ledger.read(|_, _| self.keyring.yield_to_ledger()).await,
         }
     }
 

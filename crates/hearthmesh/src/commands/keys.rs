@@ -72,7 +72,7 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
         _ => edited.former_keys.push(old),
     }
     edited.routine_keys.extend(routine.then_some(old));
-    let (pool, partial) = (edited.sign(&root)?, path.with_added_extension("partial"));
+    let (pool, partial) = (signing.sign(edited, &root)?, path.with_added_extension("partial"));
     signing.check(&pool)?;
     fs::create_dir_all(dir.0.join("keys"))?;
     _ = fs::remove_file(&partial);
@@ -86,8 +86,10 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
 pub fn publish(args: Args) -> Result<Outcome> {
     let _lock = args.lock_folder();
     let pool = args.pool.load()?;
-    let signed = SignedPool::try_from(pool.text.clone())
-        .or_else(|_| anyhow::Ok(pool.sign(&args.root(&pool)?)?))?;
+    let signed = match SignedPool::try_from(pool.text.clone()) {
+        Ok(signed) => signed,
+        Err(_) => args.sign(pool.clone(), &args.root(&pool)?)?,
+    };
     args.check(&signed)?;
     if signed.text != pool.text {
         replace(&args.pool.pool, &[signed.text.as_bytes()])?;
@@ -99,6 +101,15 @@ impl Args {
     /// Two commands at once would make two editions of one file. Some file systems have no locks.
     pub(super) fn lock_folder(&self) -> Option<File> {
         File::open(self.pool.dir().0.join(".")).ok().filter(|it| it.lock().is_ok())
+    }
+
+    /// The next edition of a file that may have been edited by hand.
+    fn sign(&self, mut edited: Pool, root: &Identity) -> Result<SignedPool> {
+        let held = if self.offline { Vec::new() } else { register::held_files(&edited) };
+        if let Some((_, unedited)) = held.iter().find(|(_, it)| edited.is_edit_of(it)) {
+            edited.retire_dropped_nodes(unedited);
+        }
+        Ok(edited.sign(root)?)
     }
 
     pub(super) fn check(&self, next: &Pool) -> Result<()> {

@@ -38,31 +38,30 @@ pub fn save(pool: &Pool, notice: &Notice) -> Result<()> {
     bail!("no majority of verifiers took it; it is safe to repeat\n{}", errors.join("\n"))
 }
 
-/// Fails if `next` was made from an older file than the pool has. A verifier that had been away
-/// would take it, until it had caught up. Fails too if it adds or drops a verifier.
-pub fn check_succession(next: &Pool) -> Result<()> {
+/// The pool file of each verifier that answers, and where it was read.
+pub fn held_files(pool: &Pool) -> Vec<(String, SignedPool)> {
     let held = |verifier: &Peer| {
         let url = url(verifier, "pool.toml");
         let held = SignedPool::try_from(get(&url, None).ok()?.read_to_string().ok()?).ok()?;
-        (held.root == next.root).then_some((url, held))
+        (held.root == pool.root).then_some((url, held))
     };
-    let answers: Vec<_> = scope(|scope| {
-        let asked = Vec::from_iter(next.verifiers.iter().map(|it| scope.spawn(move || held(it))));
+    scope(|scope| {
+        let asked = Vec::from_iter(pool.verifiers.iter().map(|it| scope.spawn(move || held(it))));
         asked.into_iter().filter_map(|it| it.join().ok()?).collect()
-    });
-    let (takers, refusers): (Vec<_>, Vec<_>) =
-        answers.into_iter().partition(|(_, held)| held.text == next.text || next.succeeds(held));
-    let Some((url, held)) = refusers.first().filter(|_| refusers.len() >= takers.len()) else {
+    })
+}
+
+/// Fails if `next` cannot follow the file that the pool has. A verifier that had been away might take it, until
+/// it had caught up.
+pub fn check_succession(next: &Pool) -> Result<()> {
+    let answers = held_files(next);
+    let others = answers.iter().filter(|(_, held)| held.text != next.text);
+    let refusals: Vec<_> =
+        others.filter_map(|(url, held)| Some((url, next.check_succession(held).err()?))).collect();
+    let Some((url, why)) = refusals.first().filter(|_| 2 * refusals.len() >= answers.len()) else {
         return Ok(());
     };
-    let why = match held.verifiers.len() == next.verifiers.len() {
-        true if next.edition > held.edition && !next.keeps_cells_of(held) => {
-            "no node can move to another cell"
-        }
-        true => "the pool has a later file",
-        false => "a pool's number of verifiers cannot change",
-    };
-    bail!("{why}, so nothing was changed; put {url} in the place of yours, and begin again")
+    bail!("{why}. Nothing was changed; put {url} in the place of yours, and begin again")
 }
 
 /// Whether no verifier can be reached.

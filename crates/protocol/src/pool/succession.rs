@@ -1,0 +1,214 @@
+//! Which edition of the pool file may follow which.
+//!
+//! Invariant: a file that was made from an older copy never undoes a key's replacement, an added node or a change
+//! of model. And a key keeps its seat for good, since receipts, records and tickets name a gateway by that.
+
+use super::{Peer, Pool};
+use crate::PublicKey;
+
+/// Why a pool file cannot follow the one that a pool has.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum BadEdition {
+    /// Its number is no higher, or it lacks a replaced key or a model.
+    #[error("the pool has a later file")]
+    Outdated,
+    /// None of them could start from it.
+    #[error("a pool's number of verifiers cannot change")]
+    Verifiers,
+    /// This field is the same for as long as the pool lasts.
+    #[error("a pool's `{0}` cannot change")]
+    Fixed(&'static str),
+    /// What it says of the model would fit no folder.
+    #[error("only `hearthmesh change-model` can change `model`, `manifest` or `width`")]
+    Model,
+    /// A gateway or a verifier has another place in its list.
+    #[error(
+        "{0}-{1} must keep its place in the list; only the last gateway can be taken out, as the runbook says"
+    )]
+    Seat(&'static str, usize),
+    /// A seat is in another cell.
+    #[error("no node can move to another cell")]
+    Cell,
+    /// A key has gone with no trace.
+    #[error(
+        "the file lacks the key {0}, as an old copy would; if you took that out yourself, add it to `former_keys`"
+    )]
+    Dropped(PublicKey),
+    /// A replaced key is in use again.
+    #[error("the key {0} was replaced, and cannot come back")]
+    Revived(PublicKey),
+}
+
+impl Pool {
+    /// Whether it may follow `other`.
+    pub fn succeeds(&self, other: &Self) -> bool {
+        self.check_succession(other).is_ok()
+    }
+
+    /// Whether it comes after `other`, and could bring back no key that `other` has replaced. That is all that
+    /// the log asks of an edition, and all that is known of two which it has saved.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        self.check_order(other).is_ok()
+    }
+
+    /// Fails unless it may follow `earlier`.
+    pub fn check_succession(&self, earlier: &Self) -> Result<(), BadEdition> {
+        self.check_order(earlier)?;
+        if self.evidence != earlier.evidence {
+            return Err(BadEdition::Fixed("evidence"));
+        }
+        if self.stages != earlier.stages {
+            return Err(BadEdition::Fixed("stages"));
+        }
+        self.check_models(earlier)?;
+        check_seats("gateway", &earlier.gateways, &self.gateways)?;
+        check_seats("verifier", &earlier.verifiers, &self.verifiers)?;
+        if let Some(key) = earlier.keys().find(|it| self.has_dropped(*it)) {
+            return Err(BadEdition::Dropped(key));
+        }
+        let is_revived = |key: &PublicKey| self.is_replaced(*key) && !earlier.lists(*key);
+        self.keys().find(is_revived).map_or(Ok(()), |key| Err(BadEdition::Revived(key)))
+    }
+
+    /// Whether it still bears the signature of `signed`.
+    pub fn is_edit_of(&self, signed: &Self) -> bool {
+        self.text.lines().next() == signed.text.lines().next()
+    }
+
+    /// Notes the nodes that were taken out of `earlier` by hand as replaced in routine.
+    pub fn retire_dropped_nodes(&mut self, earlier: &Self) {
+        let relay = earlier.relay.iter().map(|it| it.key);
+        for key in earlier.gateways.iter().chain(&earlier.auditors).map(|it| it.key).chain(relay) {
+            if self.has_dropped(key) {
+                match Peer::index_in(&earlier.auditors, key) {
+                    Some(_) => self.former_auditors.push(key),
+                    None => self.former_keys.push(key),
+                }
+                self.routine_keys.push(key);
+            }
+        }
+    }
+
+    fn check_order(&self, earlier: &Self) -> Result<(), BadEdition> {
+        if self.root != earlier.root {
+            return Err(BadEdition::Fixed("root"));
+        }
+        if self.verifiers.len() != earlier.verifiers.len() {
+            return Err(BadEdition::Verifiers);
+        }
+        if self.edition <= earlier.edition || !earlier.replaced().all(|it| self.is_replaced(*it)) {
+            return Err(BadEdition::Outdated);
+        }
+        if self.keeps_cells_of(earlier) { Ok(()) } else { Err(BadEdition::Cell) }
+    }
+
+    fn check_models(&self, earlier: &Self) -> Result<(), BadEdition> {
+        if !self.former_models.starts_with(&earlier.former_models) {
+            return Err(BadEdition::Outdated);
+        }
+        let present = self.present_model();
+        let kept = self.former_models.get(earlier.former_models.len()).unwrap_or(&present);
+        let is_kept = kept.model == earlier.model
+            && kept.manifest == earlier.manifest
+            && kept.width == earlier.width;
+        if is_kept { Ok(()) } else { Err(BadEdition::Model) }
+    }
+
+    /// All that can be replaced.
+    fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        let nodes = [&self.gateways, &self.auditors, &self.verifiers].into_iter().flatten();
+        nodes.map(|it| it.key).chain(self.relay.iter().map(|it| it.key)).chain([self.issuer])
+    }
+
+    fn lists(&self, key: PublicKey) -> bool {
+        self.keys().any(|it| it == key)
+    }
+
+    fn has_dropped(&self, key: PublicKey) -> bool {
+        !self.lists(key) && !self.is_replaced(key)
+    }
+}
+
+fn check_seats(role: &'static str, earlier: &[Peer], next: &[Peer]) -> Result<(), BadEdition> {
+    for (seat, peer) in earlier.iter().enumerate() {
+        if Peer::index_in(next, peer.key).is_some_and(|it| it != seat) {
+            return Err(BadEdition::Seat(role, seat));
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Identity, PoolModel};
+
+    fn new_key() -> PublicKey {
+        Identity::generate().public_key()
+    }
+
+    fn peer() -> Peer {
+        Peer {
+            key: new_key(),
+            address: String::new(),
+            url: String::new(),
+            cell: Default::default(),
+        }
+    }
+
+    fn first() -> Pool {
+        let [gateways, auditors, verifiers] = [(); 3].map(|()| vec![peer(), peer()]);
+        Pool { gateways, auditors, verifiers, ..Pool::default() }
+    }
+
+    fn edited(pool: &Pool, edit: impl FnOnce(&mut Pool)) -> Pool {
+        let mut next = Pool { edition: pool.edition + 1, ..pool.clone() };
+        edit(&mut next);
+        next
+    }
+
+    fn change_model(pool: &mut Pool) {
+        *pool = pool.serving(PoolModel { model: [7; 32], ..pool.present_model() });
+    }
+
+    #[test]
+    fn an_edit_that_no_running_pool_could_follow_is_refused() {
+        let first = first();
+        let refusal = |edit: fn(&mut Pool)| edited(&first, edit).check_succession(&first).err();
+        assert_eq!(refusal(|it| _ = it.gateways.remove(0)), Some(BadEdition::Seat("gateway", 1)));
+        assert_eq!(
+            refusal(|it| it.gateways.insert(0, peer())),
+            Some(BadEdition::Seat("gateway", 0))
+        );
+        assert_eq!(refusal(|it| it.verifiers.swap(0, 1)), Some(BadEdition::Seat("verifier", 0)));
+        assert_eq!(refusal(|it| it.evidence = new_key()), Some(BadEdition::Fixed("evidence")));
+        assert_eq!(refusal(|it| it.stages += 1), Some(BadEdition::Fixed("stages")));
+        assert_eq!(refusal(|it| it.width += 1), Some(BadEdition::Model));
+        assert_eq!(refusal(|it| it.max_rows += 1), None);
+        assert_eq!(refusal(|it| it.gateways[0].address = "elsewhere:7100".into()), None);
+    }
+
+    #[test]
+    fn an_old_copy_undoes_no_change_of_model_and_drops_no_node() {
+        let first = first();
+        let old_copy = Pool { edition: 9, ..first.clone() };
+        let edits: [fn(&mut Pool); 3] =
+            [change_model, |it| it.gateways.push(peer()), |it| it.auditors.push(peer())];
+        for edit in edits {
+            let second = edited(&first, edit);
+            assert!(second.succeeds(&first) && !old_copy.succeeds(&second));
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_taken_out_leaves_its_key_behind_and_never_comes_back() {
+        let first = first();
+        let gone = first.gateways[1].clone();
+        let mut second = edited(&first, |it| it.gateways.truncate(1));
+        assert_eq!(second.check_succession(&first), Err(BadEdition::Dropped(gone.key)));
+        second.retire_dropped_nodes(&first);
+        assert!(second.succeeds(&first) && !second.is_stolen(gone.key));
+        let third = edited(&second, |it| it.gateways.push(gone.clone()));
+        assert_eq!(third.check_succession(&second), Err(BadEdition::Revived(gone.key)));
+    }
+}
