@@ -20,7 +20,8 @@ pub struct Client {
     keyring: Arc<Keyring>,
     /// That node's.
     pub role: Role,
-    seat: usize,
+    /// Its place among the nodes of that role.
+    pub seat: usize,
     /// It is an auditor of another cell. No volunteer of this one dials it, so it is never called.
     pub is_foreign: bool,
     /// The model that each call names, as [`ToAuditor::Of`] asks.
@@ -31,24 +32,25 @@ pub struct Client {
 }
 
 impl Client {
-    /// One for each seat of `role`.
+    /// The way to a `seat` of `role`, which need not be taken yet.
+    pub fn new(endpoint: &Endpoint, node: &Trusted, role: Role, seat: usize) -> Self {
+        let auditor = node.pool.auditors.get(seat).filter(|_| role == Role::Auditor);
+        Self {
+            endpoint: endpoint.clone(),
+            keyring: node.keyring.clone(),
+            role,
+            seat,
+            is_foreign: auditor.is_some_and(|it| it.cell != node.cell()),
+            later_model: Some(node.pool.model)
+                .filter(|it| role == Role::Auditor && *it != node.pool.first_model()),
+            silent_since: None.into(),
+        }
+    }
+
+    /// One for each seat that `role` had at the node's start.
     pub fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
-        let later_model = Some(node.pool.model)
-            .filter(|it| role == Role::Auditor && *it != node.pool.first_model());
-        let one = |seat: usize| {
-            let (endpoint, keyring) = (endpoint.clone(), node.keyring.clone());
-            let is_foreign = role == Role::Auditor && node.pool.auditors[seat].cell != node.cell();
-            Self {
-                endpoint,
-                keyring,
-                role,
-                seat,
-                is_foreign,
-                later_model,
-                silent_since: None.into(),
-            }
-        };
-        (0..role.peers(&node.pool).len()).map(one).collect()
+        let seats = 0..role.peers(&node.pool).len();
+        seats.map(|seat| Self::new(endpoint, node, role, seat)).collect()
     }
 
     fn with_model(&self, message: Bytes) -> Bytes {

@@ -27,7 +27,7 @@ use hearthmesh_protocol::{Identity, Notice, Pool, PublicKey, SignedPool, encode}
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Checkpoint, StateMachine, Verdict, proposer::Proposer};
+use super::{Checkpoint, News, StateMachine, Verdict, proposer::Proposer};
 
 /// The next edition of the pool file may be twice as long as this one, and so much more.
 const POOL_GROWTH_BYTES: usize = 16 << 10;
@@ -106,7 +106,9 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
             // A verdict names one volunteer, and flags all names of its machine.
             let flags =
                 if verdicts.is_empty() { Vec::new() } else { state.judge.roster().flags.clone() };
-            (verdicts, flags, state.answers.taint_count())
+            let last_known = after.checked_sub(1).and_then(|at| all.get(at));
+            let taint_count = state.answers.taint_count();
+            News { follows: last_known.map(|it| it.hash), verdicts, flags, taint_count }
         };
         Ok::<_, Problem>(Json(teller.read(news).await?))
     };
@@ -235,8 +237,11 @@ async fn publish(State(api): State<Arc<Api>>, body: Body) -> Result<(), Problem>
     }
     let next = SignedPool::try_from(text).map_err(Problem::bad_request)?;
     api.keyring.adopt(&next);
-    if api.keyring.pool().text != next.text {
-        return Err(Problem::bad_request("the pool has a later file; fetch it, and edit that"));
+    let own = api.keyring.pool();
+    if own.text != next.text
+        && let Err(why) = next.check_succession(&own)
+    {
+        return Err(Problem::bad_request(format_args!("{why}; fetch the pool's, and edit that")));
     }
     if api.keyring.register().pool.as_ref() != Some(&next) {
         api.proposer.submit(Vec::new(), Vec::new()).await?;

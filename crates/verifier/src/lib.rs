@@ -32,7 +32,7 @@ use hearthmesh_protocol::Peer;
 use hearthmesh_transport::{Config, Endpoint};
 pub use http::{evidence_file, listing};
 pub use network::ToPeer;
-pub use published::{Checkpoint, Decision, Listing, Verdict};
+pub use published::{Checkpoint, Decision, Listing, News, Verdict};
 pub use reader::{Alarm, Reader};
 pub use state_machine::StateMachine;
 pub use witness::Sighting;

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use hearthmesh_judge::{Grounds, VerdictKind};
 use hearthmesh_ledger::{Hash, Head, Record};
-use hearthmesh_protocol::{Identity, Name, Peer, Pool, PublicKey, Signature, digest_of};
+use hearthmesh_protocol::{Flag, Identity, Name, Peer, Pool, PublicKey, Signature, digest_of};
 use serde::{Deserialize, Serialize};
 
 /// What the judge decided.
@@ -65,6 +65,19 @@ impl Verdict {
 pub struct Listing {
     /// In the ledger's order.
     pub verdicts: Vec<Verdict>,
+}
+
+/// The answer to a gateway that knows of so many verdicts.
+#[derive(Serialize, Deserialize)]
+pub struct News {
+    /// The ledger's own hash of the last of those, if it has so many.
+    pub follows: Option<Hash>,
+    /// Those after it.
+    pub verdicts: Vec<Verdict>,
+    /// All flags, if there are such verdicts.
+    pub flags: Vec<Flag>,
+    /// How many answers an audit has ever tainted.
+    pub taint_count: u64,
 }
 
 /// A verifier's signed word that the ledger begins with these verdicts. Two that disagree prove a

@@ -8,7 +8,6 @@
 //! ledger is heard. From then on it takes from peers only what the verifiers have signed.
 
 use std::{
-    future::pending,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -17,9 +16,8 @@ use std::{
 use axum::{extract::Request, http::header::AUTHORIZATION, middleware::Next, response::Response};
 use futures::future::join_all;
 use hearthmesh_dispatch::GIVE_UP_MS;
-use hearthmesh_host::http::Problem;
-use hearthmesh_host::revocations::Signed;
-use hearthmesh_protocol::{Ban, Roster, SignedUpdate, Standing};
+use hearthmesh_host::{http::Problem, operator::Role, revocations::Signed};
+use hearthmesh_protocol::{Ban, GATEWAYS_MAX, Roster, SignedUpdate, Standing};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
@@ -55,7 +53,7 @@ impl Peers {
     pub async fn keep(self: Arc<Self>, data_dir: PathBuf) {
         let catch_up = async {
             let from_ledger = async {
-                self.witness.testified().await;
+                self.feed.witness.testified().await;
                 self.core.ledger.heard().await;
             };
             let from_peers = async {
@@ -64,23 +62,39 @@ impl Peers {
                     // The leader answers, and will give a lease once that of the seat's last run has run out.
                     sleep(Duration::from_millis(GIVE_UP_MS)).await;
                 }
-                join_all(self.others().map(|peer| self.follow_peer(peer))).await;
-                pending().await
+                self.with_each_other(|peer| self.follow_peer(peer)).await;
             };
             tokio::select! {
                 () = from_ledger => self.core.ledger.believe_roster(),
                 () = from_peers => {}
             }
-            join_all(self.others().map(|peer| self.follow_updates(peer))).await;
+            self.with_each_other(|peer| self.follow_updates(peer)).await;
         };
-        let ask_usage = |peer, after| self.ask(peer, Question::Usage(after));
-        let usage = self.admission.usage.keep(&data_dir, self.others().collect(), ask_usage);
-        tokio::join!(usage, catch_up, self.witness.keep(&self.core));
+        let (this, usage) = (&self, &self.admission.usage);
+        let follow_usage =
+            |peer| usage.follow(peer, move |after| this.ask(peer, Question::Usage(after)));
+        tokio::join!(
+            self.with_each_other(follow_usage),
+            usage.keep(&data_dir, usize::from(self.gateways()) - 1),
+            catch_up,
+            self.feed.witness.keep(&self.core)
+        );
     }
 
-    /// The other gateways' seats.
-    pub(super) fn others(&self) -> impl Iterator<Item = u16> {
-        (0..self.gateways).filter(|it| *it != self.book.gateway)
+    /// Does some `work` for each other gateway, for as long as the pool file has its seat. Never returns.
+    async fn with_each_other<F: Future<Output = ()>>(&self, work: impl Fn(u16) -> F) {
+        let work = &work;
+        let for_seat = |peer: u16| async move {
+            loop {
+                self.keyring.seated(Role::Gateway, peer.into()).await;
+                tokio::select! {
+                    () = work(peer) => {}
+                    _ = self.keyring.until(|pool| pool.gateways.len() <= peer.into()) => {}
+                }
+            }
+        };
+        let others = (0..GATEWAYS_MAX as u16).filter(|it| *it != self.book.gateway);
+        join_all(others.map(for_seat)).await;
     }
 
     /// Keeps taking what `peer` knows, for ever. If that one is serving, so can this one.

@@ -12,11 +12,12 @@ use std::{
 };
 
 use hearthmesh_host::http::{Problem, SharedReads};
-use hearthmesh_protocol::{Flag, message::Page};
-use hearthmesh_verifier::Verdict;
+use hearthmesh_protocol::message::Page;
+use hearthmesh_verifier::{News, Verdict};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{sleep, timeout};
 
+use super::witness::Witness;
 use crate::{answers::AnswerBook, core::Gateway};
 
 const MAX_READ_WAIT: Duration = Duration::from_secs(5);
@@ -30,6 +31,7 @@ const ELECTION_MAX: Duration = Duration::from_secs(3);
 pub struct Feed {
     core: Arc<Gateway>,
     book: Arc<AnswerBook>,
+    pub witness: Witness,
     /// Verdict `n` is at `n - 1`.
     verdicts: RwLock<Vec<Verdict>>,
     /// When the last read began, and whether it succeeded.
@@ -44,10 +46,11 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn new(core: Arc<Gateway>, book: Arc<AnswerBook>) -> Arc<Self> {
+    pub fn new(core: Arc<Gateway>, book: Arc<AnswerBook>, witness: Witness) -> Arc<Self> {
         Arc::new(Self {
             core,
             book,
+            witness,
             verdicts: RwLock::default(),
             last_read: Mutex::default(),
             has_read: false.into(),
@@ -110,14 +113,26 @@ impl Feed {
     }
 
     async fn read_new_verdicts(&self) -> Option<()> {
-        let after = self.verdicts.read().len();
-        let page = self.core.ledger.read(format!("/v1/feed/{after}")).await.ok()?;
-        let (verdicts, flags, taint_count): (Vec<Verdict>, Vec<Flag>, u64) =
-            serde_json::from_slice(&page.body).ok()?;
-        flags.iter().for_each(|flag| self.core.bar(flag.key));
-        self.book.add_flags(&flags);
-        self.taint_count.store(taint_count, Relaxed);
-        self.verdicts.write().extend(verdicts);
+        self.witness.testified().await;
+        let (mut known, last) = {
+            let copy = self.verdicts.read();
+            (copy.len(), copy.last().map(|it| it.hash))
+        };
+        let mut news = self.read_after(known).await?;
+        if news.follows != last {
+            // Verifiers that have lost a verdict stop at the witness's word, unless they were restored.
+            self.witness.testified_again().await;
+            (known, news) = (0, self.read_after(0).await?);
+        }
+        news.flags.iter().for_each(|flag| self.core.bar(flag.key));
+        self.book.add_flags(&news.flags);
+        self.taint_count.store(news.taint_count, Relaxed);
+        self.verdicts.write().splice(known.., news.verdicts);
         Some(())
+    }
+
+    async fn read_after(&self, known: usize) -> Option<News> {
+        let page = self.core.ledger.read(format!("/v1/feed/{known}")).await.ok()?;
+        serde_json::from_slice(&page.body).ok()
     }
 }

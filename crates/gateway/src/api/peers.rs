@@ -21,7 +21,6 @@ use super::{
     kept_responses::Store,
     look_up::LookUps,
     usage::Cursor,
-    witness::Witness,
 };
 use crate::{answers::AnswerBook, core::Gateway};
 
@@ -94,7 +93,6 @@ pub struct Briefing {
 
 /// This gateway's side of those questions.
 pub(crate) struct Peers {
-    pub gateways: u16,
     pub core: Arc<Gateway>,
     pub book: Arc<AnswerBook>,
     pub keyring: Arc<Keyring>,
@@ -102,7 +100,6 @@ pub(crate) struct Peers {
     pub admission: Arc<Admission>,
     pub(super) responses: Arc<Store>,
     pub(super) look_ups: Arc<LookUps>,
-    pub(super) witness: Witness,
     /// Tells this process from the gateway's earlier and later ones.
     pub(super) run: u64,
 }
@@ -192,6 +189,11 @@ impl Peers {
         begun.map_err(CheckRefusal::Core)
     }
 
+    /// How many the pool has now.
+    pub(super) fn gateways(&self) -> u16 {
+        self.keyring.pool().gateways.len() as u16
+    }
+
     /// Asks one gateway, which may be this one.
     pub(super) async fn ask<T: DeserializeOwned>(
         self: &Arc<Self>,
@@ -211,6 +213,6 @@ impl Peers {
         self: &Arc<Self>,
         what: Question,
     ) -> Vec<Option<T>> {
-        join_all((0..self.gateways).map(|index| self.ask(index, what.clone()))).await
+        join_all((0..self.gateways()).map(|index| self.ask(index, what.clone()))).await
     }
 }

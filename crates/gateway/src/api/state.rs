@@ -79,9 +79,8 @@ impl Api {
             let sessions = health.sessions_max;
             Room { pipelines: seated, volunteers, sessions, booking, input_bytes, machine_bytes }
         });
-        let feed = Feed::new(core.clone(), book.clone());
+        let feed = Feed::new(core.clone(), book.clone(), Witness::new(&node.data_dir));
         let peers = Arc::new(Peers {
-            gateways: node.pool.gateways.len() as u16,
             core: core.clone(),
             book: book.clone(),
             keyring: node.keyring.clone(),
@@ -89,7 +88,6 @@ impl Api {
             admission: admission.clone(),
             responses: Arc::default(),
             look_ups: LookUps::new(core.clone(), book.clone(), feed.clone()),
-            witness: Witness::new(&node.data_dir),
             run: rand::random(),
         });
         Arc::new(Self {

@@ -52,8 +52,8 @@ struct Verdicts {
     attachments: SharedReads<Hash, Result<Page, Problem>>,
     /// Each accused volunteer's download of its evidence, which may be very large, holds a copy.
     downloads: Mutex<FxHashMap<PublicKey, Arc<()>>>,
-    /// A summary never changes, and is far smaller than its evidence.
-    summaries: Mutex<FxHashMap<u64, Bytes>>,
+    /// By the hash of their evidence, which is far larger.
+    summaries: Mutex<FxHashMap<Hash, Bytes>>,
 }
 
 type Shared = State<Arc<Verdicts>>;
@@ -182,31 +182,42 @@ async fn evidence(this: Shared, index: Path<u64>, headers: HeaderMap) -> Result<
 
 /// The evidence without its tensors: what a verdict's page says and plots.
 async fn summary(this: Shared, Path(index): Path<u64>) -> Result<Response, Problem> {
-    if !this.summaries.lock().contains_key(&index) {
-        let summary = this.summary_of(&this.signed(index).await?)?;
-        let summary = serde_json::to_vec(&summary).map_err(Problem::unavailable)?;
-        this.summaries.lock().insert(index, summary.into());
-    }
-    let summary = this.summaries.lock()[&index].clone();
+    let verdict = this.api.feed.verdict(index);
+    let kept = verdict.and_then(|it| this.summaries.lock().get(&it.evidence_hash).cloned());
+    let summary = match kept {
+        Some(summary) => summary,
+        None => {
+            let signed = this.signed(index).await?;
+            let json = serde_json::to_vec(&this.summary_of(&signed)?);
+            let summary = Bytes::from(json.map_err(Problem::unavailable)?);
+            this.summaries.lock().insert(blake3::hash(&signed).into(), summary.clone());
+            summary
+        }
+    };
     Ok(([(header::CONTENT_TYPE, "application/json")], summary).into_response())
 }
 
 /// Server-sent events: each verdict once and in order, with its index as the event's id. Without a
-/// majority the stream stays open, and waits.
+/// majority the stream stays open, and waits. It ends if a restore gives up a verdict that it has sent.
 async fn follow(this: Shared, query: Query<After>, headers: HeaderMap) -> Response {
     let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
-    let start = (this.api.feed.clone(), resumed.unwrap_or(query.0.after));
-    let verdicts = stream::unfold(start, async |(feed, after): (Arc<Feed>, u64)| {
-        let index = after.saturating_add(1);
-        loop {
-            if let Some(verdict) = feed.verdict(index) {
-                let event = Event::default().id(index.to_string()).event("verdict");
-                return Some((event.json_data(verdict), (feed, index)));
+    let start = (this.api.feed.clone(), resumed.unwrap_or(query.0.after), None);
+    let verdicts =
+        stream::unfold(start, async |(feed, after, sent): (Arc<Feed>, u64, Option<Hash>)| {
+            let index = after.saturating_add(1);
+            loop {
+                let next = feed.verdict(index);
+                if sent.is_some() && feed.verdict(after).map(|it| it.hash) != sent {
+                    return None;
+                }
+                if let Some(verdict) = next {
+                    let event = Event::default().id(index.to_string()).event("verdict");
+                    return Some((event.json_data(&verdict), (feed, index, Some(verdict.hash))));
+                }
+                let since = Instant::now();
+                sleep(STREAM_PERIOD).await;
+                feed.catch_up(since).await;
             }
-            let since = Instant::now();
-            sleep(STREAM_PERIOD).await;
-            feed.catch_up(since).await;
-        }
-    });
+        });
     Sse::new(verdicts).keep_alive(KeepAlive::default()).into_response()
 }

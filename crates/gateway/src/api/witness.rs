@@ -3,7 +3,12 @@
 //!
 //! Invariant: a sighting is replaced only by a verifier that has been shown it.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
 
 use axum::http::StatusCode;
 use hearthmesh_host::{
@@ -21,7 +26,7 @@ use tokio::{
 use crate::core::Gateway;
 
 const FILE: &str = "checkpoint";
-/// A gateway serves though its disk hangs. It is then no witness of what came before its start.
+/// A gateway serves though its disk hangs. It then shows what it saw before its start once the disk answers.
 const READ_WAIT: Duration = Duration::from_millis(1_500);
 const SHOW_EVERY: Duration = Duration::from_secs(1);
 const SHOW_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -30,41 +35,50 @@ const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub struct Witness {
     path: PathBuf,
     kept: watch::Sender<Option<Sighting>>,
-    /// Whether a majority has answered since the start, and had lost nothing that the disk shows.
-    has_testified: watch::Sender<bool>,
+    /// When the latest call began that a majority answered, and in which it had lost nothing but by a restore.
+    testified_at: watch::Sender<Option<Instant>>,
 }
 
 impl Witness {
-    pub fn new(data_dir: &std::path::Path) -> Self {
-        let (kept, has_testified) = Default::default();
-        Self { path: data_dir.join(FILE), kept, has_testified }
+    pub fn new(data_dir: &Path) -> Self {
+        let (kept, testified_at) = Default::default();
+        Self { path: data_dir.join(FILE), kept, testified_at }
     }
 
     /// Returns once the ledger has been seen to hold all that this gateway saw before its start.
     pub async fn testified(&self) {
-        _ = self.has_testified.subscribe().wait_for(|it| *it).await;
+        _ = self.testified_at.subscribe().wait_for(Option::is_some).await;
+    }
+
+    /// Returns once the ledger has been shown the newest sighting again, and has gone on.
+    pub async fn testified_again(&self) {
+        let asked = Some(Instant::now());
+        _ = self.testified_at.subscribe().wait_for(|at| *at >= asked).await;
     }
 
     /// Shows and saves, for ever.
     pub async fn keep(&self, core: &Gateway) {
         let path = self.path.clone();
-        let reading = spawn_blocking(move || unpack(&fs::read(path).ok()?));
-        let saved = timeout(READ_WAIT, reading).await.ok().and_then(Result::ok).flatten();
-        self.kept.send_replace(saved.flatten());
-        tokio::join!(self.save(self.kept.subscribe()), self.show(core));
+        let mut reading = spawn_blocking(move || read(&path));
+        let in_time = timeout(READ_WAIT, &mut reading).await.ok();
+        let is_late = in_time.is_none();
+        self.kept.send_replace(in_time.and_then(Result::ok).flatten());
+        let changes = self.kept.subscribe();
+        let save = async {
+            if is_late {
+                show(core, reading.await.ok().flatten()).await;
+            }
+            self.save(changes).await;
+        };
+        tokio::join!(save, self.keep_showing(core));
     }
 
-    async fn show(&self, core: &Gateway) {
+    async fn keep_showing(&self, core: &Gateway) {
         loop {
             let shown = *self.kept.borrow();
-            let page = core.ledger.read(Sighting::path(shown)).await.ok();
-            let page = page.filter(|it| it.status == StatusCode::OK);
-            let Some(newest) = page.and_then(|it| decode(&it.body).ok()) else {
-                sleep(SHOW_AGAIN_AFTER).await;
-                continue;
-            };
+            let (newest, began) = show(core, shown).await;
             self.kept.send_if_modified(|kept| std::mem::replace(kept, newest) != newest);
-            self.has_testified.send_replace(true);
+            self.testified_at.send_replace(Some(began));
             sleep(SHOW_EVERY).await;
         }
     }
@@ -79,4 +93,31 @@ impl Witness {
             }
         }
     }
+}
+
+/// Shows a sighting until a verifier answers. Gives the newest, and when the call for that began.
+async fn show(core: &Gateway, shown: Option<Sighting>) -> (Option<Sighting>, Instant) {
+    loop {
+        let began = Instant::now();
+        let page = core.ledger.read(Sighting::path(shown)).await.ok();
+        let page = page.filter(|it| it.status == StatusCode::OK);
+        if let Some(newest) = page.and_then(|it| decode(&it.body).ok()) {
+            return (newest, began);
+        }
+        sleep(SHOW_AGAIN_AFTER).await;
+    }
+}
+
+/// Blocks.
+fn read(path: &Path) -> Option<Sighting> {
+    let saved = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return None,
+        bytes => bytes.ok().and_then(|it| unpack(&it)),
+    };
+    if saved.is_none() {
+        tracing::error!(
+            "the checkpoint is damaged, so this gateway is no witness of earlier verdicts"
+        );
+    }
+    saved.flatten()
 }

@@ -46,7 +46,8 @@ use hearthmesh_host::{
 };
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Digest, Member, PublicKey, Roster, RosterUpdate, Standing, encode, message::ToGateway,
+    Digest, GATEWAYS_MAX, Member, PublicKey, Roster, RosterUpdate, Standing, encode,
+    message::ToGateway,
 };
 use hearthmesh_transport::Endpoint;
 use hearthmesh_trust::{Commit, Fact, Label};
@@ -82,6 +83,7 @@ pub(super) struct Gateway {
     prefixes: Arc<Prefixes>,
     recent: Mutex<RecentInputs>,
     endpoint: Endpoint,
+    /// For each seat that there can be, since a cell may be added at any time.
     gateways: Vec<Client>,
 }
 
@@ -101,7 +103,9 @@ impl Gateway {
             canaries,
             moves: Moves::new(core.clone(), &endpoint, canary_share),
             recent: Mutex::default(),
-            gateways: Client::all(&endpoint, &core.node, Role::Gateway),
+            gateways: (0..GATEWAYS_MAX)
+                .map(|seat| Client::new(&endpoint, &core.node, Role::Gateway, seat))
+                .collect(),
             endpoint,
             core,
         });

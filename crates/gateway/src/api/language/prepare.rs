@@ -162,7 +162,7 @@ impl Service {
             }
         }
         let (gateways, further) =
-            (self.api.node.pool.gateways.len(), if compares { 0 } else { choices - 1 });
+            (usize::from(self.api.peers.gateways()), if compares { 0 } else { choices - 1 });
         let routes = FurtherRoutes::charge(&self.api.admission, gateways, slot.user, further)
             .inspect_err(|_| slot.settle(prepaid, fine))?;
         Ok(Prepared {

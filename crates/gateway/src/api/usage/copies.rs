@@ -3,7 +3,6 @@
 use std::{convert::Infallible, fs, path::Path, sync::Arc, thread, time::Duration};
 
 use anyhow::Result;
-use futures::future::join_all;
 use hearthmesh_host::checksum::{pack, unpack};
 use redb::{
     Builder, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError,
@@ -11,7 +10,7 @@ use redb::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{Cursor, Page, Usage, table::Row};
+use super::{Cursor, Page, PeerStates, Usage, table::Row};
 
 const FILE: &str = "usage.redb";
 /// By user, serial and run.
@@ -23,26 +22,19 @@ const COPY_EVERY: Duration = Duration::from_secs(1);
 const LOAD_WAIT: Duration = Duration::from_secs(2);
 
 impl Usage {
-    /// Keeps its copies for ever. `ask` gives a page of one of the `peers`, unless that is silent.
-    pub async fn keep<F: Future<Output = Option<Page>>>(
-        self: &Arc<Self>,
-        data_dir: &Path,
-        peers: Vec<u16>,
-        ask: impl Fn(u16, Cursor) -> F,
-    ) {
-        self.state.lock().peers = peers.iter().map(|it| (*it, false)).collect();
-        // Each source holds one of these until it has had its first try.
-        let (is_loading, mut loading) = tokio::sync::mpsc::channel::<()>(1);
-        let follow = |peer| self.follow(peer, &ask, is_loading.clone());
-        let following = join_all(peers.into_iter().map(follow));
-        let loaded = async {
-            _ = timeout(LOAD_WAIT, loading.recv()).await;
-            self.is_loaded.send_replace(true);
-        };
+    /// Begins to keep the disk's copy. Returns once that and so many `peers` have had their first try.
+    pub async fn keep(self: &Arc<Self>, data_dir: &Path, peers: usize) {
+        let (is_loading, loading) = tokio::sync::oneshot::channel::<()>();
         // No task may own the database: closing it writes, so a disk that hangs would hold up the exit.
         let (usage, path) = (self.clone(), data_dir.join(FILE));
         thread::spawn(move || usage.save(&path, is_loading));
-        tokio::join!(following, loaded);
+        let all_tried = async {
+            _ = loading.await;
+            let are_tried = |all: &PeerStates| all.values().flatten().count() >= peers;
+            _ = self.peers.subscribe().wait_for(are_tried).await;
+        };
+        _ = timeout(LOAD_WAIT, all_tried).await;
+        self.is_loaded.send_replace(true);
     }
 
     /// Returns once all charges so far are on disk. Peers have had their time to ask for them by then, too.
@@ -52,22 +44,23 @@ impl Usage {
         _ = self.rounds.subscribe().wait_for(|ended| *ended >= due).await;
     }
 
-    async fn follow<F: Future<Output = Option<Page>>>(
+    /// Takes in the charges of a `peer`, for ever. `ask` gives a page of them, unless it is silent.
+    pub async fn follow<F: Future<Output = Option<Page>>>(
         &self,
         peer: u16,
-        ask: impl Fn(u16, Cursor) -> F,
-        is_loading: impl Sized,
+        ask: impl Fn(Cursor) -> F,
     ) {
-        let (mut cursor, mut is_loading) = (Cursor::default(), Some(is_loading));
+        self.peers.send_modify(|all| _ = all.insert(peer, None));
+        scopeguard::defer!(self.peers.send_modify(|all| _ = all.remove(&peer)));
+        let mut cursor = Cursor::default();
         loop {
-            let page = ask(peer, cursor).await;
+            let page = ask(cursor).await;
             if let Some(page) = &page {
                 self.merge(&page.rows);
                 cursor = page.next;
             }
             if page.as_ref().is_none_or(Page::is_last) {
-                self.state.lock().peers.insert(peer, page.is_some());
-                drop(is_loading.take());
+                self.peers.send_modify(|all| _ = all.insert(peer, Some(page.is_some())));
                 sleep(COPY_EVERY).await;
             }
         }

@@ -30,24 +30,26 @@ pub struct Usage {
     is_loaded: watch::Sender<bool>,
     /// How many rounds of writing have ended well.
     rounds: watch::Sender<u64>,
+    peers: watch::Sender<PeerStates>,
 }
+
+/// For each peer, whether it answered when it was last asked. None until it has been.
+type PeerStates = FxHashMap<u16, Option<bool>>;
 
 struct State {
     table: Table,
     /// What open requests have paid ahead, for tokens that have a budget.
     reserved: FxHashMap<TokenId, u64>,
-    /// For each peer, whether it answered when it was last asked.
-    peers: FxHashMap<u16, bool>,
 }
 
 impl Default for Usage {
     fn default() -> Self {
-        let (reserved, peers) = Default::default();
-        let state = State { table: Table::new(rand::random()), reserved, peers };
+        let state = State { table: Table::new(rand::random()), reserved: FxHashMap::default() };
         Self {
             state: Mutex::new(state),
             is_loaded: watch::Sender::new(false),
             rounds: watch::Sender::new(0),
+            peers: watch::Sender::default(),
         }
     }
 }
@@ -70,10 +72,8 @@ impl Usage {
     }
 
     pub fn report(&self) -> Report {
-        let state = self.state.lock();
-        let complete = self.is_loaded() && state.peers.values().all(|it| *it);
-        let totals = state.table.totals();
-        drop(state);
+        let complete = self.is_loaded() && self.peers.borrow().values().all(|it| *it == Some(true));
+        let totals = self.state.lock().table.totals();
         Report::of(totals, complete)
     }
 

@@ -27,7 +27,7 @@ pub async fn fetch(
     body: Bytes,
     bytes_max: usize,
 ) {
-    if api.peers.gateways == 1 {
+    if api.peers.gateways() == 1 {
         return;
     }
     let ids = completions.aside(move |_| referred_to(&body)).await;

@@ -1,0 +1,81 @@
+"""A new edition of the pool file is refused with the reason, or the running pool follows it."""
+
+import json
+import re
+import shutil
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from common import BINARY, eventually, fetch, get, hearthmesh, normal
+from pool import Pool, own_loopback_address, small
+from pool.gateway import INFER, Gateway, request_for
+
+TWO_GATEWAYS = small(1).replace("gateways = 1", "gateways = 2")
+
+
+def desk_of(pool: Pool) -> Path:
+    """A copy of the operator's files that no node writes to."""
+    desk = pool.folder / "desk"
+    desk.mkdir()
+    for name in ("pool.toml", "root.key"):
+        shutil.copy(pool.files / name, desk)
+    return desk
+
+
+def without_gateway(text: str, seat: int) -> str:
+    tables = re.split(r"(?=^\[\[)", text, flags=re.MULTILINE)
+    tables.remove([it for it in tables if it.startswith("[[gateways]]")][seat])
+    return "".join(tables)
+
+
+def held_by(pool: Pool, name: str) -> dict[str, Any]:
+    text = eventually(lambda: fetch(pool.nodes[name]["url"] + "/v1/pool.toml", 10), f"{name} answers")
+    return tomllib.loads(text.decode())
+
+
+def test_only_the_last_gateway_can_be_taken_out(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TWO_GATEWAYS) as pool:
+        desk = desk_of(pool)
+        first = (desk / "pool.toml").read_text()
+        (desk / "pool.toml").write_text(without_gateway(first, 0))
+        assert "gateway-1 must keep its place" in hearthmesh("publish", cwd=desk, expect=2).stderr
+
+        pool.kill("gateway:1")
+        (desk / "pool.toml").write_text(without_gateway(first, 1))
+        hearthmesh("publish", cwd=desk)
+        eventually(lambda: len(held_by(pool, "gateway:0")["gateways"]) == 1, "the other follows")
+        pool.await_audits()
+        eventually(lambda: json.loads(pool.command("usage", "--json"))["complete"], "nobody waits for it")
+
+
+def test_nodes_that_start_from_a_refused_file_go_back_to_the_ledgers(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TWO_GATEWAYS) as pool:
+        file = Path(pool.cluster["pool"])
+        pool.kill(*pool.named("gateway", "verifier"))
+        file.write_text(without_gateway(file.read_text(), 0))
+        pool.command("publish", "--offline")
+        pool.restart("verifier:0")
+        eventually(lambda: len(held_by(pool, "verifier:0")["gateways"]) == 2, "it gives the file up")
+
+
+def test_a_running_gateway_asks_those_of_an_added_cell(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1)) as pool:
+        host, old = own_loopback_address(), pool.gateways[0]
+        pool.command("add-cell", "--gateways", host, "--auditors", host)
+        files = f"--pool={pool.cluster['pool']}", f"--model={pool.model}"
+        for role in ("auditor", "gateway"):
+            pool.run(role, BINARY, role, *files, f"--key={pool.files}/keys/{role}-1.key", "--data-dir=data")
+        for stage in (1, 2):
+            invitation = pool.command("invite", "--stage", stage, "--cell", 1)
+            pool.run(f"stage-{stage}", BINARY, "volunteer", *files, "--invitation", invitation)
+        new = Gateway(f"http://{host}:8100", pool.command("token", "cy", "--rate", 0, "--budget", 1))
+        eventually(lambda: get(new.url + "/v1/status").get("reachable") == [1, 1], "the cell serves", 60)
+        new.answer()
+
+        def is_charged() -> bool:
+            return any(it["user"] == "cy" for it in old.get("/v1/usage", pool.operator)["users"])
+
+        eventually(is_charged, "the old gateway hears of the charge")
+        assert old.call("POST", INFER, new.token, json=request_for(normal(1))).status_code == 429
+        eventually(lambda: old.call("GET", "/v1/tainted").json().get("complete_from_ms"), "its lists take in the cell")

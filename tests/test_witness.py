@@ -1,0 +1,49 @@
+"""A gateway that has seen a verdict stops a ledger that has lost it, and follows one that was restored."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from common import eventually, get, hearthmesh
+from pool import Pool
+
+SCENARIO = """pool = { stages = 2, pipelines = 2, spares = 0, verifiers = 1, gateways = 1, auditors = 1 }
+cheater = [{ volunteer = "s2-1", share = 1.0 }]"""
+VERIFIER = "verifier:0"
+
+
+@pytest.fixture
+def pool(tmp_path: Path) -> Iterator[Pool]:
+    """Its verifier's machine is lost after a verdict. There is a backup from before that."""
+    with Pool.up(tmp_path, SCENARIO) as pool:
+        pool.command("backup", tmp_path / "backup")
+        pool.catch_cheater()
+        checkpoint = Path(pool.nodes["gateway:0"]["data_dir"]) / "checkpoint"
+        eventually(checkpoint.exists, "the gateway has saved what it saw")
+        pool.kill(VERIFIER)
+        shutil.rmtree(pool.nodes[VERIFIER]["data_dir"])
+        (pool.files / "keys/verifier-0.pin").unlink(missing_ok=True)
+        yield pool
+
+
+@pytest.mark.parametrize("options", [["--routine"], []], ids=["routine", "stolen"])
+def test_a_new_key_hides_no_lost_verdict(pool: Pool, options: list[str]) -> None:
+    pool.kill("gateway:0")
+    pool.command("rotate", "verifier-0", "--offline", *options)
+    pool.start(VERIFIER)
+    pool.start("gateway:0")
+
+    def has_stopped() -> bool:
+        assert not pool.get("/v1/verdicts"), "the gateway shows the new ledger"
+        return "a gateway has seen" in str(get(pool.nodes[VERIFIER]["url"] + "/v1/replica").get("fault"))
+
+    eventually(has_stopped, "the new ledger stops")
+
+
+def test_a_gateway_that_lives_through_a_restore_shows_the_restored_chain(pool: Pool) -> None:
+    hearthmesh("restore", pool.folder / "backup", "--data-dir", pool.nodes[VERIFIER]["data_dir"])
+    pool.restart(VERIFIER)
+    shown = pool.ledger()
+    saved = eventually(lambda: get(pool.nodes[VERIFIER]["url"] + "/v1/verdicts", 10), "the verifier answers")
+    assert shown == saved["verdicts"][: len(shown)]
