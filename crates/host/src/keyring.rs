@@ -6,7 +6,7 @@
 //!   when the operator signed two from one, the ledger's holds.
 //! - What it has once known to be revoked stays so, whatever a later register says.
 //! - Keys and addresses change while the node runs. All else in the file, the number of seats too,
-//!   waits for its next start. But a new auditor is known at once, since silence towards one is a fault.
+//!   has it start afresh. But a new auditor is known at once, since silence towards one is a fault.
 //!   So is a new cell, which shares no limit with the others.
 
 use std::{
@@ -25,7 +25,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{Endpoint, Link};
 use parking_lot::{Mutex, RwLock};
-use tokio::{sync::watch, time::sleep};
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use crate::{
     Revocations, date_ms, disk,
@@ -129,6 +129,17 @@ impl Keyring {
     pub async fn other_model(&self) {
         let own = self.first.present_model();
         _ = self.pool.subscribe().wait_for(|pool| pool.present_model() != own).await;
+    }
+
+    /// Returns once a start would find the latest edition in the node's file.
+    pub async fn until_saved(&self) {
+        while let Some(file) = self.file.clone() {
+            let saved = spawn_blocking(move || fs::read_to_string(&*file.lock())).await;
+            if matches!(saved, Ok(Ok(text)) if text == self.pool().text) {
+                return;
+            }
+            sleep(SAVE_AGAIN_AFTER).await;
+        }
     }
 
     /// Takes a pool file, if it is a later edition. Never waits for the disk.
