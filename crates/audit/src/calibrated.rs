@@ -6,7 +6,7 @@ use hearthmesh_model::{
     Language, Model, ModelError,
     language::{
         self, Gguf,
-        convert::{Options, Quality, is_hub_folder, open_hub_folder},
+        convert::{Options, Quality, is_hub_folder, name_of_folder, open_hub_folder},
     },
 };
 
@@ -82,16 +82,11 @@ impl Calibrated for Model {
                 ));
             }
         };
-        let options = options.into();
-        let anew = || {
-            let (language, quality) =
-                Language::convert(&whole, stages, &options, calibration::measure)?;
-            Ok((language.into(), quality))
-        };
-        match Conversions::for_source(&whole) {
-            Some(cache) => cache.get(&whole, (stages, options.weights), anew),
-            None => anew(),
+        let (mut language, quality) = convert(&whole, stages, &options.into())?;
+        if is_hub_folder(path) {
+            language = language.named_by_folder(name_of_folder(path)?);
         }
+        Ok((language.into(), quality))
     }
 
     fn block(&self, position: usize) -> Arc<dyn Block> {
@@ -104,6 +99,19 @@ impl Calibrated for Model {
 
     fn transformer(&self, position: usize) -> Transformer {
         Transformer::of(self, position)
+    }
+}
+
+/// `whole` in integers, from this user's cache if it is there.
+pub(crate) fn convert(
+    whole: &Gguf,
+    stages: usize,
+    options: &Options,
+) -> Result<(Language, Quality), ModelError> {
+    let anew = || Language::convert(whole, stages, options, calibration::measure);
+    match Conversions::for_source(whole) {
+        Some(cache) => cache.get(whole, (stages, options.weights), anew),
+        None => anew(),
     }
 }
 

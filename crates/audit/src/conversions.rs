@@ -15,7 +15,7 @@ use std::{
 };
 
 use hearthmesh_model::{
-    Language, Model, ModelError,
+    Language, ModelError,
     language::{
         Gguf,
         convert::{Comparison, Quality, Weights},
@@ -30,7 +30,7 @@ const SOURCE_BYTES_MIN: u64 = 16 << 20;
 /// Written last, and touched at each use.
 const RECORD: &str = "conversion.json";
 
-type Conversion = (Model, Quality);
+type Conversion = (Language, Quality);
 
 /// What is kept beside an entry's model.
 #[derive(Serialize, Deserialize)]
@@ -122,13 +122,13 @@ fn read(entry: &Path) -> Option<Conversion> {
     _ = File::open(entry.join(RECORD)).and_then(|it| it.set_modified(SystemTime::now()));
     let comparisons = record.comparisons.into_iter();
     let comparisons = comparisons.map(|(divergence, agrees)| Comparison { divergence, agrees });
-    Some((language.into(), Quality(comparisons.collect())))
+    Some((language, Quality(comparisons.collect())))
 }
 
 fn write(entry: &Path, (model, quality): &Conversion) -> Result<(), ModelError> {
     model.save(entry)?;
     let record = Record {
-        manifest: model.language().expect("it was converted").manifest().hash(),
+        manifest: model.manifest().hash(),
         comparisons: quality.0.iter().map(|it| (it.divergence, it.agrees)).collect(),
     };
     Ok(fs::write(entry.join(RECORD), serde_json::to_vec(&record).expect("plain data"))?)
@@ -141,7 +141,7 @@ mod tests {
     use hearthmesh_model::language::tiny;
 
     use super::*;
-    use crate::Calibrated;
+    use crate::calibration;
 
     #[test]
     fn a_source_is_converted_again_only_if_it_or_its_entry_has_changed() {
@@ -150,10 +150,10 @@ mod tests {
         let get = |cache: &Conversions, source: &Gguf, stages| {
             let convert = || {
                 conversions.set(conversions.get() + 1);
-                Model::convert("tiny".as_ref(), stages, Weights::W8)
+                Language::convert(&tiny(), stages, &Weights::W8.into(), calibration::measure)
             };
             let (model, quality) = cache.get(source, (stages, Weights::W8), convert).unwrap();
-            (model.language().unwrap().manifest().hash(), quality.to_string())
+            (model.manifest().hash(), quality.to_string())
         };
         let first = get(&cache, &source, 2);
         assert_eq!((get(&cache, &source, 2), conversions.get()), (first.clone(), 1));

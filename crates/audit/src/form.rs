@@ -6,13 +6,19 @@ use hearthmesh_model::{
     Model, ModelError,
     language::{
         Gguf,
-        convert::{Options, Quality, Weights, has_integer_shape, is_hub_folder},
+        convert::{
+            Options, Quality, Weights, has_integer_shape, is_hub_folder,
+            open_hub_folder_as_in_format_2,
+        },
         usual_input,
     },
 };
 use serde::Deserialize;
 
-use crate::{Calibrated, calibrated::is_gguf};
+use crate::{
+    Calibrated,
+    calibrated::{convert, is_gguf},
+};
 
 /// What `init --weights` and a scenario's `pool.weights` ask for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -73,10 +79,15 @@ impl Form {
             return Model::open(path);
         }
         // Splitting is by far the quicker to try.
-        match Model::open_or_split(path, stages) {
+        let model = match Model::open_or_split(path, stages) {
             Ok(original) if original.id() == id => Ok(original),
-            _ => Ok(Self::open(None, path, stages)?.0),
+            _ => Self::open(None, path, stages).map(|(model, _)| model),
+        };
+        if is_hub_folder(path) && !model.as_ref().is_ok_and(|it| it.id() == id) {
+            let whole = open_hub_folder_as_in_format_2(path)?;
+            return Ok(convert(&whole, stages, &Options::default())?.0.into());
         }
+        model
     }
 
     /// Whether `path` is a whole language model, as its makers publish it.

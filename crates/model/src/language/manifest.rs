@@ -12,6 +12,9 @@ use crate::{ModelError, STAGES_MAX, STAGES_MIN};
 pub struct Manifest {
     /// The model's own name.
     pub name: String,
+    /// Whether that is only the name of the folder that it came in, and so no part of its id.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_named_by_folder: bool,
     /// GGUF's name for its architecture.
     pub family: String,
     /// The values in a row.
@@ -86,7 +89,8 @@ impl Manifest {
     /// The hash of all but the calibration, whose last bits depend on the processor. So the
     /// original file, split again anywhere, has the same id.
     pub fn id(&self) -> [u8; 32] {
-        Self { calibration: Vec::new(), ..self.clone() }.hash()
+        let name = if self.is_named_by_folder { String::new() } else { self.name.clone() };
+        Self { name, calibration: Vec::new(), ..self.clone() }.hash()
     }
 }
 

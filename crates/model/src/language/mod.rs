@@ -114,6 +114,12 @@ impl Language {
         Ok((Self::new(made.manifest, Source::Converted(made.files)), made.quality))
     }
 
+    /// The same model, shown under the name of the folder that it came in.
+    pub fn named_by_folder(mut self, name: String) -> Self {
+        self.manifest = Manifest { name, is_named_by_folder: true, ..self.manifest };
+        self
+    }
+
     fn new(manifest: Manifest, source: Source) -> Self {
         Self {
             stages: manifest.stages.iter().map(|_| OnceLock::new()).collect(),

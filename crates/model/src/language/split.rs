@@ -112,6 +112,7 @@ fn bare_manifest(whole: &Gguf, model: Architecture, ends: Part) -> Manifest {
     let (stages, calibration) = Default::default();
     Manifest {
         name,
+        is_named_by_folder: false,
         family,
         width,
         context_length,

@@ -17,6 +17,8 @@ const SUPPRESSED: &str = "suppress_tokens";
 /// These name the tokens that end an answer.
 const END_KEYS: &str =
     "eos_token_id eot_token_id eom_token_id fim_pad_token_id fim_rep_token_id fim_sep_token_id";
+/// And this lists any number of them.
+const END_LIST: &str = "eos_token_ids";
 /// These name tokens that no prompt is given unasked.
 const HARMLESS: &str = "unknown_token_id padding_token_id seperator_token_id cls_token_id mask_token_id \
     fim_pre_token_id fim_suf_token_id fim_mid_token_id prefix_token_id suffix_token_id middle_token_id";
@@ -146,11 +148,15 @@ impl<'a> Vocabulary<'a> {
             Scheme::SentencePiece { .. } if flag(NFC, false)? => return Err(unfit(NFC)),
             Scheme::SentencePiece { .. } => false,
         };
-        let suppressed = match file.numbers(&key(SUPPRESSED)) {
-            None if file.has(&key(SUPPRESSED)) => return Err(missing(SUPPRESSED)),
-            ids => ids.into_iter().flatten().filter(|id| (0.0..tokens.len() as f64).contains(id)),
+        let ids = |name| match file.numbers(&key(name)) {
+            None if file.has(&key(name)) => Err(missing(name)),
+            ids => {
+                let ids = ids.into_iter().flatten();
+                let known = ids.filter(|id| (0.0..tokens.len() as f64).contains(id));
+                Ok(Vec::from_iter(known.map(|id| id as u32)))
+            }
         };
-        let mut suppressed: Vec<_> = suppressed.map(|id| id as u32).collect();
+        let mut suppressed = ids(SUPPRESSED)?;
         // Older files do not say, and these are the models that want one.
         let usually_adds_bos = match scheme {
             Scheme::Bytes { splitter, .. } => splitter.starts_with("llama") || splitter == "tekken",
@@ -176,6 +182,9 @@ impl<'a> Vocabulary<'a> {
         let (mut kinds, mut ends) = (kinds.collect::<Vec<_>>(), Vec::from_iter(eos));
         for name in END_KEYS.split(' ') {
             ends.extend(id(name)?.filter(|it| !ends.contains(it)));
+        }
+        for id in ids(END_LIST)? {
+            ends.extend((!ends.contains(&id)).then_some(id));
         }
         let mut spellings: HashSet<_> = ENDS.split(' ').collect();
         // A model that speaks in channels ends only its thinking so.
@@ -209,7 +218,7 @@ fn is_understood(file: &Metadata, key: &str) -> bool {
         // A list of the templates' names, and a copy of the vocabulary.
         Some("chat_templates" | "huggingface") => true,
         _ if is_in(FALSE) => file.flag(key) == Some(false),
-        _ => [READ, PREPEND, NFC, SUPPRESSED, END_KEYS, HARMLESS, OF_PAIRS, CLEAN_SPACES]
+        _ => [READ, PREPEND, NFC, SUPPRESSED, END_KEYS, END_LIST, HARMLESS, OF_PAIRS, CLEAN_SPACES]
             .into_iter()
             .any(is_in),
     }

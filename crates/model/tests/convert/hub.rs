@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
+use hearthmesh_audit::Form;
 use hearthmesh_model::{
     language::{
         Architecture, Ends, Gguf, Layers,
@@ -83,7 +84,8 @@ fn write_folder(source: &Gguf, family: &str, folder: &Path) {
 }
 
 fn edit(folder: &Path, file: &str, key: &str, value: Value) {
-    let mut all: Value = serde_json::from_slice(&fs::read(folder.join(file)).unwrap()).unwrap();
+    let text = fs::read_to_string(folder.join(file)).unwrap_or("{}".into());
+    let mut all: Value = serde_json::from_str(&text).unwrap();
     all[key] = value;
     fs::write(folder.join(file), all.to_string()).unwrap();
 }
@@ -151,6 +153,15 @@ fn what_is_not_understood_is_refused_by_name() {
         ("config.json", "head_dim", json!(48), "of shape"),
         ("config.json", "vocab_size", json!(10), "`vocab_size` is 10"),
         ("config.json", "tie_word_embeddings", json!(false), "`lm_head.weight`"),
+        ("config.json", "is_causal", json!(false), "`is_causal`"),
+        ("config.json", "logits_scaling", json!(8), "`logits_scaling`"),
+        ("config.json", "rope_scaling", json!({"mrope_section": [4, 4]}), "`mrope_section`"),
+        ("config.json", "eos_token_id", json!([2, 1_000_000]), "`eos_token_id`"),
+        ("generation_config.json", "eos_token_id", json!("</s>"), "`eos_token_id`"),
+        ("generation_config.json", "stop_strings", json!(["User:"]), "`stop_strings`"),
+        ("tokenizer_config.json", "split_special_tokens", json!(true), "`split_special_tokens`"),
+        ("tokenizer_config.json", "eos_token", json!("<unheard of>"), "`vocab_size`"),
+        ("added_tokens.json", "<renamed>", json!(1), "`<renamed>`"),
         ("tokenizer.json", "pre_tokenizer", Value::Null, "tokenizer.json is of a kind"),
         (
             "tokenizer.json",
@@ -172,4 +183,120 @@ fn what_is_not_understood_is_refused_by_name() {
         let refusal = open_hub_folder(folder.path()).err().expect(why).to_string();
         assert!(refusal.contains(why), "{refusal}");
     }
+}
+
+fn text_in(folder: &Path) -> Text {
+    Text::new(&open_hub_folder(folder).unwrap().metadata).unwrap()
+}
+
+#[test]
+fn every_end_token_that_a_folder_names_ends_an_answer() {
+    let folder = llama_folder();
+    let further_ends = || {
+        let text = text_in(folder.path());
+        Vec::from_iter(text.ends().iter().copied().filter(|it| *it > 2))
+    };
+    edit(folder.path(), "config.json", "eos_token_id", json!(70));
+    assert_eq!(further_ends(), [70]);
+    edit(folder.path(), "generation_config.json", "eos_token_id", json!([2, 71, 72]));
+    assert_eq!(further_ends(), [71, 72]);
+
+    edit(folder.path(), "generation_config.json", "suppress_tokens", json!([80]));
+    edit(folder.path(), "generation_config.json", "do_sample", json!(false));
+    let text = text_in(folder.path());
+    assert_eq!((text.suppressed(), text.sampling().temperature), (&[80][..], 0.0));
+}
+
+/// `transformers` makes the same configuration of both in each pair.
+#[test]
+fn settings_mean_the_same_however_they_are_written() {
+    let yarn = json!({"rope_type": "yarn", "factor": 4, "original_max_position_embeddings": 128});
+    let ministrals = json!({
+        "rope_type": "yarn", "factor": 16, "original_max_position_embeddings": 16_384,
+        "rope_theta": 1e6, "mscale": 1, "mscale_all_dim": 1,
+    });
+    for pair in [
+        [
+            json!({"rope_parameters": {"rope_type": "default"}, "rope_scaling": yarn}),
+            json!({"rope_scaling": yarn}),
+        ],
+        [
+            json!({"original_max_position_embeddings": 128, "rope_scaling": {"type": "yarn", "factor": 4}}),
+            json!({"rope_scaling": yarn}),
+        ],
+        [
+            json!({"model_type": "ministral3"}),
+            json!({"model_type": "ministral3", "rope_parameters": ministrals, "rms_norm_eps": 1e-5}),
+        ],
+        [
+            json!({"is_causal": true, "_name_or_path": "a", "pretraining_tp": 2, "b": null}),
+            json!({}),
+        ],
+    ] {
+        let [given, plain] = pair.each_ref().map(|keys| {
+            let folder = llama_folder();
+            for (key, value) in keys.as_object().unwrap() {
+                edit(folder.path(), "config.json", key, value.clone());
+            }
+            format!("{:?}", Architecture::of(&open_hub_folder(folder.path()).unwrap()).unwrap())
+        });
+        assert_eq!(given, plain, "{}", pair[0]);
+    }
+}
+
+#[test]
+fn tokens_count_wherever_a_folder_declares_them() {
+    let next = text_in(llama_folder().path()).vocabulary();
+    let by_id = json!({next.to_string(): {"content": "<plan>", "special": false}});
+    for (file, key, value) in [
+        ("tokenizer_config.json", "added_tokens_decoder", by_id),
+        ("tokenizer_config.json", "extra_special_tokens", json!({"plan_token": "<plan>"})),
+        ("added_tokens.json", "<plan>", json!(next)),
+        ("special_tokens_map.json", "additional_special_tokens", json!([{"content": "<plan>"}])),
+    ] {
+        let folder = llama_folder();
+        edit(folder.path(), "config.json", "vocab_size", json!(next + 8));
+        edit(folder.path(), file, key, value);
+        assert_eq!(text_in(folder.path()).encode("<plan>").unwrap(), [next as u32], "{key}");
+    }
+    let folder = llama_folder();
+    edit(folder.path(), "tokenizer_config.json", "chat_template", json!("{{ bos_token }}"));
+    edit(folder.path(), "special_tokens_map.json", "bos_token", json!("<|im_end|>"));
+    assert_eq!(text_in(folder.path()).chat(&[]).unwrap(), [2]);
+}
+
+#[test]
+fn a_template_for_tools_is_found_in_its_file_or_in_a_list() {
+    let (in_files, in_a_list) = (llama_folder(), llama_folder());
+    let further = in_files.path().join("additional_chat_templates");
+    fs::create_dir(&further).unwrap();
+    fs::write(further.join("tool_use.jinja"), "tools").unwrap();
+    fs::write(in_files.path().join("chat_template.jinja"), "plain").unwrap();
+    let list = json!([{"name": "tool_use", "template": "tools"}, {"name": "default", "template": "plain"}]);
+    edit(in_a_list.path(), "tokenizer_config.json", "chat_template", list);
+    for folder in [in_files, in_a_list] {
+        let metadata = open_hub_folder(folder.path()).unwrap().metadata;
+        assert_eq!(metadata.text("tokenizer.chat_template"), Some("plain"));
+        assert_eq!(metadata.text("tokenizer.chat_template.tool_use"), Some("tools"));
+    }
+}
+
+#[test]
+fn a_folders_name_is_shown_and_changes_neither_the_files_nor_the_id() {
+    let [first, second] = [llama_folder(), llama_folder()].map(|folder| {
+        let model = Form::open(None, folder.path(), 2).unwrap().0;
+        let manifest = model.language().unwrap().manifest().clone();
+        assert_eq!(*manifest.name, *folder.path().file_name().unwrap());
+        (model.id(), manifest.ends, manifest.stages)
+    });
+    assert_eq!(first, second);
+}
+
+#[test]
+fn the_model_of_a_pool_of_format_2_is_made_again_from_its_folder() {
+    // From the pool file that the released program wrote for this folder.
+    let id = "fe6927180a8b3d16107563c63bf6a7d35bb749cb152fd3abaf7357f042bc9f7b";
+    let id = <[u8; 32]>::try_from(hex::decode(id).unwrap()).unwrap();
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/convert/families/mistral3");
+    assert_eq!(Form::find(id, &folder, 2).unwrap().id(), id);
 }

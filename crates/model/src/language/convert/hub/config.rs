@@ -1,9 +1,15 @@
 //! A model's `config.json`.
 
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Map, Value, json};
 
-use super::{rope::Rope, unsupported};
+use super::{
+    CONFIG,
+    generation::Ids,
+    keys::{Ignorable, Unread},
+    rope::Rope,
+    unsupported,
+};
 use crate::{ModelError, language::Gguf};
 
 /// Each `model_type`, and GGUF's name for its family. Gemma is not among them, since its tokenizer's
@@ -19,7 +25,19 @@ const FAMILIES: [(&str, &str); 8] = [
     ("gpt_oss", "gpt-oss"),
 ];
 
-/// All that `transformers` reads to compute those families. Whether there are biases, the tensors show.
+/// These say where a model came from or how it was trained, bear on what is switched off, or repeat what
+/// the tensors or other keys show.
+const HARMLESS: &str = "architectures transformers_version transformers.js_config dtype torch_dtype name_or_path \
+    unsloth_version unsloth_fixed is_llama_config id2label label2id problem_type finetuning_task tokenizer_class \
+    initializer_range attention_dropout gradient_checkpointing pretraining_tp router_aux_loss_coef \
+    router_jitter_noise use_cache attn_implementation chunk_size_feed_forward return_dict output_attentions \
+    output_hidden_states output_router_logits bos_token_id pad_token_id unk_token_id sep_token_id max_length \
+    max_sequence_length max_window_layers attention_bias mlp_bias experts_per_token initial_context_length";
+/// Mistral 3's keys beside its part for text.
+const OF_PICTURES: &str = "model_type vision_config vision_feature_layer image_token_index image_token_id \
+    multimodal_projector_bias projector_hidden_act spatial_merge_size";
+
+/// All that `transformers` reads to compute those families.
 #[derive(Deserialize)]
 pub(super) struct Config {
     model_type: String,
@@ -45,6 +63,7 @@ pub(super) struct Config {
     rope_scaling: Option<Rope>,
     /// The newer name of the two before.
     rope_parameters: Option<Rope>,
+    original_max_position_embeddings: Option<f64>,
     #[serde(default)]
     use_sliding_window: bool,
     sliding_window: Option<u32>,
@@ -61,16 +80,92 @@ pub(super) struct Config {
     /// These name code of the model's own, and weights that are stored in some other way.
     auto_map: Option<Value>,
     quantization_config: Option<Value>,
+    pub eos_token_id: Option<Ids>,
+    #[serde(flatten)]
+    unread: Unread,
+}
+
+/// What an absent key means in this family, where that is not what it means in a Llama.
+fn defaults(model_type: &str) -> Value {
+    match model_type {
+        "mistral" => json!({"num_key_value_heads": 8, "sliding_window": 4096}),
+        "mixtral" => json!({
+            "num_key_value_heads": 8, "rms_norm_eps": 1e-5, "rope_theta": 1e6,
+            "num_local_experts": 8, "num_experts_per_tok": 2,
+        }),
+        "ministral3" => json!({
+            "num_key_value_heads": 8, "head_dim": 128, "rms_norm_eps": 1e-5,
+            "rope_parameters": {
+                "type": "yarn", "rope_theta": 1e6, "factor": 16, "mscale": 1, "mscale_all_dim": 1,
+                "original_max_position_embeddings": 16_384, "llama_4_scaling_beta": 0.1,
+            },
+        }),
+        "qwen2" => json!({"num_key_value_heads": 32}),
+        "qwen3" => json!({"num_key_value_heads": 32, "head_dim": 128}),
+        "qwen3_moe" => json!({
+            "num_key_value_heads": 4, "num_local_experts": 128, "num_experts_per_tok": 8,
+            "moe_intermediate_size": 768,
+        }),
+        "gpt_oss" => json!({
+            "num_key_value_heads": 8, "head_dim": 64, "rms_norm_eps": 1e-5, "rope_theta": 150_000,
+            "sliding_window": 128, "num_local_experts": 128, "num_experts_per_tok": 4,
+            "rope_parameters": {
+                "type": "yarn", "factor": 32, "truncate": false,
+                "original_max_position_embeddings": 4096,
+            },
+        }),
+        _ => json!({}),
+    }
+}
+
+/// Mistral 3 also reads pictures, so its configuration has a part for text.
+fn for_text(mut whole: Map<String, Value>) -> serde_json::Result<Map<String, Value>> {
+    if whole.get("model_type").is_none_or(|it| it != "mistral3") {
+        return Ok(whole);
+    }
+    let mut text = Map::deserialize(whole.remove("text_config").unwrap_or_default())?;
+    text.insert("tie_word_embeddings".into(), true.into());
+    whole.retain(|key, value| !value.is_null() && !OF_PICTURES.split(' ').any(|it| it == key));
+    text.extend(whole);
+    Ok(text)
 }
 
 impl Config {
-    /// Mistral 3 also reads pictures, so its `whole` configuration has a part for text.
-    pub fn of(mut whole: Value) -> serde_json::Result<Self> {
-        if whole["model_type"] != "mistral3" {
-            return serde_json::from_value(whole);
+    pub fn of(whole: Map<String, Value>) -> serde_json::Result<Self> {
+        let given = for_text(whole)?;
+        let mut keys = defaults(given.get("model_type").and_then(Value::as_str).unwrap_or(""));
+        for (key, value) in given {
+            // For most keys a null is a choice, such as to have no window. For these it is none.
+            let is_unsaid = match &*key {
+                "rope_parameters" => value.is_null(),
+                "rope_scaling" => value == json!({}),
+                _ => false,
+            };
+            if !is_unsaid {
+                keys[key] = value;
+            }
         }
-        let tie_word_embeddings = whole["tie_word_embeddings"] != false;
-        Ok(Self { tie_word_embeddings, ..serde_json::from_value(whole["text_config"].take())? })
+        let mut config = Self::deserialize(keys)?;
+        // The older keys prevail, since they are the ones that people add by hand.
+        config.rope_parameters = config.rope_scaling.take().or(config.rope_parameters);
+        if let Some(rope) = &mut config.rope_parameters
+            && ["yarn", "llama3"].contains(&rope.kind())
+        {
+            let context = &mut rope.original_max_position_embeddings;
+            *context = config.original_max_position_embeddings.or(*context);
+        }
+        Ok(config)
+    }
+
+    pub fn refuse_unread(&self) -> Result<(), ModelError> {
+        self.rope_parameters.iter().try_for_each(Rope::refuse_unread)?;
+        let neutral = json!({
+            "is_causal": true, "is_decoder": false, "is_encoder_decoder": false,
+            "add_cross_attention": false, "partial_rotary_factor": 1, "rope_interleaved": false,
+            "use_mrope": false, "decoder_sparse_step": 1, "mlp_only_layers": [],
+            "shared_expert_intermediate_size": 0, "qkv_bias": false, "use_qk_norm": true,
+        });
+        Ignorable { harmless: HARMLESS, neutral }.refuse_others(CONFIG, &self.unread)
     }
 
     /// GGUF's name for it, or an empty one if it is not known.
@@ -83,8 +178,8 @@ impl Config {
         self.head_dim.map_or(usual.min(u16::MAX.into()) as usize, usize::from)
     }
 
-    /// Sets the family's keys in `file`. Whoever reads those refuses absurd sizes.
-    pub fn describe(&self, file: &mut Gguf) -> Result<(), ModelError> {
+    /// Refuses a model that departs from its family.
+    pub fn check(&self) -> Result<(), ModelError> {
         let (kind, family) = (&self.model_type, self.family());
         let swiglu = (self.swiglu_limit.unwrap_or(7.0), self.swiglu_alpha.unwrap_or(1.702));
         let is_unread = |quantisation: &Value| quantisation["quant_method"] != "mxfp4";
@@ -105,6 +200,12 @@ impl Config {
         if let Some((_, why)) = refusals.iter().find(|(holds, _)| *holds) {
             return Err(unsupported(format!("by its config.json, this `{kind:.40}` model {why}")));
         }
+        Ok(())
+    }
+
+    /// Sets the family's keys in `file`. Whoever reads those refuses absurd sizes.
+    pub fn describe(&self, file: &mut Gguf) -> Result<(), ModelError> {
+        let (kind, family) = (&self.model_type, self.family());
         file.metadata.set_text("general.architecture", family);
         for (key, size) in [
             ("embedding_length", self.hidden_size),
@@ -121,7 +222,7 @@ impl Config {
             file.metadata.set_integer(&format!("{family}.{key}"), size as usize);
         }
         for (key, size) in [
-            ("expert_count", self.num_local_experts.or(self.num_experts)),
+            ("expert_count", self.num_experts.or(self.num_local_experts)),
             ("expert_used_count", self.num_experts_per_tok),
             ("expert_feed_forward_length", self.moe_intermediate_size),
             // The others may name a window that they do not use.
@@ -134,7 +235,7 @@ impl Config {
                 file.metadata.set_integer(&format!("{family}.{key}"), size as usize);
             }
         }
-        let rope = self.rope_parameters.as_ref().or(self.rope_scaling.as_ref());
+        let rope = self.rope_parameters.as_ref();
         let base = rope.and_then(|it| it.rope_theta).or(self.rope_theta).unwrap_or(1e4);
         file.metadata.set_number(&format!("{family}.rope.freq_base"), base as f32);
         let epsilon = self.rms_norm_eps.unwrap_or(1e-6);

@@ -5,7 +5,10 @@
 
 mod config;
 mod fused;
+mod generation;
+mod keys;
 mod rope;
+mod settings;
 mod tensors;
 mod tokenizer;
 
@@ -13,6 +16,7 @@ use std::{fs, io, path::Path};
 
 use serde::de::DeserializeOwned;
 
+use self::{config::Config, generation::Generation, settings::Settings, tokenizer::Tokenizer};
 use crate::{ModelError, language::Gguf};
 
 const CONFIG: &str = "config.json";
@@ -24,21 +28,69 @@ pub fn is_hub_folder(path: &Path) -> bool {
 
 /// The model in `folder`, as its GGUF file would hold it. No file there may change while it is in use.
 pub fn open_hub_folder(folder: &Path) -> Result<Gguf, ModelError> {
-    let mut file = Gguf::default();
-    let config =
-        config::Config::of(required(folder, CONFIG)?).map_err(|it| unreadable(CONFIG, it))?;
-    config.describe(&mut file)?;
-    if let Some(name) = folder.canonicalize()?.file_name() {
-        file.metadata.set_text("general.name", &name.to_string_lossy());
+    let mut read = Folder::read(folder)?;
+    let added = read.settings.read_added_tokens(folder)?;
+    read.tokenizer.add(added, &read.settings, read.config.vocab_size)?;
+    let mut file = read.describe()?;
+    read.config.refuse_unread()?;
+    read.generation.refuse_unread()?;
+    read.settings.refuse_unread()?;
+    read.generation.describe_choices(&read.config, &mut file.metadata)?;
+    if let Some(template) = read.settings.tool_template(folder)? {
+        file.metadata.set_text("tokenizer.chat_template.tool_use", &template);
     }
-    tokenizer::describe(folder, config.vocab_size, &mut file.metadata)?;
-    tensors::add(folder, &config, &mut file)?;
     Ok(file)
+}
+
+/// As much of that as a pool of format 2 has in its files, which also hold the folder's name.
+/// This is only to make such a pool's model again.
+pub fn open_hub_folder_as_in_format_2(folder: &Path) -> Result<Gguf, ModelError> {
+    let mut file = Folder::read(folder)?.describe()?;
+    file.metadata.set_text("general.name", &name_of_folder(folder)?);
+    Ok(file)
+}
+
+/// What the model in `folder` is called, since none of its files says.
+pub fn name_of_folder(folder: &Path) -> io::Result<String> {
+    Ok(folder.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into())
+}
+
+/// A folder's files of settings.
+struct Folder<'a> {
+    path: &'a Path,
+    config: Config,
+    generation: Generation,
+    settings: Settings,
+    tokenizer: Tokenizer,
+}
+
+impl<'a> Folder<'a> {
+    fn read(path: &'a Path) -> Result<Self, ModelError> {
+        let config = Config::of(required(path, CONFIG)?).map_err(|it| unreadable(CONFIG, it))?;
+        config.check()?;
+        let tokenizer = required(path, "tokenizer.json")?;
+        let (generation, settings) = (Generation::read(path)?, Settings::read(path)?);
+        Ok(Self { path, config, generation, settings, tokenizer })
+    }
+
+    /// The weights, the vocabulary, the usual template and the advice on sampling.
+    fn describe(&self) -> Result<Gguf, ModelError> {
+        let mut file = Gguf::default();
+        self.config.describe(&mut file)?;
+        self.tokenizer.describe(&self.settings, self.config.vocab_size, &mut file.metadata)?;
+        if let Some(template) = self.settings.template(self.path)? {
+            file.metadata.set_text("tokenizer.chat_template", &template);
+        }
+        self.generation.describe_sampling(&mut file.metadata);
+        tensors::add(self.path, &self.config, &mut file)?;
+        Ok(file)
+    }
 }
 
 fn text_of(folder: &Path, name: &str) -> Result<Option<String>, ModelError> {
     match fs::read_to_string(folder.join(name)) {
-        Ok(text) => Ok(Some(text)),
+        // Some editors on Windows begin a file with a byte order mark.
+        Ok(text) => Ok(Some(text.trim_start_matches('\u{feff}').into())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(unreadable(name, error)),
     }

@@ -3,8 +3,13 @@
 use std::f64::consts::TAU;
 
 use serde::Deserialize;
+use serde_json::json;
 
-use super::unsupported;
+use super::{
+    CONFIG,
+    keys::{Ignorable, Unread},
+    unsupported,
+};
 use crate::{
     ModelError,
     language::{
@@ -20,7 +25,7 @@ pub(super) struct Rope {
     r#type: Option<String>,
     pub rope_theta: Option<f64>,
     factor: Option<f64>,
-    original_max_position_embeddings: Option<f64>,
+    pub original_max_position_embeddings: Option<f64>,
     /// These two are Llama 3's, and the rest YaRN's.
     low_freq_factor: Option<f64>,
     high_freq_factor: Option<f64>,
@@ -31,9 +36,21 @@ pub(super) struct Rope {
     mscale_all_dim: Option<f64>,
     truncate: Option<bool>,
     llama_4_scaling_beta: Option<f64>,
+    #[serde(flatten)]
+    unread: Unread,
 }
 
 impl Rope {
+    pub fn kind(&self) -> &str {
+        self.rope_type.as_deref().or(self.r#type.as_deref()).unwrap_or("default")
+    }
+
+    pub fn refuse_unread(&self) -> Result<(), ModelError> {
+        let neutral = json!({"partial_rotary_factor": 1});
+        Ignorable { harmless: "max_position_embeddings finetuned", neutral }
+            .refuse_others(CONFIG, &self.unread)
+    }
+
     /// Puts any scaling of positions in `file`.
     pub fn describe(
         &self,
@@ -51,7 +68,7 @@ impl Rope {
         set("attention.temperature_scale", self.llama_4_scaling_beta);
         set("rope.scaling.original_context_length", context);
 
-        let kind = self.rope_type.as_deref().or(self.r#type.as_deref()).unwrap_or("default");
+        let kind = self.kind();
         let bounds = self.low_freq_factor.zip(self.high_freq_factor);
         // GGUF has no key for this, so it goes by the family.
         let rounds_as_usual = self.truncate.unwrap_or(true) == (family != "gpt-oss");

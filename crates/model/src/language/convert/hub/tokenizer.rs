@@ -1,11 +1,11 @@
-//! A model's tokenizer, chat template and advice on sampling, as the keys that GGUF has for them.
+//! A model's `tokenizer.json`, as the keys that GGUF has for it.
 
-use std::{collections::BTreeMap, path::Path};
+use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{optional, required, text_of, unsupported};
+use super::{settings::Settings, unsupported};
 use crate::{ModelError, language::Metadata, text::splitter_with};
 
 /// GGUF's numbers for the kinds of token.
@@ -17,9 +17,8 @@ const UNUSED: i32 = 5;
 const BYTE: i32 = 6;
 const TOKENS_MAX: usize = 1 << 22;
 
-/// `tokenizer.json`.
 #[derive(Deserialize)]
-struct Tokenizer {
+pub(super) struct Tokenizer {
     model: Bpe,
     added_tokens: Vec<AddedToken>,
     normalizer: Value,
@@ -46,72 +45,19 @@ enum Merge {
     Pair([String; 2]),
 }
 
-#[derive(Deserialize)]
-struct AddedToken {
-    id: usize,
-    content: String,
-    special: bool,
-    lstrip: bool,
-    rstrip: bool,
-    single_word: bool,
+/// A token that is found in a text before the rest is cut up.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct AddedToken {
+    pub id: usize,
+    pub content: String,
+    pub special: bool,
+    pub lstrip: bool,
+    pub rstrip: bool,
+    pub single_word: bool,
 }
 
-/// The embedding has `count` rows, which may be more than there are tokens.
-pub(super) fn describe(folder: &Path, count: usize, to: &mut Metadata) -> Result<(), ModelError> {
-    let tokenizer: Tokenizer = required(folder, "tokenizer.json")?;
-    let (tokens, kinds) = tokenizer.vocabulary(count)?;
-    let unread = || unsupported("its tokenizer.json is of a kind that is not read");
-    if tokenizer.model.byte_fallback {
-        tokenizer.describe_pieces(&tokens, to).ok_or_else(unread)?;
-    } else {
-        to.set_text(&key("model"), "gpt2");
-        to.set_text(&key("pre"), tokenizer.splitter().ok_or_else(unread)?);
-        to.set_flag(&key("normalizer.nfc"), !tokenizer.normalizer.is_null());
-        let merges = Vec::from_iter(tokenizer.model.merges.iter().map(Merge::spaced));
-        to.set_texts(&key("merges"), &merges);
-    }
-    to.set_texts(&key("tokens"), &tokens);
-    to.set_integers(&key("token_type"), &kinds);
-
-    let settings: Value = required(folder, "tokenizer_config.json")?;
-    let spelling = |name: &str| settings[name].as_str().or(settings[name]["content"].as_str());
-    for name in ["bos_token", "eos_token"] {
-        if let Some(id) = tokens.iter().position(|it| Some(it.as_str()) == spelling(name)) {
-            to.set_integer(&key(&format!("{name}_id")), id);
-        }
-    }
-    match tokenizer.added_to_prompts()[..] {
-        [] | [None] => to.set_flag(&key("add_bos_token"), false),
-        [first @ Some(_), None] if first == spelling("bos_token") => {
-            to.set_flag(&key("add_bos_token"), true)
-        }
-        _ => return Err(unsupported("its tokenizer.json adds other tokens than `bos_token`")),
-    }
-    let apart: Option<Value> = optional(folder, "chat_template.json")?;
-    let in_json = &apart.as_ref().unwrap_or(&settings)["chat_template"];
-    match (text_of(folder, "chat_template.jinja")?, in_json) {
-        (Some(template), _) => to.set_text("tokenizer.chat_template", &template),
-        (None, Value::String(template)) => to.set_text("tokenizer.chat_template", template),
-        (None, Value::Null) => {}
-        (None, _) => return Err(unsupported("it has several chat templates")),
-    }
-
-    let advice: Value = optional(folder, "generation_config.json")?.unwrap_or_default();
-    for (theirs, ours) in [
-        ("temperature", "temp"),
-        ("top_k", "top_k"),
-        ("top_p", "top_p"),
-        ("min_p", "min_p"),
-        ("repetition_penalty", "penalty_repeat"),
-    ] {
-        if let Some(number) = advice[theirs].as_f64() {
-            to.set_number(&format!("general.sampling.{ours}"), number as f32);
-        }
-    }
-    Ok(())
-}
-
-fn key(name: &str) -> String {
+pub(super) fn key(name: &str) -> String {
     format!("tokenizer.ggml.{name}")
 }
 
@@ -125,6 +71,91 @@ impl Merge {
 }
 
 impl Tokenizer {
+    /// Takes in the tokens that other files declare. The embedding has `count` rows.
+    pub fn add(
+        &mut self,
+        declared: Vec<AddedToken>,
+        settings: &Settings,
+        count: usize,
+    ) -> Result<(), ModelError> {
+        for token in declared {
+            let (content, id) = (&token.content, self.id_for(&token.content));
+            if token.id != id {
+                return Err(ModelError::Damaged(format!(
+                    "its added token `{content:.80}` is number {} in one file, and {id} by its tokenizer.json",
+                    token.id
+                )));
+            }
+            self.added_tokens.retain(|it| it.id != id);
+            self.added_tokens.push(token);
+        }
+        for content in settings.special_tokens() {
+            if self.added_tokens.iter().any(|it| it.content == content) {
+                continue;
+            }
+            let id = self.id_for(content);
+            // Many folders name a token for padding that has no row, and that no prompt is given.
+            let is_in_prompts =
+                ["bos_token", "eos_token"].iter().any(|it| settings.spelling(it) == Some(content));
+            if id < count || is_in_prompts {
+                let content = content.into();
+                self.added_tokens.push(AddedToken {
+                    id,
+                    content,
+                    special: true,
+                    ..Default::default()
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// The id of the token that is spelt so, or else the next one that is free.
+    fn id_for(&self, content: &str) -> usize {
+        let added = self.added_tokens.iter().find(|it| it.content == content).map(|it| it.id);
+        added.or(self.model.vocab.get(content).copied()).unwrap_or_else(|| {
+            let ids = self.added_tokens.iter().map(|it| &it.id).chain(self.model.vocab.values());
+            ids.max().map_or(0, |last| last.saturating_add(1))
+        })
+    }
+
+    /// The embedding has `count` rows, which may be more than there are tokens.
+    pub fn describe(
+        &self,
+        settings: &Settings,
+        count: usize,
+        to: &mut Metadata,
+    ) -> Result<(), ModelError> {
+        let (tokens, kinds) = self.vocabulary(count)?;
+        let unread = || unsupported("its tokenizer.json is of a kind that is not read");
+        if self.model.byte_fallback {
+            self.describe_pieces(&tokens, to).ok_or_else(unread)?;
+        } else {
+            to.set_text(&key("model"), "gpt2");
+            to.set_text(&key("pre"), self.splitter().ok_or_else(unread)?);
+            to.set_flag(&key("normalizer.nfc"), !self.normalizer.is_null());
+            let merges = Vec::from_iter(self.model.merges.iter().map(Merge::spaced));
+            to.set_texts(&key("merges"), &merges);
+        }
+        to.set_texts(&key("tokens"), &tokens);
+        to.set_integers(&key("token_type"), &kinds);
+
+        for role in ["bos_token", "eos_token"] {
+            let spelling = settings.spelling(role);
+            if let Some(id) = tokens.iter().position(|it| Some(it.as_str()) == spelling) {
+                to.set_integer(&key(&format!("{role}_id")), id);
+            }
+        }
+        match self.added_to_prompts()[..] {
+            [] | [None] => to.set_flag(&key("add_bos_token"), false),
+            [first @ Some(_), None] if first == settings.spelling("bos_token") => {
+                to.set_flag(&key("add_bos_token"), true)
+            }
+            _ => return Err(unsupported("its tokenizer.json adds other tokens than `bos_token`")),
+        }
+        Ok(())
+    }
+
     /// Sets the keys of SentencePiece's kind, which Mixtral has, if its way with spaces is known.
     fn describe_pieces(&self, tokens: &[String], to: &mut Metadata) -> Option<()> {
         let space_before_each = json!({"type": "Sequence", "normalizers": [
