@@ -262,7 +262,7 @@ def test_markdown_is_drawn_and_can_neither_run_nor_fetch_anything(chat: Chat, pa
         "p code": "wet",
         "ol[start='3'] ul li": "slowly",
         "td:last-child": "2",
-        "blockquote": "1 < 2 & so on",
+        "blockquote": "1 < 2 &amp; so on",
         "a[href='https://example.org/tea'][rel~=noreferrer]": "the guide",
     }.items():
         expect(said.locator(selector)).to_have_text(text)
@@ -280,6 +280,58 @@ def test_markdown_is_drawn_and_can_neither_run_nor_fetch_anything(chat: Chat, pa
     deep = chat.ask("Deeper", "**a *" * 500 + "b" + "* c**" * 500).locator(".said")
     assert deep.inner_text().count("a") == 500 and 0 < deep.locator("*").count() < 40
     assert page.title() != "run" and not any("planted" in url for url in fetched)
+
+
+NOT_FORMATTING = [
+    "2*3*4 = 24, 2**3**2 = 512 and (a+b)*(c+d)*(e+f)",
+    "__init__ calls _private_ with *args, and count(*) or sum(*)",
+    r"C:\Users\_me\*.txt, \\server\share, *.md, src/*/* and \(x\)",
+    "3. Bronze\n2. Silver\n1. Gold",
+    "1969.",
+    "12\n+ 30\n\n- 5",
+    "| a | b |\n| --- | --- |\n| or | x || y |",
+    "[2]: https://example.org/source",
+    'Write &lt; for [it](https://example.org "in 1969")',
+]
+
+
+def test_what_only_looks_like_markdown_stays_and_the_raw_text_can_be_had(chat: Chat, page: Page) -> None:
+    for text in NOT_FORMATTING:
+        shown = chat.ask("Repeat", text).locator(".said").inner_text()
+        assert shown.split() == text.split()
+
+    reply = chat.ask("Tea?", MARKDOWN)
+    button(reply, "Show raw text").click()
+    assert reply.locator(".said").text_content() == MARKDOWN
+    receipt = reply.locator("a.receipt").text_content()
+    for name, copied in {"Copy": MARKDOWN, "Copy receipt": receipt}.items():
+        button(reply, name).click()
+        chat.box.fill("")
+        chat.box.press("Control+V")
+        expect(chat.box).to_have_value(copied)
+
+
+def test_a_receipt_is_looked_up_with_its_label_in_front(page: Page, pool: Pool) -> None:
+    shows(look_up(page, pool, "audited:" + complete(pool)["receipt"]), GOOD)
+
+
+def test_many_tabs_leave_connections_for_a_question(chat: Chat, page: Page, pool: Pool) -> None:
+    for _ in range(7):
+        tab = page.context.new_page()
+        tab.goto(pool.url + "/#/volunteers/s1-0")
+        expect(tab.get_by_text("s1-0 is serving")).to_be_visible()
+    shows(chat.ask("Hello"), GOOD)
+
+
+def test_an_answer_fails_once_its_gateway_has_long_been_silent(page: Page, pool: Pool) -> None:
+    page.clock.install()
+    chat = Chat(page, pool)
+    page.route(COMPLETIONS, lambda _: None)
+    chat.box.fill("Hello")
+    with page.expect_request(COMPLETIONS):
+        chat.box.press("Enter")
+    page.clock.fast_forward(46_000)
+    expect(chat.ended(0).get_by_role("alert")).to_contain_text("the gateway does not answer")
 
 
 def test_thinking_is_folded_and_is_not_sent_back(chat: Chat, page: Page) -> None:

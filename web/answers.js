@@ -42,6 +42,8 @@ function receiptCard(leaving, token, linked) {
   const onsubmit = (event) => {
     event.preventDefault();
     field.value = unwrapped(field.value).replace(/[.,;]$/, "");
+    // An answer's `system_fingerprint` has its label in front.
+    field.value = field.value.replace(/^(audited|checked|tainted|unverified):/, "");
     if (!field.reportValidity() || !token.reportValidity()) return;
     // A reload then shows the same receipt.
     history.replaceState(null, "", /^[\w-]+$/.test(field.value) ? `#/answers/${field.value}` : "#/answers");
@@ -78,7 +80,8 @@ function taintedCard(leaving, token) {
     // Those that were listed stay tainted, but an old count would say that there are no others.
     update(node,
       why ? trouble(why) : list && h("p", { role: "status" }, `${amount} in the last ${count(list.retention_s / 60, "minute")}.`),
-      list && (why || !list.complete) && note("A gateway or the ledger is out of reach, or a gateway has lately restarted or had disk trouble, so some may be missing."),
+      list && why && note("This list is from before, so some may be missing."),
+      list && !why && !list.complete && note("A gateway or the ledger is out of reach, or a gateway has lately restarted or had disk trouble, so some may be missing."),
       answers.length > 0 && table(["Answered", "Route", "Receipt"], answers.map(row), answers.map((it) => it.receipt)),
       list?.next_from_ms && h("button", { onclick: () => show(pages + 1) }, "Show more"),
     );
@@ -107,5 +110,5 @@ function taintedCard(leaving, token) {
 
 export function answers(signal, linked) {
   const token = tokenField("user", "Your token", signal);
-  return [h("label", { class: "token" }, "Only the user who asked can look an answer up.", token), receiptCard(signal, token, linked), taintedCard(signal, token)];
+  return [h("label", { class: "token" }, "Only the user who asked, or an operator, can look an answer up.", token), receiptCard(signal, token, linked), taintedCard(signal, token)];
 }

@@ -92,19 +92,14 @@ function poll(field, periodMs, read) {
   });
 }
 
-function followVerdicts() {
-  const stream = new EventSource(`v1/verdicts/stream?after=${pool.verdicts.length}`);
-  let announcement;
-  stream.addEventListener("verdict", (event) => {
-    pool.verdicts.push(JSON.parse(event.data));
-    // A long ledger arrives in one rush, and is drawn once.
-    clearTimeout(announcement);
-    announcement = setTimeout(() => changes.dispatchEvent(new Event("verdicts")), 30);
-  });
-  stream.onerror = () => {
-    stream.close();
-    setTimeout(followVerdicts, 2000);
-  };
+// A stream would keep one of the six connections that all tabs of a browser share.
+async function readVerdicts() {
+  const after = (count) => call(`v1/verdicts?after=${count}`).then((list) => list.verdicts);
+  const last = pool.verdicts.at(-1);
+  if (!last) return after(0);
+  const [again, ...further] = await after(last.index - 1);
+  // Otherwise the ledger has been restored, or another pool has this address now.
+  return again?.hash === last.hash ? [...pool.verdicts, ...further] : after(0);
 }
 
 export function connect() {
@@ -112,7 +107,7 @@ export function connect() {
   const silent = () => pause(STATUS_WAIT_MS).then(() => null);
   poll("status", 1000, () => Promise.race([call("v1/status").catch(() => null), silent()]));
   poll("volunteers", 2000, () => call("v1/volunteers").then((list) => list.volunteers, unconfirmed));
-  followVerdicts();
+  poll("verdicts", 500, () => readVerdicts().catch(() => pool.verdicts));
 }
 
 export const verdictOn = (name) =>

@@ -1,20 +1,50 @@
 // Draws a model's Markdown. A volunteer may have chosen the text, so it never goes to the browser as HTML:
 // the library only parses it, and the nodes are made here, with no attribute of the text's choosing but a link.
+//
+// Invariant: drawing takes away only marks of formatting. Models write sums, paths and code in plain text too,
+// so whatever could be one of those stays as it was written.
 import { h } from "./dom.js";
 import markdownIt from "./vendor/markdown-it.js";
 
 // The parser does not limit how deep emphasis goes, and some thousand levels freeze a browser.
 const DEPTH_MAX = 32;
+const FORMATTING = /[\s#*+\-_|:>~`[\]()<]/g;
+// What may stand outside emphasis. Chinese and Japanese have no spaces between words.
+const BEFORE_EMPHASIS = /^$|[\s(["'“‘«—–\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\u3000-\u303f\uff00-\uff65]/u;
+const AFTER_EMPHASIS = /^$|[\s)\]"'”’»—–.,:;!?\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\u3000-\u303f\uff00-\uff65]/u;
 
 // Drawing an image would fetch it, which can give the chat away. Without that rule it is a link.
-const parser = markdownIt({ html: false }).disable("image");
+// The others would drop a backslash, turn `&lt;` into `<`, hide a footnote's line, or make a heading of a sum.
+const parser = markdownIt({ html: false }).disable(["image", "escape", "entity", "reference", "lheading"]);
 parser.validateLink = (url) => /^https?:\/\//i.test(url) && URL.canParse(url);
+parser.normalizeLink = parser.normalizeLinkText = (url) => url;
+
+// Emphasis goes only around whole words, and never by underscores: not in `2*3*4`, `*.txt` or `__init__`.
+parser.inline.State = class extends parser.inline.State {
+  scanDelims(start, canSplitWord) {
+    const { can_open, can_close, length } = super.scanDelims(start, canSplitWord);
+    const [before, mark, after] = [start - 1, start, start + length].map((at) => this.src.charAt(at));
+    const isAlone = /^(\(\)|\[\]|""|'')$/.test(before + after);
+    const isFormatting = mark !== "_" && !isAlone;
+    return {
+      length,
+      can_open: can_open && isFormatting && BEFORE_EMPHASIS.test(before) && !/[./\\,=]/.test(after),
+      can_close: can_close && isFormatting && AFTER_EMPHASIS.test(after) && !/[/\\]/.test(before),
+    };
+  }
+};
 
 function opened(token) {
   if (token.tag === "a") return h("a", { href: token.attrGet("href"), target: "_blank", rel: "noopener noreferrer nofollow" });
   if (token.tag === "ol") return h("ol", { start: token.attrGet("start") });
   // The page's own headings rank above an answer's.
   return h(/^h\d$/.test(token.tag) ? "h4" : token.tag);
+}
+
+// A browser would number the items anew, and draw a bullet for the sign of "- 5" or "+ x".
+function item({ info, markup }, words) {
+  const matters = info || markup === "+" || /^[\d.,\s]+$/.test(words.split("\n")[0]);
+  return h("li", {}, matters && h("span", { class: "marker" }, `${info}${markup} `));
 }
 
 function closed(node) {
@@ -24,9 +54,9 @@ function closed(node) {
   return node;
 }
 
-function leaf({ type, content, children }) {
+function leaf({ type, content, children, info }) {
   if (type === "inline") return nodesOf(children);
-  if (type === "fence" || type === "code_block") return h("pre", {}, h("code", {}, content));
+  if (type === "fence" || type === "code_block") return h("pre", {}, info.trim() ? h("small", {}, info.trim()) : null, h("code", {}, content));
   if (type === "code_inline") return h("code", {}, content);
   if (type === "hr") return h("hr");
   return type.endsWith("break") ? "\n" : content;
@@ -34,11 +64,11 @@ function leaf({ type, content, children }) {
 
 function nodesOf(tokens) {
   const open = [h("div")];
-  // The paragraphs of a tight list are hidden.
-  const isDrawn = ({ hidden, nesting, level }) => !hidden && (nesting === 0 || level < DEPTH_MAX);
-  for (const token of tokens.filter(isDrawn)) {
+  for (const [at, token] of tokens.entries()) {
+    // The paragraphs of a tight list are hidden.
+    if (token.hidden || (token.nesting !== 0 && token.level >= DEPTH_MAX)) continue;
     if (token.nesting > 0) {
-      open.push(opened(token));
+      open.push(token.tag === "li" ? item(token, tokens[at + 2].content) : opened(token));
     } else {
       const nodes = token.nesting < 0 ? closed(open.pop()) : leaf(token);
       open.at(-1).append(...[nodes].flat());
@@ -47,4 +77,26 @@ function nodesOf(tokens) {
   return [...open[0].childNodes];
 }
 
-export const markdown = (text) => nodesOf(parser.parse(text, {}));
+// Whether `nodes` have each character of `source` as often, but for marks of formatting.
+function isWhole(nodes, source) {
+  const drawn = h("div", {}, nodes);
+  const links = [...drawn.querySelectorAll("a")].map((link) => link.getAttribute("href"));
+  const shown = Map.groupBy(drawn.textContent + links.join(""), (letter) => letter);
+  return [...source.replace(FORMATTING, "")].every((letter) => shown.get(letter)?.pop());
+}
+
+export const asWritten = (text) => h("p", { class: "as-written" }, text);
+
+// A block that would lose anything, such as a table's row with too many cells, is shown as it was written.
+export function markdown(text) {
+  const [lines, blocks] = [text.split(/\r\n?|\n/), []];
+  for (const token of parser.parse(text, {})) {
+    if (token.level === 0 && token.nesting >= 0) blocks.push([]);
+    blocks.at(-1).push(token);
+  }
+  return blocks.flatMap((tokens, at) => {
+    const source = lines.slice(tokens[0].map[0], blocks[at + 1]?.[0].map[0]).join("\n");
+    const nodes = nodesOf(tokens);
+    return isWhole(nodes, source) ? nodes : asWritten(source.trimEnd());
+  });
+}

@@ -11,7 +11,7 @@ const MARKS = {
   checked: ["good", "Recomputed, and it passed", "Trusted machines redid every volunteer's part of this answer. Outside exact arithmetic, a close choice of words may still have been swayed."],
   tainted: ["bad", "Do not trust it", "A part of it was found wrong, or it went through a volunteer that was later caught."],
   unverified: ["warn", "Nobody can vouch for it", "It never ended, or sampling was down or was cut short, or a volunteer has yet to show its work."],
-  expired: ["plain", "Too old to say", "The pool no longer has its details. Nobody on its route has been caught."],
+  expired: ["plain", "Too old to say", "The pool no longer has its details. Nobody on its first route has been caught, but who else worked on it is no longer known."],
   // The last two are the page's own.
   unknown: ["warn", "Do not rely on it for now", "The pool cannot say just now whether it is still to be trusted."],
   pending: ["plain", "Not confirmed yet", "The gateway is being asked whether it is still to be trusted."],

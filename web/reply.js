@@ -1,20 +1,26 @@
 // One answer on the chat page: its text as it comes, its route, and how far to trust it.
 import { h, note, number, p, trouble, update } from "./dom.js";
 import { Refusal, pool, send, stageOf, verdictOn } from "./gateway.js";
-import { markdown } from "./markdown.js";
+import { asWritten, markdown } from "./markdown.js";
 import { Receipt, mark, receiptLink } from "./receipt.js";
 
 export const LEFT = "the page was left before the answer ended";
+// A gateway that works sends something every 15 s, even while an answer waits.
+const SILENCE_MAX_MS = 45_000;
 
 // The chunks of a streamed answer. To stop reading them is to hang up.
 export async function* chunks(request, signal, path = "v1/chat/completions") {
   const hangUp = new AbortController();
   const json = { model: "hearthmesh", stream: true, temperature: 0, ...request };
+  const unlessSilent = (awaited) => {
+    const timer = setTimeout(() => hangUp.abort(), SILENCE_MAX_MS);
+    return awaited.finally(() => clearTimeout(timer));
+  };
   try {
-    const response = await send(path, { as: "user", method: "POST", json, signal: AbortSignal.any([hangUp.signal, signal]) });
+    const response = await unlessSilent(send(path, { as: "user", method: "POST", json, signal: AbortSignal.any([hangUp.signal, signal]) }));
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let unread = ""; ; ) {
-      const { value, done } = await reader.read().catch(() => ({ done: true }));
+      const { value, done } = await unlessSilent(reader.read()).catch(() => ({ done: true }));
       if (done) throw new Refusal("the answer broke off");
       const lines = (unread + value).split("\n");
       unread = lines.pop();
@@ -31,6 +37,17 @@ export async function* chunks(request, signal, path = "v1/chat/completions") {
   } finally {
     hangUp.abort();
   }
+}
+
+// Unlike `navigator.clipboard`, this works at a gateway with no TLS too.
+function copy(text) {
+  const fill = (event) => {
+    event.clipboardData.setData("text/plain", text);
+    event.preventDefault();
+  };
+  document.addEventListener("copy", fill);
+  document.execCommand("copy");
+  document.removeEventListener("copy", fill);
 }
 
 export class Reply {
@@ -52,6 +69,7 @@ export class Reply {
   // `caveat` says what the model was not shown.
   #facts = { state: "live", text: "", thinking: "" };
   #remarks = [];
+  #isAsWritten = false;
   #receipt;
   #gone = new AbortController();
   #signal;
@@ -157,7 +175,8 @@ export class Reply {
 
   #words() {
     const starts = [0, ...this.#remarks.map(({ at }) => at)];
-    return starts.map((from, i) => [markdown(this.text.slice(from, starts[i + 1])), this.#remarks[i] && h("span", { class: "remark" }, this.#remarks[i].words)]);
+    const draw = this.#isAsWritten ? asWritten : markdown;
+    return starts.map((from, i) => [draw(this.text.slice(from, starts[i + 1])), this.#remarks[i] && h("span", { class: "remark" }, this.#remarks[i].words)]);
   }
 
   #drawStanding() {
@@ -172,6 +191,17 @@ export class Reply {
       onclick: () => this.check(),
       isBusy: receipt.isChecking,
     };
+    const hasWords = !isLive && this.text !== "";
+    const view = hasWords && {
+      label: this.#isAsWritten ? "Show formatted" : "Show raw text",
+      title: "The raw text has every character that the model wrote.",
+      onclick: () => {
+        this.#isAsWritten = !this.#isAsWritten;
+        this.show();
+      },
+    };
+    const copyText = hasWords && { label: "Copy", title: "Copies the raw text.", onclick: () => copy(this.text) };
+    const copyReceipt = receipt && { label: "Copy receipt", title: "Copies the whole receipt.", onclick: () => copy(receipt.id) };
     this.node.dataset.status = receipt?.status ?? "";
     update(this.#parts.route, this.#stages());
     update(this.#parts.trust,
@@ -181,7 +211,7 @@ export class Reply {
     );
     update(this.#parts.receipt, receipt && ["Receipt", receiptLink(receipt.id)]);
     update(this.#parts.actions,
-      [check, ...this.offers()].filter(Boolean).map(button),
+      [check, ...this.offers(), view, copyText, copyReceipt].filter(Boolean).map(button),
       this.#facts.pace > 0 && h("span", { class: "note" }, `${number(this.#facts.pace)} tokens a second`),
     );
   }

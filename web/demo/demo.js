@@ -78,7 +78,9 @@ async function cheat(name, signal) {
   await control("hush");
   try {
     const avoids = (route) => !route.includes(name) && route.every(isHonest);
-    if (!(await right.play(onRoute(avoids, CHEAT, signal), () => follow(pair)))) return;
+    if (!(await right.play(onRoute(avoids, CHEAT, signal), () => follow(pair)))) {
+      return say(scene(`It did not come to that, so ${name} is still honest.`));
+    }
     wrong.labels[name] = "cheating";
     pair.append(wrong.node);
     reveal(wrong.node);
@@ -111,7 +113,7 @@ async function kill(name, signal) {
   };
   const isWhole = await reply.play(chunks(chat(KILL), signal, `demo/kill/${name}`), onToken);
   if (isWhole && reply.route.length > new Set(reply.route.map(stageOf)).size) {
-    say(scene("Other volunteers took over on a whole new route, and the answer went on from the same word. Crashing is not cheating, so nobody is blamed."));
+    say(scene("Its work was taken over, and the answer went on from the same word. Crashing is not cheating, so nobody is blamed."));
   }
 }
 
