@@ -169,7 +169,7 @@ pub fn records_owed(world: &World, node: &Node) -> usize {
     node.outbox.borrow().waiting().filter(|record| !is_spare(record)).count()
 }
 
-fn news_in(record: &Record) -> Vec<News> {
+pub fn news_in(record: &Record) -> Vec<News> {
     match record {
         Record::Finding(finding) => {
             let hops = finding.body.hits().map(|(_, proof)| proof.hop);
@@ -178,10 +178,16 @@ fn news_in(record: &Record) -> Vec<News> {
         Record::Answers(signed) => {
             let Answers { run, rows, .. } =
                 hearthmesh_protocol::decode(&signed.body).expect("a record");
-            rows.with(Fact::Tainted)
-                .iter()
-                .map(|number| News::Taint { run: run.0, number })
-                .collect()
+            let (run, mut news) = (run.0, Vec::new());
+            news.extend(rows.with(Fact::Tainted).iter().map(|number| News::Taint { run, number }));
+            for number in 0..300 {
+                news.extend(rows.row(number).later.into_iter().map(|to| News::Move {
+                    run,
+                    number,
+                    to,
+                }));
+            }
+            news
         }
         Record::Ban(Ban::Flag(flag)) => vec![News::Flag(flag.key)],
         Record::Ban(Ban::Revocation(Serial::Token(token), _)) => {

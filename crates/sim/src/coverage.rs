@@ -102,7 +102,7 @@ fn shown_by(event: &Event) -> Option<State> {
         Event::Repaired { is_own: false } => State::AnothersHitSignedAgain,
         Event::Serving { briefed: true, .. } => State::StartedFromPeer,
         Event::Cloned => State::GatewayCloned,
-        Event::Stolen(_) => State::KeyStolen,
+        Event::Stolen => State::KeyStolen,
         Event::Confirmed { .. } => State::RevocationConfirmed,
         _ => return None,
     })

@@ -339,7 +339,7 @@ impl Faults {
         let rotation = one_of(&[Rotation::Routine, Rotation::Stolen], &mut *world.rng());
         world.note(format!("the key of node {id} is replaced: {rotation:?}"));
         if rotation == Rotation::Stolen {
-            world.log(Event::Stolen(world.keys.borrow().nodes[id].public_key()));
+            world.log(Event::Stolen);
         }
         world.keys.borrow_mut().rotate(&world.plan, id, rotation, &mut *world.rng());
         let restart = async {

@@ -1,7 +1,7 @@
 //! What happened in one schedule: what was true, what the ledger committed, and what users were told.
 
 use hearthmesh_ledger::Hash;
-use hearthmesh_protocol::{Cause, PublicKey, RequestId, Standing};
+use hearthmesh_protocol::{Cause, Holder, PublicKey, RequestId, Standing};
 use hearthmesh_trust::{AnswerId, Label};
 
 /// Promise 4's limit for a gateway to notice that it has no majority.
@@ -27,9 +27,20 @@ pub struct Hop {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum News {
     Hit(Hop),
-    Taint { run: u64, number: u64 },
+    Taint {
+        run: u64,
+        number: u64,
+    },
+    /// That answer went on through this later volunteer.
+    Move {
+        run: u64,
+        number: u64,
+        to: Holder,
+    },
     Flag(PublicKey),
-    Revocation { token: u64 },
+    Revocation {
+        token: u64,
+    },
 }
 
 /// Who gave a label.
@@ -87,8 +98,8 @@ pub enum Event {
     DiskLost(NodeId),
     /// Two processes run in one gateway's seat.
     Cloned,
-    /// This key of a node has been replaced as stolen.
-    Stolen(PublicKey),
+    /// A node's key has been replaced as stolen.
+    Stolen,
     /// Every verifier has gone back to the backup with this number.
     Restored(usize),
 
@@ -106,11 +117,15 @@ pub enum Event {
         ordinal: u64,
         is_wrong: bool,
     },
-    /// By the gateway that has this `key`.
     AnswerBegun {
         answer: Answer,
         id: AnswerId,
-        key: PublicKey,
+    },
+    /// A volunteer who is not on its first route is about to serve the answer, which is this `news`.
+    Moved {
+        answer: Answer,
+        volunteer: PublicKey,
+        news: News,
     },
     /// The hop's output went into the answer. It `is_sound` if it is right, and would be shown to an auditor.
     Served {
@@ -159,8 +174,8 @@ pub enum Event {
     CaseChanged(Case),
     /// The answer is settled and `audited`.
     Settled(Answer),
-    /// The ledger's time has passed the answer's window.
-    Expired(Answer),
+    /// The table has this later volunteer.
+    MoveTaken(News),
     Revoked {
         token: u64,
     },
@@ -212,6 +227,10 @@ impl Hop {
 impl News {
     pub fn taint(id: AnswerId) -> Self {
         Self::Taint { run: id.run.0, number: id.number }
+    }
+
+    pub fn moved(id: AnswerId, to: Holder) -> Self {
+        Self::Move { run: id.run.0, number: id.number, to }
     }
 }
 
@@ -273,6 +292,11 @@ impl History {
 
     /// The news that some disk has saved and was not lost with, each with the moment at which it was saved.
     pub fn surviving_news(&self) -> Vec<(Moment, News)> {
+        self.surviving_copies().into_iter().map(|(_, at, news)| (at, news)).collect()
+    }
+
+    /// The same, each with the node whose disk that is.
+    pub fn surviving_copies(&self) -> Vec<(NodeId, Moment, News)> {
         let mut saved = Vec::new();
         for (at, event) in self.iter() {
             match *event {
@@ -281,7 +305,7 @@ impl History {
                 _ => {}
             }
         }
-        saved.into_iter().map(|(_, at, news)| (at, news)).collect()
+        saved
     }
 
     pub fn hash(&self) -> [u8; 32] {

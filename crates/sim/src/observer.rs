@@ -32,7 +32,6 @@ struct Followed {
     receipt: Receipt,
     label: Label,
     is_settled: bool,
-    is_expired: bool,
 }
 
 /// What has been seen of the ledger since its last restore.
@@ -85,8 +84,8 @@ impl Observer {
         self.majority_ms.fetch_max(since_ms, Relaxed);
     }
 
-    /// The gateway with this `key` has begun an answer. Two that nothing in their receipts tells apart are one to the ledger, and here.
-    pub fn handle_receipt(&self, receipt: Receipt, key: PublicKey) -> Answer {
+    /// A gateway has begun an answer. Two that nothing in their receipts tells apart are one to the ledger, and here.
+    pub fn handle_receipt(&self, receipt: Receipt) -> Answer {
         let mut answers = self.answers.lock();
         let same =
             answers.iter().position(|it| News::taint(it.receipt.id) == News::taint(receipt.id));
@@ -95,9 +94,8 @@ impl Observer {
             receipt,
             label: Label::NotEnded,
             is_settled: false,
-            is_expired: false,
         }));
-        self.log(Event::AnswerBegun { answer, id: receipt.id, key });
+        self.log(Event::AnswerBegun { answer, id: receipt.id });
         answer
     }
 
@@ -174,11 +172,13 @@ impl Observer {
                 followed.is_settled = true;
                 self.log(Event::Settled(answer));
             }
-            if followed.receipt.id.expires_ms < reading.horizon_ms && !followed.is_expired {
-                followed.is_expired = true;
-                self.log(Event::Expired(answer));
+            for later in &reading.row.later {
+                let moved = News::moved(followed.receipt.id, *later);
+                if news.insert(moved) {
+                    self.log(Event::MoveTaken(moved));
+                }
             }
-            if matches!(label, Label::Tainted | Label::Expired) {
+            if label == Label::Tainted {
                 news.insert(News::taint(followed.receipt.id));
             }
         }

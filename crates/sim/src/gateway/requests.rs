@@ -7,7 +7,7 @@ use hearthmesh_trust::{Attempts, Label, Receipt};
 use super::state::{Gateway, State};
 use crate::{
     auditor::Trail,
-    history::{Answer, Event, Shown, Source},
+    history::{Answer, Event, News, Shown, Source},
     plan::STAGES,
     volunteers::Work,
     world::sleep_ms,
@@ -105,17 +105,24 @@ impl Gateway {
         trail: Trail,
     ) -> (Answer, Receipt) {
         let world = self.world;
-        let (answer, receipt) = self.decide(|State { dispatcher, book, .. }, now_ms| {
+        let (answer, receipt, holders) = self.decide(|State { dispatcher, book, .. }, now_ms| {
             let holders = Vec::from_iter(
                 departure.route.iter().map(|id| dispatcher.roster().members[id].holder()),
             );
             let add_route = |(_, receipt): &_| _ = book.add_route(now_ms, receipt, &holders);
-            begun.inspect(add_route).unwrap_or_else(|| {
+            let (answer, receipt) = begun.inspect(add_route).unwrap_or_else(|| {
                 let receipt = book.open(now_ms, world.date_ms(), 0, &holders);
-                (world.observer.handle_receipt(receipt, self.node.identity.public_key()), receipt)
-            })
+                (world.observer.handle_receipt(receipt), receipt)
+            });
+            (answer, receipt, holders)
         });
         for (stage, (_, work)) in Stage::all(STAGES).zip(trail.hops) {
+            let holder = holders[stage.position()];
+            if !receipt.route(&[]).contains(&holder) {
+                let (volunteer, news) =
+                    (trail.hop(stage).volunteer, News::moved(receipt.id, holder));
+                world.log(Event::Moved { answer, volunteer, news });
+            }
             world.log(Event::Served {
                 answer,
                 hop: trail.hop(stage),

@@ -15,7 +15,7 @@ use crate::{
     auditor::Trail,
     bugs::Bug,
     courier,
-    history::{Event, News, NodeId},
+    history::{Event, NodeId},
     node::Node,
     plan::STAGES,
     verifier::Verifiers,
@@ -135,13 +135,11 @@ impl Gateway {
             links.mark(now_ms, book, serial, Fact::Doubted);
         }
         if let Some(record) = book.poll_bad_news() {
-            for number in record.rows.with(Fact::Tainted) {
-                let taint = News::Taint { run: self.run.0, number };
-                node.spawn(courier::watch_spreading(self.world, node, taint));
+            let record = Record::Answers(record.sign(&node.identity));
+            for news in courier::news_in(&record) {
+                node.spawn(courier::watch_spreading(self.world, node, news));
             }
-            node.change_outbox(|outbox, _| {
-                outbox.add(Record::Answers(record.sign(&node.identity)))
-            });
+            node.change_outbox(|outbox, _| outbox.add(record));
         }
         node.wake();
         outcome

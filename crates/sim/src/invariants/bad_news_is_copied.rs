@@ -1,5 +1,5 @@
-//! A hit or a taint that has to wait for the ledger is soon on its gateway's disk, and on those of two other trusted nodes
-//! if so many are in reach.
+//! A hit, a taint or a later volunteer that has to wait for the ledger is soon on its gateway's disk, and on those of
+//! two other trusted nodes if so many are in reach.
 
 use std::collections::{BTreeMap, BTreeSet};
 

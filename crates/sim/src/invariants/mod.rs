@@ -20,6 +20,7 @@ mod hits_have_their_hops;
 mod honest_are_never_flagged;
 mod invitations_keep_their_hits;
 mod labels_are_true;
+mod lost_copies_are_replaced;
 mod no_label_is_guessed;
 mod replaced_keys_say_nothing;
 mod revocations_hold;
@@ -77,6 +78,7 @@ pub fn check(history: &History) -> Result<(), Violation> {
         saved_taints_are_shown,
         saved_bans_return,
         everything_resumes,
+        lost_copies_are_replaced,
     );
     Ok(())
 }

@@ -21,7 +21,7 @@ pub fn check(history: &History) -> Result<(), String> {
         let holds = match news {
             News::Revocation { token } => revoked.contains(&token),
             News::Flag(key) => standings.get(&key) != Some(&Some(Standing::Serving)),
-            News::Hit(_) | News::Taint { .. } => true,
+            News::Hit(_) | News::Taint { .. } | News::Move { .. } => true,
         };
         require!(holds, "{news:?} was saved at {at:?}, and the ledger ends without it");
     }

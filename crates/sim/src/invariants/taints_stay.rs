@@ -1,5 +1,6 @@
-//! An answer that was once called `tainted` is never called good. If the ledger said so, it stays `tainted` until it
-//! expires or the ledger is restored.
+//! An answer that was once called `tainted` is never called good. If the ledger said so, it says so for good. A
+//! restored ledger has to be given its grounds again, which `saved_taints_are_shown`, `saved_bans_return` and
+//! `flags_taint` require.
 
 use hearthmesh_trust::Label;
 
@@ -7,8 +8,7 @@ use crate::history::{History, Source, is_good};
 
 pub fn check(history: &History) -> Result<(), String> {
     for (earlier, later, at) in history.successive_labels() {
-        if earlier.label != Label::Tainted || matches!(later.label, Label::Tainted | Label::Expired)
-        {
+        if earlier.label != Label::Tainted || later.label == Label::Tainted {
             continue;
         }
         let may_be_lost =
