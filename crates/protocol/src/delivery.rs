@@ -20,7 +20,7 @@ pub enum Offered<T> {
 /// The leader's word that the log has all of some records that it is going to take.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivered {
-    /// The findings and bans that it does not take as they are.
+    /// Those that its state does not show, since it does not take them as they are.
     pub refused: Vec<RecordId>,
     /// Of the pool file by which it has judged them.
     pub edition: u64,
@@ -42,11 +42,25 @@ pub enum ToLeader {
     Pool(String),
 }
 
+/// Names one process of a trusted node. It is random. Under another one, the node may have lost its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStart(pub u64);
+
+/// A node's word that its disk has some records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Carried {
+    /// The word holds only for as long as this does.
+    pub start: NodeStart,
+    /// Those that it has not taken, since they do not count under its pool file.
+    pub declined: Vec<RecordId>,
+}
+
 /// A call from one trusted node's outbox to another's. Each reply is a `Result<_, Unavailable>`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToOutbox {
-    /// Gives an `Offered<()>`, and `Taken` only once they are on its disk.
-    Carry(Vec<Record>),
+    /// With the caller's start. Gives an `Offered<Carried>`, and `Taken` only once they are on its disk.
+    /// With no record it only asks for that node's start.
+    Carry(NodeStart, Vec<Record>),
     /// A piece that it lacks. Gives `()`.
     Piece(Bytes),
     /// From a gateway. Gives an `Option<Bytes>`: the piece with this number, of the copies of its spool that

@@ -42,7 +42,7 @@ pub use audit::{
 };
 pub use ban::Ban;
 pub use cell::{CELLS_MAX, Cell, NoSuchCell, Pipeline};
-pub use delivery::{Delivered, Offered, ToLeader, ToOutbox};
+pub use delivery::{Carried, Delivered, NodeStart, Offered, ToLeader, ToOutbox};
 pub use draws::{DrawNews, LoggedDraws};
 pub use flag::Flag;
 pub use hop_signature::HopSignature;

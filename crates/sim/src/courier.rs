@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use hearthmesh_protocol::{Ban, Offered, Parcel, Record, Serial};
+use hearthmesh_host::operator::Role;
+use hearthmesh_protocol::{Ban, Carried, Offered, Parcel, Record, Serial};
 use hearthmesh_trust::{
     Answers, Fact,
     outbox::{Consignment, Stored, is_worth_carrying},
@@ -27,7 +28,7 @@ pub fn start(verifiers: &'static Verifiers, node: &'static Node) {
     let world = verifiers.world;
     let all = Vec::from_iter(node.disk.records.borrow().values().cloned());
     all.iter().for_each(|stored| heed(node, &stored.parcel.record));
-    node.change_outbox(|outbox, _| outbox.handle_read(all, &node.identity));
+    node.change_outbox(|outbox, _| outbox.handle_read(all));
     node.spawn(keep_writing(world, node));
     node.spawn(keep_delivering(verifiers, node));
     node.spawn(keep_copying(world, node));
@@ -120,22 +121,25 @@ async fn copy(
 ) {
     let records = records_of(&parcels);
     let taken = world
-        .call((node, node.peers[peer]), COPY_LIMIT_MS, async |it| carry(it, records).await)
+        .call((node, node.peers[peer]), COPY_LIMIT_MS, async |it| carry(it, node, records).await)
         .await;
-    node.change_outbox(|outbox, now_ms| outbox.handle_copied(now_ms, peer, taken.is_some()));
+    node.change_outbox(|outbox, now_ms| outbox.handle_copied(now_ms, peer, taken));
 }
 
-/// Takes the `records` that another node offers, and returns once they are on disk.
-async fn carry(node: &Node, mut records: Vec<Record>) -> Option<()> {
-    records.retain(|record| is_worth_carrying(record, &node.keyring.pool()));
+/// Takes the `records` that a `giver` offers, and returns once they are on disk.
+async fn carry(node: &Node, giver: &Node, records: Vec<Record>) -> Option<Carried> {
+    let (records, declined): (Vec<_>, _) =
+        records.into_iter().partition(|record| is_worth_carrying(record, &node.keyring.pool()));
+    let peer = node.peers.iter().position(|id| *id == giver.id && giver.role == Role::Gateway);
+    let giver = peer.map(|peer| (peer, giver.start));
     records.iter().for_each(|record| heed(node, record));
     let Offered::Taken(ids) =
-        node.change_outbox(|outbox, now_ms| outbox.handle_offer(now_ms, records))?
+        node.change_outbox(|outbox, now_ms| outbox.handle_offer(now_ms, giver, records))?
     else {
         unreachable!("no proof here is large enough to travel in pieces");
     };
     node.until(|| ids.iter().all(|id| node.outbox.borrow().is_written(*id))).await;
-    Some(())
+    Some(Carried { start: node.start, declined: declined.iter().map(Record::id).collect() })
 }
 
 /// Acts on a record that this process has not made itself.
@@ -180,12 +184,8 @@ pub fn news_in(record: &Record) -> Vec<News> {
                 hearthmesh_protocol::decode(&signed.body).expect("a record");
             let (run, mut news) = (run.0, Vec::new());
             news.extend(rows.with(Fact::Tainted).iter().map(|number| News::Taint { run, number }));
-            for number in 0..300 {
-                news.extend(rows.row(number).later.into_iter().map(|to| News::Move {
-                    run,
-                    number,
-                    to,
-                }));
+            for (number, later) in rows.moves() {
+                news.extend(later.into_iter().map(|to| News::Move { run, number, to }));
             }
             news
         }

@@ -9,7 +9,7 @@ use std::{
 
 use hearthmesh_dispatch::Passes;
 use hearthmesh_host::{Keyring, operator::Role};
-use hearthmesh_protocol::{Identity, Record, RecordId, SignedPool};
+use hearthmesh_protocol::{Identity, NodeStart, Record, RecordId, SignedPool};
 use hearthmesh_testbed::Process;
 use hearthmesh_trust::outbox::{Outbox, Stored};
 use tokio::{
@@ -27,6 +27,7 @@ pub type Listener = Box<dyn Fn(&Record)>;
 pub struct Node {
     pub id: NodeId,
     pub role: Role,
+    pub start: NodeStart,
     pub process: Arc<Process>,
     pub identity: Identity,
     pub keyring: Arc<Keyring>,

@@ -235,8 +235,8 @@ impl Verifier {
         mut records: Vec<Record>,
         senders_edition: u64,
     ) -> Option<Delivered> {
-        let edition = self.as_leader(|_, _, StateMachine { judge, intake, .. }| {
-            records.retain(|record| !intake.has(judge, record));
+        let edition = self.as_leader(|_, _, StateMachine { judge, intake, answers, .. }| {
+            records.retain(|record| intake.is_news(judge, answers, record));
             Some(judge.roster().register.pool.as_ref()?.edition)
         })?;
         if !records.is_empty() {
@@ -258,7 +258,7 @@ impl Verifier {
             let StateMachine { judge, intake, answers, .. } = &observed.state;
             let time =
                 answers.epoch().map(|epoch| LedgerTime { epoch, horizon_ms: answers.horizon_ms() });
-            Some(Delivered { edition, ..intake.answer(judge, &records, time) })
+            Some(Delivered { edition, ..intake.answer((judge, answers), &records, time) })
         });
         answer.ok()?
     }

@@ -8,7 +8,7 @@ use std::{
 
 use hearthmesh_host::operator::Role;
 use hearthmesh_ledger::Pin;
-use hearthmesh_protocol::{PublicKey, Record};
+use hearthmesh_protocol::{NodeStart, PublicKey, Record};
 use hearthmesh_testbed::{Cluster, Drive, Process, Weather};
 use hearthmesh_trust::outbox::{NodeKind, Outbox};
 use parking_lot::MutexGuard;
@@ -47,6 +47,8 @@ pub struct World {
     pub sent: RefCell<Vec<Record>>,
     /// The operator has begun to revoke the tokens below this.
     pub tokens_revoked: Cell<u64>,
+    /// How many processes have started.
+    starts: Cell<u64>,
     /// The latest process of each node.
     nodes: Vec<Cell<Option<&'static Node>>>,
 }
@@ -86,6 +88,7 @@ impl World {
             disks: plan.nodes().map(|_| leak(Disk::default()).into()).collect(),
             sent: RefCell::default(),
             tokens_revoked: Cell::default(),
+            starts: Cell::default(),
             nodes: plan.nodes().map(|_| Cell::default()).collect(),
             plan,
         })
@@ -131,11 +134,17 @@ impl World {
         let node = leak(Node {
             id,
             role: self.plan.seat_of(id).0,
+            start: NodeStart(self.starts.replace(self.starts.get() + 1)),
             process,
             identity: self.keys.borrow().nodes[id].clone(),
             keyring: self.cluster.program.keyring(id),
             disk: self.disks[id].get(),
-            outbox: Outbox::new(kind_of(id), peers.iter().copied().map(kind_of)).into(),
+            outbox: Outbox::new(
+                kind_of(id),
+                self.keys.borrow().nodes[id].clone(),
+                peers.iter().copied().map(kind_of),
+            )
+            .into(),
             peers,
             listener: Default::default(),
             passes: RefCell::default(),

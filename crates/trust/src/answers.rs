@@ -62,8 +62,13 @@ impl Answers {
     }
 
     /// The record, if the key that it names signed it. That key may be anybody's.
-    pub fn open(SignedAnswers { key, body, signature }: &SignedAnswers) -> Option<Self> {
-        key.verify(&digest_of(CONTEXT, body), signature).ok()?;
-        decode(body).ok()
+    pub fn open(signed: &SignedAnswers) -> Option<Self> {
+        signed.key.verify(&digest_of(CONTEXT, &signed.body), &signed.signature).ok()?;
+        Self::unchecked(signed)
+    }
+
+    /// What the record says, whoever signed it.
+    pub(crate) fn unchecked(signed: &SignedAnswers) -> Option<Self> {
+        decode(&signed.body).ok()
     }
 }

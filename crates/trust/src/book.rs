@@ -12,7 +12,9 @@ use roaring::RoaringTreemap;
 
 use crate::{
     AnswerId, Answers, BegunIn, Check, Fact, Label, Reading, Receipt, Row, RunId, Voucher,
-    flagged_among, label, rows::Window, stops::Stops,
+    flagged_among, label,
+    stops::Stops,
+    window::{Window, expire_all},
 };
 
 /// Each record costs every replica a sync, so good news waits so long for company. Until it is committed other
@@ -51,6 +53,8 @@ pub struct Book {
     /// No answer so far expires later.
     latest_expiry_ms: u64,
     own: Window,
+    /// The answers that have not ended. Their rows do not expire.
+    open: RoaringTreemap,
     /// Bad news of other runs' answers, which this node holds for the ledger.
     heard: BTreeMap<RunId, Window>,
     flags: Vec<Flag>,
@@ -78,6 +82,7 @@ impl Book {
             next_number: 0,
             latest_expiry_ms: 0,
             own: Window::default(),
+            open: RoaringTreemap::new(),
             heard: BTreeMap::new(),
             flags: Vec::new(),
             stops: Stops::default(),
@@ -103,6 +108,7 @@ impl Book {
         self.next_number += 1;
         self.latest_expiry_ms = self.latest_expiry_ms.max(expires_ms);
         self.own.keep(id.number, expires_ms);
+        self.open.insert(id.number);
         Receipt {
             gateway,
             id,
@@ -133,6 +139,9 @@ impl Book {
     pub fn mark(&mut self, now_ms: u64, number: u64, fact: Fact) {
         if !self.own.rows.add_fact(number, fact) {
             return;
+        }
+        if fact == Fact::Ended {
+            self.open.remove(number);
         }
         let is_urgent = match fact {
             Fact::Tainted => {
@@ -179,9 +188,12 @@ impl Book {
             // A restored ledger gives the roster's versions out again.
             (self.stops, self.roster_version) = (Stops::default(), 0);
         }
-        self.own.expire(time.horizon_ms);
-        self.heard.retain(|_, window| window.expire(time.horizon_ms));
-        self.committed_checks.remove_range(..self.own.rows.first().unwrap_or(u64::MAX));
+        if let Some(oldest) = self.open.min() {
+            self.own.keep(oldest, time.horizon_ms.saturating_add(self.options.retention_ms));
+        }
+        expire_all(self.heard.values_mut().chain([&mut self.own]), time.horizon_ms, &self.flags);
+        self.heard.retain(|_, window| window.rows.first().is_some());
+        self.committed_checks.remove_range(..self.own.start());
     }
 
     /// A serving peer has passed its `time` on, to a gateway that starts in an outage. If that is false, this
@@ -259,7 +271,10 @@ impl Book {
 
     /// A look-up has had this `reading` from the ledger. It may show that only if it lacks nothing that is known here.
     pub fn handle_reading(&mut self, receipt: &Receipt, reading: &Reading) -> Next {
-        let (id, known) = (receipt.id, self.row(receipt.id));
+        let (id, mut known) = (receipt.id, self.row(receipt.id));
+        if id.expires_ms < reading.horizon_ms {
+            known = known.lasting_bad_news();
+        }
         if id.run == self.options.run && reading.row.has(Fact::Checked) {
             self.committed_checks.insert(id.number);
         }
@@ -269,7 +284,7 @@ impl Book {
             self.hear(&Answers::of_one(id, &reading.row));
         }
         let flagged = flagged_among(&receipt.route(&reading.row.later), &self.flags);
-        if id.expires_ms >= reading.horizon_ms && !reading.row.covers(&known) {
+        if !reading.row.covers(&known) {
             Next::Commit(Answers::of_one(id, &known).into())
         } else if !flagged.is_empty() && !is_tainted {
             Next::Wait
@@ -296,7 +311,15 @@ impl Book {
         row.set(Fact::Checked, row.has(Fact::Checked) && is_committed);
         let (route, epoch) = (receipt.route(&row.later), self.ledger.map(|(it, _)| it.epoch));
         let (flagged, stopped_at) = (flagged_among(&route, &self.flags), self.stops.latest(&route));
-        Reading { row, voucher: Voucher::Gateway(epoch), flagged, stopped_at, epoch, horizon_ms: 0 }
+        Reading {
+            row,
+            voucher: Voucher::Gateway(epoch),
+            flagged,
+            stopped_at,
+            epoch,
+            horizon_ms: 0,
+            remembers_from_ms: 0,
+        }
     }
 
     /// All that is known here of any run's answer, committed or not.
@@ -316,9 +339,9 @@ impl Book {
     pub fn heard_taints(&self) -> Vec<Answers> {
         let record = |(run, window): (&RunId, &Window)| {
             let rows = window.rows.select(window.rows.with(Fact::Tainted));
-            Some(Answers { run: *run, expires_ms: window.last_expiry_ms()?, rows })
+            Answers { run: *run, expires_ms: window.last_expiry_ms().unwrap_or(0), rows }
         };
-        self.heard.iter().filter_map(record).filter(Answers::has_taint).collect()
+        self.heard.iter().map(record).filter(Answers::has_taint).collect()
     }
 
     /// All flags that it knows of.

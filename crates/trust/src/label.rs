@@ -20,7 +20,7 @@ pub enum Label {
     Audited,
     /// Every hop was recomputed, and passed.
     Checked,
-    /// It is older than the retention window, and no verdict taints it.
+    /// It is older than the retention window, and nothing taints it.
     Expired,
     /// A hop failed, or a verdict blames somebody on its route.
     Tainted,
@@ -52,11 +52,14 @@ pub struct Reading {
     pub epoch: Option<Epoch>,
     /// The ledger's time.
     pub horizon_ms: u64,
+    /// Format 2 kept nothing of the answers that expired before this time, and called them all `expired`.
+    pub remembers_from_ms: u64,
 }
 
 /// The label of the answer that has this `receipt`. The first line that applies decides.
 pub fn label(receipt: &Receipt, reading: &Reading) -> Label {
-    let Reading { row, voucher, flagged, stopped_at, epoch, horizon_ms } = reading;
+    let Reading { row, voucher, flagged, stopped_at, epoch, horizon_ms, remembers_from_ms } =
+        reading;
     let own_epoch = match (receipt.begun_in, *voucher) {
         (BegunIn::Epoch(epoch), _) => Some(epoch),
         (BegunIn::Format1, Voucher::Gateway(imported_in)) => imported_in,
@@ -66,10 +69,11 @@ pub fn label(receipt: &Receipt, reading: &Reading) -> Label {
     };
     // A restored ledger may have lost a taint, and a thief can sign anything.
     let is_disowned = own_epoch.is_none() || own_epoch != *epoch || *voucher == Voucher::Thief;
+    // `expired` says that nobody on the route is flagged, which takes the whole route.
+    let is_route_known = row.is_route_complete() || receipt.id.expires_ms < *remembers_from_ms;
     let lines = [
-        (!flagged.is_empty(), Label::Tainted),
-        (receipt.id.expires_ms < *horizon_ms, Label::Expired),
-        (row.has(Fact::Tainted), Label::Tainted),
+        (!flagged.is_empty() || row.has(Fact::Tainted), Label::Tainted),
+        (receipt.id.expires_ms < *horizon_ms && is_route_known, Label::Expired),
         (is_disowned, Label::Unverified),
         (row.has(Fact::Checked), Label::Checked),
         (row.has(Fact::Doubted) || *stopped_at > receipt.roster_version, Label::Unverified),

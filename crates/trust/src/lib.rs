@@ -23,6 +23,7 @@ pub mod reporter;
 mod rows;
 mod stops;
 mod table;
+mod window;
 
 pub use answers::Answers;
 pub use book::{Book, BookOptions, Next};
@@ -35,4 +36,4 @@ pub use links::{Attempts, Links, Tidying};
 pub use receipt::{AnswerId, BegunIn, Receipt, ReceiptKey, ReceiptV1, RunId};
 pub use roaring::RoaringTreemap as Numbers;
 pub use rows::{Check, Fact, Row, Rows};
-pub use table::{Commit, Table};
+pub use table::{Commit, Table, TableV2};

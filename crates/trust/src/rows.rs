@@ -5,12 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_protocol::{CheckError, Holder, Name, Stage};
+use hearthmesh_protocol::{CheckError, Flag, Holder, Name, Stage};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-/// Rows are dropped in steps of this much of the ledger's time.
-const EXPIRY_STEP_MS: u64 = 10_000;
+use crate::flagged_among;
 
 /// Something that is true of an answer, and stays true.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +40,11 @@ impl Fact {
     /// Whether it can only lower a label, so that any trusted node may say it of any answer.
     fn is_bad(self) -> bool {
         matches!(self, Self::Doubted | Self::Tainted)
+    }
+
+    /// Whether it is still known after its answer has expired. `Ended` then says that the whole route is.
+    fn outlasts_expiry(self) -> bool {
+        matches!(self, Self::Ended | Self::Tainted)
     }
 }
 
@@ -77,6 +81,13 @@ impl Row {
     /// Whether `later` is whole. An answer is checked only when all of it has been computed.
     pub fn is_route_complete(&self) -> bool {
         self.has(Fact::Ended) || self.has(Fact::Checked)
+    }
+
+    /// The part that can still taint its answer after that has expired.
+    pub(crate) fn lasting_bad_news(&self) -> Self {
+        let mut row = Self { later: self.later.clone(), ..Self::default() };
+        row.set(Fact::Tainted, self.has(Fact::Tainted));
+        row
     }
 
     /// Whether it has all of `other` that a look-up shows.
@@ -186,22 +197,47 @@ impl Rows {
             || !self.checks.is_empty()
     }
 
+    /// The numbers of the answers that have later volunteers, each with those.
+    pub fn moves(&self) -> impl Iterator<Item = (u64, Vec<Holder>)> {
+        self.later.keys().map(|number| (*number, self.row(*number).later))
+    }
+
+    /// Whether it has all that `other` knows.
+    pub(crate) fn covers(&self, other: &Self) -> bool {
+        let has_facts = self.facts.iter().zip(&other.facts).all(|(own, more)| more.is_subset(own));
+        let mut with_more = other.later.keys().chain(other.checks.keys());
+        has_facts && with_more.all(|number| self.row(*number).covers(&other.row(*number)))
+    }
+
     /// The lowest number of which it knows anything.
     pub fn first(&self) -> Option<u64> {
         let others = [self.later.keys().next().copied(), self.checks.keys().next().copied()];
         self.facts.iter().map(RoaringTreemap::min).chain(others).flatten().min()
     }
 
-    /// The run has gone, and its audits and checks with it.
-    pub(crate) fn doubt_unsettled(&mut self) {
-        let unsettled = self.with(Fact::Ended) - self.with(Fact::Settled);
+    /// The run has gone, and its audits and checks with it. The answers below `number` have expired.
+    pub(crate) fn doubt_unsettled_from(&mut self, number: u64) {
+        let mut unsettled = self.with(Fact::Ended) - self.with(Fact::Settled);
+        unsettled.remove_range(..number);
         self.facts[Fact::Doubted as usize] |= unsettled;
         for check in self.checks.values_mut() {
             check.failure.get_or_insert(CheckError::TooOld);
         }
     }
 
-    fn drop_below(&mut self, number: u64) {
+    /// Of the answers below `number`, keeps only who served them and whether they are tainted.
+    pub(crate) fn expire_below(&mut self, number: u64) {
+        for (fact, numbers) in Fact::ALL.into_iter().zip(&mut self.facts) {
+            if !fact.outlasts_expiry() {
+                numbers.remove_range(..number);
+            }
+            numbers.optimize();
+        }
+        self.checks = self.checks.split_off(&number);
+    }
+
+    /// Keeps nothing of them, as format 2 did.
+    pub(crate) fn drop_below(&mut self, number: u64) {
         for numbers in &mut self.facts {
             numbers.remove_range(..number);
             numbers.optimize();
@@ -209,44 +245,22 @@ impl Rows {
         self.later = self.later.split_off(&number);
         self.checks = self.checks.split_off(&number);
     }
-}
 
-/// Rows that are kept until they expire.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Window {
-    pub rows: Rows,
-    /// For each time of expiry, the lowest number that has to be kept until then.
-    expiries: BTreeMap<u64, u64>,
-}
-
-impl Window {
-    /// Keeps all rows from `number` on until the horizon has passed `expires_ms`.
-    pub fn keep(&mut self, number: u64, expires_ms: u64) {
-        let step_ms = expires_ms.checked_next_multiple_of(EXPIRY_STEP_MS).unwrap_or(u64::MAX);
-        let lowest = self.expiries.entry(step_ms).or_insert(number);
-        *lowest = number.min(*lowest);
+    /// How many later volunteers the answers below `number` have in all.
+    pub(crate) fn later_count_below(&self, number: u64) -> usize {
+        self.later.range(..number).map(|(_, later)| later.len()).sum()
     }
 
-    /// Gives how many taints among `rows` are new.
-    pub fn merge(&mut self, rows: &Rows, expires_ms: u64) -> u64 {
-        let new_taints = (rows.with(Fact::Tainted) - self.rows.with(Fact::Tainted)).len();
-        if let Some(first) = rows.first() {
-            self.keep(first, expires_ms);
-            self.rows.merge(rows);
+    /// Gives up the routes of the older half of the answers below `number` that have later volunteers. Those that one
+    /// of these `flags` taints stay tainted.
+    pub(crate) fn forget_older_routes(&mut self, number: u64, flags: &[Flag]) {
+        let count = self.later.range(..number).count().div_ceil(2);
+        for (number, later) in Vec::from_iter(self.moves().take(count)) {
+            if !flagged_among(&later, flags).is_empty() {
+                self.add_fact(number, Fact::Tainted);
+            }
+            self.later.remove(&number);
+            self.facts[Fact::Ended as usize].remove(number);
         }
-        new_taints
-    }
-
-    pub fn last_expiry_ms(&self) -> Option<u64> {
-        self.expiries.keys().next_back().copied()
-    }
-
-    /// Drops the rows that are behind `horizon_ms`, and says whether any are still to be kept.
-    pub fn expire(&mut self, horizon_ms: u64) -> bool {
-        if self.expiries.first_key_value().is_some_and(|(at_ms, _)| *at_ms < horizon_ms) {
-            self.expiries = self.expiries.split_off(&horizon_ms);
-            self.rows.drop_below(self.expiries.values().copied().min().unwrap_or(u64::MAX));
-        }
-        !self.expiries.is_empty()
     }
 }

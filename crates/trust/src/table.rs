@@ -4,22 +4,23 @@
 //! - It is a function of the log, and records may come in any order, any number of times.
 //! - Good news of a run comes from one gateway's key, the first to give any, and only while the pool file lists it.
 //! - Any trusted node may give bad news of any answer, even under a key since replaced as a routine.
-//! - The horizon never goes back, and rows are dropped only behind it.
+//! - The horizon never goes back, and rows expire only behind it.
 
 use std::collections::BTreeMap;
 
 use hearthmesh_protocol::{
-    AnswerUpdate, AnswerUpdates, Epoch, Peer, Pool, PublicKey, Roster, SignedAnswers,
+    AnswerUpdate, AnswerUpdates, Epoch, Flag, Peer, Pool, PublicKey, Roster, SignedAnswers,
 };
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answers, Fact, Reading, Receipt, RunId, Tick, Voucher, flagged_among, rows::Window,
+    Answers, Fact, Reading, Receipt, RunId, Tick, Voucher, flagged_among,
     stops::Stops,
+    window::{Window, expire_all},
 };
 
-/// What a majority has committed about all answers in the retention window.
+/// What a majority has committed about all answers in the retention window, and what can taint earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     epoch: Option<Epoch>,
@@ -27,6 +28,30 @@ pub struct Table {
     runs: BTreeMap<RunId, Run>,
     stops: Stops,
     taint_count: u64,
+    /// Its time when it began to keep the taints and routes of expired answers. None in a log of format 2.
+    remembers_from_ms: Option<u64>,
+}
+
+/// A [`Table`] as format 2 stores it.
+#[derive(Serialize, Deserialize)]
+pub struct TableV2 {
+    epoch: Option<Epoch>,
+    horizon_ms: u64,
+    runs: BTreeMap<RunId, Run>,
+    stops: Stops,
+    taint_count: u64,
+}
+
+impl From<TableV2> for Table {
+    fn from(TableV2 { epoch, horizon_ms, runs, stops, taint_count }: TableV2) -> Self {
+        Self { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms: None }
+    }
+}
+
+impl From<Table> for TableV2 {
+    fn from(Table { epoch, horizon_ms, runs, stops, taint_count, .. }: Table) -> Self {
+        Self { epoch, horizon_ms, runs, stops, taint_count }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -94,17 +119,31 @@ impl Table {
         self.taint_count += window.merge(&record.rows.bad_news(), record.expires_ms);
     }
 
-    /// Takes the leader's word.
-    pub fn handle_tick(&mut self, tick: &Tick) {
-        let epoch = *self.epoch.get_or_insert(tick.epoch);
+    /// Takes the leader's word. The `flags` are the ledger's.
+    pub fn handle_tick(&mut self, tick: &Tick, flags: &[Flag]) {
         self.horizon_ms = self.horizon_ms.max(tick.horizon_ms);
-        self.runs.retain(|_, run| run.window.expire(self.horizon_ms));
+        self.remembers_from_ms.get_or_insert(self.horizon_ms);
+        expire_all(self.runs.values_mut().map(|it| &mut it.window), self.horizon_ms, flags);
+        self.runs.retain(|_, run| run.window.rows.first().is_some());
+        self.follow_runs(tick);
+    }
+
+    /// The same in a log of format 2.
+    pub fn handle_v2_tick(&mut self, tick: &Tick) {
+        self.horizon_ms = self.horizon_ms.max(tick.horizon_ms);
+        self.runs.values_mut().for_each(|run| run.window.drop_expired(self.horizon_ms));
+        self.runs.retain(|_, run| run.window.last_expiry_ms().is_some());
+        self.follow_runs(tick);
+    }
+
+    fn follow_runs(&mut self, tick: &Tick) {
+        let epoch = *self.epoch.get_or_insert(tick.epoch);
         for (id, run) in &mut self.runs {
             if let Some(owner) = &mut run.owner {
                 owner.epoch.get_or_insert(epoch);
             }
             if tick.lost_runs.contains(id) {
-                run.window.rows.doubt_unsettled();
+                run.window.rows.doubt_unsettled_from(run.window.start());
                 run.may_be_unsettled = false;
             }
         }
@@ -136,7 +175,11 @@ impl Table {
     /// All that [`label`](crate::label) needs for this `receipt`, given the ledger's `roster` at the same moment.
     pub fn read(&self, receipt: &Receipt, roster: &Roster) -> Reading {
         let run = self.runs.get(&receipt.id.run);
-        let row = run.map(|it| it.window.rows.row(receipt.id.number)).unwrap_or_default();
+        let mut row = run.map(|it| it.window.rows.row(receipt.id.number)).unwrap_or_default();
+        if row.has(Fact::Ended) && run.is_some_and(|it| receipt.id.number < it.window.start()) {
+            // Its row has expired, and any doubt with it, whatever time its receipt gives.
+            row.set(Fact::Doubted, true);
+        }
         let is_stolen = |key| roster.register.pool.as_ref().is_some_and(|it| it.is_stolen(key));
         let voucher = match run.and_then(|it| it.owner) {
             None => Voucher::Nobody,
@@ -153,6 +196,7 @@ impl Table {
             stopped_at,
             epoch: self.epoch,
             horizon_ms: self.horizon_ms,
+            remembers_from_ms: self.remembers_from_ms.unwrap_or(u64::MAX),
         }
     }
 
@@ -167,9 +211,31 @@ impl Table {
         Some(if is_overruled { Commit::Overruled } else { Commit::Taken })
     }
 
-    /// The numbers of the answers that audits have tainted, for each run that has any.
-    pub fn taints(&self) -> impl Iterator<Item = (RunId, &RoaringTreemap)> {
-        let all = self.runs.iter().map(|(id, run)| (*id, run.window.rows.with(Fact::Tainted)));
+    /// Whether a record says anything that the table lacks.
+    pub(crate) fn is_news(&self, signed: &SignedAnswers) -> bool {
+        Answers::unchecked(signed).is_some_and(|record| !self.covers(record))
+    }
+
+    /// Whether a record that the log has had needs no further try under another `pool` file.
+    pub(crate) fn has_taken(&self, signed: &SignedAnswers, pool: &Pool) -> bool {
+        let Some(mut record) = Answers::unchecked(signed) else { return true };
+        if is_heard(signed.key, pool) {
+            // If its good news does not count now, it never will.
+            record.rows = record.rows.bad_news();
+        }
+        self.covers(record)
+    }
+
+    fn covers(&self, Answers { run, expires_ms, mut rows }: Answers) -> bool {
+        if expires_ms < self.horizon_ms {
+            rows.expire_below(u64::MAX);
+        }
+        rows.first().is_none() || self.runs.get(&run).is_some_and(|it| it.window.rows.covers(&rows))
+    }
+
+    /// The numbers of the answers in the window that audits have tainted, for each run that has any.
+    pub fn taints(&self) -> impl Iterator<Item = (RunId, RoaringTreemap)> {
+        let all = self.runs.iter().map(|(id, run)| (*id, run.window.taints()));
         all.filter(|(_, numbers)| !numbers.is_empty())
     }
 
@@ -178,8 +244,9 @@ impl Table {
         self.taint_count
     }
 
+    /// Whether all of its answers have expired.
     pub(crate) fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.runs.values().all(|run| run.window.last_expiry_ms().is_none())
     }
 
     /// The runs that have to hold a lease, or be doubted, each with its gateway's seat.
@@ -189,7 +256,8 @@ impl Table {
     }
 }
 
-fn is_heard(key: PublicKey, pool: &Pool) -> bool {
+/// Whether the table takes bad news that this `key` has signed.
+pub(crate) fn is_heard(key: PublicKey, pool: &Pool) -> bool {
     let mut nodes = [&pool.gateways, &pool.auditors, &pool.verifiers].into_iter().flatten();
     nodes.any(|it| it.key == key) || pool.routine_keys.contains(&key)
 }

@@ -46,7 +46,7 @@ async fn readings(
 async fn taints(ledger: State<Ledger<StateMachine>>) -> Result<Bytes, Problem> {
     let taints = ledger.read(|StateMachine { judge, answers, founded_ms, .. }, _| Taints {
         flags: judge.roster().flags.clone(),
-        answers: answers.taints().map(|(run, numbers)| (run, numbers.clone())).collect(),
+        answers: answers.taints().collect(),
         horizon_ms: answers.horizon_ms(),
         founded_ms: *founded_ms,
     });

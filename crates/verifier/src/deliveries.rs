@@ -39,8 +39,8 @@ impl Proposer {
         sender: Sender,
     ) -> Option<Offered<Delivered>> {
         self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))?;
-        let drop_known = |StateMachine { judge, intake, .. }: &StateMachine, _: &_| {
-            records.retain(|it| !intake.has(judge, it));
+        let drop_known = |StateMachine { judge, intake, answers, .. }: &StateMachine, _: &_| {
+            records.retain(|it| intake.is_news(judge, answers, it));
         };
         self.ledger.peek(drop_known).ok()?;
         let hashes = Vec::from_iter(records.iter().flat_map(Record::attachments).map(|it| it.hash));
@@ -71,7 +71,7 @@ impl Proposer {
         let answer = self.ledger.peek(|StateMachine { judge, intake, answers, .. }, _| {
             let time =
                 answers.epoch().map(|epoch| LedgerTime { epoch, horizon_ms: answers.horizon_ms() });
-            Some(Delivered { edition, ..intake.answer(judge, &records, time) })
+            Some(Delivered { edition, ..intake.answer((judge, answers), &records, time) })
         });
         answer.ok()?.map(Offered::Taken)
     }

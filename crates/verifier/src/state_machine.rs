@@ -13,7 +13,7 @@ use hearthmesh_protocol::{
     AnswerUpdates, Batch, BatchId, Identity, Notice, PublicKey, Report, VERSIONS, decode, encode,
     split_version,
 };
-use hearthmesh_trust::{Entry, Intake, Table};
+use hearthmesh_trust::{Entry, Intake, Table, TableV2};
 
 use super::Decision;
 
@@ -83,6 +83,14 @@ impl StateMachine {
                 (self.version, self.answers, self.intake) =
                     (1, Table::default(), Default::default());
             }
+            (2, state) => {
+                let answers: TableV2;
+                (
+                    (self.judge, answers, self.updates, self.founded_ms, self.attachments),
+                    self.intake,
+                ) = decode(state)?;
+                (self.version, self.answers) = (2, answers.into());
+            }
             (version, state) => {
                 self.version = version;
                 (
@@ -138,7 +146,12 @@ impl Machine for StateMachine {
         if let Some(pool) = &roster.register.pool {
             answers.iter().for_each(|record| self.answers.handle_answers(record, pool));
         }
-        ticks.iter().for_each(|tick| self.answers.handle_tick(tick));
+        for tick in &ticks {
+            match self.version {
+                ..=2 => self.answers.handle_v2_tick(tick),
+                3.. => self.answers.handle_tick(tick, &self.judge.roster().flags),
+            }
+        }
         let draft = |Verdict { kind, name, formerly, time_ms, evidence, .. }| {
             let grounds = evidence.grounds();
             self.attachments.extend(evidence.attachments().iter().map(|it| it.hash));
@@ -179,6 +192,11 @@ impl Machine for StateMachine {
                 &self.attachments,
             ))
             .into();
+        }
+        if self.version == 2 {
+            let answers = TableV2::from(self.answers.clone());
+            let state = (&self.judge, answers, &self.updates, self.founded_ms, &self.attachments);
+            return encode(&(self.version, state, &self.intake)).into();
         }
         let state = (&self.judge, &self.answers, &self.updates, self.founded_ms, &self.attachments);
         encode(&(self.version, state, &self.intake)).into()

@@ -14,7 +14,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use hearthmesh_protocol::{Ban, Offered, Parcel, Record, ToOutbox, encode, message::Unavailable};
+use hearthmesh_protocol::{
+    Ban, Carried, NodeStart, Offered, Parcel, Record, ToOutbox, encode, message::Unavailable,
+};
 use hearthmesh_transport::{Endpoint, Reply};
 use hearthmesh_trust::outbox::{NodeKind, Outbox, is_worth_carrying};
 use parking_lot::Mutex;
@@ -46,6 +48,7 @@ pub type Listener = Box<dyn Fn(&Record) + Send + Sync>;
 /// One for each trusted node.
 pub struct Courier {
     node: Trusted,
+    start: NodeStart,
     /// In the order in which the outbox knows them.
     peers: Vec<Client>,
     listener: Listener,
@@ -70,7 +73,13 @@ impl Courier {
         let (write_due, woken) = mpsc::sync_channel(1);
         let courier = Arc::new(Self {
             node: node.clone(),
-            outbox: Outbox::new(kind_of(role), peers.iter().map(|it| kind_of(it.role))).into(),
+            start: NodeStart(rand::random()),
+            outbox: Outbox::new(
+                kind_of(role),
+                node.identity.clone(),
+                peers.iter().map(|it| kind_of(it.role)),
+            )
+            .into(),
             peers,
             listener,
             started: Instant::now(),
@@ -147,7 +156,12 @@ impl Courier {
         tokio::spawn(async move {
             let dir = this.node.data_dir.clone();
             reply.send(match call {
-                ToOutbox::Carry(records) => told(this.carry(records).await),
+                ToOutbox::Carry(start, records) => {
+                    let is_caller =
+                        |it: &Client| it.role == Role::Gateway && Some(it.seat) == gateway;
+                    let giver = this.peers.iter().position(is_caller).map(|peer| (peer, start));
+                    told(this.carry(giver, records).await)
+                }
                 // Copied, since a slice would keep the whole call.
                 ToOutbox::Piece(piece) => {
                     this.outbox.lock().handle_piece(Bytes::copy_from_slice(&piece));
@@ -167,21 +181,24 @@ impl Courier {
     }
 
     /// None if there is no room for the `records`, or the disk does not take them in time.
-    async fn carry(&self, mut records: Vec<Record>) -> Option<Offered<()>> {
+    async fn carry(
+        &self,
+        giver: Option<(usize, NodeStart)>,
+        records: Vec<Record>,
+    ) -> Option<Offered<Carried>> {
         (records.len() <= RECORDS_PER_CALL_MAX).then_some(())?;
         let pool = self.node.keyring.pool();
-        let check = move || {
-            records.retain(|it| is_worth_carrying(it, &pool));
-            records
-        };
-        let records = spawn_blocking(check).await.ok()?;
+        let check = move || records.into_iter().partition(|it| is_worth_carrying(it, &pool));
+        let (records, declined): (Vec<_>, _) = spawn_blocking(check).await.ok()?;
         records.iter().for_each(|it| self.heed(it));
-        let ids = match self.change(|outbox, now_ms| outbox.handle_offer(now_ms, records))? {
+        let ids = match self.change(|outbox, now_ms| outbox.handle_offer(now_ms, giver, records))? {
             Offered::Lacks(hashes) => return Some(Offered::Lacks(hashes)),
             Offered::Taken(ids) => ids,
         };
         let written = self.until(|outbox, _| ids.iter().all(|id| outbox.is_written(*id)));
-        timeout(WRITE_WAIT, written).await.ok().map(Offered::Taken)
+        timeout(WRITE_WAIT, written).await.ok()?;
+        let declined = declined.iter().map(Record::id).collect();
+        Some(Offered::Taken(Carried { start: self.start, declined }))
     }
 
     /// Acts on a record that this start of the node has not made itself.

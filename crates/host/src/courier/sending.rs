@@ -130,13 +130,13 @@ impl Courier {
 
     async fn copy(&self, Consignment { peer, parcels }: Consignment) {
         let client = &self.peers[peer];
-        let taken: Option<()> = offer(
+        let reply = offer(
             &parcels,
-            |records| client.call_outbox(ToOutbox::Carry(records)),
+            |records| client.call_outbox(ToOutbox::Carry(self.start, records)),
             |piece| client.call_outbox(ToOutbox::Piece(piece)),
         )
         .await;
-        self.change(|outbox, now_ms| outbox.handle_copied(now_ms, peer, taken.is_some()));
+        self.change(|outbox, now_ms| outbox.handle_copied(now_ms, peer, reply));
     }
 }
 

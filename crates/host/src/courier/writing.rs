@@ -60,7 +60,7 @@ impl Courier {
         let (all, imported) = (table.read()?, format_1::read_records(dir, key)?);
         all.iter().map(|it| &it.parcel.record).chain(&imported).for_each(|it| self.heed(it));
         self.change(|outbox, _| {
-            outbox.handle_read(all, key);
+            outbox.handle_read(all);
             imported.into_iter().for_each(|record| _ = outbox.add(record));
         });
         self.is_read.send_replace(true);

@@ -539,7 +539,7 @@ fn a_stolen_auditors_forged_revocations_hold_up_no_start() {
     let process = |name| thief.processes.iter().find(|it| it["name"] == name).unwrap();
     let [Notice::Revoke(_, signature), _] = thief.forged_notices(&thief.keys[0]) else { panic!() };
     let forged = (0..2_000).map(|it| Record::Ban(Ban::Revocation(Serial::Token(it), signature)));
-    let call = encode(&ToGateway::Outbox(ToOutbox::Carry(forged.collect())));
+    let call = encode(&ToGateway::Outbox(ToOutbox::Carry(NodeStart(0), forged.collect())));
     let (endpoint, target) = (thief.endpoint.clone(), thief.pool.gateways[0].clone());
     let flood = async move {
         let link = loop {
@@ -718,11 +718,13 @@ fn replace_after_leaving_a_copy(thief: &mut Thief, reports: Vec<Report>) -> Runn
         Parcel::of_finding(author, Found { number, edition, subjects, observation }, &thief.keys[0])
             .record
     };
-    let call = ToAuditor::Outbox(ToOutbox::Carry((0..).zip(reports).map(sign).collect()));
+    let call =
+        ToAuditor::Outbox(ToOutbox::Carry(NodeStart(0), (0..).zip(reports).map(sign).collect()));
     let process = |name| thief.processes.iter().find(|it| it["name"] == name).unwrap().clone();
-    let taken = Ok::<_, Unavailable>(Offered::Taken(()));
     eventually("the carrier has it", || {
-        thief.call(&thief.pool.auditors[0], &call).as_ref() == Some(&taken)
+        let reply: Option<Result<Offered<Carried>, Unavailable>> =
+            thief.call(&thief.pool.auditors[0], &call);
+        matches!(reply, Some(Ok(Offered::Taken(it))) if it.declined.is_empty())
     });
 
     signal(&process("auditor:0")["pid"], libc::SIGSTOP);

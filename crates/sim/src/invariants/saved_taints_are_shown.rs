@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use hearthmesh_trust::Label;
 
-use crate::history::{Event, History, News, is_good};
+use crate::history::{Event, History, News};
 
 pub fn check(history: &History) -> Result<(), String> {
     let surviving = BTreeSet::from_iter(history.surviving_news().into_iter().map(|(_, news)| news));

@@ -25,6 +25,7 @@ use self::{
     rechecks::Rechecks,
     runs::{Run, Runs},
 };
+use crate::Table;
 
 /// The part of the ledger's state that stands between the log and the judge.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,7 +57,15 @@ impl Intake {
         self.draws = LoggedDraws::default();
     }
 
-    /// Whether `record` is known to be in the log, so that it need not be put there again.
+    /// Whether `record` may change the state, so that it has to be put in the log.
+    pub fn is_news(&self, judge: &Judge, table: &Table, record: &Record) -> bool {
+        match record {
+            Record::Answers(signed) => table.is_news(signed),
+            _ => !self.has(judge, record),
+        }
+    }
+
+    /// Whether the judge is known to have had `record`.
     pub fn has(&self, judge: &Judge, record: &Record) -> bool {
         match record {
             Record::Finding(finding) => {
@@ -73,15 +82,25 @@ impl Intake {
     }
 
     /// The leader's answer to an offer of `records`, once the log has been given those that it lacked.
+    /// Whatever the state does not show is refused.
     pub fn answer(
         &self,
-        judge: &Judge,
+        (judge, table): (&Judge, &Table),
         records: &[Record],
         ledger: impl Into<Option<LedgerTime>>,
     ) -> Delivered {
-        let (roster, can_tell) =
-            (judge.roster(), |it: &&Record| it.finding().is_some() || it.ban().is_some());
-        let refused = records.iter().filter(can_tell).filter(|it| !self.has(judge, it));
+        let roster = judge.roster();
+        let is_applied = |record: &Record| match record {
+            Record::Answers(signed) => {
+                roster.register.pool.as_ref().is_some_and(|pool| table.has_taken(signed, pool))
+            }
+            Record::Counts(counts) => {
+                let Author { gateway, run, .. } = counts.author;
+                self.runs.has_counts(gateway, run, &counts.body)
+            }
+            _ => self.has(judge, record),
+        };
+        let refused = records.iter().filter(|it| !is_applied(it));
         // Another record has brought its hits, so it needs no repair.
         let is_moot = |record: &Record| {
             let mut hits = record.finding().into_iter().flat_map(|it| it.body.hits()).peekable();

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hearthmesh_protocol::{KeyTag, PublicKey, Report};
+use hearthmesh_protocol::{Counts, KeyTag, PublicKey, Report};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,13 @@ impl Runs {
     pub fn has_finding(&self, gateway: u16, run: u64, number: u64) -> bool {
         let mut all = self.0.get(&gateway).into_iter().flatten();
         all.any(|it| it.id == run && it.findings.contains(number))
+    }
+
+    pub fn has_counts(&self, gateway: u16, run: u64, counts: &Counts) -> bool {
+        let Some(run) = self.0.get(&gateway).into_iter().flatten().find(|it| it.id == run) else {
+            return false;
+        };
+        counts.0.iter().all(|it| run.totals.get(&it.tag).is_some_and(|own| own.told >= it.begun))
     }
 
     /// Gives up all hops that any run owes the volunteer with this `key`.

@@ -1,19 +1,34 @@
 //! Which records go to which other trusted nodes.
 //!
-//! - A node's own findings and taints go to two, if any are in reach, so that they outlive its disk in an outage.
+//! - A gateway's findings, taints and later volunteers go to two, if any are in reach, so that they outlive its disk.
+//! - No copy is taken on trust for long. Nodes that share records ask each other for their starts, and one that has
+//!   started anew or fallen silent counts as having none. So its copies are made again.
+//! - Only gateways can call every other node. If the one that gave a record goes, a gateway that carries it takes its
+//!   place, and any other carrier gives it to a gateway.
 //! - A gateway gives its bans to all, so that they outlive a restore of the ledger.
 //! - A hit that the ledger has refused goes to a gateway, since no other node can repair it. Its carrier keeps it
 //!   until the ledger has the hit, since that gateway may lose its disk.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use hearthmesh_protocol::{Parcel, Record};
+use hearthmesh_protocol::{Carried, NodeStart, Parcel, Record, RecordId};
 
-use super::{Held, Origin, Outbox, Step, one_call, pieces::Pieces};
+use super::{
+    Origin, Outbox,
+    held::{Content, Held, Step},
+    one_call,
+    pieces::Pieces,
+};
 
 const COPIES_WANTED: usize = 2;
 /// A carrier that has failed is passed over for this long, and is the last choice afterwards.
 const REST_MS: u64 = 1_000;
+/// So often a peer is given the kept records that it should have, or else asked for its start.
+const VISIT_EVERY_MS: u64 = 1_000;
+/// A peer that has answered no call for this long may be gone for good.
+const GONE_AFTER_MS: u64 = 5_000;
+/// A carried finding is passed on only if the ledger is so late. One that it refuses would go round for ever.
+const LEDGER_LATE_MS: u64 = 2_000;
 /// A gateway gets this long for a repair, and twice as long each further time.
 const REPAIR_WAIT_MS: u64 = 2_000;
 /// Some nine hours in all. A hit that the ledger still lacks then is taken for a thief's.
@@ -35,7 +50,7 @@ pub enum NodeKind {
 pub struct Consignment {
     /// That node's index among the peers that the outbox was made with.
     pub peer: usize,
-    /// What it is to carry.
+    /// What it is to carry. With none, it is only asked for its start.
     pub parcels: Vec<Arc<Parcel>>,
 }
 
@@ -43,63 +58,119 @@ pub struct Consignment {
 #[derive(Debug)]
 pub(super) struct Carrier {
     kind: NodeKind,
-    /// So many of the first bans it has been given since this node started.
+    /// Its start, and when that was last heard of.
+    heard: Option<(NodeStart, u64)>,
+    /// So many of the first bans it has been given in that start.
     bans_given: usize,
     rests_until_ms: u64,
+    visit_ms: u64,
     under_way: Option<Load>,
 }
 
 /// What one call holds.
 #[derive(Debug)]
 enum Load {
-    /// The waiting records at these places.
-    Records(Vec<u64>),
-    /// So many of the next bans.
-    Bans(usize),
+    /// These records.
+    Records(Vec<RecordId>),
+    /// The bans at these positions.
+    Bans(Range<usize>),
 }
 
 impl Carrier {
     pub(super) fn new(kind: NodeKind) -> Self {
-        Self { kind, bans_given: 0, rests_until_ms: 0, under_way: None }
+        Self { kind, heard: None, bans_given: 0, rests_until_ms: 0, visit_ms: 0, under_way: None }
     }
 }
 
 impl Outbox {
     /// The next call to a peer that has none under way. It has to come to [`handle_copied`](Self::handle_copied).
     pub fn poll_copy(&mut self, now_ms: u64) -> Option<Consignment> {
-        let is_free = |it: &Carrier| it.under_way.is_none() && now_ms >= it.rests_until_ms;
-        let mut free = (0..self.carriers.len()).filter(|peer| is_free(&self.carriers[*peer]));
-        let (peer, (load, parcels)) =
-            free.find_map(|peer| Some((peer, self.load_for(now_ms, peer)?)))?;
-        self.carriers[peer].under_way = Some(load);
-        Some(Consignment { peer, parcels })
+        for peer in 0..self.carriers.len() {
+            let carrier = &self.carriers[peer];
+            if carrier.under_way.is_some() || now_ms < carrier.rests_until_ms {
+                continue;
+            }
+            let next = self.urgent_load(now_ms, peer).or_else(|| self.visit(now_ms, peer));
+            if let Some((load, parcels)) = next {
+                self.carriers[peer].under_way = Some(load);
+                return Some(Consignment { peer, parcels });
+            }
+        }
+        None
     }
 
-    /// The call to `peer` has ended, and its records are on that node's disk if it `is_taken`.
-    pub fn handle_copied(&mut self, now_ms: u64, peer: usize, is_taken: bool) {
-        let carrier = &mut self.carriers[peer];
-        match carrier.under_way.take().filter(|_| is_taken) {
-            None => {
-                carrier.rests_until_ms = now_ms + REST_MS;
-                self.preferred.retain(|it| *it != peer);
-                self.preferred.push(peer);
-            }
-            Some(Load::Bans(count)) => carrier.bans_given += count,
-            Some(Load::Records(places)) => {
-                let is_gateway = carrier.kind == NodeKind::Gateway;
-                for place in places {
-                    let Some(held) = self.waiting.get_mut(&place) else { continue };
-                    held.copied_to.insert(peer);
-                    let needs_repair = matches!(held.step, Step::Repair(_));
-                    if needs_repair && is_gateway && self.kind == NodeKind::Other {
-                        held.step = Step::Delivery(now_ms + (REPAIR_WAIT_MS << held.repairs_asked));
-                        held.repairs_asked += 1;
-                        if held.repairs_asked == REPAIRS_ASKED_MAX {
-                            let id = held.id;
-                            self.withdraw(id);
-                        }
-                    }
+    /// The call to `peer` has ended, with this `reply` if it has not failed.
+    pub fn handle_copied(&mut self, now_ms: u64, peer: usize, reply: Option<Carried>) {
+        let load = self.carriers[peer].under_way.take();
+        let Some((load, Carried { start, declined })) = load.zip(reply) else {
+            return self.handle_failure(now_ms, peer);
+        };
+        match load {
+            Load::Bans(given) => {
+                self.note_holder(now_ms, (peer, start), &[]);
+                // Unless it has started anew since it was given the earlier ones.
+                if self.carriers[peer].bans_given == given.start {
+                    self.carriers[peer].bans_given = given.end;
                 }
+            }
+            Load::Records(ids) => {
+                let (left, taken): (Vec<_>, _) =
+                    ids.into_iter().partition(|id| declined.contains(id));
+                self.note_holder(now_ms, (peer, start), &taken);
+                taken.into_iter().for_each(|id| self.note_repair_asked(now_ms, id));
+                for id in left {
+                    self.held_mut(id).map(|held| held.declined_by.insert(peer));
+                    self.adopt(id);
+                }
+            }
+        }
+    }
+
+    fn handle_failure(&mut self, now_ms: u64, peer: usize) {
+        self.preferred.retain(|it| *it != peer);
+        self.preferred.push(peer);
+        let carrier = &mut self.carriers[peer];
+        carrier.rests_until_ms = now_ms + REST_MS;
+        if carrier.heard.is_some_and(|(_, heard_ms)| now_ms >= heard_ms + GONE_AFTER_MS) {
+            self.forget_copies_at(peer);
+        }
+    }
+
+    /// In this `start`, `peer` has the records with these `ids`.
+    pub(super) fn note_holder(
+        &mut self,
+        now_ms: u64,
+        (peer, start): (usize, NodeStart),
+        ids: &[RecordId],
+    ) {
+        let carrier = &mut self.carriers[peer];
+        if carrier.heard.replace((start, now_ms)).is_some_and(|(earlier, _)| earlier != start) {
+            carrier.bans_given = 0;
+            self.forget_copies_at(peer);
+        }
+        for id in ids {
+            self.held_mut(*id).map(|held| held.holders.insert(peer));
+        }
+    }
+
+    fn forget_copies_at(&mut self, peer: usize) {
+        for held in self.waiting.values_mut().chain(self.kept.values_mut()) {
+            held.declined_by.remove(&peer);
+            if held.holders.remove(&peer) {
+                held.is_spread_by_giver = false;
+            }
+        }
+    }
+
+    /// A peer has taken this record. If that was for its repair, the ledger is asked again after a while.
+    fn note_repair_asked(&mut self, now_ms: u64, id: RecordId) {
+        if self.kind == NodeKind::Other
+            && let Some(held) = self.held_mut(id).filter(|it| matches!(it.step, Step::Repair(_)))
+        {
+            held.step = Step::Delivery(now_ms + (REPAIR_WAIT_MS << held.repairs_asked));
+            held.repairs_asked += 1;
+            if held.repairs_asked == REPAIRS_ASKED_MAX {
+                self.withdraw(id);
             }
         }
     }
@@ -110,37 +181,81 @@ impl Outbox {
         self.carriers.iter().all(is_done)
     }
 
-    fn load_for(&self, now_ms: u64, peer: usize) -> Option<(Load, Vec<Arc<Parcel>>)> {
-        let due = self.waiting.iter().filter(|(_, held)| self.is_for(now_ms, held, peer));
-        let (places, parcels) = one_call(due);
-        if !parcels.is_empty() {
-            return Some((Load::Records(places), parcels));
+    /// What `peer` has to be given at once: records that the ledger lacks, and bans.
+    fn urgent_load(&self, now_ms: u64, peer: usize) -> Option<(Load, Vec<Arc<Parcel>>)> {
+        let from = self.carriers[peer].bans_given;
+        let next = from..self.bans.len().min(from + BANS_PER_CALL);
+        let bans = || {
+            let parcels =
+                self.bans[next.clone()].iter().map(|ban| Arc::new(Record::Ban(*ban).into()));
+            let is_due = self.kind == NodeKind::Gateway && !next.is_empty();
+            is_due.then(|| (Load::Bans(next.clone()), parcels.collect()))
+        };
+        // Later volunteers go last and apart, since their room may be full.
+        let due = self.waiting.values().filter(|held| self.is_for(now_ms, held, peer));
+        load_of(due.clone().filter(|it| !it.is_of_later_volunteers()))
+            .or_else(bans)
+            .or_else(|| load_of(due))
+    }
+
+    /// The regular call to `peer`, if it is due. The kept records are many, so they are looked through only then.
+    fn visit(&mut self, now_ms: u64, peer: usize) -> Option<(Load, Vec<Arc<Parcel>>)> {
+        if now_ms < self.carriers[peer].visit_ms {
+            return None;
         }
-        let bans = self.bans[self.carriers[peer].bans_given..].iter().take(BANS_PER_CALL);
-        let bans = bans.filter(|_| self.kind == NodeKind::Gateway);
-        let parcels = Vec::from_iter(bans.map(|ban| Arc::new(Record::Ban(*ban).into())));
-        (!parcels.is_empty()).then_some((Load::Bans(parcels.len()), parcels))
+        let due = self.kept.values().filter(|held| self.is_for(now_ms, held, peer));
+        let load =
+            load_of(due.clone().filter(|it| !it.is_of_later_volunteers())).or_else(|| load_of(due));
+        if load.is_some() {
+            return load;
+        }
+        let carrier = &mut self.carriers[peer];
+        carrier.visit_ms = now_ms + VISIT_EVERY_MS;
+        let mut all = self.waiting.values().chain(self.kept.values());
+        let shares_any = carrier.bans_given > 0 || all.any(|it| it.holders.contains(&peer));
+        let was_just_heard =
+            carrier.heard.is_some_and(|(_, heard_ms)| now_ms < heard_ms + VISIT_EVERY_MS / 2);
+        (shares_any && !was_just_heard).then(|| (Load::Records(Vec::new()), Vec::new()))
     }
 
     fn is_for(&self, now_ms: u64, held: &Held, peer: usize) -> bool {
-        if self.kind == NodeKind::Other && matches!(held.step, Step::Repair(_)) {
-            let is_gateway = |it: &usize| self.carriers[*it].kind == NodeKind::Gateway;
-            return self.in_reach(now_ms).find(is_gateway) == Some(peer);
-        }
-        let is_bad_news = match held.record() {
-            Record::Finding(_) => Pieces::can_hold(held.bytes()),
-            Record::Answers(_) => held.kept_until_ms.is_some(),
-            Record::Counts(_) | Record::Ban(_) => false,
+        let can_be_called = |it: &usize| {
+            self.kind == NodeKind::Gateway || self.carriers[*it].kind == NodeKind::Gateway
         };
-        let wanted = COPIES_WANTED.saturating_sub(held.copied_to.len());
-        let lacking = self.in_reach(now_ms).filter(|it| !held.copied_to.contains(it));
-        is_bad_news
-            && held.stored.origin == Origin::Own
-            && lacking.take(wanted).any(|it| it == peer)
+        let mut willing =
+            self.in_reach(now_ms).filter(can_be_called).filter(|it| !held.declined_by.contains(it));
+        let copies_wanted = match self.kind {
+            NodeKind::Other if matches!(held.step, Step::Repair(_)) => {
+                return willing.next() == Some(peer);
+            }
+            _ if held.is_spread_by_giver || !needs_copies(now_ms, held) => return false,
+            NodeKind::Gateway => COPIES_WANTED,
+            NodeKind::Other => 1,
+        };
+        let lacking = willing.filter(|it| !held.holders.contains(it));
+        lacking.take(copies_wanted.saturating_sub(held.holders.len())).any(|it| it == peer)
     }
 
     /// The peers that have not just failed, best first.
     fn in_reach(&self, now_ms: u64) -> impl Iterator<Item = usize> {
         self.preferred.iter().copied().filter(move |it| now_ms >= self.carriers[*it].rests_until_ms)
     }
+}
+
+fn needs_copies(now_ms: u64, held: &Held) -> bool {
+    match held.content {
+        Content::Taints | Content::LaterVolunteers { .. } => true,
+        Content::Finding => {
+            let is_late =
+                matches!(held.step, Step::Delivery(due_ms) if now_ms >= due_ms + LEDGER_LATE_MS);
+            Pieces::can_hold(held.bytes()) && (held.stored.origin == Origin::Own || is_late)
+        }
+        Content::Ban | Content::Other => false,
+    }
+}
+
+/// As many of the first `records` as go in one call, if there are any.
+fn load_of<'a>(records: impl Iterator<Item = &'a Held>) -> Option<(Load, Vec<Arc<Parcel>>)> {
+    let (ids, parcels) = one_call(records);
+    (!ids.is_empty()).then_some((Load::Records(ids), parcels))
 }

@@ -2,72 +2,74 @@
 //!
 //! Invariants:
 //! - A record is written, delivered and copied at once, and none of the three waits for another.
-//! - It is deleted only once the ledger has it, will never take it, or a later one covers it.
-//! - Bans stay for ever and taints until they expire. Those are delivered again in each new epoch. Findings are not:
-//!   a restored ledger lacks the other runs' counts, so their volunteer would look worse than it was.
+//! - It is deleted only once the ledger's state shows it, the ledger will never take it, or a later one covers it.
+//! - Bans and taints stay for ever, and answers' later volunteers until they have expired and their room is needed.
+//!   Those are delivered again in each new epoch. Findings are not: a restored ledger lacks the other runs' counts,
+//!   so their volunteer would look worse than it was.
+//! - Bad news of answers outlives the key that signed it. A node took it while that key was good, and signs it as its
+//!   own once it is refused.
 //! - A record that the ledger refuses holds up no other.
-//! - It is bounded. What it carries for others never crowds out its own.
+//! - It is bounded. What it carries for others never crowds out its own, nor later volunteers a hit.
 
 mod copies;
+mod delivery;
+mod held;
 mod pieces;
 mod repair;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Ban, Delivered, Epoch, FromRun, Identity, Offered, Parcel, Peer, Pool, Record, RecordId, encode,
+    Ban, Epoch, Identity, NodeStart, Offered, Parcel, Pool, Record, RecordId,
 };
 use serde::{Deserialize, Serialize};
 
-use self::{copies::Carrier, pieces::Pieces};
+use self::{
+    copies::Carrier,
+    held::{Held, Room, signed_anew},
+    pieces::Pieces,
+};
 pub use self::{
     copies::{Consignment, NodeKind},
     repair::Repair,
 };
-use crate::Answers;
+use crate::{Answers, table::is_heard};
 
 /// No call holds more, unless a single record does. Much more would hold up the lease on a slow link.
 pub(crate) const CALL_BYTES: usize = 64 << 10;
-/// A few hits for each cheater wait here, and one in a long session takes many megabytes.
-const OWN_BYTES_MAX: usize = 2 << 30;
-const CARRIED_BYTES_MAX: usize = 256 << 20;
 /// A carrier leaves this long to a record's owner, so that the leader is seldom sent a proof twice.
 const OWNER_FIRST_MS: u64 = 1_000;
-/// A node that keeps bans or taints asks this often whether the ledger has been restored.
-const ASK_EPOCH_EVERY_MS: u64 = 1_000;
-/// Time to exchange pool files with a leader that has another edition.
-const OTHER_EDITION_WAIT_MS: u64 = 250;
-
 /// One node's records.
 #[derive(Debug)]
 pub struct Outbox {
     kind: NodeKind,
+    /// This node's present one.
+    key: Identity,
     carriers: Vec<Carrier>,
     /// Their indices, best first.
     preferred: Vec<usize>,
     /// What the ledger is not known to have, by place: oldest first.
     waiting: BTreeMap<u64, Held>,
-    /// The bans and taints that it has in the present epoch, by expiry and place.
-    kept: BTreeMap<(u64, u64), Held>,
-    /// The ids of both.
-    ids: BTreeSet<RecordId>,
+    /// What it has in the present epoch, and would need again after a restore, by place.
+    kept: BTreeMap<u64, Held>,
+    /// The places of both.
+    places: BTreeMap<RecordId, u64>,
     next_place: u64,
     /// In the order in which they came.
     bans: Vec<Ban>,
-    /// Of own records, and of carried ones.
-    bytes: [usize; 2],
+    /// What each room holds.
+    bytes: BTreeMap<Room, usize>,
     arrived: Pieces,
     /// What the disk has yet to be given, and what it is being given.
     unwritten: Changes,
     writing: Changes,
-    /// The places of the records that are on their way to the leader.
-    delivering: Vec<u64>,
+    /// The records that are on their way to the leader.
+    delivering: Vec<RecordId>,
     epoch: Option<Epoch>,
     ask_epoch_ms: u64,
+    /// When expired records are next looked for.
+    tidy_ms: u64,
     roster_version: u64,
 }
 
@@ -92,63 +94,40 @@ pub enum Origin {
 /// One transaction of the disk: each record to save, and none for each to delete.
 pub type Changes = BTreeMap<RecordId, Option<Stored>>;
 
-#[derive(Debug)]
-struct Held {
-    id: RecordId,
-    stored: Stored,
-    /// Without its pieces.
-    record_bytes: usize,
-    /// The ledger's horizon until which it is kept after its commit, if it is.
-    kept_until_ms: Option<u64>,
-    step: Step,
-    /// The carriers that have it on their disks.
-    copied_to: BTreeSet<usize>,
-    /// How often it has been given to a gateway for repair.
-    repairs_asked: u32,
-}
-
-/// What a waiting record needs next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Step {
-    /// To be sent to the leader, from this time on.
-    Delivery(u64),
-    /// A gateway's [`Repair`], from this time on.
-    Repair(u64),
-}
-
 impl Outbox {
-    /// For a node of this `kind`. Its `peers` are the other trusted nodes, best carriers first.
-    pub fn new(kind: NodeKind, peers: impl IntoIterator<Item = NodeKind>) -> Self {
+    /// For a node of this `kind`, with this `key`. Its `peers` are the other trusted nodes, best carriers first.
+    pub fn new(kind: NodeKind, key: Identity, peers: impl IntoIterator<Item = NodeKind>) -> Self {
         let carriers = Vec::from_iter(peers.into_iter().map(Carrier::new));
         Self {
             kind,
+            key,
             preferred: (0..carriers.len()).collect(),
             carriers,
             waiting: BTreeMap::new(),
             kept: BTreeMap::new(),
-            ids: BTreeSet::new(),
+            places: BTreeMap::new(),
             next_place: 0,
             bans: Vec::new(),
-            bytes: [0; 2],
+            bytes: BTreeMap::new(),
             arrived: Pieces::default(),
             unwritten: Changes::new(),
             writing: Changes::new(),
             delivering: Vec::new(),
             epoch: None,
             ask_epoch_ms: 0,
+            tidy_ms: 0,
             roster_version: 0,
         }
     }
 
     /// Takes a record that this node has made or checked. False if there is no room, so that it is lost.
     pub fn add(&mut self, parcel: impl Into<Parcel>) -> bool {
-        self.hold(Stored { parcel: Arc::new(parcel.into()), origin: Origin::Own }, 0)
+        self.hold(Held::new(Stored { parcel: Arc::new(parcel.into()), origin: Origin::Own }, 0))
     }
 
     /// Deletes a record that waits, since a later one covers it or it has been repaired.
     pub fn withdraw(&mut self, id: RecordId) {
-        let place = self.waiting.iter().find(|(_, held)| held.id == id).map(|(place, _)| *place);
-        if let Some(held) = place.and_then(|place| self.waiting.remove(&place)) {
+        if let Some(held) = self.places.get(&id).and_then(|place| self.waiting.remove(place)) {
             self.delete(&held);
         }
     }
@@ -160,64 +139,75 @@ impl Outbox {
 
     /// Takes the `records` that another node offers, once they are known to be [worth carrying](is_worth_carrying).
     /// That node is to be told so once those with the ids given [are written](Self::is_written). None without room.
+    /// If a gateway offers them, the `giver` is its index among the peers, with its start.
     pub fn handle_offer(
         &mut self,
         now_ms: u64,
+        giver: Option<(usize, NodeStart)>,
         records: Vec<Record>,
     ) -> Option<Offered<Vec<RecordId>>> {
         let ids = Vec::from_iter(records.iter().map(Record::id));
-        let new = records.into_iter().zip(&ids).filter(|(_, id)| !self.ids.contains(id));
-        let new = Vec::from_iter(new.map(|(record, _)| record));
-        match self.arrived.assemble(new) {
-            Err(lacking) => Some(Offered::Lacks(lacking)),
-            Ok(parcels) => {
-                let carry = |parcel| {
-                    let stored = Stored { parcel: Arc::new(parcel), origin: Origin::Carried };
-                    self.hold(stored, now_ms + OWNER_FIRST_MS)
-                };
-                parcels.into_iter().all(carry).then_some(Offered::Taken(ids))
-            }
+        let new = records.into_iter().zip(&ids).filter(|(_, id)| !self.places.contains_key(id));
+        let parcels = match self.arrived.assemble(new.map(|(record, _)| record).collect()) {
+            Ok(parcels) => parcels,
+            Err(lacking) => return Some(Offered::Lacks(lacking)),
+        };
+        let has_room = parcels.into_iter().all(|parcel| {
+            let stored = Stored { parcel: Arc::new(parcel), origin: Origin::Carried };
+            let held = Held::new(stored, now_ms + OWNER_FIRST_MS);
+            self.hold(Held { is_spread_by_giver: giver.is_some(), ..held })
+        });
+        if let Some((peer, start)) = giver {
+            self.note_holder(now_ms, (peer, start), &ids);
         }
+        has_room.then_some(Offered::Taken(ids))
     }
 
-    fn hold(&mut self, stored: Stored, due_ms: u64) -> bool {
-        let record = &stored.parcel.record;
-        let (id, record_bytes) = (record.id(), encode(record).len());
-        if self.ids.contains(&id) {
+    fn hold(&mut self, held: Held) -> bool {
+        if self.places.contains_key(&held.id) {
             return true;
         }
-        let bytes_max = match stored.origin {
-            Origin::Own => OWN_BYTES_MAX,
-            Origin::Carried => CARRIED_BYTES_MAX,
-        };
-        if self.bytes[stored.origin as usize] > bytes_max {
+        let bytes = self.bytes.entry(held.room()).or_default();
+        if *bytes > held.room().bytes_max() {
             return false;
         }
-        if let Record::Ban(ban) = record {
-            self.bans.push(*ban);
-        }
-        self.ids.insert(id);
-        self.unwritten.insert(id, Some(stored.clone()));
-        let (kept_until_ms, step) = (kept_until_ms(record), Step::Delivery(due_ms));
-        let held = Held {
-            id,
-            stored,
-            record_bytes,
-            kept_until_ms,
-            step,
-            copied_to: [].into(),
-            repairs_asked: 0,
-        };
-        self.bytes[held.stored.origin as usize] += held.bytes();
+        *bytes += held.bytes();
+        self.bans.extend(held.record().ban());
+        self.places.insert(held.id, self.next_place);
+        self.unwritten.insert(held.id, Some(held.stored.clone()));
         self.waiting.insert(self.next_place, held);
         self.next_place += 1;
         true
     }
 
+    fn held_mut(&mut self, id: RecordId) -> Option<&mut Held> {
+        let place = self.places.get(&id)?;
+        self.waiting.get_mut(place).or(self.kept.get_mut(place))
+    }
+
+    /// Deletes a record, whether it waits or is kept.
+    fn remove(&mut self, id: RecordId) -> Option<()> {
+        let place = self.places.get(&id)?;
+        let held = self.waiting.remove(place).or(self.kept.remove(place))?;
+        self.delete(&held);
+        Some(())
+    }
+
     fn delete(&mut self, held: &Held) {
-        self.ids.remove(&held.id);
-        self.bytes[held.stored.origin as usize] -= held.bytes();
+        self.places.remove(&held.id);
+        *self.bytes.entry(held.room()).or_default() -= held.bytes();
         self.unwritten.insert(held.id, None);
+    }
+
+    /// Replaces news of answers that another key has signed with the same bad news under this node's.
+    fn adopt(&mut self, id: RecordId) -> Option<()> {
+        let parcel = self.held_mut(id)?.stored.parcel.clone();
+        let Record::Answers(signed) = &parcel.record else { return None };
+        if signed.key == self.key.public_key() || !self.add(signed_anew(&parcel.record, &self.key))
+        {
+            return None;
+        }
+        self.remove(id)
     }
 }
 
@@ -260,16 +250,24 @@ impl Outbox {
 // The disk.
 impl Outbox {
     /// Takes what an earlier start left there. Records may have been added meanwhile. The node's own are signed
-    /// anew with its present `key`, since the log takes nothing from one that has been replaced.
-    pub fn handle_read(&mut self, mut all: Vec<Stored>, key: &Identity) {
+    /// anew with its present key, since the log takes nothing from one that has been replaced.
+    pub fn handle_read(&mut self, mut all: Vec<Stored>) {
         all.sort_by_key(|it| it.parcel.record.finding().map(|it| (it.author.run, it.body.number)));
         for mut stored in all {
             let on_disk = stored.parcel.record.id();
             if stored.origin == Origin::Own {
-                sign_anew(&mut Arc::make_mut(&mut stored.parcel).record, key);
+                let record = signed_anew(&stored.parcel.record, &self.key);
+                // A carrier may have given it back before the disk was read.
+                let is_carried = self
+                    .held_mut(record.id())
+                    .is_some_and(|it| it.stored.origin == Origin::Carried);
+                if is_carried && record.ban().is_none() {
+                    self.remove(record.id());
+                }
+                Arc::make_mut(&mut stored.parcel).record = record;
             }
             let id = stored.parcel.record.id();
-            self.hold(stored, 0);
+            self.hold(Held::new(stored, 0));
             if id == on_disk {
                 self.unwritten.remove(&id);
             } else {
@@ -300,124 +298,26 @@ impl Outbox {
     }
 }
 
-// The ledger.
-impl Outbox {
-    /// When [`poll_delivery`](Self::poll_delivery) next has something, unless more is added.
-    pub fn next_delivery_ms(&self) -> Option<u64> {
-        let due = self.waiting.values().filter_map(|held| match held.step {
-            Step::Delivery(due_ms) => Some(due_ms),
-            Step::Repair(_) => None,
-        });
-        due.chain((!self.kept.is_empty()).then_some(self.ask_epoch_ms)).min()
-    }
-
-    /// What to offer the leader now, one call at a time. With no record, the call only asks for the epoch.
-    /// Its answer goes to [`handle_delivered`](Self::handle_delivered) before the next is made, or not at all.
-    pub fn poll_delivery(&mut self, now_ms: u64) -> Option<Vec<Arc<Parcel>>> {
-        let is_due = |held: &Held| matches!(held.step, Step::Delivery(due_ms) if due_ms <= now_ms);
-        let parcels;
-        (self.delivering, parcels) = one_call(self.waiting.iter().filter(|(_, it)| is_due(it)));
-        let asks_epoch = !self.kept.is_empty() && now_ms >= self.ask_epoch_ms;
-        (!parcels.is_empty() || asks_epoch).then_some(parcels)
-    }
-
-    /// Takes the leader's answer. If this node's pool file has another `edition`, the two have to exchange theirs.
-    pub fn handle_delivered(&mut self, now_ms: u64, answer: &Delivered, edition: u64) {
-        let epoch = answer.ledger.map(|it| it.epoch);
-        if std::mem::replace(&mut self.epoch, epoch) != epoch {
-            for held in std::mem::take(&mut self.kept).into_values() {
-                self.waiting.insert(self.next_place, held);
-                self.next_place += 1;
-            }
-        }
-        (self.roster_version, self.ask_epoch_ms) =
-            (answer.roster_version, now_ms + ASK_EPOCH_EVERY_MS);
-        for place in std::mem::take(&mut self.delivering) {
-            let Some(mut held) = self.waiting.remove(&place) else { continue };
-            if answer.refused.contains(&held.id) && answer.edition != edition {
-                held.step = Step::Delivery(now_ms + OTHER_EDITION_WAIT_MS);
-                self.waiting.insert(place, held);
-            } else if answer.refused.contains(&held.id) && held.has_hit() {
-                held.step = Step::Repair(now_ms);
-                held.copied_to.clear();
-                self.waiting.insert(place, held);
-            } else if let Some(until_ms) = held.kept_until_ms {
-                self.kept.insert((until_ms, place), held);
-            } else {
-                self.delete(&held);
-            }
-        }
-        let unexpired = self.kept.split_off(&(answer.ledger.map_or(0, |it| it.horizon_ms), 0));
-        for held in std::mem::replace(&mut self.kept, unexpired).values() {
-            self.delete(held);
-        }
-    }
-}
-
-impl Held {
-    fn record(&self) -> &Record {
-        &self.stored.parcel.record
-    }
-
-    fn has_hit(&self) -> bool {
-        self.record().finding().is_some_and(|it| it.body.hits().next().is_some())
-    }
-
-    fn bytes(&self) -> usize {
-        self.record_bytes + self.stored.parcel.pieces.iter().map(Bytes::len).sum::<usize>()
-    }
-}
-
 /// Whether a node of `pool` should take this `record` from another. A finding needs no good signature, since a true
 /// hit can be [repaired](Repair). What is kept for long does.
 pub fn is_worth_carrying(record: &Record, pool: &Pool) -> bool {
-    let is_trusted = |key| Peer::index_in(&pool.gateways, key).is_some();
     match record {
         Record::Finding(_) => record.fits(pool),
         Record::Counts(_) => false,
         Record::Ban(ban) => ban.is_from(pool),
         Record::Answers(signed) => {
-            record.fits(pool) && is_trusted(signed.key) && Answers::open(signed).is_some()
+            record.fits(pool) && is_heard(signed.key, pool) && Answers::open(signed).is_some()
         }
     }
 }
 
-/// Changes nothing if `key` has signed the `record` already.
-fn sign_anew(record: &mut Record, key: &Identity) {
-    match record {
-        Record::Finding(it) => **it = FromRun::sign(it.author, it.body.clone(), key),
-        Record::Counts(it) => *it = FromRun::sign(it.author, it.body.clone(), key),
-        Record::Answers(signed) => {
-            if signed.key != key.public_key()
-                && let Some(answers) = Answers::open(signed)
-            {
-                // The old key may have been stolen, so the new one vouches for none of its answers.
-                *signed = Answers { rows: answers.rows.bad_news(), ..answers }.sign(key);
-            }
-        }
-        Record::Ban(_) => {}
-    }
-}
-
-fn kept_until_ms(record: &Record) -> Option<u64> {
-    match record {
-        Record::Finding(_) | Record::Counts(_) => None,
-        Record::Ban(_) => Some(u64::MAX),
-        Record::Answers(signed) => {
-            Answers::open(signed).filter(Answers::has_taint).map(|it| it.expires_ms)
-        }
-    }
-}
-
-/// The places and parcels of as many of the first `candidates` as go in one call.
-fn one_call<'a>(
-    candidates: impl Iterator<Item = (&'a u64, &'a Held)>,
-) -> (Vec<u64>, Vec<Arc<Parcel>>) {
+/// The ids and parcels of as many of the first `candidates` as go in one call.
+fn one_call<'a>(candidates: impl Iterator<Item = &'a Held>) -> (Vec<RecordId>, Vec<Arc<Parcel>>) {
     let mut bytes = 0;
-    let fitting = candidates.take_while(|(_, held)| {
+    let fitting = candidates.take_while(|held| {
         let is_first = bytes == 0;
         bytes += held.bytes();
         is_first || bytes <= CALL_BYTES
     });
-    fitting.map(|(place, held)| (*place, held.stored.parcel.clone())).unzip()
+    fitting.map(|held| (held.id, held.stored.parcel.clone())).unzip()
 }

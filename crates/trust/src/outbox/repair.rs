@@ -10,7 +10,7 @@ use hearthmesh_protocol::{
     Parcel, Pool, RecordId, Stage, Subject, VolunteerId,
 };
 
-use super::{Outbox, Step};
+use super::{Outbox, held::Step};
 
 /// A gateway whose key is still listed gets this long to repair its own finding, which loses less.
 const OWNER_FIRST_MS: u64 = 10_000;

@@ -1,5 +1,6 @@
 //! Labels, from a gateway's book through the ledger's table to a look-up.
 
+mod expiry;
 mod ledger;
 mod looking_up;
 mod receipts;

@@ -76,7 +76,7 @@ impl Ledger {
     pub fn pass(&mut self, ms: u64) {
         self.now_ms += ms;
         if let Some(tick) = self.leader.poll_tick(self.now_ms, &self.table) {
-            self.table.handle_tick(&tick);
+            self.table.handle_tick(&tick, &self.roster.flags);
         }
     }
 

@@ -12,15 +12,15 @@ fn an_answer_expires_only_after_a_window_of_the_ledgers_time_and_a_flag_still_ta
     let mut ledger = Ledger::new();
     let mut run = ledger.start(0, 1);
     let receipt = ledger.answer(&mut run);
-    run.book.mark(0, receipt.id.number, Fact::Tainted);
+    run.book.mark(0, receipt.id.number, Fact::Settled);
     ledger.commit(&mut run);
     // No leader, and so no time.
     ledger.now_ms += 2 * RETENTION_MS;
     ledger.elect();
     ledger.pass(RETENTION_MS);
-    assert_eq!(ledger.label(&receipt), Label::Tainted);
+    assert_eq!(ledger.label(&receipt), Label::Audited);
     ledger.pass(15_000);
-    assert_eq!((ledger.label(&receipt), ledger.table.taints().count()), (Label::Expired, 0));
+    assert_eq!(ledger.label(&receipt), Label::Expired);
     ledger.change(Change::Flag(flag("s2-0")));
     assert_eq!(ledger.label(&receipt), Label::Tainted);
 }

@@ -14,13 +14,17 @@ use crate::rig::*;
 pub fn hand_over(now_ms: u64, sender: &mut Outbox, taker: &mut Outbox) -> usize {
     let Consignment { peer, parcels } = sender.poll_copy(now_ms).unwrap();
     let records = Vec::from_iter(parcels.iter().map(|it| it.record.clone()));
-    if let Some(Offered::Lacks(hashes)) = taker.handle_offer(now_ms, records.clone()) {
+    if let Some(Offered::Lacks(hashes)) = taker.handle_offer(now_ms, None, records.clone()) {
         let pieces = parcels.iter().flat_map(|it| it.named_pieces());
         pieces.filter(|it| hashes.contains(&it.0)).for_each(|it| taker.handle_piece(it.1.clone()));
     }
-    assert!(matches!(taker.handle_offer(now_ms, records), Some(Offered::Taken(_))));
-    sender.handle_copied(now_ms, peer, true);
+    assert!(matches!(taker.handle_offer(now_ms, None, records), Some(Offered::Taken(_))));
+    sender.handle_copied(now_ms, peer, taken());
     peer
+}
+
+fn taken() -> Option<Carried> {
+    Some(Carried { start: NodeStart(0), declined: Vec::new() })
 }
 
 fn with_a_hit() -> (Ledger, Run) {
@@ -33,7 +37,8 @@ fn with_a_hit() -> (Ledger, Run) {
 #[test]
 fn a_carrier_delivers_a_hit_from_its_own_disk_with_its_whole_proof_and_then_deletes_it() {
     let (mut ledger, mut run) = with_a_hit();
-    let [mut carrier, mut restarted] = [(); 2].map(|()| Outbox::new(NodeKind::Other, []));
+    let [mut carrier, mut restarted] =
+        [(); 2].map(|()| Outbox::new(NodeKind::Other, key(AUDITOR), []));
     hand_over(0, &mut run.outbox, &mut carrier);
     assert!(carrier.poll_delivery(0).is_none(), "its owner goes first");
     let failed = carrier.poll_write().unwrap();
@@ -41,7 +46,7 @@ fn a_carrier_delivers_a_hit_from_its_own_disk_with_its_whole_proof_and_then_dele
     carrier.handle_written();
     assert_eq!(carrier.findings_on_disk(), 1);
 
-    restarted.handle_read(failed.into_values().flatten().collect(), &key(AUDITOR));
+    restarted.handle_read(failed.into_values().flatten().collect());
     assert!(restarted.is_all_written());
     let whole = restarted.poll_delivery(0).unwrap()[0].whole_finding().unwrap();
     assert_eq!(whole.audit(), Some(&large_hit(1, 600_000)));
@@ -57,14 +62,14 @@ fn a_hit_goes_to_two_peers_however_many_are_silent() {
         let (mut copies, mut timeouts) = (Vec::new(), BTreeSet::new());
         for now_ms in (0..20_000).step_by(100) {
             for (_, peer) in timeouts.extract_if(.., |(at_ms, _)| *at_ms <= now_ms) {
-                run.outbox.handle_copied(now_ms, peer, false);
+                run.outbox.handle_copied(now_ms, peer, None);
             }
-            while let Some(Consignment { peer, .. }) = run.outbox.poll_copy(now_ms) {
+            while let Some(Consignment { peer, parcels }) = run.outbox.poll_copy(now_ms) {
                 if peer < silent {
                     timeouts.insert((now_ms + 1_500, peer));
                 } else {
-                    copies.push(peer);
-                    run.outbox.handle_copied(now_ms, peer, true);
+                    copies.extend((!parcels.is_empty()).then_some(peer));
+                    run.outbox.handle_copied(now_ms, peer, taken());
                 }
             }
         }
@@ -86,7 +91,7 @@ fn after_a_restore_bans_go_again_and_hits_do_not_and_the_cheater_stays_out_under
         run.outbox.add(Record::Ban(ban));
     }
     ledger.serve(0, &mut run.outbox);
-    let mut auditor = Outbox::new(NodeKind::Other, []);
+    let mut auditor = Outbox::new(NodeKind::Other, key(AUDITOR), []);
     assert!((0..5).map(|_| hand_over(0, &mut run.outbox, &mut auditor)).eq(0..5));
     assert!(run.outbox.are_bans_given(0));
     ledger.serve(1_000, &mut auditor);
@@ -103,8 +108,9 @@ fn after_a_restore_bans_go_again_and_hits_do_not_and_the_cheater_stays_out_under
 }
 
 #[test]
-fn a_taint_goes_again_in_a_new_epoch_until_it_expires() {
-    let (mut ledger, mut outbox) = (Ledger::new(), Outbox::new(NodeKind::Gateway, []));
+fn a_taint_goes_again_in_a_new_epoch_and_is_kept_after_it_expires() {
+    let (mut ledger, mut outbox) =
+        (Ledger::new(), Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), []));
     for fact in [Fact::Tainted, Fact::Doubted] {
         let (id, mut row) = (AnswerId { run: RunId(7), number: 0, expires_ms: 50 }, Row::default());
         row.set(fact, true);
@@ -114,9 +120,13 @@ fn a_taint_goes_again_in_a_new_epoch_until_it_expires() {
     assert_eq!((outbox.waiting().count(), outbox.records().count()), (0, 1));
     assert!(outbox.poll_delivery(1_000).unwrap().is_empty());
     let restored = LedgerTime { epoch: Epoch(9), horizon_ms: 50 };
-    outbox.handle_delivered(1_000, &ledger.intake.answer(&ledger.judge, &[], restored), 1);
+    outbox.handle_delivered(
+        1_000,
+        &ledger.intake.answer((&ledger.judge, &ledger.table), &[], restored),
+        1,
+    );
     assert_eq!(outbox.waiting().count(), 1);
     ledger.horizon_ms = 51;
-    ledger.serve(1_000, &mut outbox);
-    assert_eq!(outbox.records().count(), 0);
+    ledger.serve(60_000, &mut outbox);
+    assert_eq!((outbox.waiting().count(), outbox.records().count()), (0, 1));
 }

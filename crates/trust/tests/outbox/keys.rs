@@ -43,7 +43,8 @@ fn nothing_counts_that_a_replaced_gateway_has_signed_but_its_hits_once_another_h
     thief.gather(vec![begun(3), hit(1), hit(2), hit(3), silence(4), Report::Withheld(SECOND)]);
     let mut counted = ledger.clone();
     thief.records().iter().for_each(|it| counted.take(it));
-    let mut auditor = Outbox::new(NodeKind::Other, [NodeKind::Other, NodeKind::Gateway]);
+    let mut auditor =
+        Outbox::new(NodeKind::Other, key(AUDITOR), [NodeKind::Other, NodeKind::Gateway]);
     hand_over(0, &mut thief.outbox, &mut auditor);
 
     ledger.publish(|pool| pool.gateways[0] = peer(NEW_KEY));
@@ -70,9 +71,9 @@ fn a_gateway_signs_what_is_its_own_on_its_disk_with_its_new_key() {
     other.gather(vec![begun(3), Report::Erased(SECOND)]);
     hand_over(0, &mut other.outbox, &mut run.outbox);
     ledger.publish(|pool| pool.gateways[0] = peer(NEW_KEY));
-    let mut outbox = Outbox::new(NodeKind::Gateway, []);
+    let mut outbox = Outbox::new(NodeKind::Gateway, key(NEW_KEY), []);
     let disk = run.outbox.poll_write().unwrap().into_values().flatten().collect();
-    outbox.handle_read(disk, &key(NEW_KEY));
+    outbox.handle_read(disk);
     ledger.serve(0, &mut outbox);
     assert_eq!(PAIR.map(|it| ledger.member(it).unwrap().orders.drawn), [true, false]);
 }
@@ -86,7 +87,7 @@ fn a_finding_waits_for_the_ledger_to_have_the_pool_file_that_its_gateway_had() {
     run.outbox.poll_delivery(0);
     behind.take(&run.records()[0]);
     let time = LedgerTime { epoch: behind.epoch, horizon_ms: 0 };
-    let answer = behind.intake.answer(&behind.judge, &run.records(), time);
+    let answer = behind.intake.answer((&behind.judge, &behind.table), &run.records(), time);
     assert_eq!(answer.refused.len(), 1);
     run.outbox.handle_delivered(0, &answer, ledger.pool().edition);
     ledger.serve(1_000, &mut run.outbox);

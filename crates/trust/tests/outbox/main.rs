@@ -3,6 +3,7 @@
 mod batches;
 mod carrying;
 mod counting;
+mod keeping;
 mod keys;
 mod rig;
 mod silences;

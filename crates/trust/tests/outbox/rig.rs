@@ -4,7 +4,7 @@ use hearthmesh_judge::{Budget, Judge, Verdict, VerdictKind};
 use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::*;
 use hearthmesh_trust::{
-    Intake,
+    Intake, Table,
     outbox::{NodeKind, Outbox},
     reporter::Reporter,
 };
@@ -37,6 +37,7 @@ pub fn peer(number: u8) -> Peer {
 pub struct Ledger {
     pub judge: Judge,
     pub intake: Intake,
+    pub table: Table,
     pub epoch: Epoch,
     pub horizon_ms: u64,
     pub verdicts: Vec<Verdict>,
@@ -62,9 +63,9 @@ impl Ledger {
             verifiers: vec![peer(VERIFIER)],
             ..Pool::default()
         };
-        let (judge, (intake, verdicts)) = (Judge::new(budget), Default::default());
+        let (judge, (intake, table, verdicts)) = (Judge::new(budget), Default::default());
         let mut ledger =
-            Self { judge, intake, epoch: Epoch(1), horizon_ms: 0, verdicts, sequence: 0 };
+            Self { judge, intake, table, epoch: Epoch(1), horizon_ms: 0, verdicts, sequence: 0 };
         ledger.report(Report::Notice(Notice::Pool(pool.sign(&key(ROOT)).unwrap())));
         ledger
     }
@@ -121,6 +122,9 @@ impl Ledger {
     }
 
     pub fn take(&mut self, record: &Record) {
+        if let Record::Answers(signed) = record {
+            self.table.handle_answers(signed, &self.pool());
+        }
         let verdicts = self.intake.take_record(&mut self.judge, record);
         self.sign(verdicts);
     }
@@ -136,7 +140,7 @@ impl Ledger {
             let records = Vec::from_iter(parcels.iter().map(|it| it.record.clone()));
             records.iter().for_each(|it| self.take(it));
             let time = LedgerTime { epoch: self.epoch, horizon_ms: self.horizon_ms };
-            let answer = self.intake.answer(&self.judge, &records, time);
+            let answer = self.intake.answer((&self.judge, &self.table), &records, time);
             outbox.handle_delivered(now_ms, &answer, self.pool().edition);
         }
     }
@@ -170,7 +174,7 @@ impl Run {
         let peers = [NodeKind::Other, NodeKind::Gateway].into_iter().chain([NodeKind::Other; 3]);
         Self {
             reporter,
-            outbox: Outbox::new(NodeKind::Gateway, peers),
+            outbox: Outbox::new(NodeKind::Gateway, key(GATEWAYS[usize::from(gateway)]), peers),
             next: BatchId { gateway, incarnation: run, sequence: 1 },
             roster: ledger.judge.roster().clone(),
             time_ms: 0,
