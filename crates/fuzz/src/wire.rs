@@ -35,7 +35,7 @@ pub fn decoders() -> Vec<Decoder> {
     let evidence =
         Judge::default().apply(&batch((0..HITS_MIN as u8).map(findings))).remove(0).evidence;
     let mut row = Row::default();
-    row.later.push(Holder { name: Name { stage: Stage::FIRST, index: 1 }, invitation: 9 });
+    row.later.push(Holder::new(Name { stage: Stage::FIRST, index: 1 }, PublicKey([9; 32])));
     [Fact::Ended, Fact::Tainted].into_iter().for_each(|fact| row.set(fact, true));
     let answers = Answers::of_one(AnswerId { run: RunId(1), number: 7, expires_ms: 1 << 40 }, &row);
     vec![

@@ -271,8 +271,8 @@ impl Keyring {
         // A withdrawn link is closed to newcomers, though the ledger has yet to hear of that.
         let unused = invitation.terms.link_use().filter(|it| register.admit_use(*it) == Ok(false));
         let link = unused.map(|it| Serial::Invitation(it.link.terms().serial));
-        let is_revoked =
-            invitation.terms.serials().chain(link).any(|it| self.revocations.contains(it));
+        let is_revoked = self.revocations.put_out(&register, invitation.terms)
+            || link.is_some_and(|it| self.revocations.contains(it));
         match register.admit(&pool, (invitation, key), self.date_ms()) {
             Ok(_) | Err(Refusal::Expired) if is_revoked => Err(Refusal::Revoked),
             // Until it has heard from the ledger, it cannot tell a member's old invitation from a bad one.

@@ -5,7 +5,6 @@
 //! - A trusted node writes each to its disk at once, and confirms none to the operator before that.
 
 use std::{
-    collections::BTreeMap,
     fs,
     io::{self, ErrorKind},
     path::PathBuf,
@@ -14,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use hearthmesh_protocol::{Serial, Signature, decode, encode};
+use hearthmesh_protocol::{Register, Revoked, Serial, Terms, decode, encode};
 use parking_lot::RwLock;
 use tokio::{sync::watch, time::timeout};
 
@@ -24,7 +23,7 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const SAVE_RETRY: Duration = Duration::from_millis(500);
 
 /// Revoked serials, each with the issuer's signature.
-pub type Signed = BTreeMap<Serial, Signature>;
+pub type Signed = Revoked;
 
 /// The default is kept in memory alone.
 #[derive(Default)]
@@ -88,6 +87,11 @@ impl Revocations {
     /// Whether `serial` is revoked.
     pub fn contains(&self, serial: Serial) -> bool {
         self.all.read().contains_key(&serial)
+    }
+
+    /// See [`Register::puts_out`].
+    pub fn put_out(&self, register: &Register, terms: Terms) -> bool {
+        register.puts_out(&self.all.read(), terms)
     }
 
     /// Waits until all so far are on disk. False if that takes too long.

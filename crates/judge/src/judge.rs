@@ -12,7 +12,7 @@
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Attachment, Audit, Batch, BatchId, Cause, Change, Finding, Hops, Identity, Name, Orders,
-    Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Stage, VolunteerId,
+    Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Rules, Stage, VolunteerId,
     placed::PROBATION_HOPS,
 };
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,16 @@ impl Judge {
         Self { budget, ..Self::default() }
     }
 
+    /// Goes by these `rules` from now on. A judge that is new, or has just been decoded, goes by the latest.
+    pub fn follow(&mut self, rules: Rules) {
+        self.membership.follow(rules);
+    }
+
+    /// Those that it goes by.
+    pub fn rules(&self) -> Rules {
+        self.membership.rules()
+    }
+
     /// Takes the next entry of the log, once [`vet`](crate::vet) has been through it.
     pub fn apply(&mut self, batch: &Batch) -> Vec<Verdict> {
         if self.has_applied(batch.id) {
@@ -132,7 +142,7 @@ impl Judge {
         for report in &batch.reports {
             match report {
                 Report::Enrol(enrolment) => {
-                    let enrolled = self.membership.enrol(enrolment);
+                    let enrolled = self.membership.enrol(enrolment, &batch.entropy);
                     verdicts.extend(self.note_enrolled(enrolled, (enrolment.key, enrolment.class)));
                 }
                 Report::Bound(lost) => {
@@ -206,6 +216,7 @@ impl Judge {
         self.membership.sign_bindings(evidence);
         let flags = verdicts.iter().filter(|it| it.kind == VerdictKind::Flagged);
         flags.for_each(|it| self.membership.sign_flag(it.volunteer, evidence));
+        self.membership.sign_missing_flags(evidence);
     }
 
     /// Its time, which no batch that is yet to come is applied before.

@@ -14,6 +14,7 @@ mod delivery;
 pub mod displaced;
 mod draws;
 mod flag;
+mod holder;
 mod hop_signature;
 mod identity;
 mod invitation;
@@ -29,6 +30,7 @@ mod register_update;
 mod report;
 mod roster;
 mod row_proof;
+mod rules;
 mod seats;
 mod settlement;
 mod share;
@@ -45,10 +47,11 @@ pub use cell::{CELLS_MAX, Cell, NoSuchCell, Pipeline};
 pub use delivery::{Carried, Delivered, NodeStart, Offered, ToLeader, ToOutbox};
 pub use draws::{DrawNews, LoggedDraws};
 pub use flag::Flag;
+pub use holder::{Holder, Mark};
 pub use hop_signature::HopSignature;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};
-pub use names::{Holder, Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
+pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, PoolModel, Relay, RoleSecret, SignedPool};
 pub use prefix::{PrefixCall, PrefixHop};
 pub use recheck::{LostRecheck, Recheck};
@@ -56,13 +59,14 @@ pub use record::{
     Author, Counts, Found, FromRun, KeyTag, Observation, Parcel, Record, RecordId, Statement,
     Subject, Total,
 };
-pub use register::{Binding, BindingState, Notice, Register, Serial};
+pub use register::{Binding, BindingState, Notice, Register, Revoked, Serial};
 pub use register_update::RegisterUpdate;
 pub use report::{
     AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, PassedCheck, Report,
 };
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
 pub use row_proof::{Attachment, BadRowProof, RowProof};
+pub use rules::Rules;
 pub use seats::Seats;
 pub use settlement::{EarlyTurn, Marks, OpenDraw, Progress, Settled, SignedUpdate, Stamp, Waiting};
 pub use share::Share;

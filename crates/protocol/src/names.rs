@@ -151,7 +151,7 @@ pub type PerStage<T> = tinyvec::ArrayVec<[T; STAGES_MAX]>;
 /// Who serves each stage of one request.
 pub type Route = PerStage<VolunteerId>;
 
-/// A volunteer's public name, `s<stage>-<index>`. No ledger gives one out twice, but see [`Holder`].
+/// A volunteer's public name, `s<stage>-<index>`. It is only for showing: blame goes by [`Mark`](crate::Mark).
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,
 )]
@@ -188,24 +188,6 @@ impl TryFrom<String> for Name {
 impl From<Name> for String {
     fn from(name: Name) -> Self {
         name.to_string()
-    }
-}
-
-/// A volunteer as its past work knows it. Two copies of the operator's folder can give out one name
-/// twice. The first to join gets it, and in a restored ledger that may be the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Holder {
-    /// Its name at the time, for showing.
-    pub name: Name,
-    /// The low bits of its invitation's serial; for a counted one, its index and bits of its key.
-    /// See [`Member::holder`](crate::Member::holder).
-    pub invitation: u32,
-}
-
-impl Holder {
-    /// What is the same under any name.
-    pub fn identity(&self) -> (Stage, u32) {
-        (self.name.stage, self.invitation)
     }
 }
 

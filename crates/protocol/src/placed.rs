@@ -5,19 +5,19 @@
 //! moves has one name in each stage that it has served.
 //!
 //! Invariants:
-//! - A use belongs to the first secret that it is bound with. Only trusted nodes see that secret.
+//! - A use belongs to the first secret that it is bound with. Only trusted nodes see that secret. If a restore gives
+//!   it a second, a shared link admits both machines, and a link for one machine neither.
 //! - A use serves under one name at a time. A name with anything on its record keeps the use at that stage.
-//! - A flag or a revocation of one name ends the whole use.
-//! - A machine that serves several stages takes a use for each. A flag on one of those ends them all.
-//! - A machine chooses none of the bits by which receipts and flags know it, but for the use's number.
+//! - A machine that serves several stages takes a use for each.
+//! - A flag or a revocation of one name ends all uses of its machine.
 
-use std::str::FromStr;
+use std::{collections::BTreeSet, str::FromStr};
 
 use hearthmesh_model::STAGES_MAX;
 
 use crate::{
-    Binding, CELLS_MAX, Cell, Garbled, Invitation, Member, Orders, Register, Roster, Serial, Stage,
-    Standing, Terms, VolunteerId, digest_of, message::Refusal,
+    Binding, CELLS_MAX, Cell, Garbled, Invitation, Member, Orders, Register, Revoked, Roster,
+    Rules, Serial, Stage, Standing, Terms, VolunteerId, digest_of, message::Refusal,
 };
 
 /// A shared link takes no more newcomers once so many of its machines are flagged.
@@ -118,6 +118,17 @@ impl LinkUse {
     pub fn numbered(self, number: u16) -> Self {
         Self { number, ..self }
     }
+
+    /// What all uses of its machine have in common.
+    fn machine(self) -> Self {
+        self.at_offset(0)
+    }
+
+    /// Whether `other` is a use of the same machine. A link for one machine has no other, whatever secret comes.
+    fn shares_machine(self, other: Self) -> bool {
+        let is_use = other.link == self.link && (1..=self.link.uses).contains(&other.number);
+        is_use && (!self.link.is_shared() || other.machine() == self.machine())
+    }
 }
 
 impl Terms {
@@ -149,12 +160,6 @@ impl Terms {
         self.link_use().map_or(self.serial, plain)
     }
 
-    /// Those whose revocation puts its holder out: its own, and that of a link for one machine.
-    pub fn serials(&self) -> impl Iterator<Item = Serial> + use<> {
-        let link = self.link_use().map(|it| it.link).filter(|it| !it.is_shared());
-        [self.serial].into_iter().chain(link.map(|it| it.terms().serial)).map(Serial::Invitation)
-    }
-
     /// What the issuer must have signed: for a use that is rightly filled in, its link.
     pub(crate) fn as_signed(&self) -> Self {
         let is_right = |it: &LinkUse| it.number <= it.link.uses && it.terms(self.stage) == *self;
@@ -176,14 +181,54 @@ impl Register {
 
     /// Those of the machine with these `terms`, by any of its uses. They outlast its members.
     pub fn bindings_of_machine(&self, terms: Terms) -> impl Iterator<Item = &Binding> {
-        let machine = terms.link_use().map(|it| it.at_offset(0));
+        let machine = terms.link_use().map(LinkUse::machine);
         let uses = machine.into_iter().flat_map(|it| self.uses_of(it.link));
-        uses.filter(move |(it, _)| Some(it.at_offset(0)) == machine).map(|(_, binding)| binding)
+        uses.filter(move |(it, _)| Some(it.machine()) == machine).map(|(_, binding)| binding)
+    }
+
+    /// Whether any of `revoked` puts out the holder of these `terms`: that of any name of its machine, or of a link for
+    /// one machine. That holds even if a restore has lost the name's binding.
+    pub fn puts_out(&self, revoked: &Revoked, terms: Terms) -> bool {
+        let is_revoked = |it: Terms| revoked.contains_key(&Serial::Invitation(it.serial));
+        let Some(own) = terms.link_use().filter(|_| self.rules == Rules::V3) else {
+            return is_revoked(terms);
+        };
+        let is_own_name = |serial: &Serial| {
+            let Serial::Invitation(serial) = *serial else { return false };
+            // A serial alone lacks part of the secret, so its binding has the last word.
+            let is_own = |it: Terms| it.link_use().is_some_and(|it| own.shares_machine(it));
+            is_own(Terms { serial, ..terms })
+                && self.bound.get(&serial).is_none_or(|it| is_own(it.terms))
+        };
+        is_revoked(terms)
+            || !own.link.is_shared() && is_revoked(own.link.terms())
+            || revoked.range(Serial::Invitation(0)..).any(|(serial, _)| is_own_name(serial))
     }
 
     /// Whether `own` is bound already, in any stage. Fails if it is another machine's, or withdrawn.
     /// Withdrawing a shared link stops only its newcomers.
     pub fn admit_use(&self, own: LinkUse) -> Result<bool, Refusal> {
+        if self.rules == Rules::V2 {
+            return self.admit_use_v2(own);
+        }
+        let holders = self.uses_of(own.link).map(|(it, _)| it).filter(|it| it.number == own.number);
+        let mut others = BTreeSet::from_iter(holders);
+        let is_bound = others.remove(&own);
+        let is_closed = self.revoked.contains_key(&Serial::Invitation(own.link.terms().serial));
+        if !is_bound && !others.is_empty() {
+            Err(Refusal::SpentInvitation)
+        } else if self.puts_out(&self.revoked, own.terms(Stage::FIRST)) || is_closed && !is_bound {
+            Err(Refusal::Revoked)
+        } else if !own.link.is_shared() && !others.is_empty() {
+            Err(Refusal::Contested)
+        } else if own.number == 0 {
+            Err(Refusal::LinkClosed)
+        } else {
+            Ok(is_bound)
+        }
+    }
+
+    fn admit_use_v2(&self, own: LinkUse) -> Result<bool, Refusal> {
         let is_revoked = |it: Terms| self.revoked.contains_key(&Serial::Invitation(it.serial));
         let mut is_bound = false;
         for (other, binding) in self.uses_of(own.link).filter(|(it, _)| it.number == own.number) {
@@ -234,7 +279,11 @@ impl Roster {
             return Err(Refusal::Flagged(flagged.name));
         }
         let flags = self.register.uses_of(own.link).filter(|(_, it)| self.is_flagged(it.member));
-        if !self.register.admit_use(own)? && flags.count() >= FLAGS_TO_CLOSE {
+        let flagged = match self.register.rules {
+            Rules::V2 => flags.count(),
+            Rules::V3 => BTreeSet::from_iter(flags.map(|(it, _)| it.machine())).len(),
+        };
+        if !self.register.admit_use(own)? && flagged >= FLAGS_TO_CLOSE {
             return Err(Refusal::LinkClosed);
         }
         let binding = self.register.bound.get(&terms.serial);

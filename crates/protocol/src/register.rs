@@ -7,7 +7,7 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Identity, Name, Pool, PublicKey, Signature, SignedPool, Terms, VolunteerId, digest_of,
+    Identity, Name, Pool, PublicKey, Rules, Signature, SignedPool, Terms, VolunteerId, digest_of,
 };
 
 const CONTEXT: &str = "hearthmesh revocation";
@@ -23,9 +23,15 @@ pub struct Register {
     pub auditors_ever: BTreeSet<PublicKey>,
     /// The invitations that were used, by serial.
     pub bound: BTreeMap<u64, Binding>,
-    /// What the operator has withdrawn, with the signature that it takes to say so again.
-    pub revoked: BTreeMap<Serial, Signature>,
+    /// What the operator has withdrawn.
+    pub revoked: Revoked,
+    /// The latest, unless a verifier is replaying an old log.
+    #[serde(skip)]
+    pub rules: Rules,
 }
+
+/// Revoked serials, each with the issuer's signature, which it takes to say so again.
+pub type Revoked = BTreeMap<Serial, Signature>;
 
 impl Register {
     /// Whether a `binding` that some ledger once made would be news to this one.

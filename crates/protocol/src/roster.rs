@@ -27,7 +27,8 @@ pub struct Roster {
     /// Pairs, upstream first, that are not to be neighbours where there is any other way.
     pub separated: BTreeSet<(VolunteerId, VolunteerId)>,
     /// The date on which each was last stopped for withholding a tensor. The draw vouches for none of
-    /// its work until then, since it may have been hiding hits. This outlasts the member.
+    /// its work until then, since it may have been hiding hits. This outlasts the member. Each is listed under
+    /// both kinds of [`Mark`](crate::Mark).
     pub stops: BTreeMap<Holder, u64>,
     /// One for each name of each flagged machine. The judge has no key, so they are added as its verdicts are signed.
     pub flags: Vec<Flag>,
@@ -54,40 +55,20 @@ pub struct Member {
     pub orders: Orders,
 }
 
-/// The high bits that mark a [counted serial](Name::counted_serial). Below them are its stage and index.
-const COUNTED: u64 = 1 << 40;
-const COUNTED_MASK: u64 = u64::MAX << 36;
-
-impl Name {
-    /// The serial of the invitation for which this name was counted out.
-    pub fn counted_serial(self) -> u64 {
-        COUNTED | (self.stage.position() as u64) << 32 | u64::from(self.index)
-    }
-}
-
-impl Holder {
-    /// Who the volunteer with this `name`, invitation's `serial` and `key` is to receipts, flags and stops.
-    pub fn new(name: Name, serial: u64, key: PublicKey) -> Self {
-        let mut invitation = serial as u32;
-        if serial & COUNTED_MASK == COUNTED {
-            // Two clones of the operator's disk give one such invitation to two people, and a restore can
-            // let the second use it. The key tells their pasts apart. The index keeps a key that was
-            // chosen for its bits from passing for the holder of another invitation.
-            invitation = invitation << 16 | u32::from(u16::from_le_bytes([key.0[0], key.0[1]]));
-        }
-        Self { name, invitation }
-    }
-}
-
 impl Member {
-    /// Who it is to receipts, flags and stops.
+    /// Who it is to receipts and stops.
     pub fn holder(&self) -> Holder {
-        Holder::new(self.name, self.invitation, self.key)
+        Holder::new(self.name, self.key)
+    }
+
+    /// Who it is to answers of formats 1 and 2.
+    pub fn holder_by_invitation(&self) -> Holder {
+        Holder::by_invitation(self.name, self.invitation, self.key)
     }
 
     /// Whether `flag` is about it.
     pub fn has(&self, flag: &Flag) -> bool {
-        (self.holder(), self.key) == (flag.holder, flag.key)
+        self.key == flag.key
     }
 }
 

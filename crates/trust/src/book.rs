@@ -116,7 +116,7 @@ impl Book {
             time_ms,
             begun_in: ledger.map_or(BegunIn::Unknown, |it| BegunIn::Epoch(it.epoch)),
             roster_version: self.roster_version,
-            first_route: route.iter().map(|it| (it.name.index, it.invitation)).collect(),
+            first_route: route.iter().map(|it| (it.name.index, it.mark)).collect(),
         }
     }
 

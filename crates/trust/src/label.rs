@@ -84,7 +84,6 @@ pub fn label(receipt: &Receipt, reading: &Reading) -> Label {
 
 /// Those of `route` against whom there are `flags`, under whatever name.
 pub fn flagged_among(route: &[Holder], flags: &[Flag]) -> Vec<Holder> {
-    let is_flagged =
-        |it: &&Holder| flags.iter().any(|flag| flag.holder.identity() == it.identity());
+    let is_flagged = |it: &&Holder| flags.iter().any(|flag| flag.blames(it));
     route.iter().filter(is_flagged).copied().collect()
 }

@@ -6,10 +6,10 @@
 
 use aes_siv::{KeyInit, siv::Aes128Siv};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use hearthmesh_protocol::{Epoch, Holder, Name, PerStage, RoleSecret, Stage, decode, encode};
+use hearthmesh_protocol::{Epoch, Holder, Mark, Name, PerStage, RoleSecret, Stage, decode, encode};
 use serde::{Deserialize, Serialize};
 
-/// Authenticated with each id, so that no id of one format can be read as the other.
+/// Authenticated with each id, so that no id of format 1 can be read as a later one.
 const HEADERS: [&[u8]; 1] = [b"2"];
 const HEADERS_V1: [&[u8]; 0] = [];
 
@@ -54,9 +54,9 @@ pub struct Receipt {
     pub begun_in: BegunIn,
     /// The version of the roster by which its route was picked.
     pub roster_version: u64,
-    /// Of each [`Holder`] of its first route: the index in its name, and its invitation. Empty if trusted
+    /// Of each [`Holder`] of its first route: the index in its name, and its mark. Empty if trusted
     /// machines computed that part.
-    pub first_route: PerStage<(u32, u32)>,
+    pub first_route: PerStage<(u32, Mark)>,
 }
 
 impl Receipt {
@@ -64,7 +64,7 @@ impl Receipt {
     pub fn route(&self, later: &[Holder]) -> Vec<Holder> {
         let first = Stage::all(self.first_route.len())
             .zip(self.first_route)
-            .map(|(stage, (index, invitation))| Holder { name: Name { stage, index }, invitation });
+            .map(|(stage, (index, mark))| Holder { name: Name { stage, index }, mark });
         first.chain(later.iter().copied()).collect()
     }
 }
@@ -77,7 +77,7 @@ pub struct ReceiptV1 {
     /// The answer's number, which was also its date in microseconds.
     serial: u64,
     user: u64,
-    first_route: PerStage<(u32, u32)>,
+    first_route: PerStage<(u32, Mark)>,
 }
 
 impl ReceiptV1 {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_protocol::{CheckError, Flag, Holder, Name, Stage};
+use hearthmesh_protocol::{CheckError, Flag, Holder, Mark, Name, Stage};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -99,8 +99,8 @@ impl Row {
     }
 }
 
-/// A [`Holder`] in two thirds of the bytes, since its name is encoded as text.
-type PackedHolder = (Stage, u32, u32);
+/// A [`Holder`] in fewer bytes, since its name is encoded as text.
+type PackedHolder = (Stage, u32, Mark);
 
 /// The rows of one run, by number. Each fact is a compressed set, so an answer takes under two bits on average.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,8 +118,7 @@ impl Rows {
 
     /// One answer's. It is blank if nothing is known.
     pub fn row(&self, number: u64) -> Row {
-        let unpack =
-            |&(stage, index, invitation)| Holder { name: Name { stage, index }, invitation };
+        let unpack = |&(stage, index, mark)| Holder { name: Name { stage, index }, mark };
         Row {
             facts: Fact::ALL.map(|it| self.with(it).contains(number)),
             later: self.later.get(&number).into_iter().flatten().map(unpack).collect(),
@@ -129,7 +128,7 @@ impl Rows {
 
     /// Adds what `row` says of one answer.
     pub fn add(&mut self, number: u64, row: &Row) {
-        let pack = |it: &Holder| (it.name.stage, it.name.index, it.invitation);
+        let pack = |it: &Holder| (it.name.stage, it.name.index, it.mark);
         self.add_later(number, row.later.iter().map(pack));
         row.check.into_iter().for_each(|check| self.add_check(number, check));
         for fact in Fact::ALL.into_iter().filter(|it| row.has(*it)) {

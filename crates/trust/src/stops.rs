@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_protocol::{Holder, Stage};
+use hearthmesh_protocol::{Holder, Mark, Stage};
 use serde::{Deserialize, Serialize};
 
 /// For each volunteer's [identity](Holder::identity) and each of its stops: the first version known to show it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Stops(BTreeMap<(Stage, u32), BTreeMap<u64, u64>>);
+pub(crate) struct Stops(BTreeMap<(Stage, Mark), BTreeMap<u64, u64>>);
 
 impl Stops {
     /// Takes the `stops` of the roster that has this `version`.

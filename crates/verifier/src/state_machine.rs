@@ -10,8 +10,8 @@ use hearthmesh_host::Keyring;
 use hearthmesh_judge::{Budget, Judge, Verdict};
 use hearthmesh_ledger::{Draft, Hash, Machine};
 use hearthmesh_protocol::{
-    AnswerUpdates, Batch, BatchId, Identity, Notice, PublicKey, Report, VERSIONS, decode, encode,
-    split_version,
+    AnswerUpdates, Batch, BatchId, Identity, Notice, PublicKey, Report, Rules, VERSIONS, decode,
+    encode, split_version,
 };
 use hearthmesh_trust::{Entry, Intake, Table, TableV2};
 
@@ -123,6 +123,7 @@ impl Machine for StateMachine {
             self.answers = Table::from_v1(&std::mem::take(&mut self.updates), self.judge.roster());
         }
         self.version = self.version.max(version);
+        self.judge.follow(Rules::of(self.version));
         let mut verdicts = Vec::new();
         let roster_version = self.judge.roster().version;
         let ledger = (self.keyring.pool().root, self.answers.epoch());

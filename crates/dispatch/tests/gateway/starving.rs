@@ -117,7 +117,7 @@ impl History {
             class: Class::Bf16,
             address: Address::Tcp(String::new()),
         });
-        self.membership.enrol(&self.enrolments[serial as usize]);
+        self.membership.enrol(&self.enrolments[serial as usize], &[0; 32]);
     }
 
     fn workers(&self, stage: Stage) -> Vec<VolunteerId> {
@@ -151,7 +151,7 @@ impl History {
                 for (id, enrolment) in (0..).zip(&self.enrolments) {
                     if self.rng.random() {
                         self.unreachable.remove(&VolunteerId(id));
-                        self.membership.enrol(enrolment);
+                        self.membership.enrol(enrolment, &[0; 32]);
                     }
                 }
             }

@@ -15,8 +15,8 @@ use aes_siv::{KeyInit, siv::Aes128Siv};
 use anyhow::Result;
 use hearthmesh_host::{Trusted, checksum::unpack, disk};
 use hearthmesh_protocol::{
-    AnswerUpdate, CheckError, Flag, Holder, PassedCheck, Roster, Serial, Signature, SignedAnswers,
-    Stage, decode, encode,
+    AnswerUpdate, CheckError, Flag, Holder, Mark, PassedCheck, Roster, Serial, Signature,
+    SignedAnswers, Stage, decode, encode,
 };
 use hearthmesh_trust::{Answers, Check, Commit, Fact, ReceiptV1, Row, Rows, RunId};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition, TableError};
@@ -76,7 +76,7 @@ struct OldRow {
     receipt: Option<ReceiptV1>,
     later: Vec<Holder>,
     /// The stops that its volunteers had behind them as they joined it.
-    after_stops: Vec<((Stage, u32), u64)>,
+    after_stops: Vec<((Stage, Mark), u64)>,
     /// Each holds the receipt, under a MAC by the gateway's key. With that a check outlived a disk.
     passed: Vec<PassedCheck>,
     ended_ms: Option<u64>,

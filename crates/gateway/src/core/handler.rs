@@ -187,8 +187,8 @@ impl GatewayHandler {
             let state = &mut *core.lock();
             let State { dispatcher, presences, .. } = state;
             // Under the lock, so a revocation is either seen here or finds it present.
-            let mut serials = enrolment.invitation.terms.serials();
-            let is_revoked = serials.any(|it| core.node.keyring.revocations.contains(it));
+            let (register, terms) = (&dispatcher.roster().register, enrolment.invitation.terms);
+            let is_revoked = core.node.keyring.revocations.put_out(register, terms);
             let answer = match presences.answer(dispatcher.roster(), &enrolment) {
                 Ok(_) if is_revoked => Err(Refusal::Revoked),
                 Err(Refusal::NotYet) if is_turned_down => {

@@ -262,7 +262,8 @@ impl Presences {
     ) {
         let mut dismissed = Vec::new();
         for (key, presence) in self.present.iter_mut().filter(|(_, it)| !it.is_revoked) {
-            if presence.enrolment.invitation.terms.serials().any(|it| revocations.contains(it)) {
+            let terms = presence.enrolment.invitation.terms;
+            if revocations.put_out(&dispatcher.roster().register, terms) {
                 presence.is_revoked = true;
                 presence.dismiss();
                 dismissed.push(*key);

@@ -1,8 +1,7 @@
 //! Members that the ledger lost in a restore, and that come back by their signed bindings.
 
 use hearthmesh_protocol::{
-    Address, Binding, BindingState, Change, Flag, Name, PublicKey, Serial, Standing, Terms,
-    VolunteerId,
+    Address, Binding, BindingState, Change, Flag, Name, PublicKey, Rules, Standing, VolunteerId,
 };
 
 use super::{Enrolled, Membership};
@@ -34,6 +33,15 @@ impl Membership {
             self.expel(present.member, Standing::Revoked);
             self.expel(id, Standing::Revoked);
         }
+        if let Some(own) = lost.terms.link_use().filter(|_| self.rules() == Rules::V3) {
+            self.to_flag.insert(id);
+            self.stand_down_other_names(id);
+            // Another machine may have taken a link for one meanwhile.
+            let rivals = self.roster.register.uses_of(own.link).filter(|_| !own.link.is_shared());
+            for rival in Vec::from_iter(rivals.map(|(_, it)| it.member)) {
+                self.stand_down_other_names(rival);
+            }
+        }
         enrolled
     }
 
@@ -43,6 +51,7 @@ impl Membership {
         if let Some((&id, _)) = self.roster.members.iter().find(|(_, it)| it.key == flag.key) {
             self.expel(id, Standing::Flagged);
             self.stand_down_other_names(id);
+            self.to_flag.extend((self.rules() == Rules::V3).then_some(id));
         }
     }
 
@@ -92,7 +101,7 @@ impl Membership {
     fn add_lost(&mut self, id: VolunteerId, lost: &Binding) -> Enrolled {
         let Binding { terms, key, name, class, .. } = *lost;
         let register = &self.roster.register;
-        let is_revoked = register.revoked.contains_key(&Serial::Invitation(terms.serial));
+        let is_revoked = register.puts_out(&register.revoked, terms);
         let standing = if self.has_flag(key) {
             Standing::Flagged
         } else if is_revoked {
@@ -101,8 +110,8 @@ impl Membership {
             Standing::Away
         };
         let name = register.bound.get(&terms.serial).map(|it| it.name).unwrap_or_else(|| {
-            let wanted = Terms { index: Some(name.index), ..terms };
-            Name { index: self.indices[terms.stage.position()].take(&wanted), ..name }
+            let index = self.indices[terms.stage.position()].take(Some(name.index), terms.serial);
+            Name { index, ..name }
         });
         // It gives its address when it is back.
         self.add(id, terms, name, (key, class, Address::Tcp(String::new())), standing);

@@ -4,11 +4,12 @@
 //! - An invitation is bound for good to the first key that uses it, and that key to it. If a restore
 //!   gives it a second key, it is good for neither.
 //! - A name belongs to its invitation for good. Unless two invitations ask for one, it does not depend
-//!   on who enrolled first, so a ledger that was restored gives it out alike.
+//!   on who enrolled first, so a ledger that was restored gives it out alike. A link's machine asks for none, and
+//!   gets one at random.
 //! - Ids are never reused, and the flagged and the revoked never serve again.
 //! - One that was flagged on drift alone may have one successor, which only ever serves in `exact`.
 //! - A member has a seat exactly when it is serving.
-//! - Time and randomness come only from [`Membership::advance`], so replicas agree bit for bit.
+//! - Time and randomness come only from the log, so replicas agree bit for bit.
 
 mod lost;
 mod names;
@@ -16,17 +17,23 @@ mod seating;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
     Address, Binding, BindingState, Change, Enrolment, Flag, Holder, Identity, Member, Name,
-    Notice, Orders, PublicKey, Roster, RosterUpdate, Serial, Signature, Standing, Terms,
-    VolunteerId,
+    Notice, Orders, PublicKey, Roster, RosterUpdate, Rules, Serial, Signature, Standing, Terms,
+    VolunteerId, message::Refusal,
 };
 use serde::{Deserialize, Serialize};
 
-use self::{names::Indices, seating::Seating};
+use self::{
+    names::{Indices, wanted_index},
+    seating::Seating,
+};
 use crate::Grounds;
 
 /// A follower further behind than this gets the whole roster.
@@ -61,6 +68,9 @@ pub struct Membership {
     /// The members that may be forgotten, with the times at which they stopped serving, oldest first.
     gone: VecDeque<(u64, VolunteerId)>,
     seating: Seating,
+    /// Those whose machines may have a name that lacks its flag. Empty once the present entry is signed.
+    #[serde(skip)]
+    to_flag: BTreeSet<VolunteerId>,
 }
 
 /// What came of an [`Enrolment`].
@@ -95,6 +105,16 @@ impl Membership {
     /// The roster as it stands.
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    pub(crate) fn rules(&self) -> Rules {
+        self.roster.register.rules
+    }
+
+    pub(crate) fn follow(&mut self, rules: Rules) {
+        if self.rules() != rules {
+            Arc::make_mut(&mut self.roster.register).rules = rules;
+        }
     }
 
     /// One member, unless it is unknown or forgotten.
@@ -139,8 +159,8 @@ impl Membership {
         std::iter::from_fn(|| self.forget_one()).collect()
     }
 
-    /// Takes a volunteer in, or back. Doing it twice changes nothing.
-    pub fn enrol(&mut self, enrolment: &Enrolment) -> Enrolled {
+    /// Takes a volunteer in, or back. Doing it twice changes nothing. No volunteer may know the `entropy`.
+    pub fn enrol(&mut self, enrolment: &Enrolment, entropy: &[u8; 32]) -> Enrolled {
         let Enrolment { invitation, key, class, address } = enrolment;
         let (terms, register) = (invitation.terms, &self.roster.register);
         let binding = register.bound.get(&terms.serial).copied();
@@ -160,14 +180,14 @@ impl Membership {
             match (class, binding) {
                 (Class::Exact, Some(_)) => {}
                 (Class::Exact, None) if self.may_return.remove(&former) => {
-                    return Enrolled::Readmitted(self.admit(enrolment), former);
+                    return Enrolled::Readmitted(self.admit(enrolment, entropy), former);
                 }
                 _ => return Enrolled::Refused,
             }
         }
         let Some((id, known)) = binding.and_then(|b| Some((b.member, self.member(b.member)?)))
         else {
-            return Enrolled::Newcomer(self.admit(enrolment));
+            return Enrolled::Newcomer(self.admit(enrolment, entropy));
         };
         if known.standing == Standing::Flagged {
             return Enrolled::Refused;
@@ -191,9 +211,12 @@ impl Membership {
 
     /// Casts doubt on a member's work until this date.
     pub fn stop(&mut self, id: VolunteerId, date_ms: u64) {
-        let Some(holder) = self.member(id).map(Member::holder) else { return };
-        let earlier_ms = self.roster.stops.get(&holder).copied().unwrap_or(0);
-        self.change(Change::Stop(holder, date_ms.max(earlier_ms + 1)));
+        let Some(member) = self.member(id) else { return };
+        let by_key = (self.rules() == Rules::V3).then(|| member.holder());
+        for holder in [member.holder_by_invitation()].into_iter().chain(by_key) {
+            let earlier_ms = self.roster.stops.get(&holder).copied().unwrap_or(0);
+            self.change(Change::Stop(holder, date_ms.max(earlier_ms + 1)));
+        }
     }
 
     /// Does what the operator says, unless it is old news.
@@ -216,9 +239,19 @@ impl Membership {
         self.change(Change::Revoke(serial, signature));
         let Serial::Invitation(serial) = serial else { return };
         let register = &self.roster.register;
-        let placed = register.uses_by_serial(serial).filter(|(it, _)| !it.link.is_shared());
-        let bindings = register.bound.get(&serial).into_iter().chain(placed.map(|(_, it)| it));
-        for member in Vec::from_iter(bindings.map(|it| it.member)) {
+        let members: Vec<_> = match self.rules() {
+            Rules::V2 => {
+                let placed = register.uses_by_serial(serial).filter(|(it, _)| !it.link.is_shared());
+                let named = register.bound.get(&serial).into_iter();
+                named.chain(placed.map(|(_, it)| it)).map(|it| it.member).collect()
+            }
+            Rules::V3 => {
+                let news = [(Serial::Invitation(serial), signature)].into();
+                let out = register.bound.values().filter(|it| register.puts_out(&news, it.terms));
+                out.map(|it| it.member).collect()
+            }
+        };
+        for member in members {
             self.expel(member, Standing::Revoked);
             self.stand_down_other_names(member);
         }
@@ -240,8 +273,10 @@ impl Membership {
         let others =
             self.terms(volunteer).into_iter().flat_map(|it| register.bindings_of_machine(it));
         let others = others.filter(|it| it.key != member.key);
-        let others = others.map(|it| (Holder::new(it.name, it.terms.serial, it.key), it.key));
-        let names = Vec::from_iter([(member.holder(), member.key)].into_iter().chain(others));
+        let others =
+            others.map(|it| (Holder::by_invitation(it.name, it.terms.serial, it.key), it.key));
+        let names =
+            Vec::from_iter([(member.holder_by_invitation(), member.key)].into_iter().chain(others));
         for flag in names.into_iter().map(|(holder, key)| Flag::new(evidence, holder, key)) {
             if !self.roster.flags.contains(&flag) {
                 self.change(Change::Flag(flag));
@@ -249,7 +284,17 @@ impl Membership {
         }
     }
 
-    /// The same for the bindings that were made since the last call.
+    /// The same for the names that a flag has missed, since a restore had lost either them or the flag.
+    pub(crate) fn sign_missing_flags(&mut self, evidence: &Identity) {
+        for id in std::mem::take(&mut self.to_flag) {
+            let Some(terms) = self.terms(id) else { continue };
+            if self.roster.register.bindings_of_machine(terms).any(|it| self.has_flag(it.key)) {
+                self.sign_flag(id, evidence);
+            }
+        }
+    }
+
+    /// Signs the bindings that were made since the last call.
     pub(crate) fn sign_bindings(&mut self, evidence: &Identity) {
         let from = VolunteerId(std::mem::replace(&mut self.signed, self.enrolled));
         let Roster { members, register, .. } = &self.roster;
@@ -280,18 +325,25 @@ impl Membership {
     fn stand_down_other_names(&mut self, volunteer: VolunteerId) {
         let Some(terms) = self.terms(volunteer) else { return };
         for id in Vec::from_iter(self.roster.names_of_machine(terms).map(|(id, _)| id)) {
-            if self.terms(id).is_some_and(|it| self.roster.admit_use(it).is_err()) {
-                self.leave(id);
+            match self.terms(id).map(|it| self.roster.admit_use(it)) {
+                Some(Err(Refusal::Revoked | Refusal::Contested)) if self.rules() == Rules::V3 => {
+                    self.expel(id, Standing::Revoked);
+                }
+                Some(Err(_)) => self.leave(id),
+                _ => {}
             }
         }
     }
 
-    fn admit(&mut self, enrolment: &Enrolment) -> VolunteerId {
+    fn admit(&mut self, enrolment: &Enrolment, entropy: &[u8; 32]) -> VolunteerId {
         let Enrolment { invitation, key, class, address } = enrolment.clone();
         let terms = invitation.terms;
         let index = match self.roster.register.bound.get(&terms.serial) {
             Some(earlier) => earlier.name.index,
-            None => self.indices[terms.stage.position()].take(&terms),
+            None => {
+                let wanted = wanted_index(&self.roster.register, &terms, entropy);
+                self.indices[terms.stage.position()].take(wanted, terms.serial)
+            }
         };
         let name = Name { stage: terms.stage, index };
         let id = VolunteerId(self.enrolled);

@@ -18,7 +18,7 @@ fn application(stage: usize, index: u32) -> Enrolment {
 fn pool(pipelines: u32) -> Membership {
     let mut pool = Membership::default();
     for index in (0..pipelines).rev() {
-        (0..8).for_each(|stage| _ = pool.enrol(&application(stage, index)));
+        (0..8).for_each(|stage| _ = pool.enrol(&application(stage, index), &[0; 32]));
     }
     pool
 }
@@ -47,7 +47,7 @@ fn a_new_pool_sits_as_it_is_named_and_a_newcomer_takes_a_leavers_seat() {
         assert_eq!(pool.member(at(&pool, stage, pipeline)).unwrap().name.index, pipeline as u32);
     }
     pool.leave(at(&pool, 2, 1));
-    assert_eq!(pool.enrol(&application(2, 6)), Enrolled::Newcomer(at(&pool, 2, 1)));
+    assert_eq!(pool.enrol(&application(2, 6), &[0; 32]), Enrolled::Newcomer(at(&pool, 2, 1)));
 }
 
 /// Gives those that are forgotten meanwhile.
@@ -71,20 +71,23 @@ fn an_invitation_and_its_key_are_bound_even_once_their_member_is_forgotten() {
     let mut pool = pool(2);
     let (id, own) = (at(&pool, 0, 0), application(0, 0));
     let version = pool.roster.version;
-    assert_eq!((pool.enrol(&own), pool.roster.version), (Enrolled::Known(id), version));
+    assert_eq!((pool.enrol(&own, &[0; 32]), pool.roster.version), (Enrolled::Known(id), version));
     pool.leave(id);
     assert_eq!(
-        pool.enrol(&Enrolment { class: Class::Fp32, ..own.clone() }),
+        pool.enrol(&Enrolment { class: Class::Fp32, ..own.clone() }, &[0; 32]),
         Enrolled::Reclassed(id)
     );
     pool.leave(id);
     assert_eq!(pass_hours(&mut pool, 24), [id]);
     assert_eq!(
-        pool.enrol(&Enrolment { key: PublicKey([7; 32]), ..own.clone() }),
+        pool.enrol(&Enrolment { key: PublicKey([7; 32]), ..own.clone() }, &[0; 32]),
         Enrolled::Refused
     );
-    assert_eq!(pool.enrol(&Enrolment { key: own.key, ..application(0, 9) }), Enrolled::Refused);
-    let Enrolled::Newcomer(again) = pool.enrol(&own) else { panic!("it may come back") };
+    assert_eq!(
+        pool.enrol(&Enrolment { key: own.key, ..application(0, 9) }, &[0; 32]),
+        Enrolled::Refused
+    );
+    let Enrolled::Newcomer(again) = pool.enrol(&own, &[0; 32]) else { panic!("it may come back") };
     assert!(again != id && pool.member(again).unwrap().name.index == 0);
 }
 
@@ -98,7 +101,7 @@ fn check_names_after_a_restore(wanted: &[u32]) {
     let late: Vec<_> = wanted.iter().enumerate().map(newcomer).collect();
     let names = |order: Vec<&Enrolment>| {
         let mut restored = pool(2);
-        order.into_iter().for_each(|enrolment| _ = restored.enrol(enrolment));
+        order.into_iter().for_each(|enrolment| _ = restored.enrol(enrolment, &[0; 32]));
         Vec::from_iter(restored.roster.register.bound.values().map(|it| (it.key, it.name)))
     };
     assert!(names(late.iter().collect()) == names(late.iter().rev().collect()), "names moved");
@@ -116,7 +119,7 @@ fn two_invitations_for_one_name_keep_their_identities_in_a_restore() {
         let mut restored = pool(2);
         for mut enrolment in order.map(|it| application(0, it)) {
             enrolment.invitation.terms.index = Some(2);
-            restored.enrol(&enrolment);
+            restored.enrol(&enrolment, &[0; 32]);
         }
         BTreeSet::from_iter(
             restored.roster.members.values().map(|it| (it.holder().identity(), it.key)),
@@ -142,7 +145,7 @@ fn the_flagged_and_the_revoked_never_come_back() {
     for hours in [0, 48] {
         pass_hours(&mut pool, hours);
         for (stage, index) in [(0, 0), (1, 0), (1, 5)] {
-            assert_eq!(pool.enrol(&application(stage, index)), Enrolled::Refused);
+            assert_eq!(pool.enrol(&application(stage, index), &[0; 32]), Enrolled::Refused);
         }
     }
     assert!(pool.roster.is_flagged(flagged));
@@ -229,7 +232,7 @@ fn each_cell_is_dealt_by_itself_and_nobody_ever_sits_in_another() {
         let enrolment = application(stage, index);
         let Terms { serial, stage, .. } = enrolment.invitation.terms;
         let invitation = Terms::named(serial, Name { stage, index }, cell_of(index)).into();
-        pool.enrol(&Enrolment { invitation, ..enrolment });
+        pool.enrol(&Enrolment { invitation, ..enrolment }, &[0; 32]);
     }
     let mut met = BTreeSet::new();
     run(&mut pool, 40 * ROUND_MS, |pool| {
@@ -245,10 +248,10 @@ fn each_cell_is_dealt_by_itself_and_nobody_ever_sits_in_another() {
 #[test]
 fn a_register_follows_by_its_changes_alone_and_notices_another_history() {
     let (mut pool, mut restored) = (pool(6), pool(6));
-    pool.enrol(&application(0, 6));
-    restored.enrol(&application(1, 6));
+    pool.enrol(&application(0, 6), &[0; 32]);
+    restored.enrol(&application(1, 6), &[0; 32]);
     let had = pool.roster.register.clone();
-    pool.enrol(&application(0, 7));
+    pool.enrol(&application(0, 7), &[0; 32]);
     run(&mut pool, 2 * ROUND_MS, |_| {});
     pool.revoke(Serial::Token(1), Signature::default());
 

@@ -10,11 +10,11 @@ use hearthmesh_protocol::{
 
 use crate::bench::{Bench, identity, stage_of};
 
-fn link() -> LinkTerms {
+pub fn link() -> LinkTerms {
     LinkTerms::new(7, 5)
 }
 
-fn machine(number: u16) -> LinkUse {
+pub fn machine(number: u16) -> LinkUse {
     link().claim([number as u8; 32]).numbered(number)
 }
 
@@ -41,13 +41,13 @@ fn hit(bench: &mut Bench, id: VolunteerId) {
     bench.report(id, Cause::Drawn, hit);
 }
 
-fn convict(bench: &mut Bench, id: VolunteerId) {
+pub fn convict(bench: &mut Bench, id: VolunteerId) {
     while !bench.judge.roster().is_flagged(id) {
         hit(bench, id);
     }
 }
 
-fn revoke(bench: &mut Bench, terms: Terms) {
+pub fn revoke(bench: &mut Bench, terms: Terms) {
     let notice = Notice::Revoke(Serial::Invitation(terms.serial), Default::default());
     bench.submit(vec![Report::Notice(notice)]);
 }
@@ -144,7 +144,7 @@ fn a_flag_is_signed_for_every_name_of_its_machine_and_for_no_other() {
     bench.submit(vec![Report::Leave(former)]);
     let uses = [machine(1), machine(1).at_offset(1).numbered(2), machine(3)];
     let [caught, beside, _] = uses.map(|it| join(&mut bench, it).unwrap());
-    let mut names = [former, caught, beside].map(|id| member(&bench, id).holder());
+    let mut names = [former, caught, beside].map(|id| member(&bench, id).holder_by_invitation());
     bench.pass_hours(31 * 24);
     assert!(!bench.judge.roster().members.contains_key(&former), "it is forgotten");
     convict(&mut bench, caught);
@@ -171,4 +171,17 @@ fn revoking_ends_a_use_under_all_its_names_and_a_shared_link_for_newcomers() {
     let id = join(&mut bench, personal.claim([1; 32]).numbered(1)).unwrap();
     revoke(&mut bench, personal.terms());
     assert_eq!(member(&bench, id).standing, Standing::Revoked);
+}
+
+#[test]
+fn revoking_one_name_ends_all_uses_of_its_machine_and_no_other_machine() {
+    let mut bench = Bench::new(Class::Exact);
+    let uses = [machine(1), machine(1).at_offset(1).numbered(2), machine(3)];
+    let ids = uses.map(|it| join(&mut bench, it).unwrap());
+    revoke(&mut bench, uses[1].terms(stage_of(ids[1])));
+    let standings = ids.map(|id| member(&bench, id).standing);
+    assert_eq!(standings, [Standing::Revoked, Standing::Revoked, Standing::Serving]);
+    assert!(!enrol(&mut bench, uses[0], ids[0], Class::Exact));
+    assert_eq!(join(&mut bench, machine(1).at_offset(2).numbered(4)), None);
+    assert!(join(&mut bench, machine(4)).is_some());
 }

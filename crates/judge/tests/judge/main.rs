@@ -13,6 +13,7 @@ mod direction;
 mod evidence;
 mod hits;
 mod links;
+mod links_in_restores;
 mod quarantine;
 mod readmission;
 mod replicas;

@@ -20,13 +20,13 @@ fn joined_since_a_backup() -> (Bench, Judge, Vec<Binding>) {
     (bench, backup, bindings)
 }
 
-fn restore(bench: &mut Bench, backup: &Judge) {
+pub fn restore(bench: &mut Bench, backup: &Judge) {
     bench.judge = backup.clone();
     bench.judge.handle_loss();
 }
 
 /// As a verifier applies it.
-fn deliver(bench: &mut Bench, reports: Vec<Report>) {
+pub fn deliver(bench: &mut Bench, reports: Vec<Report>) {
     bench.batch.id.sequence += 1;
     let mut batch = Batch { reports, ..bench.batch.clone() };
     bench.verdicts.extend(bench.judge.resolve(&mut batch));

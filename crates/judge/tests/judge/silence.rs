@@ -144,7 +144,9 @@ fn a_long_absence_casts_doubt_on_the_past_once_and_leaves_the_term_to_be_undone(
     let request = fail_to_open(&mut bench);
     assert!(bench.judge.roster().stops.is_empty() && bench.orders(THIRD).is_held_in_exact());
     bench.submit(vec![Report::Absent(THIRD); 2]);
-    assert_eq!((bench.judge.roster().stops.len(), bench.orders(THIRD).look_backs), (1, 1));
+    let (roster, member) = (bench.judge.roster(), &bench.judge.roster().members[&THIRD]);
+    assert!(roster.stops.keys().eq(&[member.holder_by_invitation(), member.holder()]));
+    assert_eq!(bench.orders(THIRD).look_backs, 1);
     bench.submit(vec![Report::Shown(THIRD, request)]);
     assert!(!bench.orders(THIRD).quarantined && !bench.orders(THIRD).is_held_in_exact());
 }

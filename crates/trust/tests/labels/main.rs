@@ -5,4 +5,5 @@ mod ledger;
 mod looking_up;
 mod receipts;
 mod rig;
+mod twins;
 mod window;

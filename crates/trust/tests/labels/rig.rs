@@ -1,7 +1,7 @@
 //! A ledger with its leader, and gateways' runs, in virtual time.
 
 use hearthmesh_protocol::{
-    Change, Epoch, Flag, Holder, Identity, Peer, Pool, PublicKey, Roster, SignedAnswers,
+    Change, Epoch, Flag, Holder, Identity, Peer, Pool, PublicKey, Roster, SignedAnswers, digest_of,
 };
 use hearthmesh_trust::{
     Book, BookOptions, Commit, Label, Leader, LeaderOptions, Receipt, RunId, Table, label,
@@ -13,8 +13,11 @@ pub const LEASE_MS: u64 = 1_200;
 pub const GIVE_UP_MS: u64 = 2_000;
 
 pub fn holder(name: &str) -> Holder {
-    let name: hearthmesh_protocol::Name = name.parse().unwrap();
-    Holder { name, invitation: u32::MAX - name.index }
+    Holder::new(name.parse().unwrap(), key_of(name))
+}
+
+fn key_of(volunteer: &str) -> PublicKey {
+    PublicKey(digest_of("a volunteer's key", volunteer))
 }
 
 pub fn key(number: u8) -> Identity {
@@ -22,7 +25,7 @@ pub fn key(number: u8) -> Identity {
 }
 
 pub fn flag(name: &str) -> Flag {
-    Flag::new(&key(99), holder(name), PublicKey::default())
+    Flag::new(&key(99), holder(name), key_of(name))
 }
 
 pub struct Ledger {
