@@ -1,6 +1,6 @@
 //! What `serde_json` would read otherwise than it is written. No I/O.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 /// An object with this key is replaced by whatever JSON its value, a string, holds.
 const RESERVED_KEY: &str = "$serde_json::private::RawValue";
@@ -33,6 +33,29 @@ pub(super) fn check_keys(json: &[u8]) -> Result<(), &'static str> {
         true => Err("the key `$serde_json::private::RawValue` is reserved"),
         false => Ok(()),
     }
+}
+
+/// `json`, with a replacement character for each escape that is half of a character. JavaScript writes
+/// one where it has cut a text inside an emoji.
+pub(super) fn replace_half_characters(json: &[u8]) -> Cow<'_, [u8]> {
+    const ESCAPE_BYTES: usize = 6;
+    let unit_at = |at: usize| {
+        let digits = json.get(at..at + ESCAPE_BYTES)?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let (mut mended, mut at) = (Cow::Borrowed(json), 0);
+    while let Some(gap) = json.get(at..).and_then(|rest| rest.iter().position(|it| *it == b'\\')) {
+        at += gap;
+        at += match (unit_at(at), unit_at(at + ESCAPE_BYTES)) {
+            (Some(0xd800..=0xdbff), Some(0xdc00..=0xdfff)) => 2 * ESCAPE_BYTES,
+            (Some(0xd800..=0xdfff), _) => {
+                mended.to_mut()[at..at + ESCAPE_BYTES].copy_from_slice(br"\ufffd");
+                ESCAPE_BYTES
+            }
+            _ => 2,
+        };
+    }
+    mended
 }
 
 /// `json`, written so that none of its integers is read as a float.

@@ -31,6 +31,9 @@ pub struct Settings {
     pub prompt: Arc<[u32]>,
     /// How its tokens are picked.
     pub sampling: Sampling,
+    /// Its user gave the seed, so each prompt of a list gets the answers that it would get alone.
+    /// Otherwise every choice of the request has a draw of its own.
+    pub prompts_share_seed: bool,
     /// It ends with so many tokens.
     pub max_tokens: usize,
     /// Nothing else ends it until it has so many.
@@ -214,8 +217,8 @@ impl Completion {
     }
 
     pub(super) fn sampling(&self) -> Sampling {
-        // So a prompt in a list gets the answers that it would get alone.
-        self.settings.sampling.of_choice(self.choice % self.settings.choices)
+        let Settings { sampling, prompts_share_seed, choices, .. } = *self.settings;
+        sampling.of_choice(if prompts_share_seed { self.choice % choices } else { self.choice })
     }
 
     /// A token from the last row of `output`, and its row for the first stage.

@@ -31,11 +31,14 @@ type Reply = Result<String, TextError>;
 
 /// Kept between jobs, since strangers' connections can use up the open files that a new one needs.
 static PROCESS: Mutex<Option<(Child, UnixStream)>> = Mutex::new(None);
+/// Another for conversations of very many messages, so that the usual ones do not wait for those.
+static PROCESS_FOR_LONG: Mutex<Option<(Child, UnixStream)>> = Mutex::new(None);
 
-/// Has `job` done in that process, which is started if need be. Blocks.
+/// Has `job` done in its process, which is started if need be. Blocks.
 pub fn run_template(job: &TemplateJob) -> Reply {
+    let process = if job.is_long() { &PROCESS_FOR_LONG } else { &PROCESS };
     let job = frame(&serde_json::to_string(job).expect("it is JSON"));
-    let mut process = PROCESS.lock();
+    let mut process = process.lock();
     // One that was there already may have been ended by something else.
     for _ in 0..=usize::from(process.is_some()) {
         let running = process.take().map_or_else(|| spawn(COMMAND), Ok);

@@ -1,8 +1,6 @@
 //! gpt-oss's chat format. An answer is several messages, each with a header that names its channel:
 //! thinking, then perhaps a remark and a call, or else the final words.
 
-use std::mem::take;
-
 use serde_json::Value;
 
 pub(super) const THINKING: &str = "<|channel|>analysis<|message|>";
@@ -10,19 +8,38 @@ pub(super) const FINAL: &str = "<|channel|>final<|message|>";
 pub(super) const END: &str = "<|end|>";
 /// Begins each message but the first, whose beginning is in the prompt.
 pub(super) const NEXT: &str = "<|start|>assistant";
-/// What stands before and after the name of a tool that is called.
+/// The final words have this header if they are JSON.
+pub(super) const FINAL_JSON: &str = "<|channel|>final <|constrain|>json<|message|>";
+/// What usually stands before and after the name of a tool that is called.
 pub(super) const CALL: [&str; 2] =
     ["<|channel|>commentary to=functions.", " <|constrain|>json<|message|>"];
+/// All that may stand before it.
+pub(super) const CALL_OPENINGS: [&str; 3] =
+    [CALL[0], "<|channel|>analysis to=functions.", "<|start|>assistant to=functions."];
+/// The same in an answer's first message. Each of those ends with this.
+pub(super) const FIRST_CALL_OPENING: &str = " to=functions.";
+/// All that may stand after it, in llguidance's Lark.
+pub(super) const AFTER_NAME_RULE: &str =
+    r"/(<\|channel\|>(commentary|analysis))?( ?<\|constrain\|> ?json| json| code)?<\|message\|>/";
+const HEADER_END: &str = "<|message|>";
 
 /// None of these is part of an answer's words.
-const FRAMES: [&str; 6] = [
-    THINKING,
-    FINAL,
-    END,
-    NEXT,
-    "<|channel|>commentary<|message|>",
-    "<|channel|>final <|constrain|>json<|message|>",
-];
+const FRAMES: [&str; 6] =
+    [THINKING, FINAL, END, NEXT, "<|channel|>commentary<|message|>", FINAL_JSON];
+
+/// What a text begins with. Each length is in bytes.
+pub(super) enum Start<'a> {
+    /// So much that has no frame in it.
+    Text(usize),
+    Frame(&'static str),
+    /// The whole header of a call.
+    Call {
+        length: usize,
+        name: &'a str,
+    },
+    /// Nothing, or what may yet become a frame or a header.
+    Unsure,
+}
 
 /// Whether the `source` of a template writes this format.
 pub(super) fn are_in(source: &str) -> bool {
@@ -41,23 +58,29 @@ pub(super) fn describe(tool: &mut Value) {
     }
 }
 
-/// Takes the words out of `held`, drops the frames, and leaves what may be the start of one. If the text
-/// `is_last`, a frame that was cut off is dropped too.
-pub(super) fn take_words(held: &mut String, is_last: bool) -> String {
-    let (text, mut words) = (take(held), String::new());
-    let mut rest = text.as_str();
-    while let Some(letter) = rest.chars().next() {
-        if let Some(after) = FRAMES.iter().find_map(|frame| rest.strip_prefix(frame)) {
-            rest = after;
-        } else if FRAMES.iter().any(|frame| frame.starts_with(rest))
-            && (!is_last || rest.contains("|>"))
-        {
-            *held = rest.into();
-            break;
-        } else {
-            words.push(letter);
-            rest = &rest[letter.len_utf8()..];
-        }
+/// What `text` begins with, which may be an answer's very first, or its very last. A frame that the
+/// answer's end cuts off stays unsure.
+pub(super) fn start_of(text: &str, is_first: bool, is_last: bool) -> Start<'_> {
+    let openings = || CALL_OPENINGS.into_iter().chain(is_first.then_some(FIRST_CALL_OPENING));
+    if let Some(rest) = openings().find_map(|opening| text.strip_prefix(opening)) {
+        let Some((header, after)) = rest.split_once(HEADER_END) else { return Start::Unsure };
+        let name = header.split([' ', '<']).next().unwrap_or_default();
+        return Start::Call { length: text.len() - after.len(), name };
     }
-    words
+    let may_go_on = |rest: &str| !is_last || rest.contains("|>");
+    if may_go_on(text) && openings().any(|opening| opening.starts_with(text)) {
+        return Start::Unsure;
+    }
+    if let Some(frame) = FRAMES.into_iter().find(|frame| text.starts_with(frame)) {
+        return Start::Frame(frame);
+    }
+    let begins_a_mark = |rest: &str| {
+        let mut marks = FRAMES.iter().chain(&CALL_OPENINGS);
+        marks.any(|mark| rest.starts_with(mark) || (mark.starts_with(rest) && may_go_on(rest)))
+    };
+    let mut places = text.match_indices('<').map(|(at, _)| at);
+    match places.find(|at| begins_a_mark(&text[*at..])).unwrap_or(text.len()) {
+        0 => Start::Unsure,
+        length => Start::Text(length),
+    }
 }

@@ -8,7 +8,7 @@
 
 use std::{mem::take, sync::Arc};
 
-use super::thinking::{Splitter, Thinking};
+use super::thinking::{Span, SpanKind, Splitter, Thinking};
 
 /// The end of an answer that cannot be shown yet. Small, so that a copy serves to go back to.
 #[derive(Clone, Debug, Default)]
@@ -46,12 +46,34 @@ impl Decoder {
         let may_go_on = str::from_utf8(last).is_err_and(|error| error.error_len().is_none());
         let whole = self.partial.len() - if may_go_on { last.len() } else { 0 };
         let text = String::from_utf8_lossy(self.partial.drain(..whole).as_slice()).into_owned();
-        let split = self.splitter.push(&text, false);
-        let (shown, stopped) = self.push_answer(&split.answer, stops);
-        (split.before + &shown, stopped)
+        let spans = self.splitter.push(&text, false);
+        self.push_spans(spans, stops)
     }
 
-    /// The same for `text` that follows any thinking.
+    fn push_spans(
+        &mut self,
+        spans: impl IntoIterator<Item = Span>,
+        stops: &[String],
+    ) -> (String, bool) {
+        let mut shown = String::new();
+        for Span { kind, text } in spans {
+            if kind == SpanKind::Answer {
+                let (more, stopped) = self.push_answer(&text, stops);
+                shown += &more;
+                if stopped {
+                    return (shown, true);
+                }
+                continue;
+            }
+            if matches!((kind, &self.words), (SpanKind::Call(_), Words::Until(_))) {
+                self.words = Words::None;
+            }
+            shown.extend([take(&mut self.held), text]);
+        }
+        (shown, false)
+    }
+
+    /// The same for `text` that is no thinking.
     fn push_answer(&mut self, text: &str, stops: &[String]) -> (String, bool) {
         self.held += text;
         let words = self.count_words();
@@ -92,9 +114,10 @@ impl Decoder {
     /// What is left to show when the answer has ended, and whether one of `stops` was in it. Half a
     /// character is left out, and half a mark is words.
     pub fn finish(&mut self, stops: &[String]) -> (String, bool) {
-        let split = self.splitter.push("", true);
+        let spans = self.splitter.push("", true);
         let mut rest = Self { held: take(self).held, ..Self::default() };
-        let (shown, stopped) = rest.push_answer(&split.answer, stops);
-        (split.before + &shown + &rest.held, stopped)
+        let nothing_more = Span { kind: SpanKind::Answer, text: String::new() };
+        let (shown, stopped) = rest.push_spans(spans.into_iter().chain([nothing_more]), stops);
+        (shown + &rest.held, stopped)
     }
 }

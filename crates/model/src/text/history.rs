@@ -1,4 +1,5 @@
-//! Fits a conversation to a template that refuses some of those which OpenAI's API takes.
+//! Fits a conversation to a template that refuses some of those which OpenAI's API takes, or writes
+//! only a part of them.
 //!
 //! There is no list of models here. A template is shown one short conversation for each [`Fit`], and
 //! needs the fits for those that it refuses.
@@ -6,23 +7,28 @@
 //! Invariant: a fit loses nothing that was said, and keeps it in order. Only a call's result may move,
 //! to stand after its call.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
+
+use super::losses::Loss;
 
 /// Mistral's templates take no other length.
 const ID_LENGTH: usize = 9;
 /// What is said in a turn that is only there to be taken. Some templates refuse an empty one, or drop it.
 const FILLER: &str = "...";
+/// Added to it in the user's last turn. Mistral's templates list the tools at each turn that equals that one.
+const LAST_FILLER: &str = "Go on.";
 /// What templates other than those that read `reasoning_content` call an earlier turn's thinking.
 const THINKING_KEYS: [&str; 3] = ["reasoning", "thinking", "thought"];
 const REASONING: &str = "reasoning_content";
 
-/// One way in which a conversation is rewritten.
-#[derive(Clone, Copy, Debug)]
+/// One way in which a conversation is rewritten. They are applied in this order, since one may call for
+/// a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fit {
     /// Each call has an id of nine letters and digits.
     ShortIds,
-    /// Each call has a turn of its own, which its result follows.
-    OneCallATurn,
     /// The system messages at the start become one, and later ones the user's words.
     OneSystemMessage,
     /// All system messages become the user's words.
@@ -33,11 +39,21 @@ pub(super) enum Fit {
     TakeTurns,
     /// No turn of the user or the assistant is empty, as one that was cut short may be.
     NoEmptyTurn,
+    /// Each call has a turn of its own, which its result follows.
+    OneCallATurn,
+    /// The words beside a call have a turn of their own, before it.
+    WordsApart,
+}
+
+/// Each of `messages` is an object with a `role`, and text as its `content`. Results are in the order
+/// of their calls.
+pub(super) fn fit(messages: Vec<Value>, fits: &BTreeSet<Fit>) -> Vec<Value> {
+    let takes_turns = fits.contains(&Fit::TakeTurns);
+    fits.iter().fold(messages, |so_far, fit| fit.apply(so_far, takes_turns))
 }
 
 impl Fit {
-    /// In the order in which they are applied, since one may call for a later one.
-    pub(super) const ALL: [Self; 7] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::ShortIds,
         Self::OneSystemMessage,
         Self::NoSystemMessage,
@@ -45,7 +61,19 @@ impl Fit {
         Self::TakeTurns,
         Self::NoEmptyTurn,
         Self::OneCallATurn,
+        Self::WordsApart,
     ];
+
+    /// Those that may keep a template from this `loss`, the mildest first.
+    pub(super) fn against(loss: Loss) -> &'static [Self] {
+        match loss {
+            Loss::SystemMessage => &[Self::OneSystemMessage, Self::NoSystemMessage],
+            Loss::Words => &[Self::UserFirst, Self::TakeTurns],
+            Loss::WordsBesideCall => &[Self::WordsApart],
+            Loss::Call | Loss::Result => &[Self::OneCallATurn],
+            Loss::Tool => &[Self::UserFirst],
+        }
+    }
 
     /// Conversations that need this fit and no other, unless the template needs that too.
     pub(super) fn probes(self) -> Vec<Vec<Value>> {
@@ -62,6 +90,12 @@ impl Fit {
         match self {
             Self::ShortIds => vec![calling(&["call_0123456789abcdef"])],
             Self::OneCallATurn => vec![calling(&["a1b2c3d4e", "b1c2d3e4f"])],
+            Self::WordsApart => {
+                let mut messages = calling(&["a1b2c3d4e"]);
+                messages[1]["content"] = "Hello".into();
+                messages[1][REASONING] = "Hello".into();
+                vec![messages]
+            }
             Self::OneSystemMessage => {
                 vec![each(&[&system, &system, &user]), each(&[&user, &assistant, &system, &user])]
             }
@@ -78,12 +112,12 @@ impl Fit {
         }
     }
 
-    /// Each of `messages` is an object with a `role`, and text as its `content`.
-    pub(super) fn apply(self, mut messages: Vec<Value>) -> Vec<Value> {
+    fn apply(self, mut messages: Vec<Value>, takes_turns: bool) -> Vec<Value> {
         let systems = messages.iter().take_while(|it| it["role"] == "system").count();
         match self {
             Self::ShortIds => shorten_ids(&mut messages),
             Self::OneCallATurn => return part_calls(messages),
+            Self::WordsApart => return part_words(messages, takes_turns),
             Self::OneSystemMessage => {
                 give_to_the_user(&mut messages[systems..]);
                 let rest = messages.split_off(systems);
@@ -104,21 +138,6 @@ impl Fit {
         }
         messages
     }
-}
-
-/// Whether a template that writes whole conversations, as `render` does, silently keeps only one of
-/// several system messages.
-pub(super) fn drops_system_messages(render: impl Fn(Vec<Value>) -> Option<String>) -> bool {
-    let keeps_all = |roles: &[&str]| {
-        let words = (0..roles.len()).map(|at| format!("probe_{at}"));
-        let prompt =
-            render(roles.iter().zip(words.clone()).map(|(role, it)| turn(role, &it)).collect())?;
-        Some(words.into_iter().all(|it| prompt.contains(&it)))
-    };
-    let several =
-        [&["system", "system", "user"][..], &["system", "user", "assistant", "system", "user"]];
-    keeps_all(&["system", "user", "assistant", "user"]) == Some(true)
-        && several.into_iter().any(|roles| keeps_all(roles) == Some(false))
 }
 
 /// The key under which the template with this `source` looks for an earlier turn's thinking.
@@ -151,7 +170,7 @@ fn speaks(message: &Value) -> bool {
     message["role"] == "user" || message["role"] == "assistant"
 }
 
-fn calls_of(message: &Value) -> &[Value] {
+pub(super) fn calls_of(message: &Value) -> &[Value] {
     message["tool_calls"].as_array().map_or(&[], Vec::as_slice)
 }
 
@@ -184,15 +203,29 @@ fn part_calls(messages: Vec<Value>) -> Vec<Value> {
             parted.push(message);
             continue;
         }
-        let mut results: Vec<_> =
-            std::iter::from_fn(|| rest.next_if(|it| it["role"] == "tool")).collect();
-        for call in calls_of(&message).to_vec() {
-            let result = results.iter().position(|it| it["tool_call_id"] == call["id"]);
+        let Value::Array(calls) = message["tool_calls"].take() else { continue };
+        for call in calls {
             message["tool_calls"] = json!([call]);
             parted.push(std::mem::replace(&mut message, turn("assistant", "")));
-            parted.extend(result.map(|at| results.remove(at)));
+            parted.extend(rest.next_if(|it| it["role"] == "tool"));
         }
-        parted.extend(results);
+    }
+    parted
+}
+
+fn part_words(messages: Vec<Value>, takes_turns: bool) -> Vec<Value> {
+    let mut parted = Vec::new();
+    for mut message in messages {
+        if !calls_of(&message).is_empty() && message["content"] != "" {
+            let words = std::mem::replace(&mut message["content"], "".into());
+            parted.push(json!({ "role": "assistant", "content": words }));
+            parted.extend(takes_turns.then(|| turn("user", FILLER)));
+        }
+        parted.push(message);
+    }
+    let users_last = parted.iter_mut().rfind(|it| it["role"] == "user");
+    if let Some(filler) = users_last.filter(|it| takes_turns && it["content"] == FILLER) {
+        filler["content"] = format!("{FILLER} {LAST_FILLER}").into();
     }
     parted
 }
@@ -222,7 +255,7 @@ fn take_turns(messages: Vec<Value>) -> Vec<Value> {
 }
 
 /// One turn with the words, the thinking and the calls of both.
-fn join(mut first: Value, second: Value) -> Value {
+pub(super) fn join(mut first: Value, second: Value) -> Value {
     let Value::Object(fields) = second else { return first };
     for (key, more) in fields {
         let is_text = key == "content" || key == REASONING || THINKING_KEYS.contains(&&*key);

@@ -4,7 +4,10 @@ mod channels;
 mod decoder;
 mod defaults;
 mod history;
+mod losses;
+mod prompt;
 mod python;
+mod results;
 mod sampler;
 mod subset;
 mod template;
@@ -13,9 +16,10 @@ mod tokenizer;
 mod tools;
 mod vocabulary;
 
+use std::collections::BTreeSet;
+
 pub use decoder::Decoder;
 pub use sampler::{Pick, Sampling, Steering};
-use serde_json::{Map, Value};
 pub use template::{Message, Template, TemplateJob};
 pub use thinking::{Marks, Thinking};
 pub(crate) use tokenizer::splitter_with;
@@ -49,6 +53,15 @@ pub enum TextError {
     /// The process that runs templates cannot be started just now.
     #[error("the model's chat template cannot be run now: {0}")]
     NoRunner(String),
+    /// The template passes over a part of this conversation, however that is fitted to it.
+    #[error("the model's chat template would leave out {0}")]
+    LeftOut(String),
+    /// A result follows calls, and its id is that of none.
+    #[error("a tool's result has the id `{0}`, which no earlier call has")]
+    UnknownCall(String),
+    /// The template cannot write a conversation of so many messages within its budget.
+    #[error("the model's chat template cannot write as many as {0} messages")]
+    TooManyMessages(usize),
 }
 
 /// All that a gateway knows of a model's text.
@@ -66,8 +79,7 @@ pub struct Text {
     tool_template: Option<Template>,
     calls: CallFormat,
     /// What is done to a history that the template refuses.
-    fits: Vec<Fit>,
-    drops_system_messages: bool,
+    fits: BTreeSet<Fit>,
     /// None if the model does not think.
     marks: Option<Marks>,
     thinking_key: &'static str,
@@ -117,8 +129,7 @@ impl Text {
             template,
             tool_template,
             calls,
-            fits: Vec::new(),
-            drops_system_messages: false,
+            fits: BTreeSet::new(),
             marks,
             chat_stops,
         };
@@ -147,73 +158,6 @@ impl Text {
     /// The prompt for the assistant's next turn.
     pub fn chat(&self, messages: &[Message]) -> Result<Vec<u32>, TextError> {
         self.prompt(&self.template.render(messages)?)
-    }
-
-    /// The text of that prompt, for `messages` and `tools` as OpenAI writes them, except that a call's
-    /// arguments are an object. The template also gets the `variables`, and `time_s` since 1970.
-    /// Only a conversation that the template refuses, or would drop a system message of, is rewritten to suit it.
-    pub fn conversation(
-        &self,
-        messages: Vec<Value>,
-        mut tools: Vec<Value>,
-        variables: Map<String, Value>,
-        time_s: i64,
-    ) -> Result<String, TextError> {
-        if channels::are_in(self.template.source()) {
-            tools.iter_mut().for_each(channels::describe);
-        }
-        let of_tools = |it: &Value| it["role"] == "tool" || it["tool_calls"].is_array();
-        let has_tools = !tools.is_empty() || messages.iter().any(of_tools);
-        let render = |messages: Vec<Value>, tools: &[Value]| {
-            let (mut template, mut all) = (&self.template, Map::new());
-            if !tools.is_empty() {
-                template = self.tool_template.as_ref().unwrap_or(template);
-                all.insert("tools".into(), tools.into());
-            }
-            all.insert("messages".into(), messages.into());
-            all.extend(variables.clone());
-            template.render_at(&all, time_s)
-        };
-        let render_or_fit = |mut messages: Vec<Value>, tools: &[Value]| {
-            history::move_thinking(&mut messages, self.thinking_key);
-            if self.drops_system_messages {
-                messages = Fit::OneSystemMessage.apply(messages);
-            }
-            let refusal = match render(messages.clone(), tools) {
-                Err(refusal @ TextError::Refused(_)) => refusal,
-                done => return done,
-            };
-            let fitted = self.fits.iter().fold(messages.clone(), |so_far, fit| fit.apply(so_far));
-            if fitted == messages { Err(refusal) } else { render(fitted, tools) }
-        };
-        let spelt_out = || render_or_fit(self.calls.spell_out(&messages, &tools), &[]);
-        if has_tools && !self.calls.is_native {
-            return spelt_out();
-        }
-        match render_or_fit(messages.clone(), &tools) {
-            // Some templates can write only the plainest schemas and arguments.
-            Err(TextError::Refused(_)) if has_tools => spelt_out(),
-            done => done,
-        }
-    }
-
-    /// Notes each way of fitting a history that the template turns out to need.
-    fn learn_fits(&mut self) {
-        let given = |messages: Vec<Value>| Map::from_iter([("messages".into(), messages.into())]);
-        self.drops_system_messages =
-            history::drops_system_messages(|it| self.template.render_with(&given(it)).ok());
-        for fit in Fit::ALL {
-            let is_refused = |messages: Vec<Value>| {
-                let messages = self.fits.iter().fold(messages, |so_far, fit| fit.apply(so_far));
-                let has_calls = messages.iter().any(|it| it["tool_calls"].is_array());
-                let template = self.tool_template.as_ref().filter(|_| has_calls);
-                (self.calls.is_native || !has_calls)
-                    && template.unwrap_or(&self.template).render_with(&given(messages)).is_err()
-            };
-            if fit.probes().into_iter().any(is_refused) {
-                self.fits.push(fit);
-            }
-        }
     }
 
     /// Whether the model may think before it answers a chat.

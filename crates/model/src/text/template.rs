@@ -27,6 +27,12 @@ use super::{
 
 /// About 64 bytes or one instruction each.
 const FUEL: u64 = 1_000_000;
+/// More for each pair of messages, since some templates look through all later ones at each.
+const FUEL_A_PAIR: u64 = 8;
+/// A few seconds' worth.
+const FUEL_MAX: u64 = 100_000_000;
+/// A conversation with more messages than this has over twice the usual fuel.
+const USUAL_MESSAGES_MAX: usize = (FUEL / FUEL_A_PAIR).isqrt() as usize;
 /// Each unit of fuel can nest a list once more, and printing that recurses. Only what is used is taken.
 const STACK_BYTES: usize = 1 << 29;
 const NAME: &str = "chat";
@@ -65,6 +71,8 @@ struct Compiled<'a> {
     instructions: Instructions<'a>,
     /// The variables that it [cannot be given](Barred::hidden).
     hidden: BTreeSet<&'a str>,
+    /// How many messages it has fuel for.
+    messages: usize,
 }
 
 impl Template {
@@ -115,8 +123,18 @@ impl TemplateJob {
         let Self(Template { source, bos_token, eos_token }, input) = self;
         // Jinja reads every end of a line so.
         let source = mend(&mend_raw(&source.replace("\r\n", "\n").replace('\r', "\n"))?)?;
-        let compiled = Compiled::new(&source, bos_token, eos_token)?;
+        let compiled = Compiled::new(&source, bos_token, eos_token, self.messages())?;
         input.as_ref().map_or(Ok(String::new()), |(all, time_s)| compiled.render(all, *time_s))
+    }
+
+    /// Whether it may take far longer than most.
+    pub fn is_long(&self) -> bool {
+        self.messages() > USUAL_MESSAGES_MAX
+    }
+
+    fn messages(&self) -> usize {
+        let messages = self.1.as_ref().and_then(|(all, _)| all.get("messages")?.as_array());
+        messages.map_or(0, Vec::len)
     }
 
     fn hand_in(&self) -> Result<String, TextError> {
@@ -125,11 +143,16 @@ impl TemplateJob {
 }
 
 impl<'a> Compiled<'a> {
-    fn new(source: &'a str, bos_token: &str, eos_token: &str) -> Result<Self, TextError> {
+    fn new(
+        source: &'a str,
+        bos_token: &str,
+        eos_token: &str,
+        messages: usize,
+    ) -> Result<Self, TextError> {
         let mut jinja = Environment::new();
         let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
         jinja.remove_global("debug");
-        jinja.set_fuel(Some(FUEL));
+        jinja.set_fuel(Some(FUEL_MAX.min(FUEL + FUEL_A_PAIR * (messages as u64).pow(2))));
         python::imitate(&mut jinja);
         jinja.add_function("raise_exception", |message: String| -> Result<Value, Error> {
             Err(Error::new(RAISED, message))
@@ -153,7 +176,7 @@ impl<'a> Compiled<'a> {
         code.compile_stmt(&tree);
         let (mut instructions, _) = code.finish();
         python::mend(&mut instructions, &macros, &namespaces);
-        Ok(Self { jinja, instructions, hidden })
+        Ok(Self { jinja, instructions, hidden, messages })
     }
 
     fn render(
@@ -169,7 +192,7 @@ impl<'a> Compiled<'a> {
                 Serde(variables).into(),
                 Serde(json!({ NOW: time_s })).into(),
             ]);
-            let (Self { jinja, instructions, hidden }, mut text) = (self, String::new());
+            let (Self { jinja, instructions, hidden, .. }, mut text) = (self, String::new());
             let is_given = |name: &&&str| {
                 all.get_attr(name).is_ok_and(|it| !it.is_undefined())
                     || jinja.globals().any(|it| it.0 == **name)
@@ -194,7 +217,12 @@ impl<'a> Compiled<'a> {
         thread::scope(|scope| {
             let deep = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, either);
             let deep = deep.map_err(|why| TextError::Template(why.to_string()))?;
-            Ok(deep.join().expect("a template does not panic")?)
+            deep.join().expect("a template does not panic").map_err(|why| match why.kind() {
+                ErrorKind::OutOfFuel if self.messages > USUAL_MESSAGES_MAX => {
+                    TextError::TooManyMessages(self.messages)
+                }
+                _ => why.into(),
+            })
         })
     }
 }

@@ -4,11 +4,9 @@
 //! - Thinking comes first, and once. A mark later in the answer is plain text, unless it is of [`channels`].
 //! - What a [`Splitter`] gives out is, joined, the same however the text was cut.
 
-use std::mem::take;
-
 use serde::{Deserialize, Serialize};
 
-use super::channels;
+use super::channels::{self, Start};
 
 /// What opens and what closes the thinking, in the templates that have any.
 const MARKS: [(&str, &str); 6] = [
@@ -64,6 +62,22 @@ impl Marks {
             _ => Thinking::Optional(self),
         }
     }
+
+    /// Ends `prompt` with the answer's first `words`, which are thinking only if they open it themselves.
+    pub(super) fn prefill(self, prompt: &mut String, words: &str) -> Thinking {
+        let is_open = self.after(prompt) == Thinking::Begun(self);
+        let Some(thought) = words.trim_start_matches(BLANKS).strip_prefix(self.open()) else {
+            if is_open {
+                prompt.extend(["\n", self.close(), "\n\n"]);
+            } else if prompt.ends_with(channels::NEXT) && !words.starts_with("<|channel|>") {
+                *prompt += channels::FINAL;
+            }
+            *prompt += words;
+            return self.after(prompt);
+        };
+        *prompt += if is_open { thought.trim_start_matches(BLANKS) } else { words };
+        if thought.contains(self.close()) { self.after(prompt) } else { Thinking::Begun(self) }
+    }
 }
 
 /// Whether an answer begins with thinking.
@@ -86,7 +100,8 @@ impl Thinking {
 
     /// What follows the thinking in all that a model has `said`.
     pub fn answer_in(self, said: &str) -> String {
-        Splitter::new(self).push(said, true).answer
+        let spans = Splitter::new(self).push(said, true).into_iter();
+        spans.filter(|it| it.kind == SpanKind::Answer).map(|it| it.text).collect()
     }
 }
 
@@ -95,6 +110,8 @@ impl Thinking {
 pub(super) struct Splitter {
     phase: Phase,
     has_channels: bool,
+    /// Some of the text has been given out.
+    has_given: bool,
     /// Blanks, and perhaps the start of a mark.
     held: String,
 }
@@ -113,16 +130,25 @@ enum Phase {
     Closed,
     #[default]
     Answer,
+    /// In [`channels`], a later message of thinking.
+    Afterthought,
 }
 
-/// What a [`Splitter`] can tell with some more text.
-#[derive(Debug, Default)]
-pub(super) struct Split {
-    /// What is surely no part of the answer, as it was written: the thinking, its marks and blanks.
-    pub before: String,
-    /// The thinking in that.
-    pub thought: String,
-    pub answer: String,
+/// Some of a model's text, as it was written. It is not empty.
+#[derive(Debug)]
+pub(super) struct Span {
+    pub kind: SpanKind,
+    pub text: String,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum SpanKind {
+    /// Marks, and the blanks around them.
+    Mark,
+    Thought,
+    Answer,
+    /// In [`channels`], the header of a call to the tool of this name.
+    Call(String),
 }
 
 impl Splitter {
@@ -132,7 +158,7 @@ impl Splitter {
             Thinking::Optional(marks) => Phase::Start { marks, has_begun: false },
             Thinking::Begun(marks) => Phase::Start { marks, has_begun: true },
         };
-        Self { phase, has_channels: thinking.has_channels(), held: String::new() }
+        Self { phase, has_channels: thinking.has_channels(), ..Self::default() }
     }
 
     /// Whether thinking has begun, and the answer has not.
@@ -141,20 +167,20 @@ impl Splitter {
     }
 
     /// Takes more `text`. If it is the last, half a mark is plain text.
-    pub(super) fn push(&mut self, text: &str, is_last: bool) -> Split {
+    pub(super) fn push(&mut self, text: &str, is_last: bool) -> Vec<Span> {
         self.held += text;
-        let mut split = Split::default();
-        while let Some(next) = self.advance(&mut split, is_last) {
+        let mut spans = Vec::new();
+        while let Some(next) = self.advance(&mut spans, is_last) {
             self.phase = next;
         }
-        split
+        spans
     }
 
-    /// Moves what belongs to this phase into `split`. Gives the next phase, if that has begun.
-    fn advance(&mut self, split: &mut Split, is_last: bool) -> Option<Phase> {
+    /// Moves what belongs to this phase into `spans`. Gives the next phase, if that has begun.
+    fn advance(&mut self, spans: &mut Vec<Span>, is_last: bool) -> Option<Phase> {
         let unblank = self.held.trim_start_matches(BLANKS);
         let blanks = self.held.len() - unblank.len();
-        let (length, next) = match self.phase {
+        let (mark_length, next) = match self.phase {
             Phase::Start { marks, .. } if unblank.starts_with(marks.open()) => {
                 (blanks + marks.open().len(), Some(Phase::Opened(marks)))
             }
@@ -172,20 +198,43 @@ impl Splitter {
                 let mut starts = held.char_indices().map(|(at, _)| at);
                 let half = || starts.find(|at| !is_last && close.starts_with(&held[*at..]));
                 let end = found.or_else(half).unwrap_or(held.len());
-                let thought = held[..end].trim_end_matches(BLANKS);
-                split.thought += thought;
-                found.map_or((thought.len(), None), |at| (at + close.len(), Some(Phase::Closed)))
+                let thought = held[..end].trim_end_matches(BLANKS).len();
+                self.give(SpanKind::Thought, thought, spans);
+                found.map_or((0, None), |at| (at - thought + close.len(), Some(Phase::Closed)))
             }
-            Phase::Answer if self.has_channels => {
-                split.answer = channels::take_words(&mut self.held, is_last);
+            Phase::Answer if !self.has_channels => {
+                self.give(SpanKind::Answer, self.held.len(), spans);
                 return None;
             }
-            Phase::Answer => {
-                split.answer = take(&mut self.held);
-                return None;
+            Phase::Answer | Phase::Afterthought => return self.advance_in_channels(spans, is_last),
+        };
+        self.give(SpanKind::Mark, mark_length, spans);
+        next
+    }
+
+    fn advance_in_channels(&mut self, spans: &mut Vec<Span>, is_last: bool) -> Option<Phase> {
+        let (kind, length, next) = match channels::start_of(&self.held, !self.has_given, is_last) {
+            Start::Unsure => return None,
+            Start::Text(length) if self.is_thinking() => (SpanKind::Thought, length, self.phase),
+            Start::Text(length) => (SpanKind::Answer, length, self.phase),
+            Start::Frame(frame @ channels::THINKING) => {
+                (SpanKind::Mark, frame.len(), Phase::Afterthought)
+            }
+            Start::Frame(frame) => (SpanKind::Mark, frame.len(), Phase::Answer),
+            Start::Call { length, name } => {
+                // A call is the last message, and its arguments may quote any frame.
+                self.has_channels = false;
+                (SpanKind::Call(name.into()), length, Phase::Answer)
             }
         };
-        split.before.extend(self.held.drain(..length));
-        next
+        self.give(kind, length, spans);
+        Some(next)
+    }
+
+    fn give(&mut self, kind: SpanKind, length: usize, spans: &mut Vec<Span>) {
+        if length > 0 {
+            spans.push(Span { kind, text: self.held.drain(..length).collect() });
+            self.has_given = true;
+        }
     }
 }

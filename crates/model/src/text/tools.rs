@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::{
     Decoder, Template, channels,
     decoder::Words,
-    thinking::{BLANKS_RULE, Splitter, Thinking},
+    thinking::{BLANKS_RULE, Span, SpanKind, Splitter, Thinking},
 };
 
 const NAME: &str = "probe_name";
@@ -149,7 +149,8 @@ impl CallFormat {
 
     /// False if `answer` surely has no call. Far cheaper than reading it.
     pub fn may_call_in(&self, answer: &str) -> bool {
-        answer.contains(&self.open)
+        let is_in_channels = self.open == channels::CALL[0];
+        answer.contains(if is_in_channels { channels::FIRST_CALL_OPENING } else { &self.open })
     }
 
     /// Whether a call may follow text. If not, only an answer that begins as a call is one.
@@ -179,7 +180,10 @@ impl CallFormat {
         let quote = |text: &str| Value::from(text).to_string();
         let is_free = !must_call && schema.is_none();
         let (gap, header) = match thinking.has_channels() {
-            true => (quote(channels::NEXT), quote(channels::FINAL)),
+            true => {
+                let headers = [channels::FINAL, channels::FINAL_JSON].map(quote);
+                (quote(channels::NEXT), format!("({})", headers.join(" | ")))
+            }
             false => (GAP_RULE.into(), String::new()),
         };
         let mut rules = vec![format!("TEXT: /(?s:.*)/\nBLANKS: {BLANKS_RULE}\nGAP: {gap}")];
@@ -198,7 +202,10 @@ impl CallFormat {
             let more = more.map_or(String::new(), |between| format!("({} call)*", quote(between)));
             let close = if self.close.is_empty() { String::new() } else { quote(&self.close) };
             let calls = tools.iter().map(|Tool { name, schema, is_strict }| {
-                let head = quote(&format!("{name}{}", self.middle));
+                let head = match thinking.has_channels() {
+                    true => format!("{} {}", quote(name), channels::AFTER_NAME_RULE),
+                    false => quote(&format!("{name}{}", self.middle)),
+                };
                 format!("{head} {}", json_rule(schema, *is_strict))
             });
             rules.push(format!("calls: call {more} {close}\ncall: {}", calls.format(" | ")));
@@ -212,8 +219,15 @@ impl CallFormat {
                 Thinking::Optional(marks) => format!("& ~(BLANKS {} TEXT)", quote(marks.open())),
                 _ => String::new(),
             };
-            let open = quote(&self.open);
-            rules.push(format!("OPEN: ({lead} {open}) {unless_thinking}\nopen[lazy]: OPEN"));
+            let (open, or_first) = match thinking.has_channels() {
+                true => (
+                    format!("({})", channels::CALL_OPENINGS.map(quote).join(" | ")),
+                    format!("| {}", quote(channels::FIRST_CALL_OPENING)),
+                ),
+                false => (quote(&self.open), String::new()),
+            };
+            rules.push(format!("OPEN: ({lead} {open} {or_first}) {unless_thinking}"));
+            rules.push("open[lazy]: OPEN".into());
             rules.push(format!("later_open[lazy]: {later_lead} {open}"));
             first.push("open calls");
             later.push("later_open calls");
@@ -306,6 +320,9 @@ pub struct CallReader {
     state: State,
     /// Perhaps the start of a mark.
     held: String,
+    has_thought: bool,
+    /// Any further thinking is a paragraph of its own.
+    thought_has_ended: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -321,6 +338,11 @@ enum State {
         is_escaped: bool,
     },
     After,
+}
+
+impl State {
+    const NO_ARGUMENTS_YET: Self =
+        Self::Arguments { depth: 0, in_string: false, is_escaped: false };
 }
 
 /// A stretch of an answer.
@@ -342,7 +364,15 @@ impl CallReader {
         let state = if allowed.tools.is_empty() { State::Words } else { State::Before };
         let follows_text = format.follows_text(allowed);
         let splitter = Splitter::new(allowed.thinking);
-        Self { format: format.clone(), follows_text, splitter, state, held: String::new() }
+        Self {
+            format: format.clone(),
+            follows_text,
+            splitter,
+            state,
+            held: String::new(),
+            has_thought: false,
+            thought_has_ended: false,
+        }
     }
 
     /// Whether the text so far is all thinking, or its marks.
@@ -352,14 +382,34 @@ impl CallReader {
 
     /// What can be told with so much more `text`, which may be the answer's last.
     pub fn push(&mut self, text: &str, is_last: bool) -> Vec<Part> {
-        let split = self.splitter.push(text, is_last);
-        let thought = Some(split.thought).filter(|it| !it.is_empty());
-        let mut parts = Vec::from_iter(thought.map(Part::Thought));
-        parts.extend(split.answer.chars().filter_map(|letter| self.read(letter)));
+        let mut parts = Vec::new();
+        for Span { kind, text } in self.splitter.push(text, is_last) {
+            match (kind, self.state) {
+                (SpanKind::Mark, _) => self.thought_has_ended = self.has_thought,
+                (SpanKind::Thought, _) => {
+                    parts.extend(self.take_words());
+                    let gap = if take(&mut self.thought_has_ended) { "\n\n" } else { "" };
+                    parts.push(Part::Thought(format!("{gap}{text}")));
+                    self.has_thought = true;
+                }
+                (SpanKind::Call(name), State::Before) => {
+                    parts.extend(self.take_words());
+                    parts.push(Part::Call(name));
+                    self.state = State::NO_ARGUMENTS_YET;
+                }
+                (SpanKind::Answer | SpanKind::Call(_), _) => {
+                    parts.extend(text.chars().filter_map(|letter| self.read(letter)));
+                }
+            }
+        }
         if matches!(self.state, State::Words) || (is_last && matches!(self.state, State::Before)) {
             parts.push(Part::Words(take(&mut self.held)));
         }
         parts
+    }
+
+    fn take_words(&mut self) -> Option<Part> {
+        (!self.held.is_empty()).then(|| Part::Words(take(&mut self.held)))
     }
 
     fn read(&mut self, letter: char) -> Option<Part> {
@@ -376,7 +426,7 @@ impl CallReader {
             State::Before | State::Words => self.state = State::Words,
             State::Name => {
                 held.truncate(held.strip_suffix(&**middle)?.len());
-                self.state = State::Arguments { depth: 0, in_string: false, is_escaped: false };
+                self.state = State::NO_ARGUMENTS_YET;
                 return Some(Part::Call(take(held)));
             }
             State::Arguments { depth, in_string, is_escaped } => {

@@ -91,9 +91,41 @@ fn only_a_template_that_names_the_marks_thinks() {
 #[test]
 fn earlier_thinking_goes_where_the_template_reads_it() {
     for key in ["m.reasoning_content", "m.thinking", "m['reasoning']"] {
-        let text =
-            with_template(&format!("{{% for m in messages %}}{{{{ {key} }}}}{{% endfor %}}"));
+        let text = with_template(&format!(
+            "{{% for m in messages %}}{{{{ {key} }}}} {{{{ m.content }}}}{{% endfor %}}"
+        ));
         let turn = json!({ "role": "assistant", "content": "Yes", "reasoning_content": "Hm" });
-        assert_eq!(text.conversation(vec![turn], vec![], Map::new(), 0).unwrap(), "Hm");
+        assert_eq!(text.conversation(vec![turn], vec![], Map::new(), 0).unwrap(), "Hm Yes");
+    }
+}
+
+#[test]
+fn every_message_of_an_answer_in_channels_is_read_for_what_it_is() {
+    let text = with_template("<|channel|>final<|message|>");
+    let message = |header: &str, said: &str| format!("{header}<|message|>{said}");
+    let [first, second] = ["a STOP", "b STOP"].map(|it| message("<|channel|>analysis", it));
+    let remark = message("<|channel|>commentary", "Wait.");
+    let words = message("<|channel|>final", "Yes STOP no");
+    let mut cases = vec![
+        (vec![first.clone(), second.clone(), words.clone()], ["a STOP\n\nb STOP", "Yes "]),
+        (vec![remark.clone(), first.clone(), words], ["a STOP", "Wait.Yes "]),
+    ];
+    for header in [
+        " to=functions.go<|channel|>commentary json",
+        " to=functions.go<|channel|>commentary <|constrain|>json",
+        "<|channel|>commentary to=functions.go<|constrain|>json",
+        "<|channel|>commentary to=functions.go",
+        "<|channel|>analysis to=functions.go code",
+    ] {
+        let call = message(header, r#"{"a":"STOP"}"#);
+        cases.push((vec![call.clone()], ["", r#"|go{"a":"STOP"}"#]));
+        let all = vec![first.clone(), second.clone(), remark.clone(), call];
+        cases.push((all, ["a STOP\n\nb STOP", r#"Wait.|go{"a":"STOP"}"#]));
+    }
+    for (messages, wanted) in cases {
+        let said = messages.join("<|end|><|start|>assistant");
+        for size in 1..=said.len() {
+            assert_eq!(read(&text, text.thinking(""), &said, size), wanted, "{said} by {size}");
+        }
     }
 }

@@ -1,10 +1,11 @@
 //! A chat, whichever API it came by: its turns, its tools and what its answer may be. No I/O.
 
 use hearthmesh_host::http::Problem;
-use hearthmesh_model::text::{Allowed, Text, TextError, Tool};
+use hearthmesh_model::text::{Allowed, Text, TextError, Thinking, Tool};
 use serde_json::{Map, Value, json};
 
 use super::{
+    Endpoint,
     extent::Extent,
     fields::{Fields, text_of},
 };
@@ -119,6 +120,8 @@ impl Conversation {
         self.arguments = self.arguments.and(text.as_bytes());
         self.arguments.check("the `arguments` of all calls", 0).map_err(|it| it.message)?;
         literals::check_keys(text.as_bytes())?;
+        let whole = literals::replace_half_characters(text.as_bytes());
+        let text = &*String::from_utf8_lossy(&whole);
         // Those of an answer that was cut short are no JSON.
         if serde_json::from_str::<Value>(text).is_err() {
             return Ok(text.into());
@@ -242,18 +245,33 @@ impl Conversation {
         Some(Self { messages, tools, variables, ..Self::default() })
     }
 
-    /// The prompt's text at `time_s`. If the time is not known, the text must not depend on it.
-    pub fn render(self, text: &Text, time_s: Option<u64>, param: &str) -> Result<String, Problem> {
+    /// The prompt's text at `time_s`, and whether its answer begins with thinking. If the time is not
+    /// known, the text must not depend on it.
+    pub fn render(
+        self,
+        text: &Text,
+        time_s: Option<u64>,
+        endpoint: Endpoint,
+    ) -> Result<(String, Thinking), Problem> {
         let Some(time_s) = time_s else {
             let [one, other] = UNLIKE_TIMES_S.map(Some);
-            let one = self.clone().render(text, one, param)?;
-            let is_same = one == self.render(text, other, param)?;
+            let one = self.clone().render(text, one, endpoint)?;
+            let is_same = one == self.render(text, other, endpoint)?;
             let why = "this model's prompt has the date in it, so give the response's `created`";
             return if is_same { Ok(one) } else { Err(Problem::invalid("answer", why)) };
         };
+        let param = endpoint.prompt_param();
         match text.conversation(self.messages, self.tools, self.variables, time_s as i64) {
-            Ok(prompt) => Ok(prompt + &self.prefill),
+            Ok(mut prompt) => {
+                let thinking = text.prefill(&mut prompt, &self.prefill);
+                Ok((prompt, thinking))
+            }
             Err(why @ TextError::NoRunner(_)) => Err(Problem::unavailable(why)),
+            // Clients know these words and this code, and then shorten their conversations.
+            Err(why @ TextError::TooManyMessages(_)) => {
+                let problem = Problem::bad_request(format!("prompt is too long: {why}"));
+                Err(problem.of(param, "context_length_exceeded"))
+            }
             Err(why) => Err(Problem::invalid(param, why)),
         }
     }

@@ -15,11 +15,13 @@ use super::{
     request::Request,
     responses::{self, Recall},
 };
+use crate::literals;
 
 impl Endpoint {
     /// Reads a request's `body`. It may refer to what its user can `recall`.
     pub fn read(self, body: &[u8], recall: Recall) -> Result<Request, Problem> {
-        let mut fields = Fields::of(body)?;
+        let body = literals::replace_half_characters(body);
+        let mut fields = Fields::of(&body)?;
         let request = match self {
             Self::Chat => completions::read_chat(&mut fields),
             Self::Text => completions::read_text(&mut fields),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::UNIX_EPOCH};
 
 use hearthmesh_host::http::Problem;
-use hearthmesh_model::text::{Allowed, Text};
+use hearthmesh_model::text::{Allowed, Text, Thinking};
 use serde::Deserialize;
 
 use super::{
@@ -134,7 +134,7 @@ impl Request {
     /// How many tokens its prompt has, whether or not they fit in the `context`.
     pub fn count(self, text: &Text, context: usize) -> Result<usize, Problem> {
         let limit = context.max(COUNTED_TOKENS_MIN);
-        let prompts = self.prompts.render(text, Some(self.manner.created), self.endpoint)?;
+        let (prompts, _) = self.prompts.render(text, Some(self.manner.created), self.endpoint)?;
         let count = tokenize(text, prompts, self.endpoint, limit)?.iter().map(Vec::len).sum();
         if count > 2 * limit { Err(too_long(self.endpoint, context, count, 0)) } else { Ok(count) }
     }
@@ -153,6 +153,7 @@ impl Request {
         } = self;
         let is_chat = endpoint != Endpoint::Text;
         settings.sampling = self.wishes.over(text.sampling());
+        settings.prompts_share_seed = self.wishes.seed.is_some();
         if let Some(given) = &mut answer {
             given.can_replay = self.wishes.seed.is_some() || settings.sampling.temperature == 0.0;
             let count = given.token_ids.len();
@@ -173,13 +174,11 @@ impl Request {
             Prompts::Chat(chat) if manner.asks_to_cache || manner.cache_key != 0 => chat.opening(),
             _ => None,
         };
-        let prompts = prompts.render(text, time_s, endpoint)?;
-        if is_chat && let [Plain::Text(prompt)] = &prompts[..] {
-            settings.allowed.thinking = text.thinking(prompt);
-        }
+        let (prompts, thinking) = prompts.render(text, time_s, endpoint)?;
+        settings.allowed.thinking = thinking;
         let prompts = tokenize(text, prompts, endpoint, context)?;
         manner.declared = opening.and_then(|opening| {
-            let opening = Prompts::Chat(opening.into()).render(text, time_s, endpoint).ok()?;
+            let (opening, _) = Prompts::Chat(opening.into()).render(text, time_s, endpoint).ok()?;
             let tokens =
                 common_start(&prompts[0], &tokenize(text, opening, endpoint, context).ok()?[0]);
             Some(Declared { tokens, is_urgent: manner.asks_to_cache })
@@ -211,12 +210,13 @@ impl Prompts {
         text: &Text,
         time_s: Option<u64>,
         endpoint: Endpoint,
-    ) -> Result<Vec<Plain>, Problem> {
+    ) -> Result<(Vec<Plain>, Thinking), Problem> {
         match self {
             Self::Chat(chat) => {
-                Ok(vec![Plain::Text(chat.render(text, time_s, endpoint.prompt_param())?)])
+                let (prompt, thinking) = chat.render(text, time_s, endpoint)?;
+                Ok((vec![Plain::Text(prompt)], thinking))
             }
-            Self::Plain(prompts) => Ok(prompts),
+            Self::Plain(prompts) => Ok((prompts, Thinking::None)),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The APIs against each other, with no sessions: an answer's text is given.
 
+mod histories;
+
 use std::sync::{Arc, LazyLock};
 
 use hearthmesh_audit::Calibrated;
@@ -327,4 +329,28 @@ fn an_integer_that_would_be_rounded_is_refused_except_in_a_tool_that_is_not_stri
     assert_eq!(read(hello, false), Ok(()));
     assert!(read(hello, true).unwrap_err().contains("the tool `go`"));
     assert!(read(&format!("{call}, {hello}"), false).unwrap_err().contains("64 bits"));
+}
+
+#[test]
+fn half_a_character_reaches_the_model_as_a_replacement_character() {
+    let prompt = |said: &str| {
+        let body = format!(r#"{{"messages": [{{"role": "user", "content": "{said}"}}]}}"#);
+        let request = Messages.read(body.as_bytes(), &|_| None).unwrap();
+        request.fit(&MODEL.text, 4096).unwrap().settings.remove(0).prompt
+    };
+    for (cut, whole) in [
+        (r"Well done \ud83c", "Well done \u{fffd}"),
+        (r"\uDF89\ud83c\ud83c\udf89", "\u{fffd}\u{fffd}🎉"),
+        (r"\\ud83c", r"\u005cud83c"),
+    ] {
+        assert_eq!(prompt(cut), prompt(whole), "{cut}");
+    }
+}
+
+#[test]
+fn thinking_has_a_signature_whole_and_streamed() {
+    let ([.., (_, body)], text) = (conversations(), thought_words_and_two_calls());
+    let (whole, events) = write(Messages, &body, &text, Finish::Stop);
+    assert_ne!(whole["content"][0]["signature"], "");
+    assert_eq!(whole["content"][0]["signature"], joined(&events, "/delta/signature"));
 }

@@ -39,7 +39,8 @@ impl Wishes {
             frequency_penalty: fields.within("frequency_penalty", -2.0..=2.0)?,
             presence_penalty: fields.within("presence_penalty", -2.0..=2.0)?,
             repetition_penalty: fields.within("repetition_penalty", 0.01..=2.0)?.or(repeat_penalty),
-            seed: seed.map(|it| it as u64),
+            // As in vLLM and llama.cpp, -1 asks for a random one.
+            seed: seed.filter(|it| *it != -1).map(|it| it as u64),
             logprobs: None,
         })
     }

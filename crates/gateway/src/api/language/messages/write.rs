@@ -9,19 +9,28 @@ use crate::api::language::{
     endpoint::{Event, Writer},
 };
 
+/// Nothing checks it. But some clients take thinking with an empty one for words, and send it back as such.
+const SIGNATURE: &str = "unsigned";
+
 /// Writes a message, with a block for each of the answer's items.
 #[derive(Default)]
 pub struct Blocks {
     has_begun: bool,
     /// How many have been opened. Only the last is still open.
     count: usize,
+    /// The open one is thinking.
+    is_thinking: bool,
 }
 
 impl Blocks {
     fn say(&mut self, Said { kind, begins, text }: Said, events: &mut Vec<Value>) {
         if begins {
             events.extend(self.stop());
-            let (index, block) = (self.count, block(&kind, ""));
+            let (index, mut block) = (self.count, block(&kind, ""));
+            self.is_thinking = kind == Kind::Thought;
+            if self.is_thinking {
+                block["signature"] = "".into();
+            }
             events.push(
                 json!({ "type": "content_block_start", "index": index, "content_block": block }),
             );
@@ -38,8 +47,16 @@ impl Blocks {
         );
     }
 
-    fn stop(&self) -> Option<Value> {
-        Some(json!({ "type": "content_block_stop", "index": self.count.checked_sub(1)? }))
+    /// The events that end the open block.
+    fn stop(&self) -> Vec<Value> {
+        let Some(index) = self.count.checked_sub(1) else { return Vec::new() };
+        let mut events = Vec::new();
+        if self.is_thinking {
+            let delta = json!({ "type": "signature_delta", "signature": SIGNATURE });
+            events.push(json!({ "type": "content_block_delta", "index": index, "delta": delta }));
+        }
+        events.push(json!({ "type": "content_block_stop", "index": index }));
+        events
     }
 }
 
@@ -111,7 +128,7 @@ fn message(answer: &Answer, about: &Value) -> Value {
 
 fn block(kind: &Kind, text: &str) -> Value {
     match kind {
-        Kind::Thought => json!({ "type": "thinking", "thinking": text, "signature": "" }),
+        Kind::Thought => json!({ "type": "thinking", "thinking": text, "signature": SIGNATURE }),
         Kind::Words => json!({ "type": "text", "text": text }),
         Kind::Call { id, name } => {
             json!({ "type": "tool_use", "id": id, "name": name, "input": {} })
@@ -153,5 +170,10 @@ pub fn error(problem: &Problem) -> Value {
         503 => "overloaded_error",
         _ => "api_error",
     };
-    json!({ "type": "error", "error": { "type": kind, "message": problem.message } })
+    let mut error = json!({ "type": kind, "message": problem.message });
+    // On this, Anthropic's SDK sends the whole conversation instead.
+    if problem.param.as_deref() == Some("thread") {
+        error["details"] = json!({ "error_code": "thread_unsupported_request" });
+    }
+    json!({ "type": "error", "error": error })
 }

@@ -1,0 +1,127 @@
+//! From a conversation to the text of its prompt.
+//!
+//! Invariant: every system message, word, call, result and tool is in the prompt, or there is no prompt.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Map, Value};
+
+use super::{
+    Text, TextError, Thinking, channels,
+    history::{self, Fit},
+    losses::Marked,
+    results,
+};
+
+/// What a template is given beside the messages.
+#[derive(Clone, Copy)]
+struct Setting<'a> {
+    tools: &'a [Value],
+    variables: &'a Map<String, Value>,
+    time_s: i64,
+}
+
+impl Text {
+    /// The text of the prompt for the assistant's next turn, for `messages` and `tools` as OpenAI writes
+    /// them, except that a call's arguments are an object. The template also gets the `variables`, and
+    /// `time_s` since 1970. A conversation that it refuses, or would leave a part out of, is rewritten to suit it.
+    pub fn conversation(
+        &self,
+        messages: Vec<Value>,
+        mut tools: Vec<Value>,
+        variables: Map<String, Value>,
+        time_s: i64,
+    ) -> Result<String, TextError> {
+        if channels::are_in(self.template.source()) {
+            tools.iter_mut().for_each(channels::describe);
+        }
+        let mut messages = results::follow_calls(messages)?;
+        history::move_thinking(&mut messages, self.thinking_key);
+        let of_tools = |it: &Value| it["role"] == "tool" || it["tool_calls"].is_array();
+        let has_tools = !tools.is_empty() || messages.iter().any(of_tools);
+        let setting = Setting { tools: &tools, variables: &variables, time_s };
+        let spelt_out = || {
+            let messages = self.calls.spell_out(&messages, &tools);
+            self.render_whole(&messages, Setting { tools: &[], ..setting })
+        };
+        if has_tools && !self.calls.is_native {
+            return spelt_out();
+        }
+        match self.render_whole(&messages, setting) {
+            // Some templates can write only the plainest schemas and arguments.
+            Err(TextError::Refused(_) | TextError::LeftOut(_)) if has_tools => spelt_out(),
+            done => done,
+        }
+    }
+
+    /// Adds fits until the template takes `messages`, and writes all of them.
+    fn render_whole(&self, messages: &[Value], setting: Setting) -> Result<String, TextError> {
+        let mut fits = BTreeSet::new();
+        loop {
+            let fitted = history::fit(messages.to_vec(), &fits);
+            let prompt = match self.render(&fitted, setting) {
+                Err(TextError::Refused(_)) if !self.fits.is_subset(&fits) => {
+                    fits.extend(&self.fits);
+                    continue;
+                }
+                done => done?,
+            };
+            let marked = Marked::new(&fitted, setting.tools);
+            let marked_setting = Setting { tools: &marked.tools, ..setting };
+            let losses = match self.render(&marked.messages, marked_setting) {
+                Ok(marked_prompt) => marked.losses(&marked_prompt),
+                // It takes only certain words, so markers can show nothing.
+                Err(TextError::Refused(_)) => Vec::new(),
+                Err(failure) => return Err(failure),
+            };
+            let Some(first) = losses.first() else { return Ok(prompt) };
+            let untried = |loss| Fit::against(loss).iter().find(|it| !fits.contains(*it));
+            let remedies = Vec::from_iter(losses.iter().copied().filter_map(untried));
+            if remedies.is_empty() {
+                return Err(TextError::LeftOut(first.name().into()));
+            }
+            fits.extend(remedies);
+        }
+    }
+
+    fn render(&self, messages: &[Value], setting: Setting) -> Result<String, TextError> {
+        let (mut template, mut all) = (&self.template, Map::new());
+        if !setting.tools.is_empty() {
+            template = self.tool_template.as_ref().unwrap_or(template);
+            all.insert("tools".into(), setting.tools.into());
+        }
+        all.insert("messages".into(), messages.into());
+        all.extend(setting.variables.clone());
+        template.render_at(&all, setting.time_s)
+    }
+
+    /// Notes each way of fitting a history that the template turns out to need.
+    pub(super) fn learn_fits(&mut self) {
+        for fit in Fit::ALL {
+            let is_refused = |messages: Vec<Value>| {
+                let mut messages = history::fit(messages, &self.fits);
+                history::move_thinking(&mut messages, self.thinking_key);
+                let has_calls = messages.iter().any(|it| it["tool_calls"].is_array());
+                let template = self.tool_template.as_ref().filter(|_| has_calls);
+                let given = Map::from_iter([("messages".into(), messages.into())]);
+                (self.calls.is_native || !has_calls)
+                    && template.unwrap_or(&self.template).render_with(&given).is_err()
+            };
+            if fit.probes().into_iter().any(is_refused) {
+                self.fits.insert(fit);
+            }
+        }
+    }
+
+    /// Ends a chat's `prompt` with the assistant's first `words`, if there are any. Gives whether what
+    /// the model then writes begins with thinking.
+    pub fn prefill(&self, prompt: &mut String, words: &str) -> Thinking {
+        match self.marks {
+            Some(marks) if !words.is_empty() => marks.prefill(prompt, words),
+            _ => {
+                *prompt += words;
+                self.thinking(prompt)
+            }
+        }
+    }
+}
