@@ -11,6 +11,7 @@
 //! code as a real verifier.
 
 mod chain;
+pub mod database;
 mod handle;
 mod pacing;
 mod peers;

@@ -8,7 +8,6 @@
 use std::{
     collections::BTreeMap,
     fs,
-    io::ErrorKind,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
     time::{Duration, Instant},
@@ -16,13 +15,12 @@ use std::{
 
 use anyhow::Result;
 use hearthmesh_host::checksum::{pack, unpack};
+use hearthmesh_ledger::database;
+pub(super) use hearthmesh_ledger::database::is_damage;
 use hearthmesh_protocol::Holder;
 use hearthmesh_trust::{Answers, Receipt, Row};
 use parking_lot::Mutex;
-use redb::{
-    Builder, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError,
-    TableDefinition,
-};
+use redb::{Builder, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 use tokio::{
     task::spawn_blocking,
@@ -296,10 +294,10 @@ impl Index {
 
     fn open(&self) -> Result<Database> {
         fs::create_dir_all(self.path.parent().unwrap_or(&self.path))?;
-        let file = match builder().create(&self.path) {
+        let file = match database::open(&builder(), &self.path) {
             Err(error) if is_damage(&error) => {
                 self.set_aside()?;
-                builder().create(&self.path)?
+                database::open(&builder(), &self.path)?
             }
             opened => opened?,
         };
@@ -322,23 +320,7 @@ impl Index {
 
 /// Opens files only once their checksums hold.
 pub fn builder() -> Builder {
-    let mut builder = Builder::new();
-    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    builder
-}
-
-/// Whether a file will never open, however often that is tried.
-pub fn is_damage(error: &DatabaseError) -> bool {
-    match error {
-        // The folder's mark has shown that no other version wrote it.
-        DatabaseError::Storage(StorageError::Corrupted(_)) | DatabaseError::UpgradeRequired(_) => {
-            true
-        }
-        DatabaseError::Storage(StorageError::Io(error)) => {
-            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-        }
-        _ => false,
-    }
+    database::builder(CACHE_BYTES)
 }
 
 #[cfg(test)]

@@ -2,14 +2,12 @@
 //!
 //! Invariant: a damaged row costs no other. A damaged file is set aside, and counts as lost.
 
-use std::{fs, io::ErrorKind, path::PathBuf};
+use std::{fs, path::PathBuf};
 
 use anyhow::Result;
+use hearthmesh_ledger::database::{self, is_damage};
 use hearthmesh_trust::outbox::{Changes, Stored};
-use redb::{
-    Builder, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError,
-    TableDefinition, TableError,
-};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 
 use crate::{
     checksum::{pack, unpack},
@@ -76,28 +74,14 @@ impl Table {
     }
 
     fn reopen(&self) -> Result<Database> {
-        let mut builder = Builder::new();
-        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let mut opened = builder.create(&self.path);
+        let builder = database::builder(CACHE_BYTES);
+        let mut opened = database::open(&builder, &self.path);
         if opened.as_ref().is_err_and(is_damage) {
             tracing::error!("the outbox is damaged; other nodes may have copies of its records");
             fs::rename(&self.path, self.path.with_extension("corrupt"))?;
-            opened = builder.create(&self.path);
+            opened = database::open(&builder, &self.path);
         }
         disk::sync_name(&self.path)?;
         Ok(opened?)
-    }
-}
-
-fn is_damage(error: &DatabaseError) -> bool {
-    match error {
-        // The folder's mark has shown that no other version wrote it.
-        DatabaseError::Storage(StorageError::Corrupted(_)) | DatabaseError::UpgradeRequired(_) => {
-            true
-        }
-        DatabaseError::Storage(StorageError::Io(error)) => {
-            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-        }
-        _ => false,
     }
 }

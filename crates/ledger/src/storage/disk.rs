@@ -10,7 +10,7 @@ use hearthmesh_system::files;
 use redb::{Builder, Database};
 use tokio::sync::oneshot;
 
-use crate::{Pin, Seat, rejoin::Incarnation};
+use crate::{Pin, Seat, database, rejoin::Incarnation};
 
 /// A place for one redb database.
 pub trait Disk: Send + Sync + 'static {
@@ -173,7 +173,7 @@ impl Disk for Directory {
     fn open(&self, builder: &Builder) -> Result<Database, Fault> {
         fs::create_dir_all(&self.path)?;
         open_private(&self.file())?;
-        let database = builder.create(self.file())?;
+        let database = database::open(builder, &self.file())?;
         self.sync_names()?;
         Ok(database)
     }

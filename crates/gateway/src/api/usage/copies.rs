@@ -4,10 +4,8 @@ use std::{convert::Infallible, fs, path::Path, sync::Arc, thread, time::Duration
 
 use anyhow::Result;
 use hearthmesh_host::checksum::{pack, unpack};
-use redb::{
-    Builder, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError,
-    TableDefinition,
-};
+use hearthmesh_ledger::database::{self, is_damage};
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use tokio::time::{sleep, timeout};
 
 use super::{Cursor, Page, PeerStates, Usage, table::Row};
@@ -136,20 +134,7 @@ impl Usage {
 }
 
 fn open(path: &Path) -> Result<Database, DatabaseError> {
-    Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)
-}
-
-fn is_damage(error: &DatabaseError) -> bool {
-    use std::io::ErrorKind::{InvalidData, UnexpectedEof};
-    match error {
-        DatabaseError::Storage(StorageError::Io(io)) => {
-            matches!(io.kind(), InvalidData | UnexpectedEof)
-        }
-        DatabaseError::Storage(StorageError::Corrupted(_)) | DatabaseError::UpgradeRequired(_) => {
-            true
-        }
-        _ => false,
-    }
+    database::open(&database::builder(CACHE_BYTES), path)
 }
 
 #[cfg(test)]
