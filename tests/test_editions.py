@@ -8,8 +8,9 @@ from pathlib import Path
 from typing import Any
 
 from common import BINARY, eventually, fetch, get, hearthmesh, normal
-from pool import Pool, own_loopback_address, small
+from pool import Pool, lay_out, own_loopback_address, small
 from pool.gateway import INFER, Gateway, request_for
+from test_added_nodes import list_another, start_second
 
 TWO_GATEWAYS = small(1).replace("gateways = 1", "gateways = 2")
 
@@ -79,3 +80,70 @@ def test_a_running_gateway_asks_those_of_an_added_cell(tmp_path: Path) -> None:
         eventually(is_charged, "the old gateway hears of the charge")
         assert old.call("POST", INFER, new.token, json=request_for(normal(1))).status_code == 429
         eventually(lambda: old.call("GET", "/v1/tainted").json().get("complete_from_ms"), "its lists take in the cell")
+
+
+def edit_and_publish(desk: Path, before: str, after: str, *options: str) -> None:
+    file = desk / "pool.toml"
+    assert before in file.read_text()
+    file.write_text(file.read_text().replace(before, after))
+    hearthmesh("publish", *options, cwd=desk)
+
+
+def test_a_gateway_follows_two_auditors(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1).replace("auditors = 1", "auditors = 2")) as pool:
+        pool.kill("auditor:1")
+        edit_and_publish(desk_of(pool), "two_auditors = false", "two_auditors = true")
+        lacks_one = {"majority": True, "auditors": 1, "auditing": False}
+        eventually(lambda: lacks_one.items() <= pool.get("/v1/status").items(), "it asks for two", 60)
+
+
+def test_a_gateway_takes_its_new_port(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path) as pool:
+        edit_and_publish(desk_of(pool), ":8100", ":8111")
+        eventually(lambda: get(pool.url.replace(":8100", ":8111") + "/v1/status"), "it has moved", 60)
+
+
+def test_a_further_gateway_serves_with_no_restart_by_hand(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
+        for stage in (1, 2):
+            pool.volunteer(f"stage-{stage}", pool.invite(stage), "--class", "exact").says("Joined")
+        url = list_another(pool, "gateway")
+        pool.command("rotate", "gateway-1")
+        start_second(pool, "gateway")
+        serving = {"auditing": True, "reachable": [1, 1]}
+        eventually(lambda: serving.items() <= get(url + "/v1/status").items(), "all know of it", 90)
+
+
+def test_the_only_verifier_can_move(tmp_path: Path) -> None:
+    host, first_home, new_home = (own_loopback_address() for _ in range(3))
+    lay_out(tmp_path, {"verifier": [first_home], "auditor": [host], "gateway": [host]})
+    with Pool(tmp_path) as pool:
+        desk = desk_of(pool)
+        for name in ("auditor:0", "gateway:0"):
+            pool.start(name).says("serving HTTP")
+        edit_and_publish(desk, f"{first_home}:", f"{new_home}:", "--offline")
+        key = pool.files / "keys/verifier-0.key"
+        pool.run("desk", BINARY, "verifier", "--key", key, "--model", pool.model, "--data-dir", "data")
+        eventually(lambda: fetch(f"http://{new_home}:8300/readyz"), "it is up")
+        hearthmesh("publish", cwd=desk)
+        eventually(lambda: pool.get("/v1/status").get("majority"), "the gateway finds it")
+        eventually(lambda: "new edition" in pool.log("auditor:0").read_text(), "so does the auditor")
+
+
+def test_volunteers_follow_a_relay_that_moves(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, relay=True, options=["--stages", 2]) as pool:
+        volunteers = [pool.volunteer(f"stage-{it}", pool.invite(it), "--class", "exact") for it in (1, 2)]
+        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "both have joined", 60)
+        edit_and_publish(desk_of(pool), ":7400", ":7411")
+        for volunteer in volunteers:
+            volunteer.says(r"(?s)Joined as.*Joined as")
+        pool.await_audits()
+
+
+def test_a_reader_raises_no_alarm_at_a_verifiers_new_key(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1)) as pool:
+        reader = desk_of(pool)
+        pool.kill("verifier:0")
+        pool.command("rotate", "verifier-0", "--routine", "--offline")
+        pool.restart("verifier:0")
+        hearthmesh("verdicts", cwd=reader)

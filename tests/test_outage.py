@@ -104,13 +104,13 @@ def test_hits_that_wait_outlive_the_keys_of_both_auditors_that_have_to_sign(tmp_
 
 
 def test_hits_with_one_signature_get_a_second_once_the_pool_asks_for_two(tmp_path):
-    """The ledger asks for two at once, and a gateway learns to get them only at its next start."""
+    """The ledger asks for two at once, also of the hits that were made before."""
     with Pool.up(tmp_path, ALWAYS_CHEATS.replace("auditors = 1", "auditors = 2")) as pool:
         file = Path(pool.cluster["pool"])
         pool.kill("auditor:1")
-        file.write_text(file.read_text().replace("two_auditors = false", "two_auditors = true"))
-        pool.command("publish")
         earn_a_verdict_without_a_majority(pool)
+        file.write_text(file.read_text().replace("two_auditors = false", "two_auditors = true"))
+        pool.command("publish", "--offline")
         pool.restart(*pool.named("verifier"))
         eventually(lambda: "two_auditors = true" in pool.gateways[0].call("GET", "/v1/pool.toml").text, "the gateway knows")
         assert pool.blamed() == set()

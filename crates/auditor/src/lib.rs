@@ -122,8 +122,10 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
     auditor.endpoint.serve(Arc::new(LinkHandler(auditor.clone())));
     let Auditor { node, endpoint, volunteers, .. } = &*auditor;
     let review = || volunteers.retain(|it, key| node.keyring.admit(it, Some(key)).is_ok());
+    let router = http::monitoring(&node.keyring, auditor.clone())
+        .merge(http::taking_editions(&node.keyring));
     tokio::select! {
-        ended = http::serve(node, http::monitoring(&node.keyring, auditor.clone())) => ended,
+        ended = http::serve(node, router) => ended,
         never = node.keyring.follow_verifiers(endpoint, review) => never,
         () = node.keyring.keep_telling(|| volunteers.any(usize::MAX)) => Ok(()),
         never = auditor.courier.keep_through_any_verifier() => never,

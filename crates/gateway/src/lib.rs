@@ -37,7 +37,7 @@ use self::{
 /// else from the built-in one. Its next tokens are guessed on routes whose links take at least `guess_above`,
 /// by the `draft` model if there is one. All users share the caches of the `shared_prefixes`.
 pub async fn run(
-    (node, port): (Trusted, std::net::TcpListener),
+    (node, port): (Trusted, http::ReservedPort),
     retention: Duration,
     (canary_share, bursts, corpus): (f64, Bursts, Option<String>),
     (guess_above, draft): (Option<Duration>, Option<Model>),
@@ -81,7 +81,7 @@ pub async fn run(
         book.index.save_before_exit();
     });
 
-    let port = tokio::net::TcpListener::from_std(port)?;
+    let port = port.into_listener()?;
     tokio::select! {
         ended = http::serve_on(port, &node, api::router(api.clone(), completions)) => ended,
         () = api.drained() => Ok(()),

@@ -13,12 +13,12 @@ macro_rules! say {
 }
 
 mod commands;
+#[cfg(target_os = "linux")]
+mod edition_watch;
 mod heap;
 mod hours;
 mod hub;
 mod logs;
-#[cfg(target_os = "linux")]
-mod model_watch;
 mod network_watch;
 mod output;
 mod settings;

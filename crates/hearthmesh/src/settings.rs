@@ -3,7 +3,7 @@
 use std::{
     fs,
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -14,13 +14,13 @@ use hearthmesh_host::{
     http::Certificate,
     operator::{CopySecrets, Issuer, PoolDir, Role, check_unchanged, has_manifest, read_secrets},
 };
-use hearthmesh_model::Model;
+use hearthmesh_model::{Language, Model, language::Part};
 use hearthmesh_protocol::{Identity, Peer, Pool, RoleSecret, SignedPool};
 use hearthmesh_transport::Wire;
 use hearthmesh_volunteer::Home;
 
 /// The pool's public files.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct PoolArgs {
     /// The pool file
     #[arg(long, env = "HEARTHMESH_POOL", default_value = "pool.toml", value_name = "FILE")]
@@ -83,8 +83,15 @@ impl PoolArgs {
 
     /// The folder of the pool file.
     pub fn dir(&self) -> PoolDir {
-        PoolDir(self.pool.with_file_name(""))
+        let folder = self.pool.parent().filter(|it| !it.as_os_str().is_empty());
+        PoolDir(folder.unwrap_or(Path::new(".")).into())
     }
+}
+
+/// Whether all of the file of that `part` is in the folder of `language`. It may still be being copied.
+pub fn is_whole(language: &Language, part: &Part) -> bool {
+    let found = language.folder().and_then(|folder| fs::metadata(folder.join(&part.file)).ok());
+    found.is_some_and(|it| it.len() == part.bytes)
 }
 
 /// A volunteer's folder.
@@ -121,7 +128,7 @@ impl OperatorArgs {
 }
 
 /// The settings of a gateway, an auditor or a verifier.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct TrustedArgs {
     #[command(flatten)]
     pub public: PoolArgs,
@@ -157,32 +164,29 @@ pub struct TrustedArgs {
 
 impl TrustedArgs {
     pub fn load(&self, role: Role) -> Result<Trusted> {
-        Ok(self.load_after(role, |_| Ok(()))?.0)
+        Ok(self.load_after(role, |_, _| Ok(()))?.0)
     }
 
-    /// The same, but `first` is given the HTTP address before the weights are read.
+    /// The same, but `first` is told how to serve HTTP before the folder is opened and the weights are read.
     pub fn load_after<T>(
         &self,
         role: Role,
-        first: impl FnOnce(SocketAddr) -> Result<T>,
+        first: impl FnOnce(SocketAddr, Option<Certificate>) -> Result<T>,
     ) -> Result<(Trusted, T)> {
         let pool = self.public.load()?;
         let [seed, secret] = read_secrets(&self.key).context("give --key this node's key file")?;
         let identity = Identity::from_seed(seed);
         let peer = self.entry_of(&pool, role, &identity)?;
-        let listen = self.listen.or_else(|| socket_for(&peer.address)).with_context(|| {
-            format!("the address `{}` in the pool file must be `host:port`", peer.address)
-        })?;
-        let http = self.http.or_else(|| socket_for_url(&peer.url)).with_context(|| {
-            format!("the url `{}` in the pool file must be like `http://host:port`", peer.url)
-        })?;
-        ensure!(listen != http, "links and HTTP cannot share {http}; give each its own port");
+        let (listen, http) = self.sockets(peer)?;
+        let certificate = self.certificate(&peer.url)?;
+        let first = first(http, certificate.clone());
         disk::claim(&self.data_dir)?;
         disk::check_pool(&self.data_dir, pool.root)?;
         disk::mark_pool(&self.data_dir, pool.root);
         check_unchanged(&self.key, identity.public_key(), &self.data_dir)?;
         disk::make_private(&self.data_dir);
-        let first = first(http)?;
+        // A second node on this folder has no use for advice about ports.
+        let first = first?;
         // A restore replaces a verifier's folder.
         let revoked = match role {
             Role::Verifier => self.key.with_extension("revoked"),
@@ -192,7 +196,6 @@ impl TrustedArgs {
             .with_context(|| format!("cannot read {}", revoked.display()))?;
         let model = self.public.model(&pool, self.model.as_ref())?;
         let model = model.with_former(self.public.former_models(&pool, self.model.as_ref())?);
-        let certificate = self.certificate(&peer.url)?;
         let data_dir = self.data_dir.clone();
         let pool = Arc::clone(&*SignedPool::try_from(pool.text)?);
         let node = Trusted {
@@ -217,7 +220,19 @@ impl TrustedArgs {
         Ok((node, first))
     }
 
-    fn certificate(&self, url: &str) -> Result<Option<Certificate>> {
+    /// Where the node takes links and serves HTTP, if the pool file lists it as `peer`.
+    pub(crate) fn sockets(&self, peer: &Peer) -> Result<(SocketAddr, SocketAddr)> {
+        let listen = self.listen.or_else(|| socket_for(&peer.address)).with_context(|| {
+            format!("the address `{}` in the pool file must be `host:port`", peer.address)
+        })?;
+        let http = self.http.or_else(|| socket_for_url(&peer.url)).with_context(|| {
+            format!("the url `{}` in the pool file must be like `http://host:port`", peer.url)
+        })?;
+        ensure!(listen != http, "links and HTTP cannot share {http}; give each its own port");
+        Ok((listen, http))
+    }
+
+    pub(crate) fn certificate(&self, url: &str) -> Result<Option<Certificate>> {
         let https = url.starts_with("https:");
         let Some((chain, key)) = self.tls_cert.as_ref().zip(self.tls_key.as_ref()) else {
             ensure!(

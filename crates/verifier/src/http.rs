@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use axum::{
     Extension, Json, Router,
-    body::{Body, to_bytes},
+    body::Body,
     extract::State,
     http::{
-        HeaderMap, StatusCode,
+        HeaderMap,
         header::{CONTENT_LENGTH, CONTENT_TYPE},
     },
     response::{IntoResponse, Response},
@@ -19,18 +19,17 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hearthmesh_host::{
     Keyring, Trusted,
-    http::{LazyJson, Path, Problem, Query, SharedReads, bearer, operator_only},
+    http::{
+        LazyJson, Path, Problem, Query, SharedReads, bearer, operator_only, take_edition, unproved,
+    },
 };
 use hearthmesh_judge::{Evidence, Profile, Watched};
 use hearthmesh_ledger::{Hash, Ledger, Phase, Record, Refusal};
-use hearthmesh_protocol::{Identity, Notice, Pool, PublicKey, SignedPool, encode};
+use hearthmesh_protocol::{Identity, Notice, Pool, PublicKey, encode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Checkpoint, News, StateMachine, Verdict, proposer::Proposer};
-
-/// The next edition of the pool file may be twice as long as this one, and so much more.
-const POOL_GROWTH_BYTES: usize = 16 << 10;
 
 struct Api {
     ledger: Ledger<StateMachine>,
@@ -54,13 +53,6 @@ impl Api {
         operator_only(bearer(headers, &self.keyring)?)?;
         self.ledger.read(|_, _| ()).await?;
         operator_only(bearer(headers, &self.keyring)?)
-    }
-
-    /// A body that anybody may send, since only its signature will tell. Every connection can hold one.
-    async fn unproved(&self, body: Body) -> Result<Bytes, Problem> {
-        let limit = 2 * self.keyring.pool().text.len() + POOL_GROWTH_BYTES;
-        let why = format!("the body broke off, or is larger than {limit} bytes");
-        to_bytes(body, limit).await.map_err(|_| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, why))
     }
 
     /// Every saved verdict.
@@ -217,7 +209,7 @@ async fn register(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<Byt
 
 /// This and the next take no token, since what they take is signed.
 async fn revoke(State(api): State<Arc<Api>>, body: Body) -> Result<(), Problem> {
-    let body = api.unproved(body).await?;
+    let body = unproved(&api.keyring, body).await?;
     let (serial, signature) = api.keyring.check_revocation(&body).map_err(Problem::bad_request)?;
     if !api.keyring.register().revoked.contains_key(&serial) {
         api.proposer.submit(vec![Notice::Revoke(serial, signature)], Vec::new()).await?;
@@ -231,18 +223,7 @@ async fn pool_file(State(api): State<Arc<Api>>) -> String {
 
 /// A new pool file holds here at once, saved or not.
 async fn publish(State(api): State<Arc<Api>>, body: Body) -> Result<(), Problem> {
-    let text = String::from_utf8(api.unproved(body).await?.into()).map_err(Problem::bad_request)?;
-    if !Pool::is_signed(&text, api.pool.root) {
-        return Err(Problem::bad_request("this pool's root did not sign this"));
-    }
-    let next = SignedPool::try_from(text).map_err(Problem::bad_request)?;
-    api.keyring.adopt(&next);
-    let own = api.keyring.pool();
-    if own.text != next.text
-        && let Err(why) = next.check_succession(&own)
-    {
-        return Err(Problem::bad_request(format_args!("{why}; fetch the pool's, and edit that")));
-    }
+    let next = take_edition(&api.keyring, body).await?;
     if api.keyring.register().pool.as_ref() != Some(&next) {
         api.proposer.submit(Vec::new(), Vec::new()).await?;
     }

@@ -9,7 +9,7 @@ use std::{fs, io, path::PathBuf, sync::Once, thread::sleep, time::Duration};
 use anyhow::{Context, Result, anyhow, ensure};
 use hearthmesh_host::{
     disk::replace,
-    http::{get, is_unavailable},
+    http::{get, is_forbidden, is_unavailable},
     operator::PoolDir,
 };
 use hearthmesh_model::{
@@ -55,24 +55,32 @@ impl Home {
         self.0.join("binding")
     }
 
-    /// Brings the pool file and the model up to date from the gateway at `url`, and gives the
-    /// path of the former. If that fails, earlier copies will do.
+    /// Brings the pool file and the model up to date from the gateway at `url`, or else from another that it
+    /// knows of, and gives the path of the former. If that fails, earlier copies will do.
     pub fn fetch(&self, url: &str, pass: &Pass) -> Result<PathBuf> {
-        let dir = PoolDir(self.0.clone());
-        let (update, said) = (|| update(&dir, url.trim_end_matches('/'), pass), Once::new());
-        let (mut updated, has_copies) = (update(), has_stage(&dir, pass.invitation.terms.stage));
-        // A gateway that is catching up cannot tell whether the invitation is still good.
-        while updated.as_ref().is_err_and(is_unavailable) && !has_copies {
-            said.call_once(|| tracing::warn!("{WAITING}"));
-            sleep(Duration::from_secs(1));
-            updated = update();
-        }
-        if let Err(error) = updated {
+        let (dir, invitation, said) = (PoolDir(self.0.clone()), pass.invitation, Once::new());
+        let held = held_pool(&dir).filter(|it| it.root == invitation.root);
+        let url = url.trim_end_matches('/');
+        let gateways = held.iter().flat_map(|it| it.gateways_in(invitation.terms.cell()));
+        let others = gateways.map(|(_, it)| it.url.trim_end_matches('/')).filter(|it| *it != url);
+        let others = Vec::from_iter(others);
+        while let Err(error) = update(&dir, url, pass) {
+            let is_final = is_forbidden(&error) || error.is::<Refusal>();
+            if !is_final && others.iter().any(|other| update(&dir, other, pass).is_ok()) {
+                break;
+            }
+            // A gateway that is catching up cannot tell whether the invitation is still good.
+            let is_worth_waiting = is_unavailable(&error) || held.is_some() && !is_final;
             let error = error.context(format!("cannot join through {url}"));
-            if !has_copies {
+            if has_stage(&dir, invitation.terms.stage) {
+                tracing::warn!("{error:#}; using the pool file from last time");
+                break;
+            }
+            if !is_worth_waiting {
                 return Err(error);
             }
-            tracing::warn!("{error:#}; using the pool file from last time");
+            said.call_once(|| tracing::warn!("{WAITING} ({error:#})"));
+            sleep(Duration::from_secs(1));
         }
         Ok(dir.pool_file())
     }
@@ -178,6 +186,10 @@ fn fetch_embedding(dir: &PoolDir, (url, word): (&str, &str)) -> Result<()> {
     }
 }
 
+fn held_pool(dir: &PoolDir) -> Option<Pool> {
+    Pool::from_toml(&fs::read_to_string(dir.pool_file()).ok()?).ok()
+}
+
 /// Whether an earlier start has left all that it takes to serve `stage`.
 fn has_stage(dir: &PoolDir, stage: Stage) -> bool {
     let Ok(manifest) = fs::read(dir.model_folder().join(Manifest::FILE)) else {
@@ -185,7 +197,8 @@ fn has_stage(dir: &PoolDir, stage: Stage) -> bool {
     };
     let part =
         Manifest::parse(&manifest).ok().and_then(|it| it.stages.get(stage.position()).cloned());
-    dir.pool_file().exists() && part.is_some_and(|it| dir.model_folder().join(it.file).exists())
+    let is_the_pools = held_pool(dir).is_some_and(|it| blake3::hash(&manifest) == *it.manifest);
+    is_the_pools && part.is_some_and(|it| dir.model_folder().join(it.file).exists())
 }
 
 /// Fills `dir` from `url/pool` and `url/model`, showing `word`. The pool must have this `root`, if one
@@ -203,8 +216,8 @@ pub fn fetch_stage(
         root.is_none_or(|root| pool.root == root) && hash.unwrap_or_default() == pool.manifest,
         "the pool that answered is not the one that this invitation is from"
     );
-    let held = fs::read_to_string(dir.pool_file()).ok().and_then(|it| Pool::from_toml(&it).ok());
-    ensure!(!held.is_some_and(|held| held.succeeds(&pool)), "its pool file is out of date");
+    let is_outdated = held_pool(dir).is_some_and(|held| held.is_later_than(&pool));
+    ensure!(!is_outdated, "its pool file is out of date");
     let model_url = format!("{url}/model");
     fs::create_dir_all(&dir.0)?;
     if let Some(manifest) = manifest {

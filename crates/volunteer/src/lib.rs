@@ -57,6 +57,8 @@ use self::{
 /// Only the few stages before this one have a reason to dial it.
 const STRANGER_SEATS: usize = 32;
 const STATUS_EVERY_S: u64 = 5;
+/// Volunteers start afresh within this time of hearing that their cell has a further gateway.
+const RESTARTS_SPREAD: Duration = Duration::from_secs(20);
 
 /// What a volunteer needs. Start from [`Config::new`].
 #[derive(Clone)]
@@ -316,6 +318,31 @@ impl Volunteer {
     /// Waits until a gateway turns this volunteer away for good. It still answers auditors.
     pub async fn refused(&self) -> Refusal {
         self.node.membership.answer(Result::is_err).await.expect_err("only a refusal was wanted")
+    }
+
+    /// Waits until it has saved a pool file that it can follow only by starting afresh.
+    pub async fn outdated(&self) {
+        let (keyring, started) = (&self.node.keyring, &self.node.config.pool);
+        let cannot_serve = |latest: &Pool| {
+            // For another model it stays until the gateways have taken that.
+            let has_other_rules =
+                latest.max_rows != started.max_rows || latest.exact != started.exact;
+            latest.relay != started.relay
+                || latest.verification != started.verification
+                || latest.model == started.model && has_other_rules
+        };
+        let lacks_a_gateway = async {
+            let count = |pool: &Pool| pool.gateways_in(self.node.cell()).count();
+            keyring.until(|latest| count(latest) > count(started)).await;
+            // By its key, so that not all volunteers are away at once.
+            let turn = f64::from(self.node.config.identity.public_key().0[0]) / 256.0;
+            tokio::time::sleep(RESTARTS_SPREAD.mul_f64(turn)).await;
+        };
+        tokio::select! {
+            _ = keyring.until(cannot_serve) => {}
+            () = lacks_a_gateway => {}
+        }
+        keyring.until_saved().await;
     }
 
     /// How many hops it has passed on since it started.

@@ -53,7 +53,7 @@ impl Files {
     /// `GET /v1/join/pool`, `/model` and `/embedding`, for anyone who shows an invitation that is good.
     pub fn for_joiners(self: Arc<Self>) -> Router {
         let pool = async |State(files): State<Arc<Self>>, headers: HeaderMap| {
-            invited(&headers, &files.keyring).map(|_| files.pool())
+            invited(&headers, &files.keyring).and_then(|_| files.pool())
         };
         let model = async |State(files): State<Arc<Self>>, request: Request| {
             files.stage(invited(request.headers(), &files.keyring)?.0.stage, request).await
@@ -70,8 +70,12 @@ impl Files {
     }
 
     /// The pool file's text, and a language model's manifest.
-    pub(super) fn pool(&self) -> Bytes {
-        encode(&(&self.keyring.pool().text, &self.manifest))
+    pub(super) fn pool(&self) -> Result<Bytes, Problem> {
+        let pool = self.keyring.pool();
+        if self.manifest.as_ref().is_some_and(|it| blake3::hash(it) != *pool.manifest) {
+            return Err(Problem::unavailable("this gateway has yet to take the pool's new model"));
+        }
+        Ok(encode(&(&pool.text, &self.manifest)))
     }
 
     /// The `manifest` of the model with this `id`, or as `model` that stage's weights.

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use axum::{
     Json, Router,
+    body::Body,
     extract::DefaultBodyLimit,
     http::HeaderMap,
     response::Response,
     routing::{get, put},
 };
 use bytes::Bytes;
-use hearthmesh_host::http::{Path, Problem, operator_only};
+use hearthmesh_host::http::{Path, Problem, operator_only, take_edition};
 use hearthmesh_protocol::Name;
 
 use super::{
@@ -26,6 +27,7 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/v1/cases", get(cases))
         .route("/v1/cases/{name}", get(profile))
         .route("/v1/usage", get(usage))
+        .route("/v1/pool.toml", put(publish))
         .route("/v1/register", put(revoke).layer(DefaultBodyLimit::max(REVOCATION_BYTES_MAX)))
 }
 
@@ -39,6 +41,11 @@ async fn revoke(api: Shared, body: Bytes) -> Result<String, Problem> {
     let copied = api.core.spread_revocations();
     tokio::join!(api.node.keyring.revocations.are_saved(), copied);
     Ok(api.peers.run.to_string())
+}
+
+/// For `hearthmesh publish` alone.
+async fn publish(api: Shared, body: Body) -> Result<(), Problem> {
+    take_edition(&api.node.keyring, body).await.map(drop)
 }
 
 async fn usage(api: Shared, headers: HeaderMap) -> Result<Json<Report>, Problem> {

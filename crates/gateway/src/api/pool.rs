@@ -43,7 +43,7 @@ pub fn routes() -> Router<Arc<Api>> {
 async fn status(api: Shared) -> Json<Value> {
     let (health, pool) = (api.core.health(), &api.node.pool);
     Json(json!({
-        "auditing": pool.verification && health.lease && health.auditors >= pool.auditors_needed() && !health.is_held_up,
+        "auditing": pool.verification && health.lease && health.auditors >= api.node.keyring.pool().auditors_needed() && !health.is_held_up,
         "verification": pool.verification,
         "majority": health.lease,
         "disk_failing": api.is_disk_failing(),

@@ -69,7 +69,7 @@ pub fn routes(api: Arc<Api>, files: Arc<Files>) -> Router {
         this.checkpoints.share((), read).await.map(relay)
     };
     let pool = async |this: Shared, Path(index), headers: HeaderMap| {
-        this.for_recheck(index, &headers).await.map(|_| this.files.pool())
+        this.for_recheck(index, &headers).await.and_then(|_| this.files.pool())
     };
     let model = async |this: Shared, Path(index), request: Request| {
         let (_, stage) = this.for_recheck(index, request.headers()).await?;

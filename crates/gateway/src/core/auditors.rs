@@ -3,13 +3,14 @@
 use std::{
     collections::BTreeSet,
     ops::Range,
+    sync::Arc,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::future::join_all;
-use hearthmesh_host::{Client, Trusted, operator::Role};
+use hearthmesh_host::{Client, Keyring, Trusted, operator::Role};
 use hearthmesh_model::{STAGES_MAX, Tensor, Tokens};
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
@@ -71,7 +72,7 @@ pub(super) struct Auditors {
     /// When each auditor's calls that are under way were made.
     open: Mutex<Vec<BTreeSet<Instant>>>,
     row_time: Duration,
-    needed: usize,
+    keyring: Arc<Keyring>,
     stages: usize,
 }
 
@@ -99,7 +100,7 @@ impl Choice {
 impl Auditors {
     pub(super) fn new(endpoint: &Endpoint, node: &Trusted) -> Self {
         let all = Client::all(endpoint, node, Role::Auditor).into_iter();
-        let (needed, stages) = (node.pool.auditors_needed(), node.pool.stages);
+        let (keyring, stages) = (node.keyring.clone(), node.pool.stages);
         let latest = vec![Latest::Replied(Instant::now()); all.len()].into();
         let row_time = SLOW_ROWS_PER_ROW * node.model.slow_row_time()
             + SHOWING_A_VALUE * node.pool.width as u32;
@@ -111,14 +112,14 @@ impl Auditors {
             all: all.map(|it| (it, Default::default())).collect(),
             latest,
             row_time,
-            needed,
+            keyring,
             stages,
         }
     }
 
     /// Whether as many are ready as have to sign a hit.
     pub(super) fn suffice(&self) -> bool {
-        self.ready() >= self.needed
+        self.ready() >= self.keyring.pool().auditors_needed()
     }
 
     /// How many are ready for the stage that has the fewest.

@@ -7,27 +7,26 @@
 //! - A tensor counts as withheld only if other auditors, if any are ready, could not get it
 //!   either. They only fetch it: if they judged it, one stolen key could clear every withholding pair.
 
-use std::{io::ErrorKind, time::Duration};
+use std::time::Duration;
 
 use hearthmesh_audit::is_hit;
 use hearthmesh_host::Trusted;
-use hearthmesh_model::{Model, ModelError};
 use hearthmesh_protocol::{
     Attestation, Finding, Findings, Outcome, Pool,
     message::{AuditJob, Part, Scope, Shown, ToAuditor},
 };
 use tokio::{sync::Semaphore, task::spawn_blocking, time::Instant};
 
-use super::auditors::{Among, Auditors};
+use super::{
+    auditors::{Among, Auditors},
+    stage_files,
+};
 
 /// A gateway's cores are for its users.
 static THREADS: Semaphore = Semaphore::const_new(2);
-const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How long other auditors have to fetch tensors, beside the time to show them. A due audit holds up settlement.
 const FETCH_WAIT: Duration = Duration::from_secs(1);
 const PATIENT_FETCH_WAIT: Duration = Duration::from_secs(5);
-/// For any other reason than a lack of open files or of memory.
-const READ_FAILURES_MAX: u32 = 10;
 /// One auditor's no may be a lie, so those that are away are waited for. But it may be true of a thief's
 /// hit, and they may be gone for good.
 const AWAIT_OTHERS_FOR: Duration = Duration::from_secs(600);
@@ -50,7 +49,7 @@ pub(super) async fn audit(
             Some(second) => findings.attestations.push(second),
             // A second auditor's no is not believed either, or it could shield every cheater.
             _ => match recheck(node, hop.outcome.clone()).await? {
-                Outcome::Beyond { .. } if node.pool.two_auditors => return None,
+                Outcome::Beyond { .. } if node.keyring.pool().two_auditors => return None,
                 outcome => hop.outcome = outcome,
             },
         }
@@ -162,29 +161,15 @@ pub(super) async fn sign_again(
     Some(signed.into_iter().map(|(_, signature)| signature).collect())
 }
 
-/// What is left of a `hit` once it has been recomputed here.
+/// What is left of a `hit` once it has been recomputed here. None if the disk hangs.
 pub(super) async fn recheck(node: &Trusted, hit: Outcome) -> Option<Outcome> {
     let (model, _thread) = (node.model.clone(), THREADS.acquire().await);
+    if let Outcome::Beyond { row_proof, .. } = &hit {
+        stage_files::load(&model, row_proof.hop.stage.position()).await?;
+    }
     let recheck = move || {
         let Outcome::Beyond { drift, row_proof } = &hit else { return Outcome::Unseen };
-        await_stage(&model, row_proof.hop.stage.position());
         if is_hit(&model, row_proof, *drift) { hit } else { Outcome::Unseen }
     };
     spawn_blocking(recheck).await.ok()
-}
-
-/// Returns once the stage is in memory, or its file is known to be lost, damaged or unreadable.
-/// Strangers' connections can use up the open files, and that must not stop a gateway.
-fn await_stage(model: &Model, position: usize) {
-    let mut failures = 0;
-    while position < model.stages()
-        && let Err(ModelError::Io(error)) = model.exact(position)
-        && error.kind() != ErrorKind::NotFound
-        && failures < READ_FAILURES_MAX
-    {
-        failures +=
-            u32::from(!matches!(error.kind(), ErrorKind::QuotaExceeded | ErrorKind::OutOfMemory));
-        tracing::warn!(%error, "cannot read a stage yet, so a hit waits");
-        std::thread::sleep(READ_AGAIN_AFTER);
-    }
 }

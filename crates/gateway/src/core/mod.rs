@@ -26,6 +26,7 @@ mod prefixes;
 mod presence;
 mod records;
 mod reporting;
+pub(crate) mod stage_files;
 mod state;
 mod stopping;
 mod turns;

@@ -10,9 +10,10 @@ use hearthmesh_host::{
     disk::{replace, sync_name},
     operator::{CopySecrets, Role, read_secret, write_secret},
 };
+use hearthmesh_model::Model;
 use hearthmesh_protocol::{Identity, Notice, Pool, SignedPool};
 
-use super::{Outcome, register};
+use super::{Outcome, init, register};
 use crate::settings::PoolArgs;
 
 #[derive(clap::Args)]
@@ -94,7 +95,24 @@ pub fn publish(args: Args) -> Result<Outcome> {
     if signed.text != pool.text {
         replace(&args.pool.pool, &[signed.text.as_bytes()])?;
     }
-    args.send(signed)
+    args.send(signed.clone())?;
+    if !args.offline {
+        hand_out(&signed);
+    }
+    Ok(Outcome::Fine)
+}
+
+/// Gateways and auditors cannot hear of an edition from the verifiers if it has moved them all.
+fn hand_out(pool: &SignedPool) {
+    let nodes = [&pool.gateways[..], &pool.auditors].concat();
+    for (node, reply) in nodes.iter().zip(register::tell(&nodes, &Notice::Pool(pool.clone()))) {
+        if reply.is_err() {
+            println!(
+                "{:.200} was not reached. Unless it can find a verifier, copy the file there.",
+                node.url
+            );
+        }
+    }
 }
 
 impl Args {
@@ -105,6 +123,9 @@ impl Args {
 
     /// The next edition of a file that may have been edited by hand.
     fn sign(&self, mut edited: Pool, root: &Identity) -> Result<SignedPool> {
+        if let Some(folder) = self.pool.dir().folder_of(&edited.manifest) {
+            init::rows_limit(Some(edited.max_rows), &Model::open(folder)?)?;
+        }
         let held = if self.offline { Vec::new() } else { register::held_files(&edited) };
         if let Some((_, unedited)) = held.iter().find(|(_, it)| edited.is_edit_of(it)) {
             edited.retire_dropped_nodes(unedited);

@@ -12,6 +12,7 @@ mod init;
 mod invite;
 mod keys;
 mod list;
+mod node;
 mod pause;
 #[cfg(target_os = "linux")]
 mod receipt;
@@ -35,10 +36,9 @@ use std::sync::Arc;
 use anyhow::Result;
 #[cfg(target_os = "linux")]
 use hearthmesh_gateway::language::{serve_grammars, serve_templates};
-use hearthmesh_host::Stop;
 use hearthmesh_transport::Wire;
-use tokio::runtime::Builder;
 
+use self::node::run_node;
 use crate::settings::{HomeArgs, OperatorArgs, TrustedArgs};
 
 /// What the program is asked to do.
@@ -196,34 +196,4 @@ impl Command {
 /// Waits until the process is asked to stop.
 pub async fn stop_signal() -> Result<()> {
     Ok(hearthmesh_system::stop_signal().await?)
-}
-
-/// The first SIGINT or SIGTERM asks a node to `stop`. Returns at a second one, or once the node is out of time.
-async fn forced_stop(stop: Option<Stop>) -> Result<()> {
-    stop_signal().await?;
-    let Some(stop) = stop else { return Ok(()) };
-    tracing::info!("finishing the work under way; a second signal stops this node at once");
-    tokio::time::timeout_at(stop.ask(), stop_signal()).await.unwrap_or(Ok(()))
-}
-
-/// Runs a node on `threads` threads until it ends. One with no `stop` has nothing to finish, and ends at a signal.
-fn run_node(
-    threads: usize,
-    stop: Option<Stop>,
-    node: impl Future<Output = Result<()>>,
-) -> Result<Outcome> {
-    crate::heap::give_back_free_pages();
-    let runtime = match threads {
-        0 | 1 => Builder::new_current_thread().enable_all().build()?,
-        _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build()?,
-    };
-    let ended = runtime.block_on(async {
-        tokio::select! {
-            ended = node => ended,
-            stopped = forced_stop(stop) => stopped,
-        }
-    });
-    // Nodes survive being killed, so there is no call to wait for a stuck disk.
-    runtime.shutdown_background();
-    ended.map(|()| Outcome::Fine)
 }

@@ -18,9 +18,14 @@ const PAUSES_S: [u64; 4] = [0, 1, 2, 3];
 /// Gives a revocation to every gateway, which needs no ledger to take it. Returns, in the order of
 /// the pool file, the id of the run that took it or why none did.
 pub fn tell_gateways(pool: &Pool, notice: &Notice) -> Vec<Result<String>> {
+    tell(&pool.gateways, notice)
+}
+
+/// Gives `notice` to all of the `nodes` at once, and returns their replies.
+pub fn tell(nodes: &[Peer], notice: &Notice) -> Vec<Result<String>> {
     scope(|scope| {
-        let tell = |gateway| scope.spawn(move || give(gateway, notice));
-        let told = Vec::from_iter(pool.gateways.iter().map(tell));
+        let tell = |node| scope.spawn(move || give(node, notice));
+        let told = Vec::from_iter(nodes.iter().map(tell));
         told.into_iter().map(|it| it.join().expect("a call does not panic")).collect()
     })
 }

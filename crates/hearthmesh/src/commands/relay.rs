@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{Keyring, Revocations, operator::read_secret};
-use hearthmesh_protocol::Identity;
+use hearthmesh_protocol::{Identity, Pool};
 use hearthmesh_transport::{Config, Endpoint, Listen, RelayServer};
 
 use super::{Outcome, run_node};
@@ -38,7 +38,15 @@ pub fn run(args: Args) -> Result<Outcome> {
     let listen = args.listen.or_else(|| socket_for(&relay.address)).with_context(|| {
         format!("the relay's address `{}` in the pool file must be `host:port`", relay.address)
     })?;
-    run_node(std::thread::available_parallelism()?.get(), None, async {
+    let has_moved = |pool: &Pool| {
+        let own = pool.relay.as_ref().filter(|it| it.key == relay.key && args.listen.is_none());
+        own.and_then(|it| socket_for(&it.address)).is_some_and(|it| it != listen)
+    };
+    let moved = async {
+        keyring.until(has_moved).await;
+        keyring.until_saved().await;
+    };
+    let serve = async {
         let keys = keyring.clone();
         let door = Box::new(move |it: &_, key| keys.admit(it, Some(key)).map(drop));
         let server = RelayServer::start(&identity, listen, door).await;
@@ -56,5 +64,6 @@ pub fn run(args: Args) -> Result<Outcome> {
             never = report => never,
             never = keyring.follow_verifiers(&endpoint, || server.review()) => never,
         }
-    })
+    };
+    run_node(std::thread::available_parallelism()?.get(), None, serve, moved)
 }

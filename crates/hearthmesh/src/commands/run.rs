@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{
     disk,
-    http::get,
+    http::{get, is_forbidden},
     operator::{PoolDir, Role},
 };
 use hearthmesh_protocol::Pool;
@@ -26,6 +26,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Then a node is killed, which it survives.
 const STOP_WAIT: Duration = Duration::from_secs(10);
 const LOG_LINES_SHOWN: usize = 5;
+const TOKEN_FILE: &str = "token";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,11 +60,18 @@ pub async fn run(args: Args) -> Result<Outcome> {
     disk::make_private(&folder);
     let mut local = LocalPool { dir, folder, trusted: Vec::new(), volunteers: Vec::new() };
     let serve = async {
-        let token = local.issue_once("token", &["token", "owner", "--rate", "0"])?;
+        let token = local.token()?;
         local.start(&pool, &args.for_volunteers)?;
         say!("Starting {} stages. The logs are in {}.", pool.stages, local.folder.display());
-        tokio::spawn(announce(pool, token));
-        eprintln!("{}", local.first_failure().await);
+        let url = pool.gateways[0].url.trim_end_matches('/');
+        let failure = tokio::select! {
+            failure = local.first_failure() => failure,
+            is_good = until_up(url, &token) => {
+                announce(&pool, url, &if is_good { token.clone() } else { local.new_token()? });
+                local.first_failure().await
+            }
+        };
+        eprintln!("{failure}");
         Ok(Outcome::Failed)
     };
     tokio::select! {
@@ -73,13 +81,19 @@ pub async fn run(args: Args) -> Result<Outcome> {
     }
 }
 
-/// Says how to use the pool, once its answers are audited.
-async fn announce(pool: Pool, token: String) {
-    let url = pool.gateways[0].url.trim_end_matches('/');
+/// Returns once answers are audited, with whether `token` is still good. It may have been revoked, or its issuer replaced.
+async fn until_up(url: &str, token: &str) -> bool {
     let ask = |url: String| spawn_blocking(move || is_up(&url));
     while !matches!(ask(url.into()).await, Ok(Ok(true))) {
         sleep(LOOK_EVERY).await;
     }
+    let (url, token) = (format!("{url}/v1/tainted"), token.to_owned());
+    let is_refused = move || get(&url, Some(&token)).is_err_and(|it| is_forbidden(&it));
+    !spawn_blocking(is_refused).await.is_ok_and(|it| it)
+}
+
+/// Says how to use the pool.
+fn announce(pool: &Pool, url: &str, token: &str) {
     say!("The pool is up: {url}/");
     if pool.manifest.is_empty() {
         say!("\nFor a program:\n  export GATEWAY={url}\n  export TOKEN={token}");
@@ -134,6 +148,15 @@ impl LocalPool {
         let mut command = Command::new(env::current_exe()?);
         command.args(words).env("HEARTHMESH_POOL", self.dir.pool_file()).stdin(Stdio::null());
         Ok(command)
+    }
+
+    fn token(&self) -> Result<String> {
+        self.issue_once(TOKEN_FILE, &["token", "owner", "--rate", "0"])
+    }
+
+    fn new_token(&self) -> Result<String> {
+        fs::remove_file(self.folder.join(TOKEN_FILE))?;
+        self.token()
     }
 
     /// What that command printed when the pool first ran, which is kept in `file`.

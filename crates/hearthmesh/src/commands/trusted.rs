@@ -4,12 +4,12 @@ use std::{fs, path::PathBuf, thread::available_parallelism, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::Guard;
-use hearthmesh_host::{Trusted, draft_model, http, operator::Role};
+use hearthmesh_host::{Trusted, draft_model, http::ReservedPort, operator::Role};
 use hearthmesh_model::text::Template;
 use hearthmesh_protocol::{Stage, StageSet};
 
 use super::{Outcome, device::DeviceArgs, run_node};
-use crate::{model_watch::follow_model, settings::TrustedArgs};
+use crate::{edition_watch::EditionWatch, settings::TrustedArgs};
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
@@ -59,8 +59,7 @@ pub struct GatewayArgs {
 
 pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     ensure!((0.0..=1.0).contains(&args.canary_share), "--canary-share must be from 0 to 1");
-    // A user who comes while the weights are being read, from a disk that may hang, waits for that.
-    let (node, port) = args.node.load_after(Role::Gateway, http::reserve)?;
+    let (node, port) = args.node.load_after(Role::Gateway, ReservedPort::take)?;
     if !has_left_integers(&node) {
         args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
     }
@@ -94,9 +93,9 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         can_share || shared_prefixes.is_empty(),
         "--shared-prefix needs a pool in integers that has auditors"
     );
-    run_with_model(
+    run_trusted(
         args.threads.unwrap_or_else(|| available_parallelism().map_or(1, usize::from)),
-        (node.clone(), &args.node),
+        EditionWatch { role: Role::Gateway, node: node.clone(), args: args.node },
         hearthmesh_gateway::run(
             (node, port),
             Duration::from_secs(args.retention_s),
@@ -133,7 +132,8 @@ pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     ensure!(stages.without(all).is_empty(), "the model has {} stages", model.stages());
     let known = stages.iter().try_for_each(|it| node.pool.reference.check(model, it.position()));
     known.context("an auditor needs the file of each of its --stages, and its known answer")?;
-    run_with_model(1, (node.clone(), &args.node), hearthmesh_auditor::run(node, stages))
+    let watch = EditionWatch { role: Role::Auditor, node: node.clone(), args: args.node };
+    run_trusted(1, watch, hearthmesh_auditor::run(node, stages))
 }
 
 /// Whether its pool has changed to a model that was not converted. A node starts afresh on that with its old options,
@@ -142,22 +142,18 @@ fn has_left_integers(node: &Trusted) -> bool {
     !node.pool.former_models.is_empty() && !node.model.is_converted()
 }
 
-/// Runs a `role` that computes with the model, and so has to follow a change of it.
-fn run_with_model(
+/// Runs the `work` of the node that `watch` is for.
+fn run_trusted(
     threads: usize,
-    (node, args): (Trusted, &TrustedArgs),
-    role: impl Future<Output = Result<()>>,
+    watch: EditionWatch,
+    work: impl Future<Output = Result<()>>,
 ) -> Result<Outcome> {
-    run_node(threads, Some(node.stop.clone()), async {
-        tokio::select! {
-            ended = role => ended,
-            failed = follow_model(node, &args.public, args.model.as_ref()) => failed,
-        }
-    })
+    run_node(threads, Some(watch.node.stop.clone()), work, watch.until_outdated())
 }
 
 /// One thread: the log is applied in order anyway, and handing tasks between threads costs CPU.
 pub fn verifier(args: TrustedArgs) -> Result<Outcome> {
     let node = args.load(Role::Verifier)?;
-    run_node(1, Some(node.stop.clone()), hearthmesh_verifier::run(node))
+    let watch = EditionWatch { role: Role::Verifier, node: node.clone(), args };
+    run_trusted(1, watch, hearthmesh_verifier::run(node))
 }

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use hearthmesh_host::{disk::replace, http::get};
+use hearthmesh_protocol::{Pool, SignedPool};
 use hearthmesh_verifier::{Checkpoint, Listing, Reader, Verdict};
 use serde::de::DeserializeOwned;
 
@@ -45,7 +46,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Outcome> {
-    let pool = args.pool.load()?;
+    let mut pool = args.pool.load()?;
     let listed = pool.verifiers.iter().chain(&pool.gateways).map(|peer| peer.url.clone());
     let urls = if args.url.is_empty() { listed.collect() } else { args.url };
     let mut reader = Reader { pinned: args.pin.as_deref().map(load_pin).transpose()?.flatten() };
@@ -66,6 +67,9 @@ pub fn run(args: Args) -> Result<Outcome> {
             }
         };
         failures = 0;
+        if !checkpoint.is_from(&pool) {
+            pool = later_edition(url, &pool).unwrap_or(pool);
+        }
         let new = match reader.advance(&pool, checkpoint.clone(), &later) {
             Ok(new) => new,
             Err(alarm) => {
@@ -87,6 +91,13 @@ pub fn run(args: Args) -> Result<Outcome> {
         sleep(POLL);
     }
     Ok(Outcome::Fine)
+}
+
+/// The pool file at `url`, if the root of `pool` has signed it since. It may list a verifier's new key.
+fn later_edition(url: &str, pool: &Pool) -> Option<Pool> {
+    let url = format!("{}/v1/pool.toml", url.trim_end_matches('/'));
+    let shown = SignedPool::try_from(get(&url, None).ok()?.read_to_string().ok()?).ok()?;
+    shown.is_later_than(pool).then(|| Pool::clone(&shown))
 }
 
 fn fetch(url: &str, after: u64) -> Result<(Checkpoint, Vec<Verdict>)> {

@@ -36,7 +36,7 @@ use crate::{
     hours::Hours,
     network_watch,
     output::Output,
-    settings::{HomeArgs, PoolArgs},
+    settings::{HomeArgs, PoolArgs, is_whole},
 };
 
 /// How soon it notices `pause` and `resume`.
@@ -198,10 +198,8 @@ fn load(
         (None, Some(url)) => args.pool.pool = home.fetch(url, &pass)?,
         (None, None) => {}
     }
-    let pool = Arc::new(args.pool.load()?);
-    ensure!(invitation.root == pool.root, Refusal::ForeignInvitation);
     let stage = invitation.terms.stage;
-    let model = args.pool.model(&pool, args.model.as_ref())?;
+    let (pool, model) = open_files(args, invitation)?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
     let placing = placing.map(|it| it.with_gateways_of(&pool));
     if let Some(language) = model.language().filter(|_| placing.is_some()) {
@@ -244,6 +242,39 @@ fn load(
         ..Config::new(identity, pool, invitation, class, backends).for_model(&model)
     };
     Ok(Some(Loaded { home, placing, giving, config }))
+}
+
+/// The pool file and its model. After a change of model, it waits for whoever copies the new folder here.
+fn open_files(args: &Args, invitation: Invitation) -> Result<(Arc<Pool>, Model)> {
+    let mut has_asked = false;
+    loop {
+        let pool = args.pool.load()?;
+        ensure!(invitation.root == pool.root, Refusal::ForeignInvitation);
+        let model = args.pool.model(&pool, args.model.as_ref());
+        let is_copied_by_hand = args.join.is_none() && !pool.former_models.is_empty();
+        if !is_copied_by_hand
+            || model.as_ref().is_ok_and(|it| has_stage(it, invitation.terms.stage))
+        {
+            return Ok((Arc::new(pool), model?));
+        }
+        if !std::mem::replace(&mut has_asked, true) {
+            let folder = args.pool.dir().later_model_folder(&pool.manifest);
+            say!(
+                "Waiting for the pool's new model in {}. With --join it is fetched.",
+                folder.display()
+            );
+        }
+        std::thread::sleep(PAUSE_AFTER_REFUSAL);
+        // Trying a source file again would convert it again.
+        while args.pool.folder_of(&args.pool.load()?.manifest, args.model.as_ref()).is_none() {
+            std::thread::sleep(PAUSE_AFTER_REFUSAL);
+        }
+    }
+}
+
+fn has_stage(model: &Model, stage: Stage) -> bool {
+    let Some(language) = model.language().filter(|it| it.folder().is_some()) else { return true };
+    language.manifest().stages.get(stage.position()).is_none_or(|part| is_whole(language, part))
 }
 
 /// Serves each stage under a name of its own, until any of them ends.
@@ -465,12 +496,19 @@ async fn serve(
             say!("{change}, so this volunteer joins anew.");
             Ending::StartAfresh
         }
+        () = volunteer.outdated() => {
+            say!("The pool file has changed, so this volunteer joins anew.");
+            Ending::StartAfresh
+        }
         never = show_status(volunteer) => never,
         refusal = until_refused => {
             let cure = match refusal {
-                Refusal::OtherModel if args.join.is_some() && args.model.is_none() => {
+                Refusal::OtherModel if args.join.is_some() => {
                     Some("The pool has changed its model, so this volunteer fetches the new one.")
                 }
+                Refusal::OtherModel => Some(
+                    "The pool has changed its model, so this volunteer needs its new pool file and folder.",
+                ),
                 Refusal::SpentInvitation if placing.is_some() => {
                     Some("Another machine was quicker to this use of the link; asking for another.")
                 }

@@ -32,6 +32,11 @@ pub fn is_unavailable(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Refused(StatusCode::SERVICE_UNAVAILABLE, _)))
 }
 
+/// Whether it failed because its node is finishing its work before it stops.
+pub fn is_stopping(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Refused(_, why)) if why.contains("is stopping"))
+}
+
 /// Whether a call failed because there is no such thing, or none for this caller.
 pub fn is_forbidden(error: &anyhow::Error) -> bool {
     let codes = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND];

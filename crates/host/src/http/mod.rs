@@ -3,20 +3,24 @@
 mod capacity;
 mod client;
 mod download;
+mod editions;
 mod long_bodies;
 mod monitor;
 mod problem;
 mod server;
 mod shared_reads;
+mod starting;
 mod timer;
 mod tls;
 
 pub use capacity::kept_open_max;
-pub use client::{Host, Resource, get, is_forbidden, is_unavailable, put};
+pub use client::{Host, Resource, get, is_forbidden, is_stopping, is_unavailable, put};
 pub use download::Length;
+pub use editions::{take_edition, taking_editions, unproved};
 pub use long_bodies::{LazyJson, hold_until_read};
 pub use monitor::{Monitored, Registry, monitoring, publish};
 pub use problem::{Path, Problem, Query, bearer, invited, operator_only};
-pub use server::{Excess, keep_open, no_such_method, reserve, serve, serve_on};
+pub use server::{Excess, keep_open, no_such_method, serve, serve_on};
 pub use shared_reads::SharedReads;
+pub use starting::ReservedPort;
 pub use tls::Certificate;

@@ -89,30 +89,33 @@ pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
     serve_on(bind(node.http)?, node, router).await
 }
 
-fn bind(address: SocketAddr) -> Result<TcpListener> {
+pub(super) fn bind(address: SocketAddr) -> Result<TcpListener> {
     listen(address).with_context(|| {
         format!("cannot serve HTTP at {address}; free that port, or give --http another")
     })
-}
-
-/// Takes a port before there is a runtime. Connections then wait for [`serve_on`].
-pub fn reserve(address: SocketAddr) -> Result<std::net::TcpListener> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    runtime.block_on(async { Ok(bind(address)?.into_std()?) })
 }
 
 /// As [`serve`], on a port that is already taken.
 pub async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> Result<()> {
     let (tls, connections) = (node.certificate.is_some(), connections_max());
     tracing::info!(address = %node.http, tls, connections, "serving HTTP");
+    serve_site(listener, router, node.certificate.clone(), node.keyring.clone(), connections).await;
+    Ok(())
+}
 
+pub(super) async fn serve_site(
+    listener: TcpListener,
+    router: Router,
+    certificate: Option<Certificate>,
+    keyring: Arc<Keyring>,
+    connections: usize,
+) {
     // Giving the state now builds each route once, not for each request.
     let router = router.fallback(no_such_path).method_not_allowed_fallback(no_such_method);
-    let (router, certificate) = (router.with_state(()), node.certificate.clone());
+    let router = router.with_state(());
     // The slices say how a thread with too much to do is shared.
     let [new, public, requests, answers] =
         [1_000, 250, 2_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
-    let keyring = node.keyring.clone();
     let site = Arc::new(Site { router, certificate, keyring, public, requests, answers });
     let arrivals = stream::poll_fn(|cx| listener.poll_accept(cx).map(Some));
     let arrivals = arrivals.map_ok(|arrival| (Some(party_at(arrival.1.ip())), arrival));
@@ -121,7 +124,6 @@ pub async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> 
         CONNECTION.scope(connection.clone(), connection.greet(stream))
     })
     .await;
-    Ok(())
 }
 
 async fn no_such_path(uri: Uri) -> Problem {

@@ -47,6 +47,6 @@ impl PoolDir {
             disk::sync_name(&folder.join(Manifest::FILE))?;
             disk::sync_name(&folder)?;
         }
-        Ok(pool.serving(next))
+        Ok(Pool { exact: pool.exact || model.classes().is_empty(), ..pool.serving(next) })
     }
 }

@@ -19,7 +19,9 @@ pub enum BadEdition {
     #[error("a pool's `{0}` cannot change")]
     Fixed(&'static str),
     /// What it says of the model would fit no folder.
-    #[error("only `hearthmesh change-model` can change `model`, `manifest` or `width`")]
+    #[error(
+        "only `hearthmesh change-model` can change `model`, `manifest`, `width` or `reference`"
+    )]
     Model,
     /// A gateway or a verifier has another place in its list.
     #[error(
@@ -110,7 +112,8 @@ impl Pool {
         let kept = self.former_models.get(earlier.former_models.len()).unwrap_or(&present);
         let is_kept = kept.model == earlier.model
             && kept.manifest == earlier.manifest
-            && kept.width == earlier.width;
+            && kept.width == earlier.width
+            && kept.reference == earlier.reference;
         if is_kept { Ok(()) } else { Err(BadEdition::Model) }
     }
 

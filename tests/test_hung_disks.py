@@ -1,0 +1,54 @@
+"""A gateway whose disk hangs says so, and leaves no request without a reply."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+import requests
+from common import eventually, fetch
+from pool import Pool
+
+TINY = 'pool = { model = "tiny", stages = 2, pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1 }\n'
+
+
+def hang_on(file: Path) -> None:
+    """Opening it for reading will not return."""
+    file.unlink(missing_ok=True)
+    os.mkfifo(file)
+
+
+def readiness(pool: Pool) -> str:
+    try:
+        return requests.get(pool.url + "/readyz", timeout=30).text
+    except requests.ConnectionError:
+        return ""
+
+
+def test_a_gateway_that_starts_on_a_hung_disk_refuses_until_that_answers(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TINY) as pool:
+        pool.kill("gateway:0")
+        file = Path(pool.nodes["gateway:0"]["data_dir"]) / "revoked"
+        hang_on(file)
+        pool.start("gateway:0")
+        assert "still reading its disk" in eventually(lambda: readiness(pool), "it replies")
+        with file.open("w"):
+            file.unlink()
+        eventually(lambda: fetch(pool.url + "/readyz"), "it serves")
+
+
+@pytest.mark.no_canaries("the cheater has to compute the answer")
+def test_a_request_is_answered_though_its_hit_cannot_be_confirmed(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TINY + 'cheater = [{ volunteer = "s2-0", share = 1.0, attack = "skip" }]') as pool:
+        asked = {"prompt": "Hello", "max_tokens": 2, "hearthmesh": {"check": True}}
+        pool.kill("gateway:0")
+        own_model = shutil.copytree(pool.files / "model", tmp_path / "model")
+        pool.nodes["gateway:0"]["command"] += ["--model", own_model]
+        pool.restart("gateway:0")
+        eventually(lambda: pool.get("/v1/status").get("auditing"), "it audits")
+        hang_on(next(own_model.glob("stage-2*")))
+
+        reply = pool.gateways[0].call("POST", "/v1/completions", json=asked)
+        assert reply.ok, reply.text
+        assert reply.json()["hearthmesh"]["integrity"] in ("unverified", "tainted")
+        assert "hangs" in readiness(pool)
