@@ -1,6 +1,8 @@
 //! Everything that crosses a link, but for the verifiers' traffic among themselves. Each enum is
 //! named for its receiver; a variant that is a call names its reply.
 
+mod claims;
+
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
@@ -111,7 +113,7 @@ pub enum ToGateway {
     /// [`Refusal::NotYet`] asks it to serve on, and to call again.
     Leave,
     /// The sender has lately fallen behind, and each attempt keeps it busy for so many microseconds.
-    Behind(u32),
+    Behind(#[serde(deserialize_with = "claims::attempt_cost_us")] u32),
     /// Sent after each welcome, and whenever it changes.
     Line(Line),
     /// A call that a volunteer times, to learn its line's speed; the reply is empty.
@@ -144,6 +146,7 @@ pub struct Hello {
     /// How many sessions it can keep open, for all gateways together.
     pub sessions_max: u32,
     /// Its speed in `exact`, as a share of that in its declared class.
+    #[serde(deserialize_with = "claims::share")]
     pub exact_speed: f32,
 }
 
@@ -151,6 +154,7 @@ pub struct Hello {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Line {
     /// How long it takes to send a row on. Zero if its upload has no limit.
+    #[serde(deserialize_with = "claims::row_time")]
     pub row_time: Duration,
     /// Whether it has the embedding.
     pub takes_tokens: bool,

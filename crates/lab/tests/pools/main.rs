@@ -2,6 +2,7 @@
 
 mod drills;
 mod evidence;
+mod extremes;
 mod floods;
 mod homes;
 mod hostile;
