@@ -11,6 +11,7 @@
 
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use super::Places;
@@ -22,13 +23,21 @@ pub(crate) struct Floor {
     costs: Costs,
     /// Those of its prompt that the reference would have to compute. On a later turn, the new ones.
     rows: Range<usize>,
-    /// When its first token was allowed, on its user's clock for tokens.
-    first: SetOnce<f64>,
+    /// Set once its first token is allowed.
+    schedule: SetOnce<Mutex<Schedule>>,
+}
+
+/// When tokens are allowed, on their user's clock for tokens.
+struct Schedule {
+    costs: Costs,
+    /// The furthest that has been asked for: how many came before it, and its time.
+    earlier: usize,
+    due: f64,
 }
 
 impl Floor {
     pub fn new(places: Places, costs: Costs, rows: Range<usize>) -> Self {
-        Self { places, costs, rows, first: SetOnce::new() }
+        Self { places, costs, rows, schedule: SetOnce::new() }
     }
 
     /// The rows of its whole prompt.
@@ -62,12 +71,27 @@ impl Floor {
 
     /// Allows the first token now, and the others at the reference's speed from now on.
     pub fn open(&self) {
-        _ = self.first.set(self.places.tokens.now());
+        let schedule = Schedule { costs: self.costs, earlier: 0, due: self.places.tokens.now() };
+        _ = self.schedule.set(schedule.into());
     }
 
     /// Waits until a token may be picked, after so many `earlier` ones.
     pub async fn wait_for_token(&self, earlier: usize) {
-        let first = *self.first.wait().await;
-        self.places.tokens.wait_until(first + self.costs.tokens(self.rows(), earlier)).await;
+        let schedule = self.schedule.wait().await;
+        let due = self.time_of_token(&mut schedule.lock(), earlier);
+        self.places.tokens.wait_until(due).await;
+    }
+
+    /// Lower costs hold only for the tokens to come, since the reference may have needed its time for the others.
+    fn time_of_token(&self, schedule: &mut Schedule, earlier: usize) -> f64 {
+        if let Some(lower) = self.places.tokens.pace().costs_in_place_of(schedule.costs) {
+            schedule.costs = lower;
+        }
+        let work = |tokens| schedule.costs.tokens(self.rows(), tokens);
+        let due = schedule.due + (work(earlier) - work(schedule.earlier));
+        if earlier > schedule.earlier {
+            (schedule.earlier, schedule.due) = (earlier, due);
+        }
+        due
     }
 }

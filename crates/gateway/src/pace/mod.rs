@@ -30,6 +30,7 @@ use tokio::time::{Instant, sleep};
 
 use self::displacement::Displacement;
 pub(super) use self::floor::Floor;
+use crate::reference::Costs;
 
 /// The chance that more answers are displaced at once than the number of sessions allows for.
 const RISK: f64 = 0.001;
@@ -76,6 +77,8 @@ const NOTHING: f64 = 1e-6;
 /// One gateway's. Work is counted in the seconds that it takes the reference on an idle core.
 pub(super) struct Pace {
     clock: Mutex<Clock>,
+    /// As of the latest roll call.
+    costs: Mutex<Option<Costs>>,
 }
 
 /// The common one.
@@ -162,7 +165,7 @@ impl Pace {
             choosers,
         }
         .into();
-        Arc::new(Self { clock })
+        Arc::new(Self { clock, costs: Mutex::default() })
     }
 
     /// The same, but what one user may ask for grows with the crowd. Streams stay for long, so there may be
@@ -186,6 +189,16 @@ impl Pace {
     /// Takes effect when a session next begins or ends.
     pub(super) fn set_at_once(&self, at_once: usize) {
         self.clock.lock().at_once = at_once;
+    }
+
+    /// A roll call has shown these `costs`.
+    pub(super) fn note_costs(&self, costs: Option<Costs>) {
+        *self.costs.lock() = costs;
+    }
+
+    /// The latest costs, if a session's `own` were far too high: it may have begun in a slow moment.
+    pub(super) fn costs_in_place_of(&self, own: Costs) -> Option<Costs> {
+        self.costs.lock().filter(|latest| own.are_outdated_by(*latest))
     }
 
     /// Whether no session has a place.

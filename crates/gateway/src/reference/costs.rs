@@ -13,6 +13,9 @@ const ATTENTION_COSTS: [f64; 2] = [1.5, 4.0];
 const USUAL_ROWS: usize = 1_024;
 /// Chunks that are further in than this are smaller, so that none takes over twice as long as that one.
 const FAR_ROWS: usize = 2 * USUAL_ROWS;
+/// A session keeps the costs that it began with, unless a token has since become so many times cheaper. To follow
+/// every small change would wear a long session's slack away.
+const OUTDATED_BY: f64 = 2.0;
 
 /// Each figure is for all stages together.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,6 +65,11 @@ impl Costs {
     /// Of so many `tokens` more.
     pub fn tokens(self, rows: usize, tokens: usize) -> f64 {
         (self.step(rows + tokens / 2, 1) + self.pick()) * tokens as f64
+    }
+
+    /// Whether these were far too high, going by the `latest`.
+    pub fn are_outdated_by(self, latest: Self) -> bool {
+        self.tokens(0, 1) > OUTDATED_BY * latest.tokens(0, 1)
     }
 
     /// How many batches of other answers' tokens an auditor computes while this one's is on its way.

@@ -218,7 +218,8 @@ impl Reference {
         join_all((0..self.auditors.held().len()).map(keep_calling)).await;
     }
 
-    async fn call_roll(&self, seat: usize) {
+    /// Gives the speed of the auditor at `seat`, and the seconds that it took to answer.
+    async fn ask_roll(&self, seat: usize) -> Option<(Speed, f64)> {
         let call = {
             let Wanted { numbers, next } = &*self.wanted.lock();
             RollCall {
@@ -232,18 +233,28 @@ impl Reference {
         else {
             let known = &mut self.known.lock()[seat];
             known.absences += u64::from(!std::mem::replace(&mut known.is_away, true));
-            return;
+            return None;
         };
         lost.iter().for_each(|number| _ = self.wanted.lock().numbers.remove(number));
         self.known.lock()[seat].is_away = false;
+        Some((speed, sent.elapsed().as_secs_f64()))
+    }
+
+    async fn call_roll(&self, seat: usize) {
         let before = self.known.lock()[seat].speed;
-        let trip_s =
-            before.map_or(f64::MAX, |it| TRIP_GROWTH * it.1).min(sent.elapsed().as_secs_f64());
+        // The first call has to dial, which takes many times a trip.
+        if before.is_none() && self.ask_roll(seat).await.is_none() {
+            return;
+        }
+        let Some((speed, took_s)) = self.ask_roll(seat).await else { return };
+        let trip_s = before.map_or(f64::MAX, |it| TRIP_GROWTH * it.1).min(took_s);
         self.known.lock()[seat].speed = Some((speed, trip_s));
+        let costs = self.costs();
+        self.tokens.note_costs(costs);
 
         let ready = self.ready();
         // A trip delays an answer, but keeps no auditor busy.
-        let costs = self.costs().unwrap_or_default();
+        let costs = costs.unwrap_or_default();
         let in_a_batch = ready.iter().map(|it| it.1.tokens_at_once).min().unwrap_or(0);
         let holders = |stage| ready.iter().filter(|it| it.0.contains(stage)).count();
         let auditors = Stage::all(self.stages).map(holders).min().unwrap_or(0);

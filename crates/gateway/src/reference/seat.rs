@@ -81,6 +81,10 @@ impl Seat {
 
     /// The same for the answer's next `token`.
     pub async fn go_on(&mut self, token: u32) -> Option<Tensor> {
+        // Its floor does the same.
+        if let Some(lower) = self.reference.tokens.costs_in_place_of(self.costs) {
+            (self.costs, self.due) = (lower, self.due.min(self.places.tokens.now()));
+        }
         self.due += self.costs.pick();
         self.step(&[token], false).await
     }

@@ -6,6 +6,7 @@ use hearthmesh_model::Model;
 use hearthmesh_protocol::displaced::StepInput;
 
 use super::*;
+use crate::pace::Floor;
 
 /// An auditor whose stages change nothing.
 pub struct Echo {
@@ -172,4 +173,41 @@ async fn in_a_crowd_a_distant_auditor_sets_no_higher_floor_than_its_arithmetic_n
     // A hundred answers are displaced on average, and the pace allows twice their time.
     let needed_s = 2.0 * 100.0 * costs.lone_row;
     assert!((needed_s..1.6 * needed_s).contains(&floor_s), "{floor_s} s for {needed_s}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_to_dial_an_auditor_is_not_taken_for_a_trip() {
+    let (reference, echo) = open(4_096, 0.02);
+    reference.known.lock()[0].speed = None;
+    *echo.trip.lock() = Duration::from_millis(400);
+    let dialled = async { *echo.trip.lock() = Duration::from_millis(2) };
+    tokio::join!(biased; reference.call_roll(0), dialled);
+    let trips = reference.costs().unwrap().trips;
+    assert!(trips < 0.004, "a trip is taken to be {trips} s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_began_in_a_slow_moment_is_slow_for_that_moment_only() {
+    let (reference, echo) = open(4_096, 0.02);
+    let usual_s = reference.costs().unwrap().tokens(10, 58) * reference.tokens.slowness();
+    reference.known.lock()[0].speed = None;
+    *echo.trip.lock() = Duration::from_millis(200);
+    reference.call_roll(0).await;
+
+    let places = reference.enter(1);
+    let floor = Floor::new(places.clone(), reference.costs().unwrap(), 0..10);
+    let mut displaced = Seat::new(&reference, places, 70, None);
+    displaced.begin(&[5; 10], 0, false).await.unwrap();
+    floor.open();
+    floor.wait_for_token(2).await;
+
+    *echo.trip.lock() = Duration::ZERO;
+    reference.call_roll(0).await;
+    displaced.go_on(5).await.unwrap();
+    let (recovered, due_in) = (Instant::now(), echo.steps.lock().pop().unwrap().due_in);
+    floor.wait_for_token(3).await;
+    assert!(due_in <= recovered.elapsed(), "a canary would wait for its displaced answer");
+    floor.wait_for_token(60).await;
+    let took_s = recovered.elapsed().as_secs_f64();
+    assert!((0.99 * usual_s..1.1 * usual_s).contains(&took_s), "{took_s} s for {usual_s}");
 }
