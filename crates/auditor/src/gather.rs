@@ -6,19 +6,24 @@
 //! - Silence counts against volunteers only if this auditor can reach some volunteer. That may be
 //!   any, or a route could get its attempts written off by keeping silent together.
 //! - Nor does the time for which this auditor was itself paused: their answers may lie unread.
+//! - In a recheck, a volunteer that is still sending is not silent. It has as long as one that is away.
 
-use std::{pin::pin, time::Duration};
+mod calls;
+
+use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use hearthmesh_dispatch::{Ask, Gathering};
+use hearthmesh_dispatch::Gathering;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Digest, Stage, StageSet, Ticket, Trail, decode, encode,
-    message::{AuditJob, Open, Opening, Scope, ToVolunteer},
+    Digest, Stage, StageSet, Ticket, Trail,
+    message::{AuditJob, Open, Opening, Scope},
 };
 use hearthmesh_transport::Wire;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
+pub(super) use self::calls::reaches_any;
+use self::calls::{open_patiently, open_within};
 use super::volunteers::Volunteers;
 
 /// A volunteer has this long to open, and the time that the tensors take on a slow uplink.
@@ -26,13 +31,8 @@ const OPEN_TIMEOUT: Duration = Duration::from_millis(1_500);
 const SLOW_UPLINK_BYTES_PER_S: f64 = 1e6;
 /// How much longer it has in a recheck.
 const RECHECK_TIMEOUT: Duration = Duration::from_secs(20);
-/// Its time runs out in so many steps, of which a pause of this auditor takes only one.
-const STEPS: u32 = 8;
 /// After this part of that time, its neighbours are asked as well.
 const HEDGE_PART: u32 = 4;
-const PING_TIMEOUT: Duration = Duration::from_millis(500);
-/// Volunteers that are pinged to learn whether it is this auditor that is cut off.
-const WITNESSES: usize = 32;
 
 /// What could be had of an attempt's tensors.
 pub(super) struct Gathered {
@@ -88,10 +88,19 @@ pub(super) async fn gather(
     let mut met_silence = false;
     while !gathering.is_complete() {
         while let Some(ask) = asks.pop() {
-            if volunteers.link(ticket.route[ask.stage.position()].key).is_none() {
+            let key = ticket.route[ask.stage.position()].key;
+            if volunteers.link(key).is_none() {
                 asks.extend(gathering.ask_around(ask.stage));
             }
-            asked.push(async move { (ask, within(limit, open(volunteers, ticket, ask)).await) });
+            let (request, rows) = (ticket.request, ticket.rows);
+            let wanted = Open { request, rows, input: ask.input, output: ask.output };
+            asked.push(async move {
+                let opening = match scope.patient {
+                    true => open_patiently(volunteers, key, wanted, limit).await,
+                    false => open_within(volunteers, key, wanted, limit).await,
+                };
+                (ask, opening)
+            });
         }
         let answered = match hedge_at {
             Some(at) => timeout_at(at, asked.next()).await,
@@ -133,17 +142,6 @@ fn time_to_open(ticket: &Ticket, padding: f64) -> Duration {
     OPEN_TIMEOUT + Duration::from_secs_f64(padding * bytes / SLOW_UPLINK_BYTES_PER_S)
 }
 
-/// A timeout in [`STEPS`] parts, each of which starts only when this auditor runs.
-async fn within(limit: Duration, opening: impl Future<Output = Opening>) -> Option<Opening> {
-    let mut opening = pin!(opening);
-    for _ in 0..STEPS {
-        if let Ok(opening) = timeout(limit / STEPS, &mut opening).await {
-            return Some(opening);
-        }
-    }
-    None
-}
-
 /// Keeps `shown` as tensor `at`, if it is the one that was signed for.
 fn keep(trail: &Trail, tensors: &mut [Option<Tensor>], at: usize, shown: Option<Tensor>) -> bool {
     let signed = match at.checked_sub(1) {
@@ -153,23 +151,4 @@ fn keep(trail: &Trail, tensors: &mut [Option<Tensor>], at: usize, shown: Option<
     let genuine =
         shown.filter(|shown| trail.ticket.fits(shown) && Some(Digest::of(shown)) == signed);
     genuine.map(|tensor| tensors[at] = Some(tensor)).is_some()
-}
-
-/// Waits for the volunteer's link if need be, and asks again if that link fails.
-async fn open(volunteers: &Volunteers, ticket: &Ticket, ask: Ask) -> Opening {
-    let open =
-        Open { request: ticket.request, rows: ticket.rows, input: ask.input, output: ask.output };
-    loop {
-        let link = volunteers.wait_for(ticket.route[ask.stage.position()].key).await;
-        match link.call(encode(&ToVolunteer::Open(open)), Duration::MAX).await {
-            Err(_) if link.is_closed() => {}
-            reply => return reply.ok().and_then(|reply| decode(&reply).ok()).unwrap_or_default(),
-        }
-    }
-}
-
-pub(super) async fn reaches_any(volunteers: &Volunteers) -> bool {
-    let links = volunteers.any(WITNESSES).into_iter();
-    let pings = links.map(async |link| link.call(encode(&ToVolunteer::Ping), PING_TIMEOUT).await);
-    pings.collect::<FuturesUnordered<_>>().any(async |pong| pong.is_ok()).await
 }

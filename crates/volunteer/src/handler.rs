@@ -240,7 +240,8 @@ impl LinkHandler {
                 output: output.flatten().filter(|_| open.output),
             };
             if let Some(shown) = conduct.opening(&open, kept) {
-                reply.send(encode(&shown));
+                // An opening that is dropped for want of room would pass for withheld. On a new link it is asked for again.
+                reply.send_or_close(encode(&shown));
             }
         });
     }

@@ -1,0 +1,19 @@
+# Bug 2039: on home lines, honest coarse volunteers are stopped
+
+**Who found it.** An independent test of blame.
+
+**How it showed.** Stock `q8` volunteers on lines of 5 Mbit/s, serving chats of 2,000 tokens, were published as `stopped`, and right answers turned `tainted`. Healthy auditors also took themselves for cut off.
+
+**Cause.** An opening was allowed the time that it would take alone on a line. But openings queue, and a recheck's comes behind all earlier ones. When its 20 s were up, two holders that were still sending counted as withholding. Pings waited in the same queue.
+
+**Fix.** In a recheck or a full check, the auditor waits on while bytes keep coming from the holder, for up to the ten minutes that one who is away has.
+A link keeps its order, so the auditor also pings: if the answer comes and the opening has not, nothing was in its way, and it is withheld. So a withholder gains nothing by opening other hops.
+Bytes that come during a ping also show an auditor that it is not cut off. And a volunteer whose queue is too full for an opening closes the link, and is asked again, where it used to drop the reply.
+
+A first audit's time was left alone. It holds up settlement, so a pair that dripped bytes could make others' answers `unverified`.
+
+**Tests.** `auditor/src/gather/calls/tests.rs`.
+
+**Cost.** A pair that drips bytes and answers no ping is stopped after ten minutes and not 20 s. It is in quarantine meanwhile.
+
+**What is left.** A slow pair still goes into quarantine until its recheck has passed. A holder with over ten minutes of openings queued is still taken to withhold, and so is one whose link to an auditor carries under 0.5 Mbit/s, which the transport closes.
