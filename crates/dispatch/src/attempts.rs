@@ -5,13 +5,15 @@ use hearthmesh_protocol::{
     PerStage, RequestId, Route, Stage, StageSet, Stamp, VolunteerId, digest_of,
 };
 
-use crate::volunteers::Volunteers;
+use crate::{cache::Need, volunteers::Volunteers};
 
 /// What an attempt carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Payload {
     /// Those of its prompt.
     pub rows: u32,
+    /// The most that its answer may add to those.
+    pub answer_rows: u32,
     /// A canary has taken the place of its user's input.
     pub canary: bool,
     /// The coin picked it in a burst, when no canary could take its place.
@@ -65,6 +67,8 @@ pub(crate) struct History<'a> {
     pub(crate) latest: Option<Route>,
     /// For a route.
     pub(crate) waited_ms: u64,
+    /// What it has come to need of KV caches, if its volunteers keep any.
+    pub(crate) need: Option<Need>,
 }
 
 impl History<'_> {

@@ -19,6 +19,7 @@
 //!   attempt written off.
 
 mod auditing;
+mod caches;
 mod ending;
 mod failures;
 mod findings;
@@ -45,8 +46,9 @@ use hearthmesh_protocol::{Cell, RequestId, Roster, Share, StageSet, VolunteerId}
 use rand::{SeedableRng, rngs::StdRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::turns::Turns;
+pub(crate) use self::caches::Reservation;
 pub use self::turns::{HAND_ON_WITHIN_MS, MovedTurn, Unmoved};
+use self::{caches::CacheLine, turns::Turns};
 use crate::{
     attempts::{Departure, Ended},
     audits::{Durations, OpenDraws, Postponed, Queue, draw::Draw},
@@ -100,6 +102,7 @@ pub struct Dispatcher {
     rng: StdRng,
     volunteers: Volunteers,
     router: Router,
+    cache_line: CacheLine,
     /// That of routes in `exact` comes second: their speed may be far from the others'.
     pub(crate) timeouts: [TimeoutEstimator; 2],
     pub(crate) probes: Probes,
@@ -146,6 +149,7 @@ impl Dispatcher {
             rng: StdRng::from_seed(config.seed),
             volunteers: Volunteers::new(config.stages, roster, even_share),
             router: Router::default(),
+            cache_line: CacheLine::default(),
             timeouts: [config.slow_row_time; 2].map(TimeoutEstimator::new),
             probes: Probes::default(),
             attempts: Log::default(),

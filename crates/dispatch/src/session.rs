@@ -24,6 +24,7 @@ mod attempt;
 mod ending;
 mod events;
 mod lateness;
+mod room;
 mod starting;
 mod tokens;
 
@@ -31,8 +32,14 @@ use std::{collections::VecDeque, time::Duration};
 
 use hearthmesh_protocol::{Route, VolunteerId};
 
-use self::attempt::{Attempt, Phase};
-pub use self::events::{Action, Event, SessionError};
+use self::{
+    attempt::{Attempt, Phase},
+    room::Waiting,
+};
+pub use self::{
+    events::{Action, Event, SessionError},
+    room::{LIKELY_ANSWER_ROWS, SHORT_SESSION_ROWS},
+};
 use crate::{
     attempts::{Departure, Ending, Payload},
     audits::Conclusion,
@@ -87,6 +94,7 @@ pub struct Session {
     refused_ms: Option<u64>,
     /// Since when it has lacked a route, and why.
     unrouted: Option<(u64, NoRoute)>,
+    waiting: Waiting,
     waits: Waits,
     is_covered: bool,
     actions: VecDeque<Action>,
@@ -128,6 +136,7 @@ impl Session {
             moved_ms: now_ms,
             refused_ms: None,
             unrouted: Some((now_ms, NoRoute::Congested)),
+            waiting: Waiting::default(),
             waits: dispatcher.timeouts[usize::from(payload.exact)]
                 .waits(steps.next(&RouteUplinks::default(), 0, payload.rows), steps),
             is_covered: true,
@@ -155,13 +164,21 @@ impl Session {
         if !matches!(self.actions.back(), Some(Action::Pick(_))) {
             self.advance(dispatcher);
         }
+        if self.unrouted.is_none() {
+            self.cancel_reservation(dispatcher);
+        }
+        self.book(dispatcher);
+        self.attempts.retain(|attempt| attempt.phase != Phase::Over);
+    }
+
+    /// Tells the dispatcher what its attempts now take of uplinks and caches.
+    fn book(&mut self, dispatcher: &mut Dispatcher) {
         let rows = self.rows();
         for attempt in &mut self.attempts {
             // Between two tokens a stream still counts for one row.
             let ahead = rows.saturating_sub(attempt.back_rows).max(1);
             attempt.book(dispatcher, if attempt.phase.is_open() { ahead } else { 0 });
         }
-        self.attempts.retain(|attempt| attempt.phase != Phase::Over);
     }
 
     /// The next thing to do.
@@ -172,7 +189,11 @@ impl Session {
     /// When it next needs a tick, whatever else happens.
     pub fn next_alarm_ms(&self) -> Option<u64> {
         let worries = self.attempts.iter().filter_map(|attempt| self.worry_at_ms(attempt));
-        worries.chain(self.deadline_ms()).chain(self.election_ends_ms).min()
+        worries
+            .chain(self.deadline_ms())
+            .chain(self.election_ends_ms)
+            .chain(self.next_look_ms())
+            .min()
     }
 
     /// Whether it needs a tick when some volunteer may have room.
@@ -199,6 +220,7 @@ impl Session {
 
     /// Gives up every attempt at once, for a driver that cannot go on. No answer may stand on them.
     pub fn abandon(&mut self, dispatcher: &mut Dispatcher) {
+        self.cancel_reservation(dispatcher);
         self.attempts.iter_mut().for_each(|attempt| attempt.book(dispatcher, 0));
         for attempt in self.attempts.drain(..).filter(|it| !matches!(it.phase, Phase::Held(_))) {
             dispatcher.abandon(&attempt.departure);
@@ -235,6 +257,7 @@ impl Session {
                 stage.inspect(|stage| dispatcher.handle_falling_out(now_ms, route, *stage));
                 self.fail(dispatcher, at, Ending::BrokenOff);
             }
+            Event::Full(request, stage) => self.take_overflow(dispatcher, open(request)?, stage),
             Event::Stranded(request) => self.strand(dispatcher, open(request)?),
             Event::Picked { is_last } => {
                 let giver =

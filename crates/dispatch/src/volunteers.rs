@@ -16,6 +16,7 @@ use hearthmesh_protocol::{
 use rustc_hash::FxHashMap;
 
 use crate::{
+    cache::{Cache, CacheSizes},
     pace::Pace,
     uplink::{RouteUplinks, Uplink},
 };
@@ -68,7 +69,8 @@ pub struct Volunteer {
     pub(crate) exact_lag: f32,
     /// How many attempts it has room for at once from all gateways, if it keeps KV caches.
     pub(crate) sessions_max: Option<u32>,
-    /// The most that it had when one of them gave its first token, since it last kept failing.
+    pub(crate) cache: Cache,
+    /// The highest [load](Self::load) that it had when an attempt gave its first token, since it last kept failing.
     pub(crate) sessions_borne: u32,
     pub(crate) pace: Pace,
     pub(crate) uplink: Uplink,
@@ -113,6 +115,11 @@ impl Volunteer {
     pub(crate) fn is_too_slow_to_stream(&self, attempts: u64, pipelines: usize) -> bool {
         self.orders.is_held_in_exact()
             && ((attempts - self.last_attempt) as f32) < pipelines as f32 * self.exact_lag
+    }
+
+    /// How many sessions of the planned length its attempts count for.
+    pub(crate) fn load(&self, sizes: CacheSizes) -> u32 {
+        self.in_flight.max((self.cache.booked_rows() / u64::from(sizes.planned_rows)) as u32)
     }
 
     /// A token has taken so long on a route through it.
@@ -212,6 +219,7 @@ pub struct Volunteers {
     pub(crate) keeps_classes_apart: bool,
     /// The gateway's share of their room.
     pub(crate) share: Share,
+    pub(crate) cache_sizes: CacheSizes,
     each: FxHashMap<VolunteerId, Volunteer>,
 }
 

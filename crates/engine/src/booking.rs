@@ -31,6 +31,11 @@ impl Booking {
         }
     }
 
+    /// Beyond that length, a cache grows by so many rows at a time.
+    pub fn growth_rows(self) -> usize {
+        self.cache_rows(self.planned_rows() + 1) - self.planned_rows()
+    }
+
     /// The rows that a session takes if it grows to `rows`. A volunteer takes on no more sessions than fit
     /// at the planned length, so a shorter one counts for that.
     pub fn cache_rows(self, rows: usize) -> usize {

@@ -239,6 +239,8 @@ pub enum Failure {
     NextUnreachable,
     /// Its own queue is full, or its backend failed.
     Unable,
+    /// Its KV caches have no room for the step.
+    Full,
 }
 
 /// To an auditor.

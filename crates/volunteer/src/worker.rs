@@ -342,15 +342,17 @@ impl Worker<'_> {
             return None;
         };
         let misshapen = BackendError::BadAnswer("`y` has another shape than `x`");
-        let computed =
-            match computed.and_then(|y| ticket.fits_step(&y).then_some(y).ok_or(misshapen)) {
-                Ok(computed) => computed,
-                Err(error) => {
-                    tracing::warn!("{error}");
-                    membership.report(ticket, Failure::Unable);
-                    return None;
-                }
-            };
+        let computed = match computed
+            .and_then(|y| ticket.fits_step(&y).then_some(y).ok_or(misshapen))
+        {
+            Ok(computed) => computed,
+            Err(error) => {
+                tracing::warn!("{error}");
+                let is_full = matches!(error, BackendError::Full);
+                membership.report(ticket, if is_full { Failure::Full } else { Failure::Unable });
+                return None;
+            }
+        };
         let mut output = config.conduct.output(&task.arrival, computed)?;
         // One hash runs over all steps, so all are stored alike.
         let element = config.element(task.session.class);

@@ -9,10 +9,11 @@ use super::{Dispatcher, HAND_ON_WITHIN_MS};
 use crate::{
     attempts::{Departure, History, Payload, Retention, Sent},
     audits::Kind,
+    cache::Need,
     routing::{NoRoute, Wish},
     settlement::Pressure,
     uplink::Booked,
-    volunteers::{KEEP_EVERY, Volunteer},
+    volunteers::{KEEP_EVERY, Volunteer, Volunteers},
 };
 
 /// Half of the time that a request may wait for a route.
@@ -147,6 +148,12 @@ impl Dispatcher {
                 && (history.is_replay || !it.uplink.is_full_of_replays(share))
                 && !(is_audit_too_many && it.is_quarantined(self.outbox.acted_on()))
         };
+        let has_cache = &|all: &Volunteers, id| {
+            let is_met = |need: Need| {
+                all.has_cache(now_ms, id, &need, history.is_retry() || !need.place.is_newcomer)
+            };
+            history.need.is_none_or(is_met)
+        };
         let reused = payload.follows.map_or(0, |(_, rows)| rows);
         let rows = reused..payload.rows;
         let trip = self.timeouts.iter().map(|it| it.usual(1)).min().unwrap_or_default();
@@ -162,6 +169,7 @@ impl Dispatcher {
             is_urgent,
             is_paced,
             has_room,
+            has_cache,
         };
         self.router.choose(&mut self.volunteers, &wish, &mut self.rng)
     }
@@ -175,8 +183,9 @@ impl Dispatcher {
     /// An attempt of many steps has given its first token.
     pub(crate) fn handle_first_token(&mut self, route: &Route) {
         self.router.penalties.handle_first_token(route);
+        let sizes = self.volunteers.cache_sizes;
         self.volunteers
-            .update(route, |_, it| it.sessions_borne = it.sessions_borne.max(it.in_flight));
+            .update(route, |_, it| it.sessions_borne = it.sessions_borne.max(it.load(sizes)));
     }
 
     /// It has given a later one, which `took` so long.

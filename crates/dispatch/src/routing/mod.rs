@@ -3,5 +3,6 @@
 mod penalties;
 mod router;
 
+pub(crate) use penalties::Party;
 pub use router::NoRoute;
 pub(crate) use router::{Router, Wish};

@@ -64,8 +64,8 @@ pub enum NoRoute {
     /// Nobody serves this stage.
     #[error("no volunteer can serve stage {0}")]
     Unserved(Stage),
-    /// Audits have to catch up first.
-    #[error("too much work awaits its audit")]
+    /// Audits have to catch up first, or other sessions to end.
+    #[error("no route has room")]
     Congested,
 }
 
@@ -89,6 +89,25 @@ pub(crate) struct Wish<'a> {
     /// Whether, by its own word, a volunteer is too slow to be given this attempt.
     pub(crate) is_paced: &'a dyn Fn(&Volunteer) -> bool,
     pub(crate) has_room: &'a dyn Fn(VolunteerId, &Volunteer) -> bool,
+    /// Whether its rows fit in a volunteer's KV caches.
+    pub(crate) has_cache: &'a dyn Fn(&Volunteers, VolunteerId) -> bool,
+}
+
+impl Wish<'_> {
+    fn fits(&self, all: &Volunteers, id: VolunteerId) -> bool {
+        (self.has_room)(id, &all[id]) && (self.has_cache)(all, id)
+    }
+
+    /// Whoever had its latest attempt at `stage`, if that one is leaving and may still serve it.
+    fn leaver(&self, all: &Volunteers, stage: Stage) -> Option<VolunteerId> {
+        self.latest.map(|route| route[stage.position()]).filter(|id| all.can_finish(*id))
+    }
+
+    /// Why it has no route. A stage that is full must not hide a later one that has nobody.
+    fn refusal(&self, all: &Volunteers) -> NoRoute {
+        let is_unserved = |it: &Stage| all.workers(*it).next().or(self.leaver(all, *it)).is_none();
+        Stage::all(all.stages).find(is_unserved).map_or(NoRoute::Congested, NoRoute::Unserved)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -150,7 +169,7 @@ impl Router {
             Stage::all(volunteers.stages).filter_map(|stage| volunteers.holder(stage, pipeline));
         let due: Route = holders
             .filter(|id| {
-                self.is_free(wish, *id, &volunteers[*id])
+                self.is_free(volunteers, wish, *id)
                     && !volunteers[*id].uplink.gives_way(wish.rows.end, wish.trip)
             })
             .collect();
@@ -189,7 +208,7 @@ impl Router {
             let before = stage.previous().map(|it| route[it.position()]);
             let other = all.holder(stage, pipeline).unwrap_or(id);
             all.can_work(id)
-                && self.is_free(wish, id, &all[id])
+                && self.is_free(all, wish, id)
                 && all[id].uplink.time_with(wish.rows.len() as u32) <= 2 * elsewhere + SLOWER_BY
                 && all[id].in_flight <= 2 * all[other].in_flight + BUSIER_BY
                 && before.is_none_or(|it| self.penalty(all, wish, stage, (it, id)) == Some(0))
@@ -237,13 +256,13 @@ impl Router {
             };
             let candidates = volunteers
                 .workers_near(stage, pipeline)
-                .filter(|id| (wish.has_room)(*id, &volunteers[*id]) && may_serve(*id));
+                .filter(|id| wish.fits(volunteers, *id) && may_serve(*id));
             let holder = volunteers.holder(stage, pipeline);
             let laggards = (!wish.failed.is_empty()).then(|| volunteers.laggards(stage));
             let mut candidates = candidates.take(width).peekable();
-            let leaver = wish.latest.map(|route| route[stage.position()]);
-            let leaver =
-                leaver.filter(|id| candidates.peek().is_none() && volunteers.can_finish(*id));
+            let leaver = wish
+                .leaver(volunteers, stage)
+                .filter(|id| candidates.peek().is_none() && (wish.has_cache)(volunteers, *id));
             for (rank, id) in candidates.chain(leaver).enumerate() {
                 let penalty = |last| self.penalty(volunteers, wish, stage, (last, id));
                 let Some(mut path) = cheapest(&paths, penalty) else { continue };
@@ -266,8 +285,7 @@ impl Router {
                 longer.push(path);
             }
             if longer.is_empty() {
-                let is_served = volunteers.workers(stage).next().is_some();
-                return Err(if is_served { NoRoute::Congested } else { NoRoute::Unserved(stage) });
+                return Err(wish.refusal(volunteers));
             }
             longer.sort_by_key(|path| path.cost);
             std::mem::swap(&mut paths, &mut longer);
@@ -336,8 +354,8 @@ impl Router {
     }
 
     /// Whether it is through no fault of its own if it is passed over.
-    fn is_free(&self, wish: &Wish<'_>, id: VolunteerId, volunteer: &Volunteer) -> bool {
-        !self.is_held_back(wish, id, volunteer) && (wish.has_room)(id, volunteer)
+    fn is_free(&self, all: &Volunteers, wish: &Wish<'_>, id: VolunteerId) -> bool {
+        !self.is_held_back(wish, id, &all[id]) && wish.fits(all, id)
     }
 }
 

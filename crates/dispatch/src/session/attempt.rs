@@ -4,6 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::{
     attempts::{Departure, Ending, Sent},
+    cache::CacheRows,
     dispatcher::Dispatcher,
     timeouts::Steps,
     uplink::{Booked, RouteUplinks},
@@ -18,6 +19,11 @@ pub(super) struct Attempt {
     pub(super) uplinks: RouteUplinks,
     /// The rows that those are known to have ahead of them.
     pub(super) booked: Booked,
+    /// What it takes of each volunteer's KV caches while it is open, and what the dispatcher has been told.
+    pub(super) cache_rows: CacheRows,
+    pub(super) booked_cache_rows: CacheRows,
+    /// Its first rows that are in the pages of a declared prefix, and so take nothing.
+    pub(super) shared_rows: u32,
     /// When it began to wait for its oldest step.
     pub(super) since_ms: u64,
     /// The steps that are out, oldest first.
@@ -42,7 +48,7 @@ impl Attempt {
         self.departure.is_exact()
     }
 
-    /// Has so many `rows` booked on its route's uplinks from now on.
+    /// Has so many `rows` booked on its route's uplinks from now on. With none, it gives up its caches too.
     pub(super) fn book(&mut self, dispatcher: &mut Dispatcher, rows: u32) {
         let booked = Booked {
             rows,
@@ -51,6 +57,11 @@ impl Attempt {
         let before = std::mem::replace(&mut self.booked, booked);
         if before != booked {
             dispatcher.rebook(&self.departure.route, before, booked);
+        }
+        let cache_rows = if rows > 0 { self.cache_rows } else { CacheRows::default() };
+        let before = std::mem::replace(&mut self.booked_cache_rows, cache_rows);
+        if before != cache_rows {
+            dispatcher.rebook_caches(&self.departure.route, before, cache_rows);
         }
     }
 }

@@ -19,6 +19,8 @@ pub enum Event {
     NotFinite(RequestId, usize),
     /// It failed; with a stage, what that one passed on was not taken.
     Failed(RequestId, Option<Stage>),
+    /// The KV caches of this stage have no room for it.
+    Full(RequestId, Stage),
     /// A volunteer on its route can no longer be reached. The step may be past it already.
     Stranded(RequestId),
     /// Answers [`Action::Pick`]. No event but [`Cancelled`](Self::Cancelled) may come in its place.
@@ -70,6 +72,11 @@ pub enum SessionError {
     /// Every attempt failed or was overdue.
     #[error("the request failed on every route that was tried; try again")]
     Failed,
+    /// No volunteer of some stage has a KV cache that holds it.
+    #[error(
+        "the conversation is too long for the memory of the pool's present volunteers; shorten it"
+    )]
+    TooLong,
     /// Its gateway was asked to stop, and takes no new work or has run out of time.
     #[error("this gateway is stopping; try again")]
     Stopping,

@@ -48,13 +48,17 @@ impl Session {
             }
             _ => deadline_ms,
         };
-        let may_refuse = self.released == 0 && !is_any_late;
+        let may_refuse = !self.has_begun() && !is_any_late;
         match (self.state, self.unrouted.filter(|_| may_refuse)) {
             (State::Running, Some((since_ms, NoRoute::Unserved(_)))) => {
                 Some(deadline_ms.min(since_ms + ROUTE_WAIT_MS))
             }
             (State::Running, Some((since_ms, _))) if self.steps == Steps::One => {
                 Some(deadline_ms.min(since_ms + CONGESTION_WAIT_MS))
+            }
+            // The chunks that came back before a volunteer was full have brought it no nearer.
+            (State::Running, Some(_)) if self.waiting.overflows > 0 => {
+                Some(deadline_ms.min(self.began_ms + self.waits.deadline.as_millis() as u64))
             }
             (State::Running, _) => Some(deadline_ms),
             // Audits always end, and an answer that took many steps is worth the wait for them.

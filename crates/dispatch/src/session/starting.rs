@@ -5,7 +5,9 @@ use std::{collections::VecDeque, time::Duration};
 use super::{ATTEMPTS_OUT_MAX, Action, Attempt, Phase, Session, SessionError};
 use crate::{
     attempts::{Departure, Ending, History, Sent},
+    cache::{CacheRows, Need, Place},
     dispatcher::Dispatcher,
+    routing::NoRoute,
     timeouts::Steps,
     uplink::{Booked, RouteUplinks},
 };
@@ -33,6 +35,8 @@ impl Session {
             }
             return;
         }
+        self.book(dispatcher);
+        self.cancel_reservation(dispatcher);
         let since_ms = self.unrouted.map_or(self.now_ms, |(since_ms, _)| since_ms);
         let history = History {
             failed: &self.failed,
@@ -40,10 +44,17 @@ impl Session {
             is_replay: self.released > 0,
             latest: self.latest,
             waited_ms: self.now_ms - since_ms,
+            need: self.need(dispatcher),
         };
+        let prefix_rows = self.payload.prefix_rows;
         match dispatcher.start_after(self.now_ms, &mut self.payload, history) {
-            Ok(departure) => self.open(dispatcher, departure),
-            Err(why) => self.unrouted = Some((since_ms, why)),
+            Ok(departure) => self.open(dispatcher, departure, prefix_rows.min(departure.reused)),
+            Err(why) => {
+                self.unrouted = Some((since_ms, why));
+                if why == NoRoute::Congested {
+                    self.wait_for_room(dispatcher, since_ms);
+                }
+            }
         }
     }
 
@@ -58,17 +69,18 @@ impl Session {
             failed: &self.failed,
             is_moved: true,
             is_replay: self.released > 0,
+            need: self.need(dispatcher).map(|need| Need { place: Place::LAST, ..need }),
             ..History::default()
         };
         if self.may_try()
             && let Ok(departure) = dispatcher.start_after(self.now_ms, &mut self.payload, history)
         {
             self.close(dispatcher, at, Ending::BrokenOff);
-            self.open(dispatcher, departure);
+            self.open(dispatcher, departure, 0);
         }
     }
 
-    fn open(&mut self, dispatcher: &Dispatcher, departure: Departure) {
+    fn open(&mut self, dispatcher: &Dispatcher, departure: Departure, shared_rows: u32) {
         if self.steps == Steps::Many && self.tries == 0 {
             self.moved_ms = self.now_ms;
         }
@@ -77,6 +89,7 @@ impl Session {
         self.latest = Some(departure.route);
         self.actions.push_back(Action::Open(departure));
         let new_rows = self.rows() - departure.reused;
+        let cache_rows = self.rows_to_book(dispatcher, shared_rows);
         let attempt = self.attempts.push_mut(Attempt {
             departure,
             phase: Phase::Out,
@@ -84,6 +97,9 @@ impl Session {
             back_rows: departure.reused,
             uplinks: RouteUplinks::default(),
             booked: Booked::default(),
+            cache_rows,
+            booked_cache_rows: CacheRows::default(),
+            shared_rows,
             since_ms: self.now_ms,
             out: VecDeque::new(),
             has_given: false,

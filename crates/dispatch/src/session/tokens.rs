@@ -71,7 +71,7 @@ impl Session {
         // Its step was past the volunteer that is gone, and nothing would tell of the next one's loss.
         let is_lost = self.attempts[at].phase == Phase::Stranded
             && dispatcher.volunteers().has_lost(&departure.route);
-        if is_lost || departure.is_outdated(dispatcher.volunteers()) {
+        if is_lost || departure.is_outdated(dispatcher.volunteers()) || !self.grow(dispatcher, at) {
             self.is_moved = true;
             return self.close(dispatcher, at, Ending::BrokenOff);
         }
@@ -86,6 +86,7 @@ impl Session {
         if count > self.released {
             let attempt = &mut self.attempts[at];
             (self.released, self.tries, attempt.departure.has_released) = (count, 0, true);
+            self.waiting.overflows = 0;
             self.actions.push_back(Action::Release(attempt.departure.request, count));
         }
     }

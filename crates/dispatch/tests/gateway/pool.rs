@@ -12,6 +12,7 @@ use hearthmesh_protocol::{
 
 pub const REAL: Payload = Payload {
     rows: 1,
+    answer_rows: 0,
     canary: false,
     is_drawn: false,
     cache_key: 0,

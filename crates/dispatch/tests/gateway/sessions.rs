@@ -1,5 +1,6 @@
 //! Sessions of many steps, through routes that fail, stall and fall under suspicion.
 
+mod caches;
 mod long_prompts;
 mod mass_failure;
 mod uplinks;

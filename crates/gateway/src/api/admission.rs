@@ -19,7 +19,7 @@ mod line;
 use std::{sync::Arc, time::Duration};
 
 use axum::http::StatusCode;
-use hearthmesh_dispatch::SessionError::Overloaded;
+use hearthmesh_dispatch::{LIKELY_ANSWER_ROWS, SHORT_SESSION_ROWS, SessionError::Overloaded};
 use hearthmesh_engine::{Booking, PLANNED_ROWS};
 use hearthmesh_host::{
     http::{Problem, keep_open, kept_open_max},
@@ -42,10 +42,7 @@ const HELD_FOR_EACH_FREE: usize = 4;
 /// those, the seconds that a volunteer can sit on a step would otherwise hold up all of a user's requests.
 const SHORT_SESSIONS: usize = 64;
 /// All users' together fit in the quarter of the caches that is kept for retries.
-const SHORT_ROWS: usize = PLANNED_ROWS / 8;
-/// Where caches are paged, a user's only session books so many rows for its answer at most. Few answers are
-/// longer, and a request that names no `max_tokens` would otherwise book the whole context.
-const LIKELY_ANSWER_ROWS: usize = 1_024;
+const SHORT_ROWS: usize = SHORT_SESSION_ROWS as usize;
 /// The stand-in's largest request is so much [`Resource::Work`], and its smallest is 1.
 pub const LARGEST_WORK: usize = 16;
 /// Of each kind of memory, a request may have a third and a user a half.
@@ -429,7 +426,7 @@ impl Slot {
                 }
                 _ if own > 0 && !fits => return Err(self.admission.over_share()),
                 // A user's first session may be longer than its share of the caches, since most answers
-                // end long before `max_tokens`, and volunteers keep their own count. But it books no
+                // end long before `max_tokens`, and it waits for its route's rows. But it books no
                 // more than that share, or others' requests would wait for rows that nobody uses.
                 (Resource::CacheRows, _) if !fits => {
                     let share = free / (HELD_FOR_EACH_FREE + 1) * HELD_FOR_EACH_FREE;
@@ -541,7 +538,8 @@ impl Slot {
         let booking = self.admission.room().booking;
         let held = self.held_by_user(Resource::CacheRows);
         let books_likely = booking == Booking::Paged && held == 0 && sessions == 1;
-        booking.cache_rows(if books_likely { most.min(prompt + LIKELY_ANSWER_ROWS) } else { most })
+        let likely = most.min(prompt + LIKELY_ANSWER_ROWS as usize);
+        booking.cache_rows(if books_likely { likely } else { most })
     }
 
     /// Pays for so many of the model's `tokens` ahead.

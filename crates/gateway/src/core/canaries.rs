@@ -136,6 +136,7 @@ impl Canaries {
         answer: &mut Completion,
     ) -> Result<(), SessionError> {
         let ((owner, tokens), user) = (request.turn, request.payload.user.unwrap_or_default());
+        request.payload.answer_rows = answer.max_tokens() as u32;
         // While some stage has no auditor nothing is being checked, so there is no canary to hide.
         let costs = self.reference.as_ref().and_then(|it| it.costs());
         let (Some(reference), Some(language), Some(costs)) =
@@ -273,10 +274,12 @@ impl Canaries {
         if paced.is_stranded() {
             paced.end(&Ok(())).await;
             self.core.lock().counters.late_canaries += 1;
-            let mut rest = Resumed::new(answer);
+            let (mut rest, rows_max) =
+                (Resumed::new(answer), tokens.len() as u32 + payload.answer_rows);
             let ((tokens, prompt), (earlier, prefixes, is_hurried)) =
                 (rest.prompt(tokens), Default::default());
             let turn = (owner, &tokens[..]);
+            let payload = Payload { answer_rows: rows_max - tokens.len() as u32, ..payload };
             let request = Request { payload, prompt, turn, earlier, prefixes, draft, is_hurried };
             return carry(&self.core, request, &mut rest).await;
         }

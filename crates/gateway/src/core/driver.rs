@@ -113,7 +113,8 @@ pub(super) async fn carry(
     generator.begin(tokens);
     // Later attempts have had their turn.
     let deadline_ms = driver.session.next_alarm_ms().expect("it has no route yet");
-    let mut turn = timeout_at(core.instant(deadline_ms), core.turn.lock()).await.ok();
+    let line = if driver.session.is_short() { &core.short_turn } else { &core.turn };
+    let mut turn = timeout_at(core.instant(deadline_ms), line.lock()).await.ok();
     let (mut event, mut is_cancelled) = (Some(Event::Tick), false);
     // One for all steps: to put it off takes no lock, where a new one would take the runtime's.
     let mut timer = pin!(sleep_until(core.instant(deadline_ms)));
@@ -184,9 +185,7 @@ pub(super) async fn carry(
             }
         }
         driver.guesses = None;
-        turn.take_if(|_| {
-            !driver.exchanges.is_empty() || driver.session.is_over_share(&core.lock().dispatcher)
-        });
+        turn.take_if(|_| driver.lets_others_pass());
         if let Some((request, output)) = output {
             if !generator.wait_to_pick().await {
                 (event, is_cancelled) = (Some(Event::Cancelled), true);
@@ -238,8 +237,20 @@ struct Driver<'a> {
 }
 
 impl Driver<'_> {
+    /// Whether the next new session may look for a route.
+    fn lets_others_pass(&self) -> bool {
+        if !self.exchanges.is_empty() {
+            return true;
+        }
+        let dispatcher = &self.core.lock().dispatcher;
+        self.session.is_over_share(dispatcher) || self.session.keeps_its_place(dispatcher)
+    }
+
     /// Gives the session an event, and does the part of each action that needs the gateway's state.
     fn handle(&mut self, event: Event) -> Vec<Action> {
+        if self.session.lacks_route() && self.draft.parts.lock().is_some() {
+            self.session.handle_answer_begun();
+        }
         // Every token takes the lock twice, and the allocator has locks of its own to wait for.
         let mut actions = Vec::with_capacity(2);
         let ((), audits) = self.core.decide_and_order(|state, now_ms| {
@@ -378,8 +389,11 @@ impl Driver<'_> {
                 liveness::ping(core, &self.exchange(request).departure.route, ping_timeout);
                 Some(Event::Failed(request, Some(stage)))
             }
+            News::Failed(request, stage, Failure::Full) if self.steps == Steps::Many => {
+                Some(Event::Full(request, stage))
+            }
             // The cause lies with it or with its input, and never with the stage after it.
-            News::Failed(request, stage, Failure::BadHop | Failure::Unable) => {
+            News::Failed(request, stage, Failure::BadHop | Failure::Unable | Failure::Full) => {
                 Some(Event::Failed(request, stage.previous().or(Some(stage))))
             }
         }
@@ -393,7 +407,7 @@ impl Driver<'_> {
 
 impl Drop for Driver<'_> {
     fn drop(&mut self) {
-        if !self.exchanges.is_empty() {
+        if !self.exchanges.is_empty() || self.session.lacks_route() {
             self.exchanges.iter_mut().for_each(|exchange| exchange.close(self.steps));
             self.core.decide(|state, _| {
                 self.session.abandon(&mut state.dispatcher);

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use hearthmesh_dispatch::{Config, Dispatcher, Keep};
+use hearthmesh_dispatch::{CacheSizes, Config, Dispatcher, Keep};
 use hearthmesh_engine::Booking;
 use hearthmesh_host::Trusted;
 use hearthmesh_judge::Budget;
@@ -40,6 +40,8 @@ pub(super) struct Core {
     pub(super) flights: Arc<Flights>,
     /// Held by the one new session that may look for a route, so that they start in order.
     pub(super) turn: tokio::sync::Mutex<()>,
+    /// The same for short ones, which fit where a long one has to wait.
+    pub(super) short_turn: tokio::sync::Mutex<()>,
     /// Some volunteer may have room, or may have come back.
     pub(super) room: Notify,
     /// An attempt has freed its KV caches. One that lacks a route is woken: thousands may be waiting.
@@ -93,6 +95,11 @@ impl Core {
         records.follow(&roster);
         let mut dispatcher = Dispatcher::new(config, roster);
         dispatcher.serve_cell(node.cell());
+        let booking = Booking::of(&node.model);
+        dispatcher.count_caches_by(CacheSizes {
+            planned_rows: booking.planned_rows() as u32,
+            page_rows: booking.growth_rows() as u32,
+        });
         if node.model.is_converted() {
             dispatcher.keep_classes_apart();
         }
@@ -109,7 +116,7 @@ impl Core {
         Arc::new(Self {
             turns: Turns::new(
                 hearthmesh_system::spare_memory_bytes(),
-                Booking::of(&node.model),
+                booking,
                 node.secret.derive("hearthmesh fingerprints"),
             )
             .into(),
@@ -119,6 +126,7 @@ impl Core {
             auditors,
             flights,
             turn,
+            short_turn: Default::default(),
             room,
             vacancy,
             batch_due,

@@ -1,0 +1,221 @@
+//! Sessions whose volunteers are short of KV caches.
+
+use hearthmesh_dispatch::CacheSizes;
+
+use super::*;
+
+const PAGED: CacheSizes = CacheSizes { planned_rows: 256, page_rows: 64 };
+
+/// Users, and a pool whose third stages refuse a step for which they have no pages.
+struct Crowd {
+    pool: Pool,
+    users: Vec<User>,
+    /// What each of those really has.
+    cache_rows: BTreeMap<VolunteerId, u32>,
+    refused_steps: usize,
+}
+
+impl Crowd {
+    /// With a pipeline for each of these `cache_rows`.
+    fn new(cache_rows: &[u32], seed: u8) -> Self {
+        let pipelines = cache_rows.len() as u32;
+        let mut pool = Pool::new(pipelines, 1, seed);
+        let gateway = &mut pool.gateways[0];
+        gateway.count_caches_by(PAGED);
+        (0..8 * pipelines).for_each(|id| gateway.handle_sessions_max(VolunteerId(id), Some(9_000)));
+        let cache_rows =
+            BTreeMap::from_iter((0..).zip(cache_rows).map(|(at, rows)| (seat(3, at), *rows)));
+        for (id, rows) in &cache_rows {
+            gateway.handle_sessions_max(*id, Some(rows / PAGED.planned_rows));
+        }
+        Self { pool, users: Vec::new(), cache_rows, refused_steps: 0 }
+    }
+
+    fn ask(&mut self, rows: u32, answer_rows: u32) {
+        let payload = Payload { rows, answer_rows, streams: true, ..REAL };
+        self.users.push(User::of(&mut self.pool, payload, answer_rows as usize));
+    }
+
+    /// Lets `took_ms` pass, in which each attempt takes one step.
+    fn round(&mut self, took_ms: u64) {
+        self.pool.now_ms += took_ms;
+        self.pool.clear_audits(0);
+        self.pool.sync_all();
+        for at in 0..self.users.len() {
+            let open = self.users[at].open().last();
+            match open {
+                Some(request) if self.fits(at, request) => {
+                    self.users[at].bring_back(&mut self.pool, request)
+                }
+                Some(request) => {
+                    self.refused_steps += 1;
+                    self.users[at].tell(&mut self.pool, Event::Full(request, stage(3)));
+                }
+                None if self.users[at].result.is_none() => {
+                    self.users[at].tell(&mut self.pool, Event::Tick)
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Whether there are pages for the next step of an attempt of the user `at` that place.
+    fn fits(&self, at: usize, request: RequestId) -> bool {
+        let own = &self.users[at].attempts[&request];
+        let all = self.users.iter().flat_map(|user| &user.attempts);
+        let others =
+            all.filter(|(id, it)| **id != request && !it.is_closed && it.route[2] == own.route[2]);
+        let rows = others.map(|(_, it)| it.back_rows).chain([own.out[0]]);
+        rows.map(|it| it.next_multiple_of(PAGED.page_rows)).sum::<u32>()
+            <= self.cache_rows[&own.route[2]]
+    }
+
+    fn rounds(&mut self, count: usize, took_ms: u64) {
+        (0..count).for_each(|_| self.round(took_ms));
+    }
+
+    /// Gives how each request has ended. None that had a token may fail.
+    fn finish(&mut self, round_ms: u64) -> Vec<Result<(), SessionError>> {
+        while self.users.iter().any(|it| it.result.is_none()) {
+            self.round(round_ms);
+        }
+        for user in self.users.iter().filter(|it| it.released > 0) {
+            assert_eq!(user.result, Some(Ok(())), "after {} tokens", user.released);
+        }
+        self.users.iter().flat_map(|it| it.result).collect()
+    }
+
+    fn attempts(&self) -> Vec<usize> {
+        self.users.iter().map(|it| it.attempts.len()).collect()
+    }
+}
+
+#[test]
+fn a_long_prompt_waits_for_others_streams_or_is_refused_and_a_short_one_passes_it() {
+    for (round_ms, expected) in [(10, Ok(())), (200, Err(SessionError::Overloaded))] {
+        let mut crowd = Crowd::new(&[8_192], 1);
+        (0..6).for_each(|_| crowd.ask(600, 350));
+        crowd.rounds(10, round_ms);
+        crowd.ask(3_700, 300);
+        crowd.ask(20, 10);
+        assert_eq!(crowd.attempts()[6..], [0, 1]);
+        assert_eq!(crowd.finish(round_ms)[6], expected);
+        assert_eq!((crowd.refused_steps, &crowd.attempts()[..6]), (0, &[1; 6][..]));
+    }
+}
+
+#[test]
+fn sessions_that_fit_the_pool_but_no_volunteer_together_take_turns() {
+    let mut crowd = Crowd::new(&[4_800; 4], 1);
+    (0..5).for_each(|_| crowd.ask(2_100, 900));
+    assert_eq!(crowd.finish(10), [Ok(()); 5]);
+    assert_eq!(crowd.attempts(), [1; 5]);
+}
+
+#[test]
+fn a_flow_of_smaller_requests_does_not_starve_a_long_one() {
+    let mut crowd = Crowd::new(&[4_096], 1);
+    for number in 0..40 {
+        crowd.ask(if number == 5 { 3_500 } else { 300 }, 100);
+        crowd.rounds(20, 50);
+    }
+    assert_eq!(crowd.finish(50), [Ok(()); 40]);
+}
+
+#[test]
+fn a_leaver_finishes_the_streams_for_which_nobody_else_has_rows() {
+    let mut crowd = Crowd::new(&[12_288; 2], 1);
+    (0..10).for_each(|_| crowd.ask(1_000, 500));
+    crowd.rounds(20, 10);
+    send_away(&mut crowd.pool, seat(3, 0));
+    crowd.rounds(20, 10);
+    assert_eq!(crowd.users.iter().filter(|it| it.third() == seat(3, 1)).count(), 8);
+    assert_eq!((crowd.finish(10), crowd.refused_steps), (vec![Ok(()); 10], 0));
+}
+
+#[test]
+fn the_streams_of_a_lost_volunteer_wait_for_rows_for_longer_than_a_new_request_would() {
+    let mut crowd = Crowd::new(&[8_192; 2], 1);
+    (0..8).for_each(|_| crowd.ask(1_000, 500));
+    crowd.rounds(20, 10);
+    crowd.pool.gateways[0].handle_reachable(seat(3, 0), false);
+    for user in crowd.users.iter_mut().filter(|it| it.third() == seat(3, 0)) {
+        user.tell(&mut crowd.pool, Event::Failed(user.current(), None));
+    }
+    assert_eq!((crowd.finish(200), crowd.refused_steps), (vec![Ok(()); 8], 0));
+}
+
+#[test]
+fn a_replay_does_not_wait_for_the_rows_of_its_own_stranded_attempt() {
+    let mut crowd = Crowd::new(&[4_096, 2_048], 1);
+    crowd.ask(3_000, 100);
+    crowd.rounds(100, 10);
+    let (user, pool) = (&mut crowd.users[0], &mut crowd.pool);
+    let first = user.current();
+    pool.gateways[0].handle_reachable(user.attempts[&first].route[4], false);
+    user.tell(pool, Event::Stranded(first));
+    user.tell(pool, Event::Tick);
+    assert!(user.open().count() == 1 && user.current() != first);
+}
+
+#[test]
+fn answers_that_outgrow_their_bookings_pause_and_cost_a_booked_one_nothing() {
+    let mut crowd = Crowd::new(&[8_192], 1);
+    (0..5).for_each(|_| crowd.ask(20, 4_000));
+    crowd.rounds(900, 50);
+    crowd.ask(300, 1_000);
+    assert_eq!((crowd.finish(50), crowd.refused_steps), (vec![Ok(()); 6], 0));
+    assert!(crowd.attempts()[..5].iter().any(|count| *count > 1) && crowd.attempts()[5] == 1);
+}
+
+#[test]
+fn a_stream_outwaits_rows_that_its_gateway_cannot_see() {
+    let mut crowd = Crowd::new(&[8_192], 1);
+    crowd.ask(1_000, 500);
+    crowd.rounds(50, 10);
+    crowd.cache_rows.insert(seat(3, 0), 500);
+    crowd.rounds(3_000, 100);
+    assert!((5..20).contains(&crowd.refused_steps), "{} in five minutes", crowd.refused_steps);
+    crowd.cache_rows.insert(seat(3, 0), 8_192);
+    assert_eq!(crowd.finish(100), [Ok(())]);
+}
+
+#[test]
+fn a_prompt_that_no_volunteer_can_hold_is_refused_with_that_reason() {
+    let mut crowd = Crowd::new(&[2_048], 1);
+    crowd.ask(3_000, 10);
+    assert_eq!(crowd.finish(10), [Err(SessionError::TooLong)]);
+}
+
+#[test]
+fn long_sessions_bear_a_large_cache_out_beside_a_small_one() {
+    let (mut crowd, rows) = (Crowd::new(&[200_000, 2_816], 1), 1_088);
+    for _ in 0..20 {
+        // As one user's requests are admitted.
+        let room = crowd.pool.gateways[0].volunteers().sessions_max() * 256 * 4 / 5;
+        (crowd.users.len()..60.min(room / rows)).for_each(|_| crowd.ask(40, 1_000));
+        crowd.round(10);
+    }
+    assert_eq!(crowd.users.iter().filter(|it| it.released > 0).count(), 60);
+}
+
+#[test]
+fn no_crowd_breaks_a_stream_or_leaves_rows_booked() {
+    for seed in 0..40 {
+        let mut rng = StdRng::seed_from_u64(seed.into());
+        let others =
+            Vec::from_iter((0..rng.random_range(0..3)).map(|_| rng.random_range(2_048..9_000)));
+        let mut crowd = Crowd::new(&[&[4_096][..], &others].concat(), seed);
+        for _ in 0..rng.random_range(2..16) {
+            let rows_max = [250, 1_500, 4_096][rng.random_range(0..3)];
+            let prompt_rows = rng.random_range(1..rows_max);
+            crowd.ask(prompt_rows, rng.random_range(1..=rows_max - prompt_rows));
+            crowd.rounds(rng.random_range(0..200), 20);
+        }
+        let is_due = |it: &_| matches!(it, Ok(()) | Err(SessionError::Overloaded));
+        assert!(crowd.finish(20).iter().all(is_due), "seed {seed}");
+        crowd.rounds(200, 200);
+        crowd.ask(4_000, 96);
+        assert_eq!(crowd.attempts().last(), Some(&1), "seed {seed}");
+    }
+}
