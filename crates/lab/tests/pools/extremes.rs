@@ -142,7 +142,7 @@ fn ask(gateway: &Peer, token: &str, claims: Claims) {
         let mut answer = answer.unwrap_or_else(|why| panic!("no answer with {claims:?}: {why}"));
         let answer: Value = serde_json::from_reader(answer.body_mut().as_reader()).unwrap();
         assert_eq!(answer["usage"]["completion_tokens"], 8, "{claims:?}");
-        if !answer["hearthmesh"]["route"].as_array().unwrap().is_empty() {
+        if !answer["hearthmesh"]["route"].as_str().unwrap().is_empty() {
             return;
         }
     }
