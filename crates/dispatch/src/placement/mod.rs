@@ -9,7 +9,7 @@
 
 mod placer;
 
-pub use placer::{Placer, View};
+pub use placer::{Applicant, Placer, View};
 
 /// A move costs a download, so it must make the weaker stage so much stronger.
 const WORTH_A_MOVE: f64 = 1.05;
@@ -98,6 +98,11 @@ impl Layout<'_> {
             .filter(|run| self.demands[run.clone()].iter().all(|it| it.capacity(size).is_some()));
         let best = runs.max_by_key(|run| Vec::from_iter(order.iter().map(|it| run.contains(it))));
         best.map(|run| run.start)
+    }
+
+    /// Whether somebody is online in the stage at this position.
+    pub fn is_manned(&self, stage: usize) -> bool {
+        self.machines.iter().any(|it| it.stage == stage && it.is_online)
     }
 
     /// Somebody for a stage that has nobody online: whoever leaves the strongest stage behind.

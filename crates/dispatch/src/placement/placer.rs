@@ -2,6 +2,10 @@
 //!
 //! Nothing here is saved: machines ask every few seconds, so a gateway that starts soon knows them all again.
 //! The ledger has the last word on each enrolment; see [`Roster::admit_use`].
+//!
+//! Invariants:
+//! - Nobody is moved without a majority, since nobody could be enrolled in another stage.
+//! - A machine counts for one stage only: from the moment that it is sent, for the new one.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -59,8 +63,23 @@ pub struct View<'a> {
     pub roster: &'a Roster,
     /// Gives those that have a live link to this gateway. That takes a while, and is seldom needed.
     pub online: &'a dyn Fn() -> HashSet<VolunteerId>,
+    /// Whether the ledger can enrol anybody now.
+    pub has_majority: bool,
     /// By a clock that never goes back.
     pub now_ms: u64,
+}
+
+/// A machine that asks where to serve.
+#[derive(Clone, Copy)]
+pub struct Applicant {
+    /// Its claim on a link.
+    pub claim: LinkUse,
+    /// The stage that it says it was last given.
+    pub last: Option<Stage>,
+    /// What it offers for one stage.
+    pub size: Size,
+    /// How many adjacent stages it serves.
+    pub stages: usize,
 }
 
 impl Placer {
@@ -70,17 +89,17 @@ impl Placer {
         Self { demands, machines: BTreeMap::new(), rescues, plan_at_ms: 0, improve_at_ms: 0 }
     }
 
-    /// The use and the stage for a machine that makes this `claim` on a link. None if it fits no stage.
+    /// The use and the stage for an `applicant`. None if it fits no stage.
     /// `admit` says whether the link lets it in; nothing is kept of one that it does not.
     pub fn handle_offer(
         &mut self,
         view: View,
-        claim: LinkUse,
-        (size, stages): (Size, usize),
+        applicant: Applicant,
         admit: impl Fn(LinkUse, Stage) -> Result<(), Refusal>,
     ) -> Result<Option<(LinkUse, Stage)>, Refusal> {
+        let Applicant { claim, size, stages, .. } = applicant;
         let (machine, own) = (claim.numbered(0), self.number(view.roster, claim)?);
-        let Some(stage) = self.stage_for(view, own, size, stages) else { return Ok(None) };
+        let Some(stage) = self.stage_for(view, own, applicant) else { return Ok(None) };
         admit(own, stage)?;
         match view.roster.admit_use(own.terms(stage)) {
             // It has yet to leave the stage that it moves from.
@@ -130,21 +149,73 @@ impl Placer {
     }
 
     /// Where it has something on its record; else where it was sent; else where it serves; else beside its
-    /// machine's first stage; else where a run of so many stages is needed.
-    fn stage_for(&self, view: View, own: LinkUse, size: Size, run: usize) -> Option<Stage> {
-        let stages = Stage::all(self.demands.len());
-        let names = stages.filter_map(|it| view.roster.members.get(&member_id(view, own, it)?));
+    /// machine's first stage; else where it was before; else where a run of so many stages is needed.
+    fn stage_for(&self, view: View, own: LinkUse, applicant: Applicant) -> Option<Stage> {
+        let names = self.names_of(view, own).filter_map(|id| view.roster.members.get(&id));
         let marked = names.clone().filter(|it| it.orders.is_marked());
-        let marked = marked.max_by_key(|it| it.standing == Standing::Serving);
+        if let Some(marked) = marked.max_by_key(|it| it.standing == Standing::Serving) {
+            return Some(marked.name.stage);
+        }
         let serving = names.clone().find(|it| it.standing == Standing::Serving);
-        let sent = self.machines.get(&own.numbered(0)).map(|it| it.stage);
+        let serving = serving.map(|it| it.name.stage);
+        let fits = |stage: &Stage| self.fits(stage.position(), applicant.size);
+        let origin = serving.or(applicant.last).filter(fits);
+        let sent = self.machines.get(&own.numbered(0)).map(|it| match origin {
+            Some(from) if from != it.stage && it.stages == 1 => {
+                let is_stranded = serving.is_some() && !view.has_majority;
+                if is_stranded || !self.is_manned(view, from) { from } else { it.stage }
+            }
+            _ => it.stage,
+        });
         let first = self.machines.get(&own.at_offset(0));
         let beside = first
             .and_then(|it| Stage::all(self.demands.len()).nth(it.stage.position() + own.offset()));
-        let fits = |stage: &Stage| self.demands[stage.position()].capacity(size).is_some();
-        (marked.map(|it| it.name.stage))
-            .or(sent.or(serving.map(|it| it.name.stage)).or(beside).filter(fits))
-            .or_else(|| Stage::at(self.layout(view, &(view.online)()).0.place(size, run)?))
+        let needed = || {
+            let (layout, _) = self.layout(view, &(view.online)());
+            Stage::at(layout.place(applicant.size, applicant.stages)?)
+        };
+        let present = sent.or(serving).or(beside).filter(fits);
+        present.or_else(|| self.former_stage(view, own, applicant)).or_else(needed)
+    }
+
+    /// The stage of a machine that comes back, if it can have it again.
+    fn former_stage(&self, view: View, own: LinkUse, applicant: Applicant) -> Option<Stage> {
+        // One that has lost its folder does not know where it was.
+        let served = Stage::all(self.demands.len());
+        let newest = served.filter_map(|stage| Some((member_id(view, own, stage)?, stage))).max();
+        let stage = applicant.last.or(newest.map(|(_, stage)| stage))?;
+        let first = stage.position().checked_sub(own.offset())?;
+        let run = first..first + applicant.stages;
+        if !run.clone().all(|position| self.fits(position, applicant.size)) {
+            return None;
+        }
+        if applicant.stages == 1 {
+            return Some(stage);
+        }
+        // A machine with several stages cannot be moved later, so it fills a gap now.
+        let (layout, _) = self.layout(view, &(view.online)());
+        let is_empty = |position: &usize| layout.machines.iter().all(|it| it.stage != *position);
+        let gaps = Vec::from_iter((0..self.demands.len()).filter(is_empty));
+        (gaps.is_empty() || gaps.iter().any(|gap| run.contains(gap))).then_some(stage)
+    }
+
+    fn fits(&self, position: usize, size: Size) -> bool {
+        self.demands.get(position).is_some_and(|it| it.capacity(size).is_some())
+    }
+
+    /// Whether `stage` has somebody online who has not been sent away.
+    fn is_manned(&self, view: View, stage: Stage) -> bool {
+        self.layout(view, &(view.online)()).0.is_manned(stage.position())
+    }
+
+    /// The members that this use has been, in any stage.
+    fn names_of<'a>(
+        &self,
+        view: View<'a>,
+        own: LinkUse,
+    ) -> impl Iterator<Item = VolunteerId> + Clone + use<'a> {
+        (0..self.demands.len())
+            .filter_map(move |position| member_id(view, own, Stage::at(position)?))
     }
 
     fn plan(&mut self, view: View) {
@@ -161,6 +232,12 @@ impl Placer {
             }
             now_ms < it.counts_until_ms.max(it.asked_ms + SILENCE_MS)
         });
+        if !view.has_majority {
+            // Those who wait to be enrolled get their time once it is back.
+            self.rescues.fill(None);
+            self.improve_at_ms = now_ms + IMPROVE_EVERY_MS;
+            return;
+        }
         for stage in 0..self.demands.len() {
             self.rescue(view, &online, stage);
         }
@@ -174,14 +251,17 @@ impl Placer {
     /// Those on their way do not count here, since asking for a place costs a liar nothing.
     fn rescue(&mut self, view: View, online: &HashSet<VolunteerId>, stage: usize) {
         let ((layout, listed), now_ms) = (self.layout(view, online), view.now_ms);
-        if layout.machines.iter().any(|it| it.stage == stage && it.is_online) {
+        if layout.is_manned(stage) {
             self.rescues[stage] = None;
             return;
         }
         let help = layout.rescue(stage);
         let first = Rescue { due_ms: now_ms + RESCUE_AFTER_MS, wait_ms: RESCUE_AFTER_MS };
         let rescue = self.rescues[stage].get_or_insert(first);
-        if help.is_some() && now_ms >= rescue.due_ms {
+        if help.is_none() {
+            // When a whole pool comes back, the quickest are not sent where the others are about to be.
+            rescue.due_ms = rescue.due_ms.max(first.due_ms);
+        } else if now_ms >= rescue.due_ms {
             rescue.wait_ms = RESCUE_WAIT_MS_MAX.min(2 * rescue.wait_ms);
             rescue.due_ms = now_ms + rescue.wait_ms;
             self.send(help, &listed, now_ms);
@@ -205,9 +285,13 @@ impl Placer {
         }));
         let (mut machines, mut listed) = (Vec::new(), Vec::new());
         for (machine, known) in &self.machines {
-            let id = member_id(view, machine.numbered(known.number), known.stage);
-            let member = id.and_then(|id| serving.remove(&id));
+            let own = machine.numbered(known.number);
+            let member = member_id(view, own, known.stage).and_then(|id| serving.remove(&id));
             if member.is_some() || view.now_ms < known.counts_until_ms {
+                // It is about to leave any other stage in which it is still online.
+                for other in self.names_of(view, own) {
+                    serving.remove(&other);
+                }
                 let listens = view.now_ms < known.asked_ms + SILENCE_MS;
                 listed.push(*machine);
                 machines.push(Machine {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, routing::put};
 use bytes::Bytes;
-use hearthmesh_dispatch::placement::{Size, View};
+use hearthmesh_dispatch::placement::{Applicant, Size, View};
 use hearthmesh_host::{
     http::Problem,
     joining::{Offer, Placed, Told, Unplaced},
@@ -40,7 +40,12 @@ fn place(api: &Api, Offer { invitation, stages, memory_bytes, cache_bytes }: Off
     if usize::from(stages.get()) > demands.len() {
         return Err(Unplaced::TooManyStages(demands.len()));
     }
-    let size = Size { memory_bytes, cache_bytes };
+    let applicant = Applicant {
+        claim,
+        last: (claim.number > 0).then_some(invitation.terms.stage),
+        size: Size { memory_bytes, cache_bytes },
+        stages: stages.get().into(),
+    };
     // The secret in a use's terms shows that it is this machine's.
     let admit = |own: LinkUse, stage| {
         let terms = own.terms(stage);
@@ -48,9 +53,13 @@ fn place(api: &Api, Offer { invitation, stages, memory_bytes, cache_bytes }: Off
         keyring.admit(&invitation.with_terms(terms), key).map(drop)
     };
     let online = || api.core.online(roster.members.keys().copied());
-    let view =
-        View { roster: &roster, online: &online, now_ms: started.elapsed().as_millis() as u64 };
-    let placed = placer.lock().handle_offer(view, claim, (size, stages.get().into()), admit)?;
+    let view = View {
+        roster: &roster,
+        online: &online,
+        has_majority: api.core.has_lease(),
+        now_ms: started.elapsed().as_millis() as u64,
+    };
+    let placed = placer.lock().handle_offer(view, applicant, admit)?;
     let mib = demands.iter().map(|it| it.fixed_bytes >> 20).min().unwrap_or(0);
     let (own, stage) = placed.ok_or(Unplaced::TooSmall { mib })?;
     Ok(invitation.with_terms(own.terms(stage)))

@@ -1,0 +1,179 @@
+//! When a gateway moves machines, in virtual time.
+
+use std::{collections::HashSet, sync::Arc};
+
+use hearthmesh_dispatch::placement::{Applicant, Demand, Placer, Size, View};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{
+    Address, Binding, BindingState, Member, Name, Orders, PublicKey, Roster, Stage, Standing,
+    VolunteerId,
+    placed::{LinkTerms, LinkUse},
+};
+
+const DEMAND: Demand = Demand { fixed_bytes: 100, layers: 4 };
+
+/// What a machine remembers.
+#[derive(Clone, Copy)]
+struct Machine {
+    claim: LinkUse,
+    last: Option<Stage>,
+}
+
+struct Pool {
+    placer: Placer,
+    roster: Roster,
+    online: HashSet<VolunteerId>,
+    machines: Vec<Machine>,
+    has_majority: bool,
+    now_ms: u64,
+}
+
+impl Pool {
+    /// Equal machines, of which number `n` is in the stage at `n % stages`.
+    fn new(stages: usize, machines: usize) -> Self {
+        let link = LinkTerms::new(7, 100);
+        let machine = |seed| Machine { claim: link.claim([seed as u8; 32]), last: None };
+        let mut pool = Self {
+            placer: Placer::new(vec![DEMAND; stages]),
+            roster: Roster::default(),
+            online: HashSet::new(),
+            machines: (0..machines).map(machine).collect(),
+            has_majority: true,
+            now_ms: 0,
+        };
+        for machine in 0..machines {
+            assert_eq!(pool.join(machine), machine % stages);
+        }
+        pool.wait(1, &Vec::from_iter(0..machines));
+        pool
+    }
+
+    fn ask(&mut self, machine: usize) -> (LinkUse, Stage) {
+        let Machine { claim, last } = self.machines[machine];
+        let view = View {
+            roster: &self.roster,
+            online: &|| self.online.clone(),
+            has_majority: self.has_majority,
+            now_ms: self.now_ms,
+        };
+        let applicant = Applicant { claim, last, size: Size::of(400), stages: 1 };
+        self.placer.handle_offer(view, applicant, |_, _| Ok(())).unwrap().unwrap()
+    }
+
+    /// Gives the position of the stage in which it is enrolled.
+    fn join(&mut self, machine: usize) -> usize {
+        let (claim, stage) = self.ask(machine);
+        self.machines[machine] = Machine { claim, last: Some(stage) };
+        let (terms, name) = (claim.terms(stage), Name { stage, index: machine as u32 });
+        let (key, class) = (PublicKey([machine as u8; 32]), Class::Exact);
+        let member = VolunteerId(self.roster.members.len().try_into().unwrap());
+        let binding = Binding { terms, key, member, name, class, state: BindingState::Unsigned };
+        Arc::make_mut(&mut self.roster.register).bound.entry(terms.serial).or_insert(binding);
+        let member = Member {
+            name,
+            key,
+            invitation: terms.serial,
+            class,
+            address: Address::Tcp("home:7500".into()),
+            standing: Standing::Serving,
+            orders: Orders::default(),
+        };
+        self.roster.members.insert(self.id(machine), member);
+        self.online.insert(self.id(machine));
+        stage.position()
+    }
+
+    fn id(&self, machine: usize) -> VolunteerId {
+        let Machine { claim, last } = self.machines[machine];
+        self.roster.register.bound[&claim.terms(last.unwrap()).serial].member
+    }
+
+    fn crash(&mut self, machine: usize) {
+        self.online.remove(&self.id(machine));
+    }
+
+    fn leave(&mut self, machine: usize) {
+        self.crash(machine);
+        let id = self.id(machine);
+        self.roster.members.get_mut(&id).unwrap().standing = Standing::Away;
+    }
+
+    /// The `asking` ask each second and stay where they are. Gives the positions that they were last told.
+    fn wait(&mut self, seconds: usize, asking: &[usize]) -> Vec<usize> {
+        let mut told = Vec::new();
+        for _ in 0..seconds {
+            self.now_ms += 1_000;
+            told = asking.iter().map(|machine| self.ask(*machine).1.position()).collect();
+        }
+        told.sort_unstable();
+        told
+    }
+}
+
+#[test]
+fn nobody_is_moved_until_the_majority_is_back() {
+    let mut pool = Pool::new(2, 3);
+    pool.has_majority = false;
+    pool.crash(1);
+    for _ in 0..60 {
+        assert_eq!(pool.wait(1, &[0, 2]), [0, 0]);
+    }
+    pool.has_majority = true;
+    assert_eq!(pool.wait(12, &[0, 2]), [0, 1]);
+}
+
+#[test]
+fn a_move_is_called_off_if_the_majority_is_lost_before_the_machine_has_left() {
+    let mut pool = Pool::new(2, 3);
+    pool.crash(1);
+    assert_eq!(pool.wait(12, &[0, 2]), [0, 1]);
+    pool.has_majority = false;
+    assert_eq!(pool.wait(1, &[0, 2]), [0, 0]);
+}
+
+#[test]
+fn two_rescues_at_once_leave_somebody_in_each_healthy_stage() {
+    let mut pool = Pool::new(4, 6);
+    pool.crash(2);
+    pool.crash(3);
+    assert_eq!(pool.wait(12, &[0, 1, 4, 5]), [0, 1, 2, 3]);
+    // However long they take to leave.
+    for _ in 0..300 {
+        assert_eq!(pool.wait(1, &[0, 1, 4, 5]), [0, 1, 2, 3]);
+    }
+}
+
+#[test]
+fn a_move_is_called_off_if_the_machine_has_become_the_last_of_its_stage() {
+    let mut pool = Pool::new(2, 3);
+    pool.crash(1);
+    assert_eq!(pool.wait(12, &[0, 2]), [0, 1]);
+    let (sent, other) = if pool.ask(0).1 == Stage::FIRST { (2, 0) } else { (0, 2) };
+    pool.crash(other);
+    assert_eq!(pool.wait(1, &[sent]), [0]);
+}
+
+#[test]
+fn machines_that_come_back_in_another_order_keep_their_stages_even_without_their_folders() {
+    for has_folder in [true, false] {
+        let mut pool = Pool::new(3, 6);
+        (0..3).for_each(|machine| pool.leave(machine));
+        pool.wait(60, &[3, 4, 5]);
+        for machine in [2, 1, 0] {
+            pool.machines[machine].last.take_if(|_| !has_folder);
+            assert_eq!(pool.join(machine), machine);
+        }
+    }
+}
+
+#[test]
+fn a_pool_whose_machines_all_rest_overnight_comes_back_as_it_was() {
+    let mut pool = Pool::new(2, 4);
+    [1, 3].into_iter().for_each(|machine| pool.leave(machine));
+    pool.wait(1, &[0, 2]);
+    [0, 2].into_iter().for_each(|machine| pool.leave(machine));
+    pool.wait(30_000, &[]);
+    assert_eq!([0, 2].map(|machine| pool.join(machine)), [0, 0]);
+    assert_eq!(pool.wait(3, &[0, 2]), [0, 0]);
+    assert_eq!([1, 3].map(|machine| pool.join(machine)), [1, 1]);
+}

@@ -1,0 +1,13 @@
+# Bug 2073: after 20 s away, the same command gave another stage and name
+
+**Found by** an independent test of the volunteer's program.
+
+**How it showed.** Three machines were stopped for 20 s and started in another order. They swapped stages, deleted their weights and fetched others.
+
+**Cause.** The gateway forgets a silent machine after 15 s, and then placed it as a newcomer. Besides, the wait before a rescue ran on while nobody could be sent, so when a whole pool came back its first machines were moved at once.
+
+**Fix.** A machine gets the stage in its offer, or else that of its newest name, if it still fits. The usual moves even things out later. One with several stages cannot be moved later, so it goes elsewhere if only that fills an empty stage. The 10 s before a rescue count from when there is somebody to send.
+
+**Test.** `machines_that_come_back_…` and `a_pool_whose_machines_all_rest_…` in `crates/dispatch/tests/placer.rs`.
+
+**Cost.** A machine that returns while another stage is empty first loads its old stage, and a move follows 5 to 10 s later.
