@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from common import BINARY, eventually, get, hearthmesh
 from pool import Pool, small
+from test_witness import SCENARIO as ONE_CHEATER
 
 VERIFIER = "verifier:0"
 
@@ -103,3 +104,28 @@ def test_a_verifier_refuses_another_pools_ledger_however_it_came(pool: Pool, tri
     lose_disk()
     shutil.copytree(trial / "verifier", folder)
     pool.start(VERIFIER).says("the data of another pool")
+
+
+def test_a_ledger_that_was_founded_anew_replaces_no_backup_however_far_it_has_come(pool: Pool) -> None:
+    file = pool.folder / "backup"
+    pool.command("backup", file)
+    pool.kill(VERIFIER)
+    shutil.rmtree(disk(pool, VERIFIER))
+    for _ in range(3):
+        pool.restart(VERIFIER)
+        pool.kill(VERIFIER)
+    pool.restart(VERIFIER)
+    assert "ALARM" in hearthmesh("backup", file, cwd=pool.files, expect=1).stderr
+
+
+def test_fetching_evidence_spares_that_of_another_verdict_with_the_same_number(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, ONE_CHEATER) as pool:
+        pool.catch_cheater()
+        kept = tmp_path / "verdict-1/evidence"
+        kept.parent.mkdir()
+        kept.write_text("of a verdict that a restore has lost")
+        for _ in range(2):
+            fetched = hearthmesh("evidence", "fetch", 1, "--from", pool.url, cwd=tmp_path)
+            assert kept.read_bytes() == b"of a verdict that a restore has lost"
+            assert "verdict-1-2/evidence" in fetched.stdout
+        hearthmesh(*fetched.stdout.splitlines()[-1].split()[1:], cwd=tmp_path)

@@ -60,15 +60,16 @@ impl StateMachine {
         }
     }
 
-    /// The root key of the pool that a `snapshot` is of. None if its ledger had yet to save a pool file.
-    pub fn root_of(snapshot: &[u8]) -> Result<Option<PublicKey>, Box<dyn Error + Send + Sync>> {
+    /// A `snapshot` of any pool's ledger, only to be looked at.
+    pub fn of_snapshot(snapshot: &[u8]) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let keyring = Keyring::new(Arc::default(), None);
         let mut machine = Self::new(keyring, Identity::generate(), Budget::default());
         machine.load(snapshot)?;
-        Ok(machine.root())
+        Ok(machine)
     }
 
-    fn root(&self) -> Option<PublicKey> {
+    /// The root key of its pool. None until it has saved a pool file.
+    pub fn root(&self) -> Option<PublicKey> {
         self.judge.roster().register.pool.as_ref().map(|pool| pool.root)
     }
 

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Error, Result, bail, ensure};
 use hearthmesh_host::{disk, http::get};
 use hearthmesh_ledger::{CheckedBackup, Directory, check_backup};
-use hearthmesh_protocol::{Peer, Pool, PublicKey};
+use hearthmesh_protocol::{Peer, Pool};
 use hearthmesh_system::files::private_file;
 use hearthmesh_verifier::StateMachine;
 
@@ -53,7 +53,9 @@ pub fn backup(args: BackupArgs) -> Result<Outcome> {
                 continue;
             }
         };
-        if let Some(lost) = earlier.as_ref().and_then(|earlier| loss_between(earlier, &backup)) {
+        if let Some(earlier) = &earlier
+            && let Some(lost) = loss_between(earlier, &backup)?
+        {
             eprintln!("ALARM: the ledger has lost {lost} that {file} holds. Keep that file.");
             return Ok(Outcome::Failed);
         }
@@ -71,18 +73,21 @@ fn earlier_backup(path: &Path, pool: &Pool) -> Result<Option<CheckedBackup>> {
     }
     let backup = read_whole(&File::open(path)?)?;
     ensure!(
-        root_of(&backup.state)?.is_none_or(|it| it == pool.root),
+        open_state(&backup.state)?.root().is_none_or(|it| it == pool.root),
         "it is another pool's backup"
     );
     Ok(Some(backup))
 }
 
 /// What the ledger has lost between two backups, if anything.
-fn loss_between(earlier: &CheckedBackup, later: &CheckedBackup) -> Option<&'static str> {
+fn loss_between(earlier: &CheckedBackup, later: &CheckedBackup) -> Result<Option<&'static str>> {
     if !later.chain.starts_with(&earlier.chain) {
-        return Some("verdicts");
+        return Ok(Some("verdicts"));
     }
-    later.is_behind(earlier).then_some("entries")
+    // One that was founded anew may have had the same leaders, and have a longer log by now.
+    let founded_ms = open_state(&earlier.state)?.founded_ms;
+    let is_another = founded_ms.is_some() && founded_ms != open_state(&later.state)?.founded_ms;
+    Ok((is_another || later.lacks_entries_of(earlier)).then_some("entries"))
 }
 
 fn download(verifier: &Peer, token: &str, to: &mut File) -> Result<CheckedBackup> {
@@ -99,14 +104,14 @@ fn read_whole(mut backup: &File) -> Result<CheckedBackup> {
     Ok(check_backup(BufReader::new(backup))?)
 }
 
-fn root_of(state: &[u8]) -> Result<Option<PublicKey>> {
-    StateMachine::root_of(state).map_err(Error::from_boxed)
+fn open_state(state: &[u8]) -> Result<StateMachine> {
+    StateMachine::of_snapshot(state).map_err(Error::from_boxed)
 }
 
 impl RestoreArgs {
     /// Fails if the pool file, or else the data directory, shows a backup's `state` to be another pool's.
     fn check_pool(&self, state: &[u8]) -> Result<()> {
-        let Some(root) = root_of(state)? else { return Ok(()) };
+        let Some(root) = open_state(state)?.root() else { return Ok(()) };
         let in_this_folder = Some(PathBuf::from("pool.toml")).filter(|it| it.exists());
         if let Some(pool) = self.pool.clone().or(in_this_folder) {
             let files = PoolArgs { pool };

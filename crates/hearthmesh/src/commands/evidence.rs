@@ -4,6 +4,7 @@ use std::{fs, io, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{
+    disk,
     http::{Resource, get},
     operator::{PoolDir, read_secret},
 };
@@ -16,6 +17,8 @@ use serde_json::Value;
 
 use super::Outcome;
 use crate::settings::PoolArgs;
+
+const EVIDENCE_FILE: &str = "evidence";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,14 +78,29 @@ fn fetch(Fetch { index, from, token, invitation, key }: Fetch) -> Result<Outcome
     let url = format!("{}/v1/verdicts/{index}", from.trim_end_matches('/'));
     let summary: Value = serde_json::from_slice(&get(&url, None)?.read_to_vec()?)?;
     let accused = Name::deserialize(&summary["volunteer"])?;
-    let dir = PoolDir(format!("verdict-{index}").into());
+    let mut evidence = Vec::new();
+    io::copy(&mut get(&format!("{url}/evidence"), Some(&word))?.into_reader(), &mut evidence)?;
+    let dir = folder_for(index, &evidence)?;
     fetch_stage(&dir, (&url, &word), accused.stage, invitation.map(|it| it.root))?;
-    let (file, body) = (dir.0.join("evidence"), get(&format!("{url}/evidence"), Some(&word))?);
-    io::copy(&mut body.into_reader(), &mut fs::File::create(&file)?)?;
-    fetch_former_models(&dir, (&url, &word), &fs::read(&file)?)?;
+    let file = dir.0.join(EVIDENCE_FILE);
+    disk::replace(&file, &[&evidence])?;
+    fetch_former_models(&dir, (&url, &word), &evidence)?;
     println!("Fetched the verdict on {accused}. This checks it, with no network:");
     println!("hearthmesh evidence check {} --pool {}", file.display(), dir.pool_file().display());
     Ok(Outcome::Fine)
+}
+
+/// `verdict-N`, unless that holds other evidence. After a restore, or in another pool, a number is given again.
+fn folder_for(index: u64, evidence: &[u8]) -> io::Result<PoolDir> {
+    let mut folder = PathBuf::from(format!("verdict-{index}"));
+    for count in 2.. {
+        let file = folder.join(EVIDENCE_FILE);
+        if !fs::exists(&file)? || evidence.starts_with(&fs::read(file)?) {
+            break;
+        }
+        folder = format!("verdict-{index}-{count}").into();
+    }
+    Ok(PoolDir(folder))
 }
 
 /// Adds the accused's stage of each model that `evidence` is about, and that the pool serves no longer.

@@ -14,7 +14,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use redb::Database;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Change, Directory, Fault, Image, Standing, Store, tables};
+use super::{Change, Directory, Fault, Image, Lineage, Standing, Store, tables};
 use crate::{
     Head, Record,
     raft::{LogId, SnapshotMeta, Vote},
@@ -72,12 +72,13 @@ pub struct CheckedBackup {
     /// The machine's snapshot.
     pub state: Bytes,
     last: Option<LogId>,
+    lineage: Lineage,
 }
 
 impl CheckedBackup {
-    /// Whether its log ends before that of `other`. No later backup of one ledger does, restored or not.
-    pub fn is_behind(&self, other: &Self) -> bool {
-        self.last < other.last
+    /// Whether its log is known to lack entries that `other` has.
+    pub fn lacks_entries_of(&self, other: &Self) -> bool {
+        self.last < other.last || self.lineage.parts_from(&other.lineage)
     }
 }
 
@@ -91,7 +92,7 @@ pub fn check_backup(mut backup: impl Read) -> Result<CheckedBackup, BadBackup> {
         }
         Ok(())
     })?;
-    Ok(CheckedBackup { chain, state: image.state, last: meta.last_log_id })
+    Ok(CheckedBackup { chain, state: image.state, last: meta.last_log_id, lineage: image.lineage })
 }
 
 impl Directory {
