@@ -147,3 +147,22 @@ def test_a_reader_raises_no_alarm_at_a_verifiers_new_key(tmp_path: Path) -> None
         pool.command("rotate", "verifier-0", "--routine", "--offline")
         pool.restart("verifier:0")
         hearthmesh("verdicts", cwd=reader)
+
+
+def test_gateways_hear_of_a_new_issuer_in_an_outage(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1)) as pool:
+        desk = desk_of(pool)
+        pool.kill("verifier:0")
+        hearthmesh("rotate", "issuer", cwd=desk, expect=2)
+        assert pool.gateways[0].call("POST", INFER, json=request_for(normal(1))).status_code == 401
+
+
+def test_add_cell_is_safe_to_repeat_after_it_has_failed(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1)) as pool:
+        desk, host = desk_of(pool), own_loopback_address()
+        add_cell = "add-cell", "--gateways", host, "--auditors", host
+        pool.kill("verifier:0")
+        hearthmesh(*add_cell, cwd=desk, expect=2)
+        pool.restart("verifier:0")
+        hearthmesh(*add_cell, cwd=desk)
+        assert len(held_by(pool, "verifier:0")["gateways"]) == 2

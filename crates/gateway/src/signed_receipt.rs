@@ -54,7 +54,7 @@ pub fn check(receipt: &Value, pool: &Pool) -> Result<Signer, BadReceipt> {
     match Peer::index_in(&pool.gateways, key) {
         Some(index) => Ok(Signer::Gateway(index)),
         None if pool.is_stolen(key) => Err(BadReceipt::Stolen),
-        None if pool.routine_keys.contains(&key) => Ok(Signer::Retired),
+        None if pool.is_retired_gateway(key) => Ok(Signer::Retired),
         None => Err(BadReceipt::Stranger),
     }
 }
@@ -133,5 +133,17 @@ mod tests {
         assert_eq!(check(&receipt, &pool), Err(BadReceipt::Stolen));
         pool.routine_keys.push(old.public_key());
         assert_eq!(check(&receipt, &pool), Ok(Signer::Retired));
+    }
+
+    #[test]
+    fn the_retired_key_of_another_role_signs_none() {
+        let old = Identity::generate();
+        let keys = || vec![old.public_key()];
+        let retired = Pool { routine_keys: keys(), ..Pool::default() };
+        let auditors = Pool { former_auditors: keys(), ..retired.clone() };
+        let verifiers = Pool { former_keys: keys(), former_verifiers: keys(), ..retired };
+        for pool in [auditors, verifiers] {
+            assert_eq!(check(&receipt_of(&old), &pool), Err(BadReceipt::Stranger));
+        }
     }
 }

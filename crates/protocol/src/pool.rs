@@ -62,6 +62,12 @@ pub struct Pool {
     /// The keys that all others had before.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_keys: Vec<PublicKey>,
+    /// Those among them that were the issuer's. What they signed for members, and what they revoked, still holds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_issuers: Vec<PublicKey>,
+    /// Those among the former keys that were verifiers'. Format 2 did not note them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_verifiers: Vec<PublicKey>,
     /// Those among the former keys that were replaced as routine. All others count as stolen.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub routine_keys: Vec<PublicKey>,
@@ -234,6 +240,13 @@ impl Pool {
     /// Whether `key` has been replaced, and not as routine. What it vouched for is then in doubt.
     pub fn is_stolen(&self, key: PublicKey) -> bool {
         self.is_replaced(key) && !self.routine_keys.contains(&key)
+    }
+
+    /// Whether `key` was replaced as routine, and is not known to have been another role's than a gateway's.
+    pub fn is_retired_gateway(&self, key: PublicKey) -> bool {
+        self.routine_keys.contains(&key)
+            && !self.former_auditors.contains(&key)
+            && !self.former_verifiers.contains(&key)
     }
 
     fn replaced(&self) -> impl Iterator<Item = &PublicKey> {

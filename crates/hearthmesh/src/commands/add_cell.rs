@@ -1,15 +1,18 @@
 //! `hearthmesh add-cell`: new gateways and auditors, for volunteers of their own. No running node has to restart.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 use hearthmesh_host::{
     disk::replace,
     operator::{Addresses, Role, write_secret},
 };
-use hearthmesh_protocol::{Cell, Peer, Pool};
+use hearthmesh_protocol::{Cell, Peer, Pool, SignedPool};
 
 use super::{Outcome, init, keys};
+
+/// Names the edition and the hosts of a cell that the ledger has yet to save, so that a repeat adds no second one.
+const UNSENT_FILE: &str = "cell.unsent";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -27,6 +30,12 @@ pub struct Args {
 pub fn run(Args { gateways, auditors, signing }: Args) -> Result<Outcome> {
     let _lock = signing.lock_folder();
     let (pool, dir) = (signing.pool.load()?, signing.pool.dir());
+    let (unsent, hosts) = (dir.0.join(UNSENT_FILE), format!("{gateways:?} {auditors:?}"));
+    let note_for = |pool: &Pool| format!("{} {hosts}", pool.edition);
+    if fs::read_to_string(&unsent).is_ok_and(|it| it == note_for(&pool)) {
+        println!("The pool file has that cell already, from a try that was not saved.");
+        return send(&signing, pool.text.try_into()?, &unsent);
+    }
     let (root, mut next) = (signing.root(&pool)?, Pool::clone(&pool));
     let cell = Cell::try_from(pool.cells().count()).context("the pool can have no more cells")?;
     let https = pool.gateways[0].url.starts_with("https:");
@@ -53,7 +62,14 @@ pub fn run(Args { gateways, auditors, signing }: Args) -> Result<Outcome> {
         write_secret(&path, &secrets).context("if an earlier try left that file, delete it")?;
         init::show_node(&dir, role, index, &peer);
     }
+    replace(&unsent, &[note_for(&next).as_bytes()])?;
     replace(&signing.pool.pool, &[next.text.as_bytes()])?;
     println!("Start those with the new pool file, and use `hearthmesh invite --cell {cell}`.");
-    signing.send(next)
+    send(&signing, next, &unsent)
+}
+
+fn send(signing: &keys::Args, pool: SignedPool, unsent: &Path) -> Result<Outcome> {
+    signing.send(pool)?;
+    fs::remove_file(unsent)?;
+    Ok(Outcome::Fine)
 }

@@ -72,7 +72,11 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
         Some((Role::Auditor, _)) => edited.former_auditors.push(old),
         _ => edited.former_keys.push(old),
     }
-    edited.routine_keys.extend(routine.then_some(old));
+    edited.former_issuers.extend((old == pool.issuer).then_some(old));
+    if let Some((role, _)) = node {
+        edited.former_verifiers.extend((role == Role::Verifier).then_some(old));
+        edited.routine_keys.extend(routine.then_some(old));
+    }
     let (pool, partial) = (signing.sign(edited, &root)?, path.with_added_extension("partial"));
     signing.check(&pool)?;
     fs::create_dir_all(dir.0.join("keys"))?;
@@ -81,7 +85,12 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
     fs::rename(partial, &path).and_then(|()| sync_name(&path))?;
     replace(&signing.pool.pool, &[pool.text.as_bytes()])?;
     println!("Its new key is in {}. A node needs that, and the new pool file.", path.display());
-    signing.send(pool)
+    let sent = signing.send(pool.clone());
+    // The old key is gone, so a gateway that knew only that one could be told of no revocation.
+    if whose == "issuer" {
+        signing.hand_out(&pool);
+    }
+    sent
 }
 
 pub fn publish(args: Args) -> Result<Outcome> {
@@ -95,24 +104,9 @@ pub fn publish(args: Args) -> Result<Outcome> {
     if signed.text != pool.text {
         replace(&args.pool.pool, &[signed.text.as_bytes()])?;
     }
-    args.send(signed.clone())?;
-    if !args.offline {
-        hand_out(&signed);
-    }
-    Ok(Outcome::Fine)
-}
-
-/// Gateways and auditors cannot hear of an edition from the verifiers if it has moved them all.
-fn hand_out(pool: &SignedPool) {
-    let nodes = [&pool.gateways[..], &pool.auditors].concat();
-    for (node, reply) in nodes.iter().zip(register::tell(&nodes, &Notice::Pool(pool.clone()))) {
-        if reply.is_err() {
-            println!(
-                "{:.200} was not reached. Unless it can find a verifier, copy the file there.",
-                node.url
-            );
-        }
-    }
+    let sent = args.send(signed.clone());
+    args.hand_out(&signed);
+    sent
 }
 
 impl Args {
@@ -142,6 +136,21 @@ impl Args {
         let root = Identity::from_seed(read_secret(&path).context("give --root the root key")?);
         ensure!(root.public_key() == pool.root, "{} is another pool's root key", path.display());
         Ok(root)
+    }
+
+    /// Gateways and auditors cannot hear of an edition from the verifiers in an outage, or if it has moved them all.
+    fn hand_out(&self, pool: &SignedPool) {
+        if self.offline {
+            return;
+        }
+        let nodes = [&pool.gateways[..], &pool.auditors].concat();
+        let replies = register::tell(&nodes, &Notice::Pool(pool.clone()));
+        for (node, _) in nodes.iter().zip(replies).filter(|(_, reply)| reply.is_err()) {
+            println!(
+                "{:.200} has not taken it. Unless it can find a verifier, copy the file there.",
+                node.url
+            );
+        }
     }
 
     pub(super) fn send(&self, pool: SignedPool) -> Result<Outcome> {

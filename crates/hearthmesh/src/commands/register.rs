@@ -40,7 +40,7 @@ pub fn save(pool: &Pool, notice: &Notice) -> Result<()> {
             return Ok(());
         }
     }
-    bail!("no majority of verifiers took it; it is safe to repeat\n{}", errors.join("\n"))
+    bail!("no majority of verifiers took it\n{}", errors.join("\n"))
 }
 
 /// The pool file of each verifier that answers, and where it was read.

@@ -56,7 +56,9 @@ pub fn run(args: Args) -> Result<Outcome> {
     let first_polls = Vec::from_iter(notices.iter().map(|it| register::tell_gateways(&pool, it)));
     for ((number, notice), first) in numbers.iter().zip(&notices).zip(first_polls) {
         let silent = (0..first.len()).filter(|seat| first[*seat].is_err());
-        register::save(&pool, notice).inspect_err(|_| warn(&pool, &doubts(&first, silent)))?;
+        register::save(&pool, notice)
+            .inspect_err(|_| warn(&pool, &doubts(&first, silent)))
+            .context("the ledger has not saved it; it is safe to repeat")?;
         println!("The ledger has saved that {noun} {number} is revoked.");
         match confirm(&first, || register::tell_gateways(&pool, notice))[..] {
             [] => println!("No gateway will take it again."),

@@ -79,8 +79,9 @@ impl Pool {
 
     /// Notes the nodes that were taken out of `earlier` by hand as replaced in routine.
     pub fn retire_dropped_nodes(&mut self, earlier: &Self) {
-        let relay = earlier.relay.iter().map(|it| it.key);
-        for key in earlier.gateways.iter().chain(&earlier.auditors).map(|it| it.key).chain(relay) {
+        let relay = earlier.relay.as_ref().map(|it| it.key).filter(|it| self.has_dropped(*it));
+        self.former_keys.extend(relay);
+        for key in earlier.gateways.iter().chain(&earlier.auditors).map(|it| it.key) {
             if self.has_dropped(key) {
                 match Peer::index_in(&earlier.auditors, key) {
                     Some(_) => self.former_auditors.push(key),
