@@ -69,7 +69,8 @@ impl Seal {
     }
 }
 
-fn stop_unless(is_intact: bool) {
+/// Ends the process if a check of what it holds in memory has failed.
+pub(crate) fn stop_unless(is_intact: bool) {
     assert!(
         is_intact,
         "the model's weights are damaged in memory; test this machine's memory, and start again"

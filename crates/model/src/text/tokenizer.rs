@@ -1,9 +1,12 @@
 //! A model's own tokenizer, put together from the vocabulary in its file.
 //!
-//! Invariant: a vocabulary whose way of splitting text is not known is refused. A guess would give
-//! the model ids that it was not trained on, and nobody would notice.
+//! Invariants:
+//! - A vocabulary whose way of splitting text is not known is refused. A guess would give the model ids
+//!   that it was not trained on, and nobody would notice.
+//! - Nothing that was read from a damaged table leaves it: the process ends, as for damaged weights.
+//!   Audits compare only ids, so they would pass a wrong prompt or a wrong spelling.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, thread};
 
 use tokenizers::{
     EncodeOptions, RegexPattern, RegexSyntax, SplitDelimiterBehavior,
@@ -20,6 +23,7 @@ use super::{
     TextError,
     vocabulary::{Kind, QWEN_SPLITTERS, Scheme, Space, Vocabulary},
 };
+use crate::sealed::stop_unless;
 
 /// How SentencePiece writes a space.
 const SPACE: char = '\u{2581}';
@@ -44,20 +48,28 @@ pub(crate) fn splitter_with(pattern: &str, skips_merges: bool) -> Option<&'stati
 
 /// From text to ids, and from each id to its bytes.
 pub(super) struct Tokenizer {
-    pipeline: tokenizers::Tokenizer,
+    /// The library's tables cannot be given checksums, so two copies of them have to agree.
+    pipelines: [tokenizers::Tokenizer; 2],
     composes: bool,
     /// Whether each token is matched whole.
     whole: Vec<bool>,
     /// The bytes of all tokens, and where each starts.
     spellings: Vec<u8>,
     starts: Vec<u32>,
+    /// The checksum of each token's bytes.
+    sums: Vec<u32>,
 }
 
 impl Tokenizer {
     pub(super) fn new(vocabulary: &Vocabulary) -> Result<Self, TextError> {
-        let pipeline = assemble(vocabulary).map_err(|why| TextError::Tokenizer(why.to_string()))?;
-        let (mut spellings, mut starts) = (Vec::new(), vec![0]);
+        let pipeline = || assemble(vocabulary).map_err(|why| TextError::Tokenizer(why.to_string()));
+        let pipelines = thread::scope(|scope| {
+            let second = scope.spawn(pipeline);
+            Ok::<_, TextError>([pipeline()?, second.join().expect("the first did not panic")?])
+        })?;
+        let (mut spellings, mut starts, mut sums) = (Vec::new(), vec![0], Vec::new());
         for (token, kind) in vocabulary.entries() {
+            let start = spellings.len();
             match (kind, &vocabulary.scheme) {
                 (Kind::Normal, Scheme::Bytes { .. }) => spellings.extend(unescape(token)),
                 (Kind::Normal, _) => spellings.extend(token.replace(SPACE, " ").bytes()),
@@ -66,10 +78,11 @@ impl Tokenizer {
                 }
                 _ => spellings.extend(token.bytes()),
             }
+            sums.push(crc32fast::hash(&spellings[start..]));
             starts.push(spellings.len() as u32);
         }
         let whole = vocabulary.kinds.iter().map(|it| it.is_whole()).collect();
-        Ok(Self { pipeline, composes: vocabulary.composes, whole, spellings, starts })
+        Ok(Self { pipelines, composes: vocabulary.composes, whole, spellings, starts, sums })
     }
 
     pub(super) fn encode(&self, text: &str) -> Result<Vec<u32>, TextError> {
@@ -93,15 +106,21 @@ impl Tokenizer {
     }
 
     fn encode_as_it_is(&self, text: &str) -> Result<Vec<u32>, TextError> {
-        let mut tokens = Vec::new();
-        let encoded = self.pipeline.encode_into(text, &EncodeOptions::no_specials(), &mut tokens);
-        encoded.map_err(|why| TextError::Tokenizer(why.to_string()))?;
-        Ok(tokens.into_iter().map(u32::from).collect())
+        let [first, second] = self.pipelines.each_ref().map(|pipeline| {
+            let mut tokens = Vec::new();
+            let encoded = pipeline.encode_into(text, &EncodeOptions::no_specials(), &mut tokens);
+            encoded.map_err(|why| TextError::Tokenizer(why.to_string()))?;
+            Ok(tokens.into_iter().map(u32::from).collect())
+        });
+        stop_unless(first == second);
+        first
     }
 
     pub(super) fn spelling(&self, token: u32) -> &[u8] {
         let token = token as usize;
-        &self.spellings[self.starts[token] as usize..self.starts[token + 1] as usize]
+        let bytes = &self.spellings[self.starts[token] as usize..self.starts[token + 1] as usize];
+        stop_unless(crc32fast::hash(bytes) == self.sums[token]);
+        bytes
     }
 }
 
@@ -202,4 +221,31 @@ fn unescape(token: &str) -> impl Iterator<Item = u8> {
         0x143 => 0xad,
         code => code as u8,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::language::tiny;
+
+    #[test]
+    #[should_panic(expected = "damaged in memory")]
+    fn a_flipped_bit_in_a_spelling_is_noticed() {
+        let mut tokenizer = Tokenizer::new(&Vocabulary::read(&tiny().metadata).unwrap()).unwrap();
+        let four = tokenizer.encode("4").unwrap()[0];
+        tokenizer.spellings[tokenizer.starts[four as usize] as usize] ^= 1;
+        tokenizer.spelling(four);
+    }
+
+    #[test]
+    #[should_panic(expected = "damaged in memory")]
+    fn a_flipped_bit_in_an_id_of_the_librarys_is_noticed() {
+        let file = tiny();
+        let mut vocabulary = Vocabulary::read(&file.metadata).unwrap();
+        let mut tokenizer = Tokenizer::new(&vocabulary).unwrap();
+        let four = tokenizer.encode("4").unwrap()[0] as usize;
+        vocabulary.tokens.swap(four, four ^ 1);
+        tokenizer.pipelines[0] = assemble(&vocabulary).unwrap();
+        _ = tokenizer.encode("4");
+    }
 }

@@ -1,0 +1,15 @@
+# 2025. A damaged vocabulary gave wrong answers that were `checked`
+
+**Found by** an independent test of earlier fixes.
+
+**Seen.** After one bit flipped in a gateway's memory, "2 + 2 =" gave " 5", every time.
+
+**Cause.** [Bug 11](bug-11-damaged-head.md) sealed the weights, and not the tokenizer. A check compares only ids.
+
+**Fix.** Each token's spelling has a checksum, which is tested at each use. The tables that turn text into ids are a library's, whose bytes cannot be reached, so there are two copies, which must agree. A failed check ends the process, as for weights.
+
+**Cost.** A prompt is tokenised twice, and those tables take twice the memory.
+
+**Not covered:** the compiled chat template, and the copy of the vocabulary in the process that makes grammars. An answer under a strict schema is still validated.
+
+**Tests.** The two in `crates/model/src/text/tokenizer.rs`.
