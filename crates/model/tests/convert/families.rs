@@ -93,6 +93,30 @@ fn the_tokens_and_the_reference_match_transformers() {
     }
 }
 
+#[test]
+fn a_scale_beside_a_matrix_multiplies_it_or_each_experts_part() {
+    let (source, recorded) = open("mixtral");
+    let mut file = stacked(&source);
+    for (stem, scales) in [("blk.0.attn_q", &[0.25][..]), ("blk.1.ffn_up_exps", &[2., 0.5, 8., 1.])]
+    {
+        let matrix = file.tensors[&format!("{stem}.weight")].clone();
+        let values = matrix.to_f32();
+        let parts = values.chunks(values.len() / scales.len()).zip(scales);
+        let divided = parts.flat_map(|(part, scale)| part.iter().map(move |it| it / scale));
+        put(&mut file, &format!("{stem}.weight"), &Vec::from_iter(divided), matrix.width());
+        put(&mut file, &format!("{stem}.scale"), scales, scales.len());
+        put(&mut file, &format!("{stem}.input_scale"), &[3.0], 1);
+    }
+    let saved = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&saved, crate::bytes_of(&file)).unwrap();
+    let read = Gguf::open(saved.path()).unwrap();
+
+    let x = Ends::new(source.clone()).unwrap().embed(&recorded.tokens);
+    let [right, found] = [&source, &read].map(|it| Layers::new(it).unwrap().reference(&x));
+    assert_eq!(right, found);
+    converted(&read, &to(Weights::W8)).unwrap();
+}
+
 /// A few rows go to other experts than in `f32`, so this does not judge by the worst.
 #[test]
 fn the_integers_lie_near_transformers() {

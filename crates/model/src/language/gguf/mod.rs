@@ -6,6 +6,7 @@
 mod blocks;
 mod metadata;
 mod parts;
+mod scales;
 mod tensor;
 
 use std::{
@@ -42,7 +43,7 @@ pub struct Gguf {
 impl Gguf {
     /// Maps a file, and its other parts if it has any. None may change while it is in use.
     pub fn open(path: &Path) -> Result<Self, ModelError> {
-        parts::join(Self::map(path)?, path)
+        scales::fold(parts::join(Self::map(path)?, path)?)
     }
 
     fn map(path: &Path) -> Result<Self, ModelError> {
