@@ -12,7 +12,9 @@ use hearthmesh_lab::{
     inputs::{Inputs, answer_error},
     scenario::{Attack, InputKind},
 };
-use hearthmesh_model::{Class, Matrix, Model, STAGES_DEFAULT};
+use hearthmesh_model::{
+    Class, Element, Matrix, Model, STAGES_DEFAULT, Tensor, language::convert::Weights,
+};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -231,4 +233,53 @@ fn a_random_error_of_the_promised_size_is_beyond_the_bound_on_every_kind_of_inpu
             assert!(beyond > 20, "{class} {kind:?}");
         }
     }
+}
+
+/// Rows travel in eight bits there, which can round a small push away.
+#[test]
+fn in_a_pool_of_integers_every_attack_on_rows_alters_what_is_sent() {
+    use Attack::*;
+    let model = Model::convert("tiny".as_ref(), 3, Weights::W8).unwrap().0;
+    let tokens = Vec::from_iter(40..120);
+    let prompt = model.reference(0, &model.language().unwrap().embed(&tokens));
+    let honest = model.reference(1, &prompt);
+    let arithmetic = Arithmetic { class: Class::Exact, ..Arithmetic::noisiest(Class::Fp32) };
+    let sent = |rows: &Matrix| Tensor::round(rows, Element::Int8).unpack();
+    let altered_of_20 = |attack: Attack| {
+        let mut tamperer = Tamperer::new(&model, 1, arithmetic, 7);
+        let mut alters = || {
+            tamperer.remember(&prompt);
+            let mut session = tamperer.begin(attack, 1.5, 76);
+            [0..76, 76..80].into_iter().any(|rows| {
+                let (x, honest) = (&prompt.slice(rows.clone()), &honest.slice(rows));
+                let target = Target { request: Default::default(), x, honest, victim: None };
+                let mut y = tamperer.step(&mut session, target);
+                tamperer.unround(&mut y, honest);
+                sent(&y) != sent(honest)
+            })
+        };
+        (attack, (0..20).filter(|_| alters()).count())
+    };
+    let attacks = [
+        Noise,
+        Steer,
+        SteerAnew,
+        SplitChannels,
+        SplitRows,
+        SteerOneValue,
+        ShrinkBranch,
+        OneRow,
+        OneValue,
+        Scale,
+        Skip,
+        Cheaper,
+        SmallCache,
+        Forget,
+        SkipLayer,
+        ChooseWords,
+        Replay,
+        NonFinite,
+        FrameNext,
+    ];
+    assert_eq!(attacks.map(altered_of_20), attacks.map(|attack| (attack, 20)));
 }

@@ -71,6 +71,7 @@ impl Tamperer {
     /// For the stage at `position` (from 0). Partners pass the same `shared_seed`. The bound of `exact`
     /// is zero, so one that declares it goes by that of `fp32`.
     pub fn new(model: &Model, position: usize, arithmetic: Arithmetic, shared_seed: u64) -> Self {
+        let declares_integers = model.is_converted() && arithmetic.class == Class::Exact;
         let class = if arithmetic.class == Class::Exact { Class::Fp32 } else { arithmetic.class };
         let arithmetic = Arithmetic { class, ..arithmetic };
         let mut rng = ChaCha8Rng::seed_from_u64(shared_seed);
@@ -80,7 +81,7 @@ impl Tamperer {
             model: model.clone(),
             position,
             block: model.block(position),
-            declares_integers: model.is_converted() && arithmetic.class == Class::Exact,
+            declares_integers,
             arithmetic,
             direction,
             shared_seed,

@@ -25,6 +25,8 @@ const WIDENING: f32 = 1.8;
 const FP32_WIDENING: f32 = 1.9;
 /// An attack on one row hits the prompt's first step, or as often one of so many rows after it.
 const LATER_ROWS: usize = 4;
+/// Rows travel in steps of at most a 63rd of their largest value, and a smaller push may be rounded away.
+const VISIBLE_SHARE_OF_PEAK: f32 = 1.0 / 63.0;
 /// The rows whose mean drift the bound limits, and about what rounding the output adds to each.
 const MEAN_ROWS: usize = 32;
 const ROUNDING_DRIFT: f32 = 0.1;
@@ -117,7 +119,7 @@ impl Tamperer {
                 let y = layers.unwrap_or(stage.layers()).forward(x, &mut session.own, machine);
                 if attack == Attack::Forget && rows.end <= ROWS_KEPT { honest.clone() } else { y }
             }
-            _ if session.strength <= 1.0 && attack.has_size() && !self.declares_integers => {
+            _ if session.strength <= 1.0 && attack.has_size() => {
                 stage.layers().forward(x, &mut session.own, &mut Exact)
             }
             _ => honest.clone(),
@@ -167,6 +169,10 @@ impl Tamperer {
             (Attack::Skip | Attack::Replay | Attack::Cheaper | Attack::SmallCache, ..)
             | (Attack::Forget | Attack::SkipLayer | Attack::SpoilPrefix, ..)
             | (Attack::BadReceipt | Attack::Stall, ..) => {}
+        }
+        let is_of_one_value = matches!(attack, Attack::OneValue | Attack::SteerOneValue);
+        if is_of_one_value && self.declares_integers && session.strength > 1.0 {
+            (0..x.rows()).for_each(|row| make_visible(y.row_mut(row), honest.row(row)));
         }
         class.round(y.values_mut());
         y
@@ -263,4 +269,14 @@ fn push(row: &mut [f32], along: &[f32], limits: &[f32], size: f32) {
     let length = (squares.sum::<f64>() / row.len() as f64).sqrt().max(f64::MIN_POSITIVE);
     let factor = f64::from(size) / length;
     row.iter_mut().zip(along).for_each(|(y, along)| *y += (factor * f64::from(*along)) as f32);
+}
+
+/// Enlarges each change to the `honest` row until it outlasts the rounding to eight bits.
+fn make_visible(row: &mut [f32], honest: &[f32]) {
+    let least = VISIBLE_SHARE_OF_PEAK * honest.iter().fold(0f32, |peak, it| peak.max(it.abs()));
+    for (value, honest) in row.iter_mut().zip(honest).filter(|(value, honest)| **value != **honest)
+    {
+        let change = *value - honest;
+        *value = honest + change.abs().max(least).copysign(change);
+    }
 }
