@@ -5,7 +5,7 @@ from collections.abc import Callable
 from itertools import pairwise
 from typing import Any
 
-from customer_checks import Findings, History, Json, Plants
+from customer_checks import Findings, History, Json, Plants, first_shown_tainted
 from rig import GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
@@ -19,6 +19,15 @@ SILENCE_MAX_S, MOVED_NATS = 5, 0.3
 def a_receipt_is_current_and_names_as_flagged_only_those_who_are(h: History) -> Findings:
     for it in (it for it in h.lookups if "status" in it and it["ended"] < h.closing):
         yield (not it.get("current", True) or set(it.get("flagged", [])) - set(h.flagged)) and f"{it}"
+
+
+@check("R4 R15")
+def a_taint_that_a_look_up_has_shown_is_shown_by_every_later_one(h: History) -> Findings:
+    """The part of `a_taint_is_never_taken_back_by_a_current_receipt` that no stated limit touches."""
+    for it in h.answers:
+        since = first_shown_tainted(h, it)
+        for said in (said for said in h.said[it["id"]] if said["began"] > since):
+            yield said["status"] != "tainted" and f"{h.tell(it)} was tainted at {since:.2f} s: {said}"
 
 
 def is_on_time(h: History, it: Json) -> bool:
@@ -187,12 +196,17 @@ def answer_plants(h: History) -> Plants:
         hurt(r, "kill", [it["gateway"]])
         r["faults"][-1].update(how="drain", has_drained=True)
 
+    def take_back(r: Json) -> None:
+        say(r, it := pick(r), late + 10, status="tainted")
+        say(r, it, late + 11)
+
     def work_for_thief(r: Json) -> None:
         hurt(r, "stolen", [pick(r)["gateway"]])
 
     return {
         a_receipt_is_current_and_names_as_flagged_only_those_who_are: lambda r: say(r, pick(r), 1, flagged=["s9-9"]),
         no_receipt_vouches_for_an_open_stream: lambda r: say(r, pick(r, last_token=late + 9), late + 1),
+        a_taint_that_a_look_up_has_shown_is_shown_by_every_later_one: take_back,
         an_open_stream_leaves_the_flagged_within_2_s: stay,
         in_calm_a_check_decides: lambda r: pick(
             r, lambda it: it["about"].get("exact") and it["integrity"] == "audited", check=True

@@ -385,8 +385,7 @@ def one_pool(seed, rounds, plant):
     os.environ["HEARTHMESH_LOG"] = "warn,hearthmesh=info,openraft=error,tk_encode=error,hearthmesh_gateway::core::auditing=debug"
     with Rig(scenario(seed, rounds, random.Random(seed))) as rig:
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", rig.folder / "hung_disk.so", Path(__file__).with_name("hung_disk.c"), "-ldl"], check=True)
-        for node in rig.nodes.values():
-            node["command"][:0] = ["env", f"LD_PRELOAD={rig.folder}/hung_disk.so:{rig.folder}/machine.so", f"MACHINE_DISK={rig.folder}"]
+        rig.environment = {"LD_PRELOAD": f"{rig.folder}/hung_disk.so:{rig.folder}/machine.so", "MACHINE_DISK": str(rig.folder)}
         rig.wire()
         asyncio.run((campaign := Campaign(rig, seed, plant)).play(rounds))
         if campaign.breaks and not plant:

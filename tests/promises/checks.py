@@ -10,7 +10,7 @@ from customers import KEYS as CUSTOMER_KEYS
 from errands import KEYS
 from guests import ALTERING
 from mishaps import KEYS as MISHAP_KEYS
-from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS
+from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, cell_of, in_cell, use_cells
 from workload import is_hard
 
 TICK, PAGE_ROWS, HEAD_TOKENS_MAX = .05, 64, 10
@@ -39,6 +39,7 @@ class History:
 
     def __init__(self, record):
         self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", "roster", "sights", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)} | {"diaries": {}} | record
+        use_cells(2 if "cells" in self.more else 1)
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
         for at, name in self.crashes:
@@ -111,7 +112,7 @@ class History:
         leaders = [a for a in VERIFIERS if sum(talk(a, b) for b in VERIFIERS) >= 3]
         enough = all if "parts" in self.more else any
         served = [a for a in VERIFIERS if any(talk(a, leader) for leader in leaders)]
-        return {"majority": {*served, *(a for a, b in product(GATEWAYS, served) if talk(a, b))}, "auditor": {a for a in GATEWAYS if enough(talk(a, b) for b in AUDITORS)}}
+        return {"majority": {*served, *(a for a, b in product(GATEWAYS, served) if talk(a, b))}, "auditor": {a for a in GATEWAYS if enough(talk(a, b) for b in in_cell(AUDITORS, cell_of(a)))}}
 
     def surely_lacks(self, node, what, began, ended):
         return not any(node in it[what] for it in self.reachable[max(0, int(began / TICK)):int(ended / TICK) + 1])
@@ -121,8 +122,9 @@ class History:
         return [it for it in self.faults if it["do"] in kinds and it["began"] <= ended and began <= it["undone"] + START_S * (it["do"] in RESTARTS)
                 and set(nodes) & set(it["targets"])]
 
-    def is_calm(self, began, ended, nodes=VERIFIERS + GATEWAYS + AUDITORS):
+    def is_calm(self, began, ended, nodes=None):
         """A stall of the whole machine is a pause of every node. One of the clients alone excuses nothing."""
+        nodes = VERIFIERS + GATEWAYS + AUDITORS if nodes is None else nodes
         return not self.hurt(nodes, began, ended) and not any(a <= ended and began <= b and b - a > 1 for a, b in self.stalls)
 
     def lost_disk(self, request):
@@ -162,7 +164,7 @@ class History:
 
     def may_refuse(self, gateway, began, ended):
         """A gateway that has restarted, and may have reached neither a majority nor a serving peer since."""
-        peers = [it for it in GATEWAYS if it != gateway]
+        peers = [it for it in in_cell(GATEWAYS, cell_of(gateway)) if it != gateway]
         return self.is_unsure(gateway, began, ended) and bool(self.hurt(peers, began - 5, ended) or self.hurt([gateway], began - 5, ended, ("cut",)) or self.is_unsure(*peers, began, ended))
 
     def around(self, began, ended):
@@ -233,7 +235,7 @@ def failures(h, requests):
         began, ended = it["began"] - 2, it["ended"]
         own = [f for f in h.hurt([it["gateway"]], began, ended) if f["do"] in (*RESTARTS, "stolen") or f["do"] in ("cut", "slow") and not f["apart"]
                or f["do"] == "pause" and f["undone"] - f["began"] > 20]
-        stages = [[name for name in h.volunteers if name.startswith(f"s{stage}-") and name not in h.cheats_from] for stage in range(1, STAGES + 1)]
+        stages = [[name for name in in_cell(h.volunteers, cell_of(it["gateway"])) if name.startswith(f"s{stage}-") and name not in h.cheats_from] for stage in range(1, STAGES + 1)]
         # An answer that a cheater or a rounding has led to break a hard schema has to end in an error.
         is_astray = is_hard(h.catalogue[it["entry"]]["body"]) and it["status"] not in (429, 503)
         if not own and not is_astray and not any(all(h.hurt([name], began, ended) for name in stage) for stage in stages):
@@ -283,8 +285,8 @@ def a_flood_costs_others_no_answer_and_no_audit(h):
 def a_starting_gateway_that_reaches_nobody_refuses(h):
     for it in h.requests:
         for loss in h.hurt([it["gateway"]], 0, it["began"], RESTARTS)[-1:]:
-            peer_is_dead = any(f["applied"] < loss["undoing"] and it["ended"] < f["undoing"] for f in h.hurt(set(GATEWAYS) - {it["gateway"]}, it["began"], it["ended"], RESTARTS))
-            if it["began"] > loss["undoing"] and peer_is_dead and h.surely_lacks(it["gateway"], "majority", loss["undoing"], it["ended"]):
+            peers_are_dead = all(any(f["applied"] < loss["undoing"] and it["ended"] < f["undoing"] for f in h.hurt([peer], it["began"], it["ended"], RESTARTS)) for peer in set(GATEWAYS) - {it["gateway"]})
+            if it["began"] > loss["undoing"] and peers_are_dead and h.surely_lacks(it["gateway"], "majority", loss["undoing"], it["ended"]):
                 yield it["status"] == 200 and h.tell(it)
 
 
@@ -718,7 +720,7 @@ def answers_stay_audited_with_one_node_of_a_role_away(h):
     """The other gateway, one auditor, or one verifier from 5 s after its loss, since it may have led."""
     def is_due(it):
         began, ended = it["began"] - 5, it["ended"]
-        verifiers, auditors = h.hurt(VERIFIERS, began, ended), h.hurt(AUDITORS, began, ended)
+        verifiers, auditors = h.hurt(VERIFIERS, began, ended), h.hurt(in_cell(AUDITORS, cell_of(it["gateway"])), began, ended)
         return (began > h.start and not h.is_calm(began, ended) and h.is_calm(began, ended, [it["gateway"]]) and all(f["began"] < began for f in verifiers)
                 and all(len({name for f in faults for name in f["targets"]}) <= 1 for faults in (verifiers, auditors)) and not (auditors and "parts" in h.more))
     due = list(filter(is_due, h.finished))
@@ -740,7 +742,7 @@ def the_honest_get_their_share_after_the_faults(h):
     """Half of the mean of their stage's honest volunteers, over the last 25 s."""
     hops = Counter(name for it in h.finished if it["began"] > h.last_sent - 25 for name in it["named"])
     for name in set(h.volunteers) - set(h.cheats_from):
-        peers = [hops[other] for other in h.volunteers if other[:2] == name[:2] and other not in h.cheats_from]
+        peers = [hops[other] for other in in_cell(h.volunteers, cell_of(name)) if other[:2] == name[:2] and other not in h.cheats_from]
         # Its own want of work must not make its stage seem too quiet to judge.
         if max(due := sum(peers) / len(peers), (sum(peers) - hops[name]) / max(1, len(peers) - 1)) >= 50:
             yield hops[name] < due / 2 and f"{name} served {hops[name]} answers, where the mean is {due:.0f}"

@@ -3,12 +3,12 @@ import json, math
 from collections import defaultdict
 from itertools import pairwise
 
-import answer_checks, cheater_checks, customer_checks
+import answer_checks, cell_checks, cheater_checks, customer_checks
 from checks import LOSSES, RESTARTS, SLACK_S, check, judge
 from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
-__all__ = ["answer_checks", "cheater_checks", "customer_checks", "judge"]
+__all__ = ["answer_checks", "cell_checks", "cheater_checks", "customer_checks", "judge"]
 
 
 # ---- Users
@@ -96,10 +96,11 @@ def a_taint_reaches_the_later_turns_on_its_caches(h):
 
 @check("T5")
 def one_users_many_conversations_push_out_nobody_elses(h):
-    """Unless the other's gateway, auditors or route failed meanwhile, or that route had a cheater or a verdict."""
+    """Unless the other's gateway, auditors or route failed meanwhile, or that route had a cheater, a verdict or a guest that left."""
+    def leavers(began, ended): return {it["name"] for it in h.visits if began < it["ended"] and min(it.get(key, math.inf) for key in ("leaving", "revoked", "closes")) < ended}
     for it in h.hoards:
         if it["last"] and "route" in it and h.is_calm(it["began"] - 5, it["ended"], [GATEWAYS[1], *(it["route"] if any(it["route"]) else AUDITORS)]):
-            if not set(it["route"]) & {*h.cheats_from, *h.stopped}:
+            if not set(it["route"]) & {*h.cheats_from, *h.stopped, *leavers(it["began"], it["ended"])}:
                 yield not it["first"] and f"{it}"
 
 

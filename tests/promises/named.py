@@ -77,6 +77,12 @@ NAMED = {
     "R19": "pages::a_chat_and_its_draft_survive_a_reload_until_it_is_cleared",
     "K15": "outage::nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_signed",
     "U7": "upgrade::every_receipt_reads_the_same upgrade::saved_verdicts_stay_and_the_hits_that_waited_give_the_same_one",
+    "U11": "cells::a_cell_is_added_with_no_restart_and_its_receipts_are_known_in_the_others",
+    "U6": "added_nodes::running_volunteers_open_their_hops_to_a_new_auditor",
+    "A28": "integer_pools::a_backend_serves_only_among_coarse_volunteers_and_one_exact_hop_makes_a_route_exact",
+    "C17": "audits_from_tokens::an_auditors_cache_is_not_shared_between_cache_keys",
+    "V7": "joining::unequal_machines_fill_the_stages_evenly",
+    "V9": "joining::an_owner_pauses_a_machine_and_sees_what_it_gave_over_its_life",
     "E1": "evidence::an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict",
 }
 # These take a second release, a container or a fresh clone. named.py does not run them.

@@ -19,6 +19,9 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     power    half of the volunteers lose power and their hops, or are only away
     overloads the gateways, the volunteers or the other nodes share one core with busy loops
     drains   a gateway, an auditor or the leader gets SIGTERM, and is started again once it has ended
+    turns    the same, but far enough apart for each to be judged alone
+    cells    with `--more cells`: a whole cell, or all of one role in it, is lost, or it is cut off from the other
+    regions  a third of each stage falls silent at once, with or without the leader
     roll     each trusted node and some volunteers are restarted in turn, as in scripts/roll-upgrade
 `--more` adds to that, with commas between; nothing by default:
     errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks
@@ -31,6 +34,7 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     drafts   with guesses: the pool has its own model as its draft model
     canaries the first gateway displaces a fifth of its answers
     exact    every volunteer is in class `exact`, as in a new pool
+    cells    two cells, each with 2 gateways, 2 auditors and 16 volunteers; not with guests or parts
     prefixes most prompts begin with a prefix that the operator or their token declares, and one cheater spoils it
     roaming  each later turn goes to either gateway
     threads  the second gateway has three threads for requests
@@ -39,7 +43,7 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     rekeying cheaters that are flagged apply again under a new key
     backends on the stand-in: stock volunteers whose backends cheat in odd ways or stall, and a user who sends extreme rows
     spies    on the stand-in: volunteers of the first stage try to tell canaries, which takes about 6,000 of those
- has withholding and splitting pairs, and some that sway words, hang up or frame. With `--cheaters none` all are honest.
+`--cheaters hiding` has withholding and splitting pairs, and some that sway words, hang up or frame. With `--cheaters none` all are honest.
 With `--rarer 20` cheaters alter a twentieth as much, so that taints stand for longer with no verdict behind them.
 With `--duration 0` the run lasts until each fault of those decks has come once.
 With `--pace 4` there are four times as many faults, each a quarter as long.

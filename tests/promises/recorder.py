@@ -13,7 +13,7 @@ from errands import KEYS, Errands
 from guests import Guests
 from mishaps import KEYS as MISHAP_KEYS, Mishaps
 from oddities import Oddities
-from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run
+from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run, use_cells
 from rows import Rows
 from workload import CASTS, SHARED_PREFIX, ask_quiet_pool, blank, chat_prompts, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
 
@@ -215,7 +215,7 @@ class Recorder:
             found, complete, from_ms = found + body["answers"], complete and body["complete"], body["next_from_ms"]
             since_ms = max(since_ms, 0 if body["complete"] else body.get("complete_from_ms") or 1 << 62)
             if from_ms is None:
-                known = [self.by_receipt[it["receipt"]]["id"] for it in found if it["receipt"] in self.by_receipt]
+                known = [it["receipt"] for it in found]
                 return self.record["lists"].append(dict(user=user, gateway=gateway, began=began, ended=ended, complete=complete, complete_from_ms=since_ms, requests=known))
             await asyncio.sleep(1.1)
 
@@ -323,7 +323,7 @@ class Recorder:
         if do in ("cut", "slow"):
             pairs = [(a, b) for a in targets for b in apart or self.rig.nodes if a != b]
             await self.set_cuts(do, lambda: self.cuts[do].append(pairs))
-            note |= dict(targets=targets, apart=apart, applied=self.now())
+            note |= dict(targets=targets, how=how, apart=apart, applied=self.now())
             await asyncio.sleep(for_s)
             note["undoing"] = self.now()
             await self.set_cuts(do, lambda: self.cuts[do].remove(pairs))
@@ -343,9 +343,9 @@ class Recorder:
         else:
             self.dead.update(targets)
             if how == "drain":
-                note |= dict(how=how, has_drained=await asyncio.to_thread(self.rig.drain, *targets))
+                note |= dict(has_drained=await asyncio.to_thread(self.rig.drain, *targets))
             await asyncio.to_thread(self.rig.kill, *targets)
-        note |= dict(do=do, targets=targets, applied=self.now())
+        note |= dict(do=do, how=how, targets=targets, applied=self.now())
         await asyncio.sleep(for_s)
         for name in targets if do in SWAPS else []:
             await asyncio.to_thread(self.rig.swap_disk, name, do)
@@ -511,6 +511,9 @@ class Recorder:
                 if task.done():
                     task.result()
             await asyncio.gather(*self.tasks)
+        # Only now is every receipt known: a list may have an answer that is still being given.
+        for listed in self.record["lists"]:
+            listed["requests"] = [self.by_receipt[it]["id"] for it in listed["requests"] if it in self.by_receipt]
         return self.record | dict(start=start, free_bytes=self.free_bytes)
 
     async def close(self):
@@ -525,8 +528,9 @@ class Recorder:
             while todo:
                 await self.look_up(*todo.pop())
         await asyncio.gather(*(sweep() for _ in range(16)))
+        await self.read_verdicts(GATEWAYS[0])
         await asyncio.sleep(1.1)
-        await asyncio.gather(*(self.list_tainted(user, GATEWAYS[user % 2]) for user in range(self.USERS)))
+        await asyncio.gather(*(self.list_tainted(user, GATEWAYS[user % len(GATEWAYS)]) for user in range(self.USERS)))
         self.record["rechecks"], file = [], self.rig.folder / "evidence"
         for verdict in list(self.verdicts):
             files = [await self.read_evidence(node, verdict["index"]) for node in VERIFIERS + GATEWAYS]
@@ -543,6 +547,9 @@ class Recorder:
 def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast="mixed", more=()):
     """Plays one run, and gives its record. The seed decides requests, cheaters and faults; the pool's secrets are its own."""
     per_stage, scale, count = (6, 1, 250) if model in ("tiny", "stand-in") else (4, .25, 40)
+    if "cells" in more:
+        use_cells(2)
+        per_stage += 2
     classes = {"tiny": "q8 = 3, fp32 = 1, exact = 1", "stand-in": "bf16 = 2, fp16 = 2, fp32 = 1, exact = 1"}.get(model, "q8 = 2, exact = 1")
     classes = "exact = 1" if "exact" in more else classes
     rngs = [random.Random(f"{seed} {use}") for use in ("requests", "cheaters", "faults", "traffic", "readers")]

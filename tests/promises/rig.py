@@ -14,6 +14,22 @@ VERIFIERS = [f"verifier:{i}" for i in range(5)]
 PINS, SWAPS = (".pin", ".revoked"), ("old", "empty", "past", "bare", "power")
 
 
+def use_cells(count):
+    """Each cell has two gateways and two auditors. The lists change in place, since every module has imported them."""
+    GATEWAYS[:], AUDITORS[:] = ([f"{role}:{i}" for i in range(2 * count)] for role in ("gateway", "auditor"))
+
+
+def cell_count(): return len(GATEWAYS) // 2
+
+
+def cell_of(name):
+    """A scenario deals its gateways, its auditors and each stage's volunteers over the cells in turn."""
+    return int(re.split("[:-]", name)[1]) % cell_count()
+
+
+def in_cell(names, cell): return [name for name in names if cell_of(name) == cell]
+
+
 def end(code, words):
     print(words)
     sys.exit(code)
@@ -135,12 +151,14 @@ class Rig(Pool):
     Each also runs with machine.c, through which its disk can hang or fill, and its date can step.
     """
     groups = {}
+    # For each node that is started, over the usual one.
+    environment: dict[str, str] = {}
 
     def start(self, *names):
         for name in names:
             log = open(self.folder / f"{name.replace(':', '-')}.log", "a")
             machine = {"LD_PRELOAD": str(self.folder / "machine.so"), "MACHINE_SWITCHES": str(self.folder / f"{name}.switches")}
-            self.children.append(subprocess.Popen(self.nodes[name]["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=self.groups.get(name), env=os.environ | machine))
+            self.children.append(subprocess.Popen(self.nodes[name]["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=self.groups.get(name), env=os.environ | machine | self.environment))
             self.nodes[name]["pid"] = self.children[-1].pid
 
     def kill(self, *names):
@@ -197,7 +215,7 @@ class Rig(Pool):
 
     def is_whole(self):
         states = [self.call("GET", "/v1/status", name, timeout=2).json() for name in self.role("gateway")]
-        return all(it["auditing"] and sum(it["reachable"]) == len(self.role("volunteer")) for it in states)
+        return all(it["auditing"] and sum(it["reachable"]) == len(self.role("volunteer")) // cell_count() for it in states)
 
     def switch(self, name, what, value):
         with open(self.folder / f"{name}.switches", "r+b") as file:
@@ -222,6 +240,8 @@ class Rig(Pool):
         self.pause(name)
         time.sleep(.02)
         shutil.rmtree(disk + ".old", ignore_errors=True)
+        # One that has just started on an empty disk may not have made its folder yet.
+        Path(disk).mkdir(exist_ok=True)
         shutil.copytree(disk, disk + ".old", ignore=shutil.ignore_patterns("ram"))
         for hop in Path(disk).glob("hops/ram/*"):
             if hop.is_file():

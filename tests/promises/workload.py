@@ -4,7 +4,7 @@ import asyncio, gzip, json, math, time, zlib
 import aiohttp
 from gguf import GGUFReader
 
-from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS, unproved
+from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS, cell_count, in_cell, unproved
 
 # ---- What is asked
 
@@ -244,7 +244,8 @@ def draw_faults(rng, duration, per_stage, decks):
              lambda: [f(rng.choice(["kill", "empty", "pause"]), neighbours(), 2, 6)], lambda: [f("kill", stage_of(rng.randint(1, STAGES)), 2, 4)],
              lambda: [f("kill", AUDITORS, 6, 9), f("kill", gateway(), .5, 2, 3)], lambda: [f("kill", VERIFIERS + GATEWAYS + AUDITORS + volunteers, 1, 2)]]
     def one(role): return [rng.choice(role)]
-    def both(): return rng.sample(GATEWAYS, 2)
+    def cell(*roles): return in_cell(sum(roles, []), rng.randrange(cell_count()) if cell_count() > 1 else 0)
+    def both(): return rng.sample(cell(GATEWAYS), 2)
     anybody = [gateway, lambda: ["leader"], lambda: [volunteer()]]
     disks = [lambda do=do, pick=pick: [f(do, pick(), 9, 14)] for do in ("hang", "full") for pick in anybody]
     disks += [lambda pick=pick: [f("damaged", pick(), .5, 3)] for pick in anybody]
@@ -274,10 +275,16 @@ def draw_faults(rng, duration, per_stage, decks):
     power += [lambda: [f("power", half(), 8, 12), f("kill", gateway() + three(), 5, 8)]]
     overloads = [lambda: [f("crowd", it, 15, 19, 25 * at, how=loops) for at, (it, loops) in enumerate([(GATEWAYS, 12), (volunteers, 1), (AUDITORS + VERIFIERS, 12)])]]
     drains = [lambda pick=pick: [f("kill", pick(), 4, 8, how="drain")] for pick in (gateway, gateway, lambda: one(AUDITORS), lambda: ["leader"])]
+    turns = [lambda: [f("kill", [name], 2, 2, at, how="drain") for name, at in zip(["leader", one(AUDITORS)[0], *both()], (0, 20, 40, 110))]]
+    def parted(): return [f("cut", side := cell(GATEWAYS, AUDITORS, volunteers), 14, 18, apart=[it for it in GATEWAYS + AUDITORS + volunteers if it not in side])]
+    cells = [lambda do=do: [f(do, cell(GATEWAYS, AUDITORS, volunteers), 12, 16)] for do in ("kill", "pause", "cut")] + [parted]
+    cells += [lambda role=role: [f("kill", cell(role), 12, 16)] for role in (GATEWAYS, AUDITORS, volunteers)] + [lambda: [f("bare", cell(GATEWAYS, AUDITORS), 2, 6)]]
+    def region(): return [name for stage in range(1, STAGES + 1) for name in rng.sample(stage_of(stage), per_stage // 3)]
+    regions = [lambda do=do, more=more: [f(do, region() + more, 12, 16, how="region")] for do in ("pause", "cut", "kill") for more in ([], ["leader"])]
     # One after another, and at last all that was saved has to reach an empty disk.
     in_turn = [*VERIFIERS, *GATEWAYS, *AUDITORS, *(f"s{stage}-2" for stage in range(1, STAGES + 1))]
     roll = [lambda: [*(f("kill", [name], 1, 1, 10 * at) for at, name in enumerate(in_turn)), f("empty", VERIFIERS[2:3], 1, 1, 10 * len(in_turn))]]
-    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, roll=roll, drains=drains)[name]]
+    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, roll=roll, drains=drains, turns=turns, cells=cells, regions=regions)[name]]
     faults, at, hand = [], 8, []
     while at < duration - 8 and (hand or not faults or duration < math.inf):
         hand = hand or rng.sample(deck, len(deck))
@@ -297,6 +304,7 @@ def model_key(model):
 
 def scenario(seed, model, per_stage, cheaters, classes, drafts=False):
     pool = f'{model_key(model)}stages = {STAGES}, pipelines = {per_stage - 1}, spares = 1, classes = {{ {classes} }}, link_delay_ms = [1, 4]'
+    pool += f", cells = {cell_count()}, gateways = {len(GATEWAYS)}, auditors = {len(AUDITORS)}" * (cell_count() > 1)
     pool += f', draft_model = "{model}"' * drafts
     tables = ["[[cheater]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in it.items()) for it in cheaters]
     return f"seed = {seed}\nduration_s = 100000\npool = {{ {pool} }}\n" + "".join(tables)
