@@ -3,12 +3,11 @@
 import contextlib
 import shutil
 import signal
-import struct
-import subprocess
 import time
 
-from common import ROOT, eventually, hearthmesh
+from common import eventually, hearthmesh
 from pool import Pool
+from pool.date import Date
 from pool.gateway import from_volunteers
 from pool.wrong_answer import undrawn_wrong_answer
 
@@ -20,18 +19,11 @@ OFF_S = 2 * 3600
 @contextlib.contextmanager
 def pool_with_a_date(folder, scenario):
     """The pool, and a function that sets how far its gateway's date is off."""
-    library, switches = folder / "machine.so", folder / "switches"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, ROOT / "tests/promises/machine.c", "-ldl"], check=True)
-    switches.write_bytes(bytes(24))
-
-    def step(off_s):
-        with switches.open("r+b") as file:
-            file.write(struct.pack("3q", 0, 0, off_s))
-
+    date = Date(folder)
     with Pool.up(folder, scenario) as pool:
-        pool.nodes["gateway:0"]["command"][:0] = ["env", f"LD_PRELOAD={library}", f"MACHINE_SWITCHES={switches}"]
+        pool.nodes["gateway:0"]["command"][:0] = date.prefix
         restart(pool)
-        yield pool, step
+        yield pool, date.set_off
 
 
 def restart(pool, *losing):

@@ -4,6 +4,7 @@ import contextlib
 import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -131,6 +132,9 @@ def leaving_a_paused_gateway(folder):
         volunteer = pool.volunteer("leaver", pool.invite(1))
         eventually(lambda: all(it.get("/v1/status")["reachable"] == [2, 1] for it in pool.gateways), "both gateways reach it")
         pool.signal("gateway:1", signal.SIGSTOP)
+        # Its other threads run on until the one that takes the signal gets a core.
+        status = Path(f"/proc/{pool.nodes['gateway:1']['pid']}/status")
+        eventually(lambda: "T (stopped)" in status.read_text(), "the gateway has stopped")
         volunteer.child.send_signal(signal.SIGINT)
         volunteer.says("Leaving")
         yield pool, volunteer

@@ -6,12 +6,14 @@ import json
 import re
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
 from common import BINARY, eventually
 from pool import Pool
+from pool.date import Date
 
 pytestmark = pytest.mark.no_canaries("the pace that hides them, and not a volunteer's cap, would limit what it sends")
 
@@ -31,6 +33,15 @@ def join(pool, folder, stage, *options):
     volunteer = pool.volunteer(folder, pool.invite(stage), "--class", "exact", *options)
     volunteer.name = volunteer.says(r"Joined as (s\d-\d+)")
     return volunteer
+
+
+@pytest.fixture
+def join_second_stage(pool):
+    """For one test. Were they to outlive one that fails, they would take the next one's work."""
+    joined = []
+    yield lambda folder, *options: joined.append(join(pool, folder, 2, *options)) or joined[-1]
+    for volunteer in joined:
+        volunteer.stop()
 
 
 def ask(pool, tokens, **more):
@@ -103,21 +114,23 @@ def test_ctrl_c_finishes_or_hands_over_a_stream_and_a_second_one_stops_at_once(p
     assert heir.stop(signal.SIGINT) == 0 and heir.says("Stopped with work unfinished")
 
 
-def test_upload_is_capped_without_failing_a_request_and_the_status_says_so(pool):
+def test_upload_is_capped_without_failing_a_request_and_the_status_says_so(pool, join_second_stage):
     cap_kbit = 400
-    free, capped = join(pool, "free", 2), join(pool, "capped", 2, "--upload-kbit", cap_kbit)
-    seen = lambda volunteer: [tuple(map(int, it)) for it in re.findall(STATUS + "serving", volunteer.log.read_text())]
+    free, capped = join_second_stage("free"), join_second_stage("capped", "--upload-kbit", cap_kbit)
+    lines = lambda volunteer: [tuple(map(int, it)) for it in re.findall(STATUS + "serving", volunteer.log.read_text())]
     with load(pool, 16) as statuses:
-        eventually(lambda: len(seen(capped)) >= 3, "three lines of status", 60)
+        # A line tells of the seconds before it, so the next one too is partly from before the load.
+        early = {it: len(lines(it)) + 1 for it in (free, capped)}
+        seen = lambda volunteer: lines(volunteer)[early[volunteer] :]
+        eventually(lambda: min(len(seen(capped)), len(seen(free))) >= 3, "three lines of status", 60)
     assert set(statuses) == {200}
     mean = lambda volunteer, column: sum(it[column] for it in seen(volunteer)[:3]) / 3
     assert cap_kbit / 4 < mean(capped, 2) < cap_kbit * 1.25 < mean(free, 2), (seen(capped), seen(free))
     assert 0 < mean(capped, 1) < mean(free, 1)
-    free.stop(), capped.stop()
 
 
-def test_the_only_volunteer_of_a_stage_holds_its_cap_under_long_prompts_and_the_pool_goes_on(pool):
-    cap_kbit, capped = 500, join(pool, "alone", 2, "--upload-kbit", 500)
+def test_the_only_volunteer_of_a_stage_holds_its_cap_under_long_prompts_and_the_pool_goes_on(pool, join_second_stage):
+    cap_kbit, capped = 500, join_second_stage("alone", "--upload-kbit", 500)
     prompts = [[10 + user] * 500 for user in range(8)]
     with ThreadPoolExecutor(len(prompts)) as users:
         assert set(users.map(lambda prompt: ask(pool, 40, prompt=prompt).status_code, prompts)) == {200}
@@ -125,14 +138,20 @@ def test_the_only_volunteer_of_a_stage_holds_its_cap_under_long_prompts_and_the_
     capped.says(r"[1-9]\d* kbit/s")
     sent_kbit = [int(kbit) for *_, kbit in re.findall(STATUS, capped.log.read_text())]
     assert cap_kbit / 2 < max(sent_kbit) <= cap_kbit, sent_kbit
-    capped.stop()
 
 
-def test_it_serves_only_in_its_hours_by_its_own_time_zone(pool):
+def test_it_serves_only_in_its_hours_by_its_own_time_zone(pool, tmp_path):
     zone = datetime.timezone(datetime.timedelta(hours=5, minutes=30))
     at = lambda seconds: (datetime.datetime.now(zone) + datetime.timedelta(seconds=seconds)).strftime("%H:%M:%S")
-    options = ["--join", pool.url, "--invitation", pool.invite(1), "--hours", f"{at(4)}-{at(8)}"]
-    volunteer = pool.run("evenings", "env", "TZ=IST-5:30", BINARY, "volunteer", *options)
+    options = ["--join", pool.url, "--invitation", pool.invite(1), "--hours", f"{at(0)}-{at(600)}"]
+    date, began = Date(tmp_path), time.time()
+    date.set_off(-600)
+    volunteer = pool.run("evenings", *date.prefix, "TZ=IST-5:30", BINARY, "volunteer", *options)
+    volunteer.says("Resting")
+    # Its date is put just short of each end of its hours, which it then passes by itself.
+    date.set_off(round(began - 4 - time.time()))
+    volunteer.says("Joined as")
+    date.set_off(round(began + 596 - time.time()))
     name = volunteer.says(r"(?s)Resting.*Joined as (s1-\d+).*Left after.*Resting")
     eventually(lambda: pool.get(f"/v1/volunteers/{name}")["standing"] == "away", "it is away")
 

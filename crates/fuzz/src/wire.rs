@@ -38,6 +38,14 @@ pub fn decoders() -> Vec<Decoder> {
     row.later.push(Holder::new(Name { stage: Stage::FIRST, index: 1 }, PublicKey([9; 32])));
     [Fact::Ended, Fact::Tainted].into_iter().for_each(|fact| row.set(fact, true));
     let answers = Answers::of_one(AnswerId { run: RunId(1), number: 7, expires_ms: 1 << 40 }, &row);
+    let briefing = Briefing {
+        is_serving: true,
+        roster: Some(Roster::default()),
+        time: Some(LedgerTime { epoch: Epoch(1), horizon_ms: 5 }),
+        flags: Vec::new(),
+        taints: vec![answers.clone()],
+        revoked: [(Serial::Token(1), trail().signed_hops[0].signature.on_root)].into(),
+    };
     vec![
         raw("frames", &[stream], read_frames),
         to_volunteer(),
@@ -52,7 +60,7 @@ pub fn decoders() -> Vec<Decoder> {
         message::<Stamped<Reply>>(&[], drop),
         message::<ToPeer>(&[], drop),
         message(&[Question::Tainted(UserId(1), 2)], drop),
-        message::<Briefing>(&[], drop),
+        message(&[briefing], drop),
         message::<UsagePage>(&[], drop),
         message(&[answers], |it| it.rows.bad_news().merge(&it.rows)),
         message::<List>(&[], drop),

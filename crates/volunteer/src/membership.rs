@@ -177,8 +177,11 @@ impl Membership {
 pub async fn leave(node: &Node) -> bool {
     node.membership.leaving.store(true, Relaxed);
     let is_done_with = async |(seat, gateway): (usize, &Mutex<Gateway>)| {
-        let link = gateway.lock().link.clone().filter(|link| !link.is_closed());
-        let Some(link) = link else { return true };
+        let Some(link) = gateway.lock().link.clone() else { return true };
+        if link.is_closed() {
+            tracing::warn!("gateway {seat} is gone, and is not waited for");
+            return true;
+        }
         let why = match timeout(LEAVE_TIMEOUT, part_from(node, seat, link)).await {
             Ok(Ok(())) => return true,
             Ok(Err(LinkError::Declined)) => "it cannot reach the verifiers".into(),

@@ -53,17 +53,20 @@ fn assert_agreement<const N: usize>(scenario: &str, figures: impl Fn(&Value) -> 
         figures(report)
     };
     let drilled = figures(&report(dir.path(), scenario, "drill"));
-    for (scores, runs) in [("real", 2), ("pooled", 20)] {
-        let report = report(
-            dir.path(),
-            scenario,
-            &format!("simulate --secret-seed 1 --scores {scores} --runs {runs}"),
-        );
+    let simulate = |scores: &str, runs: usize| {
+        let arguments = format!("simulate --secret-seed 1 --scores {scores} --runs {runs}");
+        let report = report(dir.path(), scenario, &arguments);
         assert_eq!(report["runs"][0]["scores"], scores);
-        let each: Vec<_> = report["runs"].as_array().unwrap().iter().map(figures).collect();
-        for (place, (name, drilled, factor)) in drilled.into_iter().enumerate() {
-            let simulated =
-                each.iter().map(|figures| figures[place].1).sum::<f64>() / f64::from(runs);
+        Vec::from_iter(report["runs"].as_array().unwrap().iter().map(figures))
+    };
+    let (real, pooled) = (simulate("real", 2), simulate("pooled", 20));
+    for (place, (name, drilled, factor)) in drilled.into_iter().enumerate() {
+        let mean = |runs: &[[Figure; N]]| {
+            runs.iter().map(|figures| figures[place].1).sum::<f64>() / runs.len() as f64
+        };
+        // Two runs are too few for a mean. The pooled runs with the same secrets show how lucky their draws were.
+        let luck = mean(&pooled[..real.len()]) / mean(&pooled);
+        for (scores, simulated) in [("real", mean(&real) / luck), ("pooled", mean(&pooled))] {
             println!("{name}: {drilled:.3} in the drill, {simulated:.3} with {scores} scores");
             assert!((1.0 / factor..factor).contains(&(drilled / simulated)), "{name}");
         }
