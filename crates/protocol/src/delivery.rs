@@ -53,6 +53,8 @@ pub struct Carried {
     pub start: NodeStart,
     /// Those that it has not taken, since they do not count under its pool file.
     pub declined: Vec<RecordId>,
+    /// Whether the ledger has every taint that this node should have delivered by now.
+    pub is_clear: bool,
 }
 
 /// A call from one trusted node's outbox to another's. Each reply is a `Result<_, Unavailable>`.

@@ -139,7 +139,12 @@ async fn carry(node: &Node, giver: &Node, records: Vec<Record>) -> Option<Carrie
         unreachable!("no proof here is large enough to travel in pieces");
     };
     node.until(|| ids.iter().all(|id| node.outbox.borrow().is_written(*id))).await;
-    Some(Carried { start: node.start, declined: declined.iter().map(Record::id).collect() })
+    let is_clear = node.outbox.borrow().is_clear(node.now_ms());
+    Some(Carried {
+        start: node.start,
+        is_clear,
+        declined: declined.iter().map(Record::id).collect(),
+    })
 }
 
 /// Acts on a record that this process has not made itself.

@@ -6,7 +6,7 @@
 //! - Any trusted node may give bad news of any answer, even under a key since replaced as a routine.
 //! - The horizon never goes back, and rows expire only behind it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_protocol::{
     AnswerUpdate, AnswerUpdates, Epoch, Flag, Peer, Pool, PublicKey, Roster, SignedAnswers,
@@ -237,6 +237,12 @@ impl Table {
     pub fn taints(&self) -> impl Iterator<Item = (RunId, RoaringTreemap)> {
         let all = self.runs.iter().map(|(id, run)| (*id, run.window.taints()));
         all.filter(|(_, numbers)| !numbers.is_empty())
+    }
+
+    /// The seats of the gateways that have answers in the window.
+    pub fn seats(&self) -> BTreeSet<u16> {
+        let runs = self.runs.values().filter(|run| run.window.last_expiry_ms().is_some());
+        runs.filter_map(|run| Some(run.owner?.seat)).collect()
     }
 
     /// How many there have ever been.

@@ -1,5 +1,7 @@
 //! Linearizable reads of the table of answers. They are served over gateways' links only.
 
+use std::collections::BTreeSet;
+
 use axum::{Router, extract::State, routing::get};
 use bytes::Bytes;
 use hearthmesh_host::http::{Path, Problem};
@@ -21,6 +23,8 @@ pub struct Taints {
     pub horizon_ms: u64,
     /// The date of the first enrolment. No answer is older.
     pub founded_ms: Option<u64>,
+    /// Of the gateways that have answers in the window, even if they have left the pool since.
+    pub seats: BTreeSet<u16>,
 }
 
 pub(crate) fn router(ledger: Ledger<StateMachine>) -> Router {
@@ -49,6 +53,7 @@ async fn taints(ledger: State<Ledger<StateMachine>>) -> Result<Bytes, Problem> {
         answers: answers.taints().collect(),
         horizon_ms: answers.horizon_ms(),
         founded_ms: *founded_ms,
+        seats: answers.seats(),
     });
     Ok(encode(&taints.await?))
 }

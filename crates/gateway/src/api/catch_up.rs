@@ -4,8 +4,8 @@
 //! revocations from a majority of verifiers, or from a peer that is serving. Its own disk is never enough:
 //! a machine that has gone back whole looks just like one that was restarted.
 //!
-//! A peer's word is taken for no flag and no revocation, and for the rest of its roster only until the
-//! ledger is heard. From then on it takes from peers only what the verifiers have signed.
+//! A peer's word is taken for no flag and no revocation, and for its date and the rest of its roster only
+//! until the ledger is heard. From then on it takes from peers only what the verifiers have signed.
 
 use std::{
     path::PathBuf,
@@ -109,15 +109,18 @@ impl Peers {
     }
 
     async fn take_briefing(&self, briefing: Briefing) {
-        let Briefing { is_serving, mut roster, time, flags, taints, revoked } = briefing;
+        let Briefing { is_serving, mut roster, time, date_ms, flags, taints, revoked } = briefing;
         if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
             tracing::error!(
                 "another gateway tells of flags that no verifier signed; replace its key"
             );
         } else if self.take_revocations(revoked, roster.as_mut()).await && is_serving {
+            if self.is_behind() && !self.core.has_lease() {
+                self.keyring.follow_date(date_ms);
+            }
             if let Some(mut time) = time {
-                // No true one is ahead of the date, and a false one would have this run's rows kept for ever.
-                time.horizon_ms = time.horizon_ms.min(hearthmesh_host::date_ms());
+                // No true one is ahead of the date.
+                time.horizon_ms = time.horizon_ms.min(self.keyring.date_ms());
                 self.book.with(|book, now_ms| book.handle_peers_time(now_ms, time));
             }
             self.book.with(|book, _| taints.iter().for_each(|it| book.hear(it)));

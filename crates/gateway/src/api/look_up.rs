@@ -3,6 +3,8 @@
 //! Invariants:
 //! - A label rests on one linearizable read of the ledger, which began after the question. No gateway is asked.
 //! - What this gateway knows of the answer is committed before that read. Otherwise there is a refusal.
+//! - After an outage or a start, another gateway's answer is called `audited` only once that gateway or an auditor has
+//!   said that no taint waits there.
 //! - A refusal warns of any taint or flag that is known here.
 
 use std::{
@@ -32,6 +34,8 @@ const READ_WAIT_MAX: Duration = Duration::from_millis(1_500);
 const COMMIT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A user who has just had an answer from another gateway may be here before that one's next record is committed.
 const END_WAIT_MAX: Duration = Duration::from_millis(750);
+/// Long enough for a node that is back to be asked whether it holds a taint.
+const HOLDERS_WAIT_MAX: Duration = Duration::from_secs(3);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// They have to fit into a path.
 const RECEIPTS_IN_A_READ: usize = 96;
@@ -51,6 +55,10 @@ pub(super) enum Obstacle {
     NoMajority,
     #[error("the verifiers have not yet saved what is known of this answer")]
     Unsaved,
+    #[error(
+        "neither this answer's gateway nor any auditor can be reached, and they may hold a taint that is not saved yet"
+    )]
+    HoldersAway,
 }
 
 /// A tainted answer in a list.
@@ -108,9 +116,15 @@ impl LookUps {
                 && receipt.gateway != self.book.gateway
                 && receipt.begun_in != BegunIn::Format1
                 && asked.elapsed() < END_WAIT_MAX;
+            let may_miss_a_taint = said == Label::Audited
+                && receipt.gateway != self.book.gateway
+                && self.core.ledger.courier.may_miss_taints_of(receipt.gateway);
             let is_committed =
                 match self.book.with(|book, _| book.handle_reading(receipt, &reading)) {
-                    Next::Show if is_imported && !may_end_soon => {
+                    Next::Show if may_miss_a_taint && asked.elapsed() > HOLDERS_WAIT_MAX => {
+                        break Obstacle::HoldersAway;
+                    }
+                    Next::Show if is_imported && !may_end_soon && !may_miss_a_taint => {
                         if !reading.flagged.is_empty() && self.book.peek(receipt) != Label::Tainted
                         {
                             // A refusal in a later outage needs that flag to warn.
@@ -163,16 +177,18 @@ impl LookUps {
 
     /// The earliest `limit` of the tainted answers that `user` began to get here from `from_ms` on, if the disk
     /// works, and they do not end in that very millisecond: the next page would skip the rest of it.
+    /// The pool has so many `gateways` now.
     pub(super) async fn tainted(
         self: &Arc<Self>,
         user: UserId,
         from_ms: u64,
         limit: usize,
+        gateways: u16,
     ) -> Option<List> {
         let (book, is_imported) = (self.book.clone(), *self.book.is_imported.borrow());
         let taints = self.ask_ledger::<Taints>("/v1/taints".into()).await;
         let is_current = taints.is_some() && is_imported;
-        let Taints { flags, answers, horizon_ms, founded_ms } = taints.unwrap_or_default();
+        let Taints { flags, answers, horizon_ms, founded_ms, seats } = taints.unwrap_or_default();
         book.add_flags(&flags);
         let (flags, mut answers) = (book.flags(), BTreeMap::from_iter(answers));
         book.with(|book, _| {
@@ -196,6 +212,10 @@ impl LookUps {
             Listed { receipt, reading, is_committed }
         });
         let answers = join_all(listed).await;
-        Some(List { answers, complete_from_ms: book.complete_from_ms(founded_ms), is_current })
+        // Nobody has the index of a gateway that has been taken out of the pool file.
+        let has_any_left = seats.last().is_some_and(|seat| *seat >= gateways);
+        let complete_from_ms =
+            if has_any_left { u64::MAX } else { book.complete_from_ms(founded_ms) };
+        Some(List { answers, complete_from_ms, is_current })
     }
 }

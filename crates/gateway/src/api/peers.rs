@@ -83,6 +83,8 @@ pub struct Briefing {
     pub roster: Option<Roster>,
     /// The epoch of that roster, and the ledger's time.
     pub time: Option<LedgerTime>,
+    /// The verifiers' date, as far as it knows.
+    pub date_ms: u64,
     /// Those that it knows of, which may be more than that roster has.
     pub flags: Vec<Flag>,
     /// Those that it holds of other runs' answers, so that the asker can warn of its own.
@@ -109,9 +111,12 @@ impl Peers {
     pub async fn reply(self: Arc<Self>, question: Bytes) -> Bytes {
         let reply = async {
             Some(match decode(&question).ok()? {
-                Question::Tainted(user, from_ms) => {
-                    encode(&self.look_ups.tainted(user, from_ms, ANSWERS_PER_LIST + 1).await?)
-                }
+                Question::Tainted(user, from_ms) => encode(
+                    &self
+                        .look_ups
+                        .tainted(user, from_ms, ANSWERS_PER_LIST + 1, self.gateways())
+                        .await?,
+                ),
                 Question::TaintCount => encode(&self.taint_count()),
                 Question::Check(receipt) => encode(&self.check_own(&receipt).await),
                 Question::Usage(after) => encode(&self.admission.usage.page(after)),
@@ -151,6 +156,7 @@ impl Peers {
             is_serving,
             roster,
             time: self.book.with(|book, now_ms| book.ledger_time(now_ms)),
+            date_ms: self.keyring.date_ms(),
             flags: self.book.flags(),
             taints: self.book.with(|book, _| book.heard_taints()),
             revoked: self.keyring.revocations.all(),
@@ -169,7 +175,12 @@ impl Peers {
         let (user, number) = (UserId(receipt.user), receipt.id.number);
         let row = self.book.with(|book, _| book.row(receipt.id));
         let failure = row.check.map(|it| it.failure);
-        if receipt.id.run != self.book.run || failure == Some(Some(CheckError::TooOld)) {
+        let time = self.book.with(|book, now_ms| book.ledger_time(now_ms));
+        let has_expired = time.is_some_and(|it| receipt.id.expires_ms < it.horizon_ms);
+        if receipt.id.run != self.book.run
+            || has_expired
+            || failure == Some(Some(CheckError::TooOld))
+        {
             return Err(CheckRefusal::Core(CheckError::TooOld));
         } else if failure == Some(None) {
             return Ok(());

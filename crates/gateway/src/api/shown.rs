@@ -13,7 +13,7 @@ use super::{
 };
 use crate::signed_receipt;
 
-/// Some of a user's tainted answers, from all gateways.
+/// Some of a user's tainted answers.
 pub(super) struct Page {
     /// Oldest first.
     pub answers: Vec<Listed>,
@@ -21,17 +21,18 @@ pub(super) struct Page {
     pub next_from_ms: Option<u64>,
     /// None that began from this time on is missing. None if there is no telling.
     pub complete_from_ms: Option<u64>,
-    /// How many gave a list that takes in every verdict.
-    pub current_gateways: usize,
 }
 
 impl Page {
+    /// From all gateways.
     pub async fn read(api: &Api, user: UserId, from_ms: u64) -> Self {
-        let lists = api.peers.ask_all::<List>(Question::Tainted(user, from_ms)).await;
+        Self::of(api.peers.ask_all(Question::Tainted(user, from_ms)).await, from_ms)
+    }
+
+    /// From what each of some gateways has replied, when asked for its list `from_ms` on.
+    pub fn of(lists: Vec<Option<List>>, from_ms: u64) -> Self {
         let current = Vec::from_iter(lists.iter().flatten().filter(|it| it.is_current));
-        let current_gateways = current.len();
-        // A gateway that was added since this one's start has not been asked.
-        let are_all = current_gateways >= api.peers.keyring.pool().gateways.len();
+        let are_all = current.len() == lists.len();
         let latest_ms = current.iter().map(|it| it.complete_from_ms).max();
         let complete_from_ms = latest_ms.filter(|it| are_all && *it < u64::MAX);
         let mut answers = Vec::from_iter(lists.into_iter().flatten().flat_map(|it| it.answers));
@@ -42,7 +43,7 @@ impl Page {
         let next_from_ms =
             first_left_out.map(|it| it.receipt.time_ms.max(from_ms.saturating_add(1)));
         answers.retain(|it| next_from_ms.is_none_or(|next_ms| it.receipt.time_ms < next_ms));
-        Self { answers, next_from_ms, complete_from_ms, current_gateways }
+        Self { answers, next_from_ms, complete_from_ms }
     }
 }
 

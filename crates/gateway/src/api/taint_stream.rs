@@ -4,7 +4,8 @@
 //! - An event comes only once a majority has its taint. In an outage the stream stays open, and waits.
 //! - One stream tells of each answer once. A new one begins again, so nothing is missed in between: a verdict
 //!   taints old answers, and no time or number could say where a reader left off.
-//! - The indexes are scanned only after some gateway has had a new taint or flag, or a scan has fallen short.
+//! - Each gateway is followed by itself, so one that is silent delays no other's answers.
+//! - An index is scanned only after its gateway has had a new taint or flag, or a scan has fallen short.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -19,13 +20,16 @@ use axum::{
         sse::{Event, KeepAlive},
     },
 };
-use futures::stream;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream, SelectAll},
+};
 use hearthmesh_host::{http::Problem, operator::UserId};
 use hearthmesh_trust::AnswerId;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 
 use super::{
-    look_up::Listed,
+    look_up::{List, Listed},
     peers::Question,
     places::Place,
     shown::{Page, signed},
@@ -43,14 +47,24 @@ struct Follower {
     headers: HeaderMap,
     user: UserId,
     from_ms: u64,
+    /// One for each gateway.
+    sources: SelectAll<BoxStream<'static, Listed>>,
+    _place: Place,
+}
+
+/// The user's tainted answers of one gateway.
+struct Source {
+    api: Arc<Api>,
+    gateway: u16,
+    user: UserId,
+    from_ms: u64,
     ticks: Interval,
-    /// Each gateway's count of taints, as of the last scan that missed nothing.
-    counts: Vec<Option<u64>>,
+    /// That gateway's count of taints, as of the last scan that missed nothing.
+    count: Option<u64>,
     /// Where the scan that is under way goes on.
     next_from_ms: Option<u64>,
     told: HashSet<AnswerId>,
     waiting: VecDeque<Listed>,
-    _place: Place,
 }
 
 /// For the answers that `user` began to get from `from_ms` on.
@@ -65,20 +79,8 @@ pub fn open(
             "you may follow your taints in {STREAMS_MAX} streams at a time"
         ))
     })?;
-    let mut ticks = interval(ASK_EVERY);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let follower = Follower {
-        api,
-        headers,
-        user,
-        from_ms,
-        ticks,
-        counts: Vec::new(),
-        next_from_ms: None,
-        told: HashSet::new(),
-        waiting: VecDeque::new(),
-        _place: place,
-    };
+    let follower =
+        Follower { api, headers, user, from_ms, sources: SelectAll::new(), _place: place };
     let events = stream::unfold(follower, async |mut it| Some((it.next().await?, it)));
     let events = Sse::new(events).keep_alive(KeepAlive::default());
     // Without this header, nginx holds the events back.
@@ -89,10 +91,43 @@ impl Follower {
     /// None once the token is no longer good.
     async fn next(&mut self) -> Option<Result<Event, axum::Error>> {
         loop {
+            for gateway in self.sources.len() as u16..self.api.peers.gateways() {
+                let source = Source::new(self.api.clone(), gateway, self.user, self.from_ms);
+                self.sources.push(
+                    stream::unfold(source, async |mut it| Some((it.next().await, it))).boxed(),
+                );
+            }
+            let next = timeout(ASK_EVERY, self.sources.next()).await;
             self.api.caller(&self.headers).ok()?;
-            if let Some(Listed { receipt, reading, .. }) = self.waiting.pop_front() {
+            if let Ok(Some(Listed { receipt, reading, .. })) = next {
                 let receipt = signed(&self.api, &receipt, &reading);
                 return Some(Event::default().event("tainted").json_data(receipt));
+            }
+        }
+    }
+}
+
+impl Source {
+    fn new(api: Arc<Api>, gateway: u16, user: UserId, from_ms: u64) -> Self {
+        let mut ticks = interval(ASK_EVERY);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            api,
+            gateway,
+            user,
+            from_ms,
+            ticks,
+            count: None,
+            next_from_ms: None,
+            told: HashSet::new(),
+            waiting: VecDeque::new(),
+        }
+    }
+
+    async fn next(&mut self) -> Listed {
+        loop {
+            if let Some(listed) = self.waiting.pop_front() {
+                return listed;
             }
             match self.next_from_ms.take() {
                 Some(from_ms) => self.read_page(from_ms).await,
@@ -103,19 +138,21 @@ impl Follower {
 
     async fn look_for_news(&mut self) {
         self.ticks.tick().await;
-        let counts = self.api.peers.ask_all(Question::TaintCount).await;
-        if counts != self.counts && self.api.core.has_lease() {
-            (self.counts, self.next_from_ms) = (counts, Some(self.from_ms));
+        let count = self.api.peers.ask(self.gateway, Question::TaintCount).await;
+        if count != self.count && self.api.core.has_lease() {
+            // A gateway that is silent gives a count again when it is back, which begins another scan.
+            (self.count, self.next_from_ms) = (count, count.and(Some(self.from_ms)));
         }
     }
 
     async fn read_page(&mut self, from_ms: u64) {
-        let page = Page::read(&self.api, self.user, from_ms).await;
-        // A gateway that is silent gives a count again when it is back, which begins another scan.
-        let is_short = page.current_gateways < self.counts.iter().flatten().count();
-        if is_short || page.answers.iter().any(|it| !it.is_committed) {
-            self.counts.clear();
+        let list: Option<List> =
+            self.api.peers.ask(self.gateway, Question::Tainted(self.user, from_ms)).await;
+        let is_whole = |it: &List| it.is_current && it.answers.iter().all(|it| it.is_committed);
+        if !list.as_ref().is_some_and(is_whole) {
+            self.count = None;
         }
+        let page = Page::of(vec![list], from_ms);
         let horizon_ms = page.answers.iter().map(|it| it.reading.horizon_ms).min().unwrap_or(0);
         self.told.retain(|it| it.expires_ms >= horizon_ms);
         self.next_from_ms = page.next_from_ms;

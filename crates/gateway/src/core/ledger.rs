@@ -294,6 +294,7 @@ impl Ledger {
             core.reported.notify_waiters();
             match (std::mem::replace(&mut had_lease, has_lease), has_lease) {
                 (false, true) => {
+                    self.courier.change(|outbox, _| outbox.handle_outage_end());
                     self.was_heard.send_replace(true);
                     tracing::info!("a majority of verifiers is reachable");
                 }

@@ -138,6 +138,16 @@ impl Courier {
         _ = self.is_read.subscribe().wait_for(|it| *it).await;
     }
 
+    /// Whether a taint that the gateway in this `seat` has found in an outage may be out of this node's sight.
+    /// That gateway would have it, and so would the auditor that found it.
+    pub fn may_miss_taints_of(&self, seat: u16) -> bool {
+        let would_have_it = |it: &Client| {
+            it.role == Role::Auditor || (it.role, it.seat) == (Role::Gateway, seat.into())
+        };
+        let mut holders = (0..self.peers.len()).filter(|peer| would_have_it(&self.peers[*peer]));
+        self.look(|outbox| !holders.any(|peer| outbox.is_peer_clear(peer)))
+    }
+
     /// The name, meaning and value of the outbox's gauge.
     pub fn metric(&self) -> (&'static str, &'static str, u64) {
         let meaning = "Findings on this node's disk that wait for the ledger";
@@ -198,7 +208,8 @@ impl Courier {
         let written = self.until(|outbox, _| ids.iter().all(|id| outbox.is_written(*id)));
         timeout(WRITE_WAIT, written).await.ok()?;
         let declined = declined.iter().map(Record::id).collect();
-        Some(Offered::Taken(Carried { start: self.start, declined }))
+        let is_clear = *self.is_read.borrow() && self.look(|it| it.is_clear(self.now_ms()));
+        Some(Offered::Taken(Carried { start: self.start, declined, is_clear }))
     }
 
     /// Acts on a record that this start of the node has not made itself.

@@ -45,6 +45,7 @@ fn briefing(roster: Option<Roster>, flags: &[Flag], revoked: Revoked) -> Bytes {
         is_serving: true,
         roster,
         time: None,
+        date_ms: date_ms(),
         flags: flags.into(),
         taints: Vec::new(),
         revoked,

@@ -1,6 +1,7 @@
 //! Which records go to which other trusted nodes.
 //!
 //! - A gateway's findings, taints and later volunteers go to two, if any are in reach, so that they outlive its disk.
+//! - Taints go to all, so that no gateway shows a better label while one waits.
 //! - No copy is taken on trust for long. Nodes that share records ask each other for their starts, and one that has
 //!   started anew or fallen silent counts as having none. So its copies are made again.
 //! - Only gateways can call every other node. If the one that gave a record goes, a gateway that carries it takes its
@@ -62,6 +63,8 @@ pub(super) struct Carrier {
     heard: Option<(NodeStart, u64)>,
     /// So many of the first bans it has been given in that start.
     bans_given: usize,
+    /// Whether no taint waits there, by its last word. None if it has to be asked anew.
+    is_clear: Option<bool>,
     rests_until_ms: u64,
     visit_ms: u64,
     under_way: Option<Load>,
@@ -78,7 +81,15 @@ enum Load {
 
 impl Carrier {
     pub(super) fn new(kind: NodeKind) -> Self {
-        Self { kind, heard: None, bans_given: 0, rests_until_ms: 0, visit_ms: 0, under_way: None }
+        Self {
+            kind,
+            heard: None,
+            is_clear: None,
+            bans_given: 0,
+            rests_until_ms: 0,
+            visit_ms: 0,
+            under_way: None,
+        }
     }
 }
 
@@ -102,9 +113,10 @@ impl Outbox {
     /// The call to `peer` has ended, with this `reply` if it has not failed.
     pub fn handle_copied(&mut self, now_ms: u64, peer: usize, reply: Option<Carried>) {
         let load = self.carriers[peer].under_way.take();
-        let Some((load, Carried { start, declined })) = load.zip(reply) else {
+        let Some((load, Carried { start, declined, is_clear })) = load.zip(reply) else {
             return self.handle_failure(now_ms, peer);
         };
+        self.carriers[peer].is_clear = Some(is_clear);
         match load {
             Load::Bans(given) => {
                 self.note_holder(now_ms, (peer, start), &[]);
@@ -175,6 +187,18 @@ impl Outbox {
         }
     }
 
+    /// The ledger is in reach again. Peers may have found taints meanwhile, so their earlier words no longer count.
+    pub fn handle_outage_end(&mut self) {
+        for carrier in &mut self.carriers {
+            (carrier.is_clear, carrier.visit_ms) = (None, 0);
+        }
+    }
+
+    /// Whether `peer` has said since then that it [is clear](Self::is_clear), and nothing else afterwards.
+    pub fn is_peer_clear(&self, peer: usize) -> bool {
+        self.carriers[peer].is_clear == Some(true)
+    }
+
     /// Whether every peer has all bans, or has just failed to take them.
     pub fn are_bans_given(&self, now_ms: u64) -> bool {
         let is_done = |it: &Carrier| it.bans_given == self.bans.len() || now_ms < it.rests_until_ms;
@@ -212,10 +236,10 @@ impl Outbox {
         let carrier = &mut self.carriers[peer];
         carrier.visit_ms = now_ms + VISIT_EVERY_MS;
         let mut all = self.waiting.values().chain(self.kept.values());
-        let shares_any = carrier.bans_given > 0 || all.any(|it| it.holders.contains(&peer));
-        let was_just_heard =
-            carrier.heard.is_some_and(|(_, heard_ms)| now_ms < heard_ms + VISIT_EVERY_MS / 2);
-        (shares_any && !was_just_heard).then(|| (Load::Records(Vec::new()), Vec::new()))
+        let is_watched = self.kind == NodeKind::Gateway || all.any(|it| it.holders.contains(&peer));
+        let was_just_heard = carrier.is_clear.is_some()
+            && carrier.heard.is_some_and(|(_, heard_ms)| now_ms < heard_ms + VISIT_EVERY_MS / 2);
+        (is_watched && !was_just_heard).then(|| (Load::Records(Vec::new()), Vec::new()))
     }
 
     fn is_for(&self, now_ms: u64, held: &Held, peer: usize) -> bool {
@@ -229,6 +253,7 @@ impl Outbox {
                 return willing.next() == Some(peer);
             }
             _ if held.is_spread_by_giver || !needs_copies(now_ms, held) => return false,
+            NodeKind::Gateway if held.content == Content::Taints => usize::MAX,
             NodeKind::Gateway => COPIES_WANTED,
             NodeKind::Other => 1,
         };

@@ -17,7 +17,10 @@ mod held;
 mod pieces;
 mod repair;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
@@ -27,7 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     copies::Carrier,
-    held::{Held, Room, signed_anew},
+    held::{Content, Held, Room, Step, signed_anew},
     pieces::Pieces,
 };
 pub use self::{
@@ -228,6 +231,14 @@ impl Outbox {
         &self.bans
     }
 
+    /// Whether the ledger is known to have every taint that has been due.
+    pub fn is_clear(&self, now_ms: u64) -> bool {
+        let mut taints = self.waiting.values().filter(|it| it.content == Content::Taints);
+        taints.all(|it| {
+            it.is_spread_by_giver && matches!(it.step, Step::Delivery(due_ms) if now_ms < due_ms)
+        })
+    }
+
     /// How many findings are on its disk, and not known to be in the ledger.
     pub fn findings_on_disk(&self) -> usize {
         let findings = self.waiting.values().filter(|it| it.record().finding().is_some());
@@ -285,6 +296,15 @@ impl Outbox {
     /// That transaction is synced. After a failure, the next one has all of its changes again.
     pub fn handle_written(&mut self) {
         self.writing.clear();
+    }
+
+    /// The disk was opened again after a fault, and has only the records with these `ids`.
+    pub fn handle_reopened(&mut self, ids: &BTreeSet<RecordId>) {
+        for held in self.waiting.values().chain(self.kept.values()) {
+            if !ids.contains(&held.id) {
+                self.unwritten.insert(held.id, Some(held.stored.clone()));
+            }
+        }
     }
 
     /// Whether the disk has all that it should of the record with this `id`.

@@ -56,7 +56,8 @@ impl Nodes {
             let records = parcels.iter().map(|it| it.record.clone()).collect();
             let giver = (from == GATEWAY).then_some((0, self.starts[from]));
             self.outboxes[to].handle_offer(self.now_ms, giver, records).unwrap();
-            let reply = Carried { start: self.starts[to], declined: Vec::new() };
+            let is_clear = self.outboxes[to].is_clear(self.now_ms);
+            let reply = Carried { start: self.starts[to], declined: Vec::new(), is_clear };
             self.outboxes[from].handle_copied(self.now_ms, peer, Some(reply));
         }
     }
@@ -181,12 +182,16 @@ fn a_carrier_gives_a_restored_ledger_the_taint_of_a_key_that_has_since_been_stol
 #[test]
 fn a_record_that_a_peer_declines_goes_to_another() {
     let mut outbox = Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), [NodeKind::Other; 4]);
-    let (record, mut asked) = (taint(GATEWAYS[0]), Vec::new());
+    let (record, mut asked) = (moved(0, vec![flag_of(&Ledger::new(), PAIR[0]).holder]), Vec::new());
     outbox.add(record.clone());
     while let Some(Consignment { peer, parcels }) = outbox.poll_copy(0) {
         asked.extend((!parcels.is_empty()).then_some(peer));
         let declined = Vec::from_iter((peer == 0).then(|| record.id()));
-        outbox.handle_copied(0, peer, Some(Carried { start: NodeStart(0), declined }));
+        outbox.handle_copied(
+            0,
+            peer,
+            Some(Carried { start: NodeStart(0), declined, is_clear: true }),
+        );
     }
     assert_eq!(asked, [0, 1, 2]);
 }
@@ -209,4 +214,21 @@ fn the_oldest_expired_moves_make_room_unless_their_volunteer_is_flagged() {
     let is_kept = |record| outbox.records().any(|it| *it == record);
     let records = [moved(0, vec![flag.holder]), moved(1, many.clone()), moved(2_999, many)];
     assert_eq!(records.map(is_kept), [true, false, true]);
+}
+
+#[test]
+fn a_gateway_knows_whether_a_peer_may_hold_a_taint_that_the_ledger_lacks() {
+    let (mut ledger, mut nodes) = (Ledger::new(), Nodes::new());
+    let is_clear = |nodes: &Nodes| nodes.outboxes[GATEWAY].is_peer_clear(0);
+    assert!(!is_clear(&nodes), "it has not been asked");
+    nodes.pass_five_seconds();
+    assert!(is_clear(&nodes));
+    nodes.outboxes[GATEWAY].add(taint(GATEWAYS[0]));
+    nodes.pass_five_seconds();
+    assert!(!is_clear(&nodes));
+    ledger.serve(nodes.now_ms, &mut nodes.outboxes[1]);
+    nodes.pass_five_seconds();
+    assert!(is_clear(&nodes));
+    nodes.outboxes[GATEWAY].handle_outage_end();
+    assert!(!is_clear(&nodes), "it has not been asked since");
 }

@@ -1,0 +1,92 @@
+"""What look-ups, lists and streams of taints say while other nodes are away, and once an answer is old."""
+
+import json
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from common import eventually
+from pool import Pool
+from pool.wrong_answer import undrawn_wrong_answer
+from test_date_steps import pool_with_a_date
+from test_gateway_disks import OWNER, PEER, POOL, come_back, first_word, look_up, outbox_of, taint_in_an_outage
+
+SMALL = "pool = { stages = 2, pipelines = 1, spares = 0, gateways = 2, auditors = 1, verifiers = 1 }"
+DAY_S = 86_400
+
+
+def test_no_gateway_says_audited_while_all_who_hold_a_taint_are_away(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        spoilt, _ = taint_in_an_outage(pool, PEER)
+        pool.kill(OWNER, "auditor:0", "verifier:2")
+        outbox_of(pool, "verifier:2").unlink()
+        pool.restart(*pool.named("verifier"))
+        come_back(pool, "same", PEER)
+
+        def names_the_cause() -> bool:
+            reply = look_up(pool.gateways[1], spoilt)
+            assert reply.json().get("status") != "audited"
+            # It reads `unverified` if the outage began before it had settled.
+            return reply.ok or "any auditor" in reply.text
+
+        eventually(names_the_cause, "the look-up is refused", 60)
+        pool.start("auditor:0")
+        eventually(lambda: first_word(pool.gateways[1], spoilt)["status"] == "tainted", "its holder delivers it")
+
+
+def test_a_list_is_not_complete_without_the_answers_of_a_retired_gateway(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, SMALL) as pool:
+        first, last = pool.gateways
+        first_word(last, last.answer())
+        pool.kill(PEER)
+        file = pool.files / "pool.toml"
+        tables = file.read_text().split("\n\n")
+        tables.remove([it for it in tables if it.startswith("[[gateways]]")][-1])
+        file.write_text("\n\n".join(tables))
+        pool.command("publish")
+        eventually(lambda: first.call("GET", "/v1/pool.toml").text.count("[[gateways]]") == 1, "it has the file")
+        assert not first.get("/v1/tainted")["complete"]
+
+
+def test_a_silent_gateway_does_not_delay_the_taints_of_another(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        gateway, spoilt = pool.gateways[0], undrawn_wrong_answer(pool)
+        gateway.call("POST", f"/v1/receipts/{spoilt['receipt']}/check")
+        eventually(lambda: first_word(gateway, spoilt)["status"] == "tainted", "its check finds the hit", 60)
+        pool.signal(PEER, signal.SIGSTOP)
+
+        def is_told_before_a_call_could_time_out() -> bool:
+            began = time.monotonic()
+            with gateway.call("GET", "/v1/tainted", headers={"Accept": "text/event-stream"}, stream=True) as events:
+                told = (json.loads(it[5:])["receipt"] for it in events.iter_lines(1) if it.startswith(b"data:"))
+                return spoilt["receipt"] in told and time.monotonic() - began < 1.5
+
+        eventually(is_told_before_a_call_could_time_out, "a stream does not wait for the other gateway")
+        pool.kill(PEER)
+
+
+def test_the_check_of_an_expired_answer_is_refused_for_good(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HEARTHMESH_RETENTION_S", "1")
+    with Pool.up(tmp_path, SMALL) as pool:
+        gateway = pool.gateways[0]
+        answer = gateway.answer()
+        eventually(lambda: first_word(gateway, answer)["status"] == "expired", "it expires", 60)
+        assert gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check").status_code == 410
+
+
+@pytest.mark.parametrize("days", [3, -3])
+def test_a_gateway_that_starts_in_an_outage_takes_the_date_from_its_peer(tmp_path: Path, days: int) -> None:
+    with pool_with_a_date(tmp_path, SMALL) as (pool, step):
+        starter, peer = pool.gateways
+        token = pool.command("token", "ada", "--days", 1).strip()
+        pool.kill("verifier:0", OWNER)
+        step(days * DAY_S)
+        come_back(pool, "empty")
+        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "its volunteers are back", 60)
+        answer = starter.answer(token)
+        pool.restart("verifier:0")
+        path = f"/v1/receipts/{answer['receipt']}"
+        shown = eventually(lambda: peer.call("GET", path, token) or None, "the ledger is back").json()
+        assert shown["status"] == "unverified"
+        assert abs(shown["time_ms"] / 1_000 - time.time()) < DAY_S
