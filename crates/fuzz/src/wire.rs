@@ -39,6 +39,7 @@ pub fn decoders() -> Vec<Decoder> {
     [Fact::Ended, Fact::Tainted].into_iter().for_each(|fact| row.set(fact, true));
     let answers = Answers::of_one(AnswerId { run: RunId(1), number: 7, expires_ms: 1 << 40 }, &row);
     let briefing = Briefing {
+        date_ms: 0,
         is_serving: true,
         roster: Some(Roster::default()),
         time: Some(LedgerTime { epoch: Epoch(1), horizon_ms: 5 }),
