@@ -1,10 +1,11 @@
 //! Models by their names on Hugging Face: `hf.co/ORG/NAME`, with `:FILE` for a GGUF file.
 //!
 //! Invariants:
-//! - A file in the cache has the length that the hub lists, and the hash if it lists one.
+//! - All files are of one commit, and each has the length and the hash that the hub lists for it.
 //! - Neither a name nor the hub can have anything written outside the model's own folder in the cache.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     env, fmt,
     fs::{self, File},
     io,
@@ -16,7 +17,7 @@ use hearthmesh_host::{
     disk,
     http::{Host, Length, Resource, is_forbidden},
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 const HOSTS: [&str; 2] = ["hf.co/", "huggingface.co/"];
@@ -24,15 +25,20 @@ const ENDPOINT: &str = "https://huggingface.co";
 const WEIGHTS: &str = "model.safetensors";
 const INDEX: &str = "model.safetensors.index.json";
 /// All that is read of a folder, beside its weights.
-const SETTINGS: [&str; 7] = [
+const SETTINGS: [&str; 10] = [
     "config.json",
     "generation_config.json",
     "tokenizer.json",
     "tokenizer_config.json",
+    "special_tokens_map.json",
+    "added_tokens.json",
     "chat_template.jinja",
+    "additional_chat_templates/tool_use.jinja",
     "chat_template.json",
     INDEX,
 ];
+/// Of a listing, at a thousand files each.
+const PAGES_MAX: usize = 1_000;
 const ACCESS: &str = "check its name; if it is gated or private, accept its terms on its page and \
                       set HF_TOKEN";
 
@@ -80,7 +86,7 @@ impl HubName {
         Some(Ok(Self { repository: repository.into(), file: file.map(Into::into) }))
     }
 
-    /// Which of a repository's `files` make up the model.
+    /// Which of a repository's `files` make up the model, but for those that an index names.
     fn choose<'a>(&self, files: &'a [Listed]) -> Result<Vec<&'a Listed>> {
         let files = files.iter().filter(|it| is_plain(&it.path));
         let ggufs = files.clone().filter(|it| is_gguf(&it.path));
@@ -93,8 +99,7 @@ impl HubName {
         let Some(wanted) = self.file.as_deref().map(stem_of) else {
             let has_weights = files.clone().any(|it| it.path == WEIGHTS || it.path == INDEX);
             ensure!(has_weights, "it has no {WEIGHTS}; {}", offer());
-            let is_weights = |it: &str| it.starts_with("model") && it.ends_with(".safetensors");
-            let is_read = |it: &&Listed| SETTINGS.contains(&&*it.path) || is_weights(&it.path);
+            let is_read = |it: &&Listed| SETTINGS.contains(&&*it.path) || it.path == WEIGHTS;
             return Ok(files.filter(is_read).collect());
         };
         let has_type = |stem: &&&str| {
@@ -139,16 +144,16 @@ fn stem_of(path: &str) -> &str {
 }
 
 /// A file in the hub's listing of a repository.
-#[derive(Deserialize, PartialEq)]
+#[derive(Deserialize, Serialize, PartialEq)]
 struct Listed {
     path: String,
     size: u64,
-    /// Changes with its content.
+    /// Git's hash of it, or for a large file of what points to it.
     oid: String,
     lfs: Option<Large>,
 }
 
-#[derive(Deserialize, PartialEq)]
+#[derive(Deserialize, Serialize, PartialEq)]
 struct Large {
     /// Its SHA-256.
     oid: String,
@@ -160,9 +165,37 @@ impl Listed {
     }
 
     fn is_at(&self, path: &Path) -> bool {
-        let has_hash = |large: &Large| sha256(path).is_ok_and(|it| it == large.oid);
-        self.has_length(path) && self.lfs.as_ref().is_none_or(has_hash)
+        self.has_length(path)
+            && match &self.lfs {
+                Some(large) => sha256(path).is_ok_and(|it| it == large.oid),
+                None => git_hash(path).is_ok_and(|it| it == self.oid),
+            }
     }
+}
+
+/// Those of `files` that the index in `folder` names, if there is one.
+fn shards<'a>(folder: &Path, files: &'a [Listed]) -> Result<Vec<&'a Listed>> {
+    #[derive(Deserialize)]
+    struct Index {
+        weight_map: BTreeMap<String, String>,
+    }
+    if !files.iter().any(|it| it.path == INDEX) {
+        return Ok(Vec::new());
+    }
+    let index: Index = serde_json::from_slice(&fs::read(folder.join(INDEX))?)
+        .with_context(|| format!("its {INDEX} cannot be read"))?;
+    let find = |name: &String| {
+        let found = files.iter().find(|it| it.path == *name && is_plain(name));
+        found.with_context(|| format!("its {INDEX} names `{name:.200}`, which it does not have"))
+    };
+    BTreeSet::from_iter(index.weight_map.values()).into_iter().map(find).collect()
+}
+
+fn git_hash(path: &Path) -> io::Result<String> {
+    let bytes = fs::read(path)?;
+    let mut hasher = sha1_smol::Sha1::from(format!("blob {}\0", bytes.len()));
+    hasher.update(&bytes);
+    Ok(hasher.digest().to_string())
 }
 
 fn sha256(path: &Path) -> io::Result<String> {
@@ -182,47 +215,74 @@ impl Hub<'_> {
             .context("set XDG_CACHE_HOME to a folder for downloads")?;
         let folder = cache.join("hub").join(&name.repository);
         let listing_file = folder.join(".listing");
-        let earlier = fs::read(&listing_file).ok();
-        let listing = match (self.listing(name), &earlier) {
-            (Ok(listing), _) => listing,
+        let earlier: Option<Vec<Listed>> =
+            fs::read(&listing_file).ok().and_then(|it| serde_json::from_slice(&it).ok());
+        let latest;
+        let (commit, files) = match (self.listing(name), &earlier) {
+            (Ok(listing), _) => {
+                latest = listing;
+                (&*latest.0, &latest.1)
+            }
             (Err(error), _) if is_forbidden(&error) => return Err(error.context(ACCESS)),
             (Err(error), None) => return Err(error),
             (Err(error), Some(earlier)) => {
                 tracing::warn!("{error:#}; using {name} as it was last fetched");
-                earlier.clone()
+                ("main", earlier)
             }
         };
-        let read = |listing: &[u8]| serde_json::from_slice::<Vec<Listed>>(listing);
-        let files = read(&listing).context("the hub's list of its files cannot be read")?;
-        let chosen = name.choose(&files)?;
+        let chosen = name.choose(files)?;
 
         fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let lock = File::create(folder.join(".lock"))?;
         // Some file systems have no locks.
         _ = lock.lock();
-        // A small file has no SHA-256 in the list, and may have changed without a change of length.
-        let earlier = earlier.and_then(|it| read(&it).ok()).unwrap_or_default();
-        for changed in earlier.iter().filter(|it| is_plain(&it.path) && !files.contains(it)) {
-            _ = fs::remove_file(folder.join(&changed.path));
+        // A file that the model no longer has would still be read.
+        for gone in earlier.iter().flatten().filter(|it| is_plain(&it.path) && !files.contains(it))
+        {
+            _ = fs::remove_file(folder.join(&gone.path));
         }
-        disk::replace(&listing_file, &[&listing])?;
-        for file in &chosen {
-            self.download(name, file, &folder).map_err(|error| match is_forbidden(&error) {
+        disk::replace(&listing_file, &[&serde_json::to_vec(files)?])?;
+        let download = |file: &&Listed| {
+            self.download(name, commit, file, &folder).map_err(|error| match is_forbidden(&error) {
                 true => error.context(ACCESS),
                 false => error,
-            })?;
+            })
+        };
+        chosen.iter().try_for_each(download)?;
+        if name.file.is_some() {
+            return Ok(folder.join(&chosen[0].path));
         }
-        Ok(if name.file.is_some() { folder.join(&chosen[0].path) } else { folder })
+        shards(&folder, files)?.iter().try_for_each(download)?;
+        Ok(folder)
     }
 
-    fn listing(&self, name: &HubName) -> Result<Vec<u8>> {
-        let url =
-            format!("{}/api/models/{}/tree/main?recursive=true", self.endpoint, name.repository);
-        Ok(self.resource(&url).get()?.read_to_vec()?)
+    /// The commit that `main` is at now, and its files.
+    fn listing(&self, name: &HubName) -> Result<(String, Vec<Listed>)> {
+        #[derive(Deserialize)]
+        struct Revision {
+            sha: String,
+        }
+        let unreadable = "the hub's list of its files cannot be read";
+        let model = format!("{}/api/models/{}", self.endpoint, name.repository);
+        let revision = self.resource(&format!("{model}/revision/main")).get()?.read_to_vec()?;
+        let Revision { sha } = serde_json::from_slice(&revision).context(unreadable)?;
+        ensure!(is_plain(&sha), unreadable);
+        let (mut files, mut query) = (Vec::new(), "recursive=true".to_owned());
+        for _ in 0..PAGES_MAX {
+            let (mut page, next) =
+                self.resource(&format!("{model}/tree/{sha}?{query}")).get_page()?;
+            files.extend(
+                serde_json::from_slice::<Vec<Listed>>(&page.read_to_vec()?).context(unreadable)?,
+            );
+            let Some(next) = next else { return Ok((sha, files)) };
+            // Only its query is taken, so that the token goes to no other host.
+            query = next.split_once('?').context(unreadable)?.1.into();
+        }
+        bail!("the hub's list of its files has no end")
     }
 
-    fn download(&self, name: &HubName, file: &Listed, folder: &Path) -> Result<()> {
-        let url = format!("{}/{}/resolve/main/{}", self.endpoint, name.repository, file.path);
+    fn download(&self, name: &HubName, commit: &str, file: &Listed, folder: &Path) -> Result<()> {
+        let url = format!("{}/{}/resolve/{commit}/{}", self.endpoint, name.repository, file.path);
         let path = folder.join(&file.path);
         fs::create_dir_all(path.with_file_name(""))?;
         self.resource(&url).download(&path, Length::Exactly(file.size), |it| file.is_at(it))

@@ -3,6 +3,7 @@
 use std::{
     env, fs,
     io::{self, Read},
+    thread::sleep,
     time::Duration,
 };
 
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use ureq::{
     Agent, Body,
     config::RedirectAuthHeaders,
-    http::{Method, Request, Response, StatusCode},
+    http::{HeaderMap, Method, Request, Response, StatusCode},
     tls::{PemItem, RootCerts, TlsConfig, parse_pem},
 };
 
@@ -20,6 +21,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 const SILENCE_MAX: Duration = Duration::from_secs(15);
 /// A mirror may fetch a file itself before it answers.
 const HUB_TIMEOUT: Duration = Duration::from_secs(120);
+/// A hub counts requests over this long, and then starts afresh.
+const RATE_WINDOW_S: u64 = 300;
+const RATE_WAITS_MAX: usize = 3;
 const RANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A node's answer that is no success.
@@ -84,6 +88,17 @@ impl<'a> Resource<'a> {
         self.call(Method::GET, None, &[]).map(Response::into_body)
     }
 
+    /// The same for a page of a list, with the address of the next page if there is one.
+    pub fn get_page(self) -> Result<(Body, Option<String>)> {
+        let (head, body) = self.call(Method::GET, None, &[])?.into_parts();
+        let links = head.headers.get_all("Link").iter().filter_map(|it| it.to_str().ok());
+        let next = links.flat_map(|it| it.split('<')).find_map(|link| {
+            let (url, about) = link.split_once('>')?;
+            about.contains("rel=\"next\"").then(|| url.to_owned())
+        });
+        Ok((body, next))
+    }
+
     /// A file's bytes from `start` on. Reading fails after a while, stalled or not; then ask for the rest.
     pub(super) fn get_from(self, start: u64) -> Result<impl Read + use<>> {
         let response = self.call(Method::GET, Some(start), &[])?;
@@ -98,6 +113,23 @@ impl<'a> Resource<'a> {
     }
 
     fn call(self, method: Method, start: Option<u64>, body: &[u8]) -> Result<Response<Body>> {
+        let mut response = self.send(method.clone(), start, body)?;
+        for _ in 0..RATE_WAITS_MAX {
+            if self.host != Host::Hub || response.status() != StatusCode::TOO_MANY_REQUESTS {
+                break;
+            }
+            let wait_s = named_wait_s(response.headers()).unwrap_or(60).clamp(1, RATE_WINDOW_S);
+            tracing::warn!("the hub has had too many requests; trying again in {wait_s} s");
+            sleep(Duration::from_secs(wait_s));
+            response = self.send(method.clone(), start, body)?;
+        }
+        if !response.status().is_success() {
+            return Err(Refused(response.status(), response.body_mut().read_to_string()?).into());
+        }
+        Ok(response)
+    }
+
+    fn send(self, method: Method, start: Option<u64>, body: &[u8]) -> Result<Response<Body>> {
         let Self { url, bearer, host } = self;
         let has_scheme = ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme));
         ensure!(has_scheme, "a gateway's address starts with https:// or http://");
@@ -127,12 +159,15 @@ impl<'a> Resource<'a> {
             [] => agent.run(request.body(())?),
             body => agent.run(request.body(body)?),
         };
-        let (head, mut body) = response?.into_parts();
-        if !head.status.is_success() {
-            return Err(Refused(head.status, body.read_to_string()?).into());
-        }
-        Ok(Response::from_parts(head, body))
+        Ok(response?)
     }
+}
+
+/// From `Retry-After`, or from a header like `RateLimit: "api";r=0;t=55`.
+fn named_wait_s(headers: &HeaderMap) -> Option<u64> {
+    let text = |name: &str| headers.get(name)?.to_str().ok();
+    let reset = || text("RateLimit")?.split(';').find_map(|it| it.trim().strip_prefix("t="));
+    text("Retry-After").or_else(reset)?.parse().ok()
 }
 
 /// The public authorities, unless `SSL_CERT_FILE` names others, as a pool with its own does.

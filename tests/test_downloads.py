@@ -1,0 +1,112 @@
+"""`init --model hf.co/...` against a hub of our own, with the ways that the real one documents."""
+
+import hashlib
+import json
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+from common import ROOT, hearthmesh
+
+Files = dict[str, bytes]
+
+SOURCE = ROOT / "crates/model/tests/convert/families/mistral3"
+NAMES = ["config.json", "model.safetensors", "tokenizer.json", "tokenizer_config.json"]
+
+
+class Hub(ThreadingHTTPServer):
+    def __init__(self, folder: Path) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.folder, self.cache = folder, folder / "hearthmesh/hub/org/name"
+        self.files: Files = {name: (SOURCE / name).read_bytes() for name in NAMES}
+        # What `main` has as soon as the first commit has been listed.
+        self.later: Files = {}
+        self.page_size, self.refusals = 1000, 0
+
+    def init(self, pool: str = "pool") -> Files:
+        """What was downloaded."""
+        hearthmesh("init", self.folder / pool, "--model", "hf.co/org/name", "--stages", 2)
+        found = (it for it in self.cache.rglob("[!.]*") if it.is_file())
+        return {str(it.relative_to(self.cache)): it.read_bytes() for it in found}
+
+
+class Handler(BaseHTTPRequestHandler):
+    server: Hub
+
+    def do_GET(self) -> None:
+        hub, url = self.server, urlsplit(self.path)
+        if hub.refusals:
+            hub.refusals -= 1
+            self.reply(b"", 429, RateLimit='"api";r=0;t=1')
+        elif "/revision/" in url.path:
+            self.reply(b'{"sha": "c0ffee"}')
+        elif "/tree/" in url.path:
+            self.list_from(int(parse_qs(url.query).get("cursor", ["0"])[0]))
+        else:
+            revision, name = url.path.split("/resolve/")[1].split("/", 1)
+            self.reply((hub.files | (hub.later if revision == "main" else {}))[name])
+
+    def list_from(self, first: int) -> None:
+        files, end = self.server.files, first + self.server.page_size
+        listed = [
+            {"path": name, "size": len(it), "oid": hashlib.sha1(b"blob %d\0%s" % (len(it), it)).hexdigest()}
+            for name, it in files.items()
+        ]
+        link = f'<http://{self.headers["Host"]}{urlsplit(self.path).path}?cursor={end}>; rel="next"'
+        self.reply(json.dumps(listed[first:end]).encode(), 200, **({"Link": link} if end < len(files) else {}))
+
+    def reply(self, body: bytes, status: int = 200, **headers: str) -> None:
+        self.send_response(status)
+        for name, value in (headers | {"Content-Length": str(len(body))}).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@pytest.fixture
+def hub(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Hub]:
+    with Hub(tmp_path) as hub:
+        threading.Thread(target=hub.serve_forever).start()
+        monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{hub.server_port}")
+        monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+        yield hub
+        hub.shutdown()
+
+
+def test_every_file_of_settings_is_fetched_from_every_page_of_the_list(hub: Hub) -> None:
+    hub.page_size = len(NAMES)
+    hub.files |= {
+        "generation_config.json": b"{}",
+        "special_tokens_map.json": b"{}",
+        "chat_template.jinja": b"plain",
+        "additional_chat_templates/tool_use.jinja": b"tools",
+    }
+    assert hub.init() == hub.files
+
+
+def test_all_files_are_of_one_commit_though_main_moves(hub: Hub) -> None:
+    hub.later = {"config.json": hub.files["config.json"].replace(b"10000.0", b"50000.0")}
+    assert hub.init() == hub.files != hub.files | hub.later
+
+
+def test_the_index_says_which_weights_are_fetched(hub: Hub) -> None:
+    hub.files["shard.safetensors"] = hub.files.pop("model.safetensors")
+    hub.files["model.safetensors.index.json"] = b'{"weight_map": {"lm_head.weight": "shard.safetensors"}}'
+    wanted = dict(hub.files)
+    hub.files["model.fp8.safetensors"] = b"another variant"
+    assert hub.init() == wanted
+
+
+def test_a_limit_on_requests_is_waited_out(hub: Hub) -> None:
+    hub.refusals = 2
+    assert hub.init() == hub.files
+
+
+def test_a_small_file_that_is_damaged_in_the_cache_is_fetched_again(hub: Hub) -> None:
+    config = hub.init()["config.json"]
+    (hub.cache / "config.json").write_bytes(config.replace(b"10000.0", b"30000.0"))
+    assert hub.init("another") == hub.files
