@@ -24,7 +24,7 @@ mod uplink;
 mod volunteers;
 
 pub use attempts::{CheckError, Departure, Ending, Payload};
-pub use audits::{ABSENCE_MAX_MS, Ask, AuditOrder, Conclusion, Gathering, Passes};
+pub use audits::{Ask, AuditOrder, Conclusion, Gathering, Passes};
 pub use backlog::Backlog;
 pub use cache::CacheSizes;
 pub use clock::{ABSENCES_EVERY_MS, Clock, GIVE_UP_MS, MAJORITY_LEASE_MS};

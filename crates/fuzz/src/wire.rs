@@ -186,8 +186,16 @@ fn to_auditor() -> Decoder {
         is_last: false,
         tokens: None,
     };
-    let job =
-        AuditJob { trail: trail(), dithers, scope, part, answer_from: 0, input, output: None };
+    let job = AuditJob {
+        trail: trail(),
+        dithers,
+        scope,
+        part,
+        answer_from: 0,
+        input,
+        output: None,
+        stakes: Default::default(),
+    };
     let confirm = ToAuditor::Confirm(findings(0).hops.remove(0));
     message(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into()), confirm], |message| {
         let ToAuditor::Audit(job) = message else { return };

@@ -3,11 +3,11 @@
 //! Invariant: whatever blames, publishes a stop, admits or revokes reaches the judge only with the signature of a key
 //! that the pool file in the ledger lists for that, and no gateway holds such a key. A verifier
 //! checks its own revocations, which may be of an issuer since replaced, and a silence may be signed by
-//! an auditor since replaced.
+//! an auditor since replaced. So may a hit on a former model, if that was as a routine.
 
 use hearthmesh_protocol::{
     Attestation, Audit, Batch, BatchId, Finding, Notice, Outcome, Peer, Pool, PublicKey, Report,
-    Roster,
+    Roster, Rules,
 };
 
 /// Whether a `batch` of version 1 is not to be applied until its gateway has sent it anew. So it is if the signers of its hits
@@ -72,6 +72,8 @@ fn stands(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> bool {
             .is_some_and(|it| it.covers(hop, audit.request, member.key))
     });
     signers.take(needed).count() == needed
+        || roster.register.rules == Rules::V3
+            && hop.is_attested_by_retired(pool, &audit.findings.attestations)
 }
 
 /// An auditor's signature on a finding that bears on a stop, against that very member's key.

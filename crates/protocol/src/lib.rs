@@ -54,7 +54,7 @@ pub use invitation::{Garbled, Invitation, Pass, Terms};
 pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, PoolModel, Relay, RoleSecret, SignedPool};
 pub use prefix::{PrefixCall, PrefixHop};
-pub use recheck::{LostRecheck, Recheck};
+pub use recheck::{ABSENCE_MAX_MS, LostRecheck, Recheck};
 pub use record::{
     Author, Counts, Found, FromRun, KeyTag, Observation, Parcel, Record, RecordId, Statement,
     Subject, Total,

@@ -374,6 +374,8 @@ pub struct AuditJob {
     pub input: Option<Tensor>,
     /// The output of the last stage that ran, if the gateway holds it and it is needed.
     pub output: Option<Tensor>,
+    /// For a gateway that takes the job over: which answers stand on the attempt. No auditor reads it.
+    pub stakes: Bytes,
 }
 
 /// Calls to a verifier, from a gateway. Each reply is a `Result<_, Unavailable>`. A follower passes

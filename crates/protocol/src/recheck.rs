@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{RequestId, Route, StageSet};
 
+/// So long a volunteer may stay away from a recheck, which is enough for a machine to start again. Until then its past
+/// answers keep their labels.
+pub const ABSENCE_MAX_MS: u64 = 600_000;
+
 /// All that it takes to make one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recheck {

@@ -177,6 +177,12 @@ impl Found {
         })
     }
 
+    /// Whether each of its hits [has retired auditors' signatures](Finding::is_attested_by_retired) that count.
+    pub fn is_attested_by_retired(&self, pool: &Pool) -> bool {
+        let signed = self.audit().map_or(&[][..], |it| &it.findings.attestations);
+        self.hits().all(|(hit, _)| hit.is_attested_by_retired(pool, signed))
+    }
+
     /// Whether enough of the auditors that `pool` lists have signed each of its hits.
     pub fn is_attested(&self, pool: &Pool) -> bool {
         let signed = self.audit().map_or(&[][..], |it| &it.findings.attestations);
@@ -185,6 +191,21 @@ impl Found {
 }
 
 impl Finding {
+    /// Whether this is a hit on a former model, which enough auditors have `signed` whose keys were then replaced as a
+    /// routine. The present ones may not have that model, and so cannot sign again.
+    pub fn is_attested_by_retired(&self, pool: &Pool, signed: &[Attestation]) -> bool {
+        let Outcome::Beyond { row_proof, .. } = &self.outcome else { return false };
+        let hop = &row_proof.hop;
+        let has_signed = |key: &&PublicKey| {
+            let own = signed.iter().find(|it| (it.stage, it.auditor) == (self.stage, **key));
+            own.is_some_and(|it| it.covers(self, hop.request, hop.volunteer))
+        };
+        let retired = pool.former_auditors.iter().filter(|key| pool.routine_keys.contains(key));
+        hop.model != pool.model
+            && pool.former_models.iter().any(|it| it.model == hop.model)
+            && retired.filter(has_signed).count() >= pool.auditors_needed()
+    }
+
     /// Those of `signed` that the ledger counts for this hit, each with its auditor's seat. Its proof must be detached.
     pub fn attested_by(&self, pool: &Pool, signed: &[Attestation]) -> Vec<(usize, Attestation)> {
         let Outcome::Beyond { row_proof, .. } = &self.outcome else { return Vec::new() };

@@ -70,6 +70,8 @@ pub struct Book {
     sent: RoaringTreemap,
     /// Those with a taint or a later volunteer that the outbox has not been given.
     bad_news: RoaringTreemap,
+    /// Likewise the answers of other runs that this one has tainted.
+    others_taints: Vec<Answers>,
     committed_checks: RoaringTreemap,
 }
 
@@ -92,6 +94,7 @@ impl Book {
             due_ms: None,
             sent: RoaringTreemap::new(),
             bad_news: RoaringTreemap::new(),
+            others_taints: Vec::new(),
             committed_checks: RoaringTreemap::new(),
         }
     }
@@ -152,6 +155,19 @@ impl Book {
             _ => false,
         };
         self.note_change(number, if is_urgent { now_ms } else { now_ms + LINGER_MS });
+    }
+
+    /// Taints an answer of any run.
+    pub fn taint(&mut self, now_ms: u64, id: AnswerId) {
+        if id.run == self.options.run {
+            self.mark(now_ms, id.number, Fact::Tainted);
+        } else if !self.row(id).has(Fact::Tainted) {
+            let mut row = Row::default();
+            row.set(Fact::Tainted, true);
+            let record = Answers::of_one(id, &row);
+            self.hear(&record);
+            self.others_taints.push(record);
+        }
     }
 
     /// A full check of an answer begins, or has come to nothing with this `failure`.
@@ -253,15 +269,15 @@ impl Book {
         std::mem::take(&mut self.sent).len() < ROWS_IN_A_RECORD_MAX as u64
     }
 
-    /// A record for the outbox, with what must outlive this process: new taints and later volunteers.
+    /// The next record for the outbox, with what must outlive this process: new taints and later volunteers.
     pub fn poll_bad_news(&mut self) -> Option<Answers> {
         let numbers = std::mem::take(&mut self.bad_news);
-        (!numbers.is_empty()).then(|| self.record_of(&numbers))
+        (!numbers.is_empty()).then(|| self.record_of(&numbers)).or_else(|| self.others_taints.pop())
     }
 
     /// Whether there is such a record.
     pub fn has_bad_news(&self) -> bool {
-        !self.bad_news.is_empty()
+        !self.bad_news.is_empty() || !self.others_taints.is_empty()
     }
 
     fn record_of(&self, numbers: &RoaringTreemap) -> Answers {

@@ -29,7 +29,7 @@ pub use answers::Answers;
 pub use book::{Book, BookOptions, Next};
 pub use confirmation::{Confirmation, Poll};
 pub use entry::{Entry, Tick};
-pub use intake::Intake;
+pub use intake::{Intake, IntakeV2};
 pub use label::{Label, Reading, Voucher, flagged_among, label};
 pub use leader::{Leader, LeaderOptions};
 pub use links::{Attempts, Links, Tidying};

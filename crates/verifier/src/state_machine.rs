@@ -13,7 +13,7 @@ use hearthmesh_protocol::{
     AnswerUpdates, Batch, BatchId, Identity, Notice, PublicKey, Report, Rules, VERSIONS, decode,
     encode, split_version,
 };
-use hearthmesh_trust::{Entry, Intake, Table, TableV2};
+use hearthmesh_trust::{Entry, Intake, IntakeV2, Table, TableV2};
 
 use super::Decision;
 
@@ -85,12 +85,10 @@ impl StateMachine {
                     (1, Table::default(), Default::default());
             }
             (2, state) => {
-                let answers: TableV2;
-                (
-                    (self.judge, answers, self.updates, self.founded_ms, self.attachments),
-                    self.intake,
-                ) = decode(state)?;
-                (self.version, self.answers) = (2, answers.into());
+                let (answers, intake): (TableV2, IntakeV2);
+                ((self.judge, answers, self.updates, self.founded_ms, self.attachments), intake) =
+                    decode(state)?;
+                (self.version, self.answers, self.intake) = (2, answers.into(), intake.into());
             }
             (version, state) => {
                 self.version = version;
@@ -139,6 +137,9 @@ impl Machine for StateMachine {
         }
         for record in &records {
             verdicts.extend(self.intake.take_record(&mut self.judge, record));
+        }
+        for tick in ticks.iter().filter(|_| self.version >= 3) {
+            verdicts.extend(self.intake.handle_tick(&mut self.judge, tick.horizon_ms));
         }
         self.judge.sign(&verdicts, &self.signer);
         let roster = self.judge.roster();
@@ -198,7 +199,7 @@ impl Machine for StateMachine {
         if self.version == 2 {
             let answers = TableV2::from(self.answers.clone());
             let state = (&self.judge, answers, &self.updates, self.founded_ms, &self.attachments);
-            return encode(&(self.version, state, &self.intake)).into();
+            return encode(&(self.version, state, IntakeV2::from(self.intake.clone()))).into();
         }
         let state = (&self.judge, &self.answers, &self.updates, self.founded_ms, &self.attachments);
         encode(&(self.version, state, &self.intake)).into()

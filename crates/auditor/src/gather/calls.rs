@@ -3,9 +3,8 @@
 use std::{future::pending, pin::pin, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use hearthmesh_dispatch::ABSENCE_MAX_MS;
 use hearthmesh_protocol::{
-    PublicKey, decode, encode,
+    ABSENCE_MAX_MS, PublicKey, decode, encode,
     message::{Open, Opening, ToVolunteer},
 };
 use hearthmesh_transport::Link;

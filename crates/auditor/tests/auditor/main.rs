@@ -228,6 +228,7 @@ impl Rig {
             },
             part: Part { stages: 0..STAGES_DEFAULT, ..Part::default() },
             answer_from: 0,
+            stakes: Default::default(),
             input: tensors.first().cloned(),
             output: tensors.last().cloned(),
         }

@@ -16,7 +16,6 @@ pub(crate) use open_draws::OpenDraws;
 pub use open_draws::Passes;
 pub use order::{AuditOrder, Conclusion};
 pub(crate) use order::{Kind, unseen};
-pub use postponed::ABSENCE_MAX_MS;
 pub(crate) use postponed::Postponed;
 pub(crate) use queue::Queue;
 pub(crate) use recheck::{Missing, RETURNS_MAX, neighbours};

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use hearthmesh_protocol::{StageSet, VolunteerId, message::Scope};
+use hearthmesh_protocol::{ABSENCE_MAX_MS, StageSet, VolunteerId, message::Scope};
 
 use super::{
     order::{AuditOrder, Kind},
@@ -18,8 +18,6 @@ use super::{
 };
 use crate::{attempts::Ended, log::Log, volunteers::Volunteers};
 
-/// Long enough for a machine to start again. Until then a pair's past answers keep their labels.
-pub const ABSENCE_MAX_MS: u64 = 600_000;
 /// So many rechecks may wait. Beyond that the oldest is given up, and its volunteers serve their terms.
 const WAITING_MAX: usize = 1 << 15;
 

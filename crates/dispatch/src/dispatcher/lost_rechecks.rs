@@ -1,7 +1,5 @@
 //! Rechecks whose gateway has gone. The log has what they need, so another gateway sees them through, and a pair's
 //! term for silence is undone or published just as it would have been.
-//!
-//! Their answers are beyond this gateway's reach. The leader has doubted those, or a stop does.
 
 use hearthmesh_protocol::{
     Findings, LostRecheck, Recheck, Report, RequestId, VolunteerId, encode, message::AuditJob,
@@ -76,26 +74,27 @@ impl Dispatcher {
         true
     }
 
-    /// Reports what has come of it, with no `findings` if no auditor could make it.
+    /// Reports what has come of it, with no `findings` if no auditor could make it. Gives whether a tensor
+    /// was withheld.
     pub fn end_lost_recheck(
         &mut self,
         now_ms: u64,
         lost: &LostRecheck,
         findings: Option<Findings>,
-    ) {
+    ) -> bool {
         let LostRecheck { route, unshown, recheck } = lost;
         let Some((findings, &Try { began_ms, returns })) =
             findings.zip(self.lost_rechecks.0.get(&recheck.request))
         else {
             self.lost_rechecks.0.remove(&recheck.request);
-            return;
+            return false;
         };
         let (cleared, hits) = (findings.cleared(), findings.hits());
         let shown = if recheck.hops.without(cleared).is_empty() { *unshown } else { cleared };
         for stage in shown.intersection(*unshown).iter() {
             self.outbox.push(now_ms, Report::Shown(route[stage.position()], recheck.request));
         }
-        // This run cannot say among how many hops a hit stands, so that only ends the volunteer's try.
+        // The shell reports the hit itself, which may have to wait for a repair. This ends the volunteer's try at once.
         for stage in hits.iter() {
             self.outbox.push(now_ms, Report::Erased(route[stage.position()]));
         }
@@ -104,9 +103,10 @@ impl Dispatcher {
         });
         let away = was_away.intersection(*unshown).without(cleared);
         let excused = away.union(neighbours(away, route.len()));
-        let withheld = recheck.hops.without(findings.recomputed()).without(excused).union(hits);
-        for stage in withheld.intersection(*unshown).iter().filter(|_| recheck.stops) {
+        let withheld = recheck.hops.without(findings.recomputed()).without(excused);
+        for stage in withheld.union(hits).intersection(*unshown).iter().filter(|_| recheck.stops) {
             self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
         }
+        !withheld.is_empty()
     }
 }

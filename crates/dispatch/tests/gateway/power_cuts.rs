@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::{ABSENCE_MAX_MS, AuditOrder};
+use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{
-    Finding, Findings, LostRecheck, Outcome, Recheck, Report, RequestId, Stage, StageSet,
-    VolunteerId,
+    ABSENCE_MAX_MS, Finding, Findings, LostRecheck, Outcome, Recheck, Report, RequestId, Stage,
+    StageSet, VolunteerId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 

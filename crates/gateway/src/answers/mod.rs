@@ -17,7 +17,7 @@ pub(crate) use format1::OldBook;
 use hearthmesh_host::{Keyring, Trusted, date_ms, operator::UserId};
 use hearthmesh_protocol::{Flag, Holder, Identity, LedgerTime, RoleSecret, Roster, SignedAnswers};
 use hearthmesh_trust::{
-    Answers, Book, BookOptions, Commit, Fact, Label, Receipt, ReceiptKey, RunId,
+    AnswerId, Answers, Book, BookOptions, Commit, Fact, Label, Receipt, ReceiptKey, RunId,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -155,6 +155,11 @@ impl AnswerBook {
 
     pub fn mark(&self, number: u64, fact: Fact) {
         self.with(|book, now_ms| book.mark(now_ms, number, fact));
+    }
+
+    /// See [`Book::taint`].
+    pub fn taint(&self, id: AnswerId) {
+        self.with(|book, now_ms| book.taint(now_ms, id));
     }
 
     /// Takes the `time` that came with the leader's news for this `roster`, which it has replaced if it `is_whole`.

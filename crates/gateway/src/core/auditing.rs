@@ -10,7 +10,7 @@ use hearthmesh_protocol::{
 
 use super::{
     confirm, liveness,
-    records::Job,
+    records::{Job, Stakes},
     state::{Core, State, Work},
 };
 
@@ -27,8 +27,13 @@ impl Core {
             let Some(hops) = dispatcher.begin_takeover(request) else { continue };
             job.scope = Scope { hops, answer: false, ..job.scope };
             tokio::spawn(async move {
-                let found = core.auditors.audit((request.0[0].into(), &[]), &job).await;
-                let passed = found.map_or(StageSet::NONE, |(findings, _)| findings.cleared());
+                let stakes = Stakes::of(&job);
+                let findings =
+                    confirm::audit(&core.node, &core.auditors, request.0[0].into(), job).await;
+                if findings.as_ref().is_some_and(|it| !it.hits().is_empty()) {
+                    stakes.answers.into_iter().for_each(|answer| core.book.taint(answer));
+                }
+                let passed = findings.map_or(StageSet::NONE, |it| it.cleared());
                 core.lock().dispatcher.end_takeover(request, passed);
             });
         }
@@ -65,7 +70,7 @@ impl Core {
                 counters.hops_recomputed +=
                     findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
                 records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
-                dispatcher.keep_recheck(now_ms, &order, || Some(records.job(&order)?.job));
+                dispatcher.keep_recheck(now_ms, &order, || records.job_for_recheck(&order));
             });
         })
     }

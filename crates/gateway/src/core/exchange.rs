@@ -69,6 +69,7 @@ impl Transcript {
             answer_from: self.answer_from.unwrap_or(rows),
             input: join(&self.input),
             output: needs_output.then(|| join(&self.output)).flatten(),
+            stakes: Default::default(),
         })
     }
 

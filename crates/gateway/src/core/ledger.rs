@@ -95,7 +95,6 @@ impl Ledger {
             self.report_progress(),
             self.leader.keep(),
             self.import_format_1(),
-            self.doubt_the_silent(),
             self.adopt_rechecks(),
             self.follow_date(),
             self.core.auditors.adopt_orphans(|key| self.report_erased(key)),
@@ -160,24 +159,6 @@ impl Ledger {
             commit = self.leader.upload(encode(&ToVerifier::Answers(record)), SUBMIT_TIMEOUT) => commit,
             () = self.leader.replaced() => None,
         }
-    }
-
-    /// Only a recheck's own run counts how long its volunteers have been absent. A start cannot know whose count it has
-    /// lost, so it casts doubt on the past of everybody who is in a term for silence.
-    async fn doubt_the_silent(&self) {
-        _ = timeout(SAVE_REPORT_TIMEOUT, self.courier.until_read()).await;
-        let had_findings = self.batches_waiting() > 0;
-        self.heard().await;
-        if had_findings {
-            // Such a term may begin with one of those. An empty report brings the roster after them.
-            while self.batches_waiting() > 0 {
-                sleep(READ_AGAIN_AFTER).await;
-            }
-            self.insist(Report::Begun(Default::default())).await;
-        }
-        let roster = self.core.lock().dispatcher.roster().clone();
-        let silent = roster.members_in(self.core.node.cell()).filter(|(_, it)| it.orders.withheld);
-        futures::future::join_all(silent.map(|(id, _)| self.insist(Report::Absent(id)))).await;
     }
 
     /// Submits a `report` that does no harm if it is repeated, until it is saved.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use hearthmesh_host::date_ms;
 use hearthmesh_protocol::{
     LostRecheck, StageSet, decode, encode,
     message::{AuditJob, Scope, ToVerifier},
@@ -14,6 +15,7 @@ use super::{
     confirm,
     ledger::{Ledger, SUBMIT_TIMEOUT},
     liveness,
+    records::Stakes,
 };
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
@@ -37,7 +39,7 @@ impl Ledger {
 
     async fn recheck(&self, lost: &LostRecheck) {
         let (core, hops) = (&self.core, lost.recheck.hops);
-        let Ok(mut job) = decode::<AuditJob>(&lost.recheck.job) else { return };
+        let Some(mut job) = read_job(&lost.recheck.job) else { return };
         let ran = StageSet::first(lost.route.len().min(job.trail.signed_hops.len()));
         let is_sound = !hops.is_empty() && hops.without(ran).is_empty();
         if !is_sound || !core.lock().dispatcher.begin_lost_recheck(lost) {
@@ -45,8 +47,27 @@ impl Ledger {
         }
         job.scope = Scope { patient: true, ..Scope::new(hops, hops, false) };
         liveness::ping(core, &lost.route, ABSENT_AFTER);
+        let stakes = Stakes::of(&job);
         let turn = lost.recheck.request.0[0].into();
         let findings = confirm::audit(&core.node, &core.auditors, turn, job).await;
-        core.decide(|state, now_ms| state.dispatcher.end_lost_recheck(now_ms, lost, findings));
+        let has_hit = findings.as_ref().is_some_and(|it| !it.hits().is_empty());
+        if let Some(findings) = findings.as_ref().filter(|_| has_hit) {
+            // Ahead of the reports that end the recheck, by which the ledger knows that the hit's hops are counted.
+            let (mut reporter, pool) = (self.reporter.lock(), core.node.keyring.pool());
+            self.courier.change(|outbox, _| {
+                reporter.handle_inherited_hits(date_ms(), findings, &pool, outbox)
+            });
+        }
+        core.decide(|state, now_ms| {
+            let is_withheld = state.dispatcher.end_lost_recheck(now_ms, lost, findings);
+            if has_hit || is_withheld && stakes.taints_if_withheld {
+                stakes.answers.into_iter().for_each(|answer| core.book.taint(answer));
+            }
+        });
     }
+}
+
+/// A job that the log has kept. Format 2's ends before its stakes, and a zero encodes none.
+fn read_job(kept: &[u8]) -> Option<AuditJob> {
+    decode(kept).or_else(|_| decode(&[kept, &[0]].concat())).ok()
 }

@@ -19,15 +19,18 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_dispatch::{AuditOrder, Conclusion, Departure, Dispatcher, Event, Log, Release};
+use hearthmesh_dispatch::{
+    AuditOrder, Conclusion, Departure, Dispatcher, Event, Log, Release, canary::TURNS_MAX,
+};
 use hearthmesh_host::operator::UserId;
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{
-    Cause, Digest, Holder, Roster,
+    Cause, Digest, Holder, Roster, decode, encode,
     message::{AuditJob, Scope},
 };
-use hearthmesh_trust::{Attempts, Fact, Label, Links, Tidying};
+use hearthmesh_trust::{AnswerId, Attempts, Fact, Label, Links, Tidying};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::{
@@ -48,6 +51,24 @@ struct Record {
     tokens: Arc<[u32]>,
     /// Its session, which may be waiting for an audit, even after earlier tokens were released.
     listener: Option<Listener>,
+    /// The answer that some of it went into.
+    answer: Option<AnswerId>,
+}
+
+/// What an [`AuditJob`] says of its attempt's answers, so that they can be tainted after their gateway has gone.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Stakes {
+    pub(super) answers: Vec<AnswerId>,
+    /// Whether a withheld tensor taints them, as a hit does.
+    pub(super) taints_if_withheld: bool,
+}
+
+impl Stakes {
+    /// None if the `job` is of format 2, or names more than any conversation has.
+    pub(super) fn of(job: &AuditJob) -> Self {
+        let stakes = decode::<Self>(&job.stakes).ok();
+        stakes.filter(|it| it.answers.len() <= 2 * TURNS_MAX as usize).unwrap_or_default()
+    }
 }
 
 /// An audit's job, and the tokens that stand in for its input once that has been dropped.
@@ -115,7 +136,7 @@ impl Records {
         self.unfinished.insert(self.log.serials().end, bytes);
         self.unfinished_bytes += bytes;
         let (tokens, listener) = (Arc::default(), Some(listener));
-        self.log.push(Record { transcript, tokens, listener });
+        self.log.push(Record { transcript, tokens, listener, answer: None });
     }
 
     /// Notes the `tokens` of the session that an attempt was part of.
@@ -127,8 +148,20 @@ impl Records {
 
     pub(super) fn job(&self, order: &AuditOrder) -> Option<Job> {
         let scope = Scope { witness: order.cause == Cause::Quarantine, ..order.scope };
-        let Record { transcript, tokens, .. } = self.log.get(order.serial)?;
-        Some(Job { job: transcript.job(scope)?, tokens: tokens.clone() })
+        let Record { transcript, tokens, answer, .. } = self.log.get(order.serial)?;
+        let stakes =
+            encode(&Stakes { answers: Vec::from_iter(*answer), taints_if_withheld: false });
+        Some(Job { job: AuditJob { stakes, ..transcript.job(scope)? }, tokens: tokens.clone() })
+    }
+
+    /// The same for the log to keep for a recheck. That may outlast the settlement of later turns, so it names those too.
+    pub(super) fn job_for_recheck(&self, order: &AuditOrder) -> Option<AuditJob> {
+        let taint = &self.log.get(order.serial)?.transcript.taint;
+        let turns =
+            self.log.since(order.serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
+        let answers = turns.filter_map(|(_, it)| it.answer).collect();
+        let stakes = encode(&Stakes { answers, taints_if_withheld: order.taints_if_withheld() });
+        Some(AuditJob { stakes, ..self.job(order)?.job })
     }
 
     pub(super) fn attempts_of(&self, answer: u64) -> Option<&[u64]> {
@@ -299,6 +332,9 @@ impl<'a> Draft<'a> {
         let is_remembered = records.log.get(serial).is_some();
         *is_audited &= audited && is_remembered;
         attempts.own.push(serial);
+        if let Some(record) = records.log.get_mut(serial) {
+            record.answer = Some(served.entry.receipt.id);
+        }
         let answer = served.entry.number();
         self.book.with(|book, now_ms| records.links.link(now_ms, book, serial, answer));
     }

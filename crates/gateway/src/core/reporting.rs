@@ -78,7 +78,9 @@ impl Ledger {
         let roster = state.dispatcher.roster().clone();
         drop(state);
         // A taint goes first: once its hit is saved, nobody takes the draw over.
-        core.book.with(|book, _| book.poll_bad_news()).inspect(|it| self.keep_in_outbox(it));
+        while let Some(record) = core.book.with(|book, _| book.poll_bad_news()) {
+            self.keep_in_outbox(&record);
+        }
         let Some(batch) = batch else { return };
         let known = (&*roster, core.node.keyring.pool().edition);
         if !self.courier.change(|outbox, _| reporter.handle_batch(batch, known, outbox)) {

@@ -122,6 +122,7 @@ fn job_of_addresses(pool: &Pool) -> AuditJob {
         answer_from: 0,
         input: None,
         output: None,
+        stakes: Default::default(),
     }
 }
 

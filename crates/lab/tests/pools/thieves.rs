@@ -257,6 +257,7 @@ impl Thief {
             part: Part { stages: 0..2, ..Part::default() },
             input: Some(input),
             output: Some(output),
+            stakes: Default::default(),
         }
     }
 

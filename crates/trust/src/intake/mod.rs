@@ -8,6 +8,7 @@
 //! - Nothing is taken that a replaced key has signed.
 //! - A batch's ids are read only by the ledger that gave them out.
 
+mod deadlines;
 mod rechecks;
 mod runs;
 
@@ -16,12 +17,13 @@ use std::{cell::LazyCell, collections::BTreeMap};
 use hearthmesh_judge::{Judge, Verdict, must_wait, vet};
 use hearthmesh_protocol::{
     Audit, Author, Ban, Batch, BatchId, Counts, Delivered, Epoch, Found, FromRun, Hops, KeyTag,
-    LedgerTime, LoggedDraws, LostRecheck, Observation, PublicKey, Record, Report, RequestId, Stage,
-    Total, VolunteerId,
+    LedgerTime, LoggedDraws, LostRecheck, Observation, PublicKey, Record, Report, RequestId, Rules,
+    Stage, Total, VolunteerId, digest_of,
 };
 use serde::{Deserialize, Serialize};
 
 use self::{
+    deadlines::Deadlines,
     rechecks::Rechecks,
     runs::{Run, Runs},
 };
@@ -33,6 +35,27 @@ pub struct Intake {
     runs: Runs,
     draws: LoggedDraws,
     rechecks: Rechecks,
+    deadlines: Deadlines,
+}
+
+/// An [`Intake`] as format 2 stores it.
+#[derive(Serialize, Deserialize)]
+pub struct IntakeV2 {
+    runs: Runs,
+    draws: LoggedDraws,
+    rechecks: Rechecks,
+}
+
+impl From<IntakeV2> for Intake {
+    fn from(IntakeV2 { runs, draws, rechecks }: IntakeV2) -> Self {
+        Self { runs, draws, rechecks, deadlines: Deadlines::default() }
+    }
+}
+
+impl From<Intake> for IntakeV2 {
+    fn from(Intake { runs, draws, rechecks, .. }: Intake) -> Self {
+        Self { runs, draws, rechecks }
+    }
 }
 
 impl Intake {
@@ -55,6 +78,23 @@ impl Intake {
     /// The ledger was restored from a backup. The answers that its draws were to vouch for are unverified now.
     pub fn handle_loss(&mut self) {
         self.draws = LoggedDraws::default();
+        self.rechecks.handle_loss();
+    }
+
+    /// The ledger's time has come to `horizon_ms`. Doubts the past of those who have stayed away from a recheck too long.
+    pub fn handle_tick(&mut self, judge: &mut Judge, horizon_ms: u64) -> Vec<Verdict> {
+        self.deadlines.set(horizon_ms, self.rechecks.owed_hops(judge));
+        let overdue = self.deadlines.take_overdue(horizon_ms);
+        if overdue.is_empty() {
+            return Vec::new();
+        }
+        judge.apply_unnumbered(&Batch {
+            id: BatchId { gateway: BatchId::VERIFIER, incarnation: 0, sequence: 0 },
+            time_ms: judge.now_ms(),
+            // No volunteer knows the runs' totals.
+            entropy: digest_of("hearthmesh overdue rechecks", &(horizon_ms, &self.runs)),
+            reports: overdue.into_iter().map(Report::Absent).collect(),
+        })
     }
 
     /// Whether `record` may change the state, so that it has to be put in the log.
@@ -163,7 +203,8 @@ impl Intake {
             Record::Finding(it)
                 if it.body.edition <= pool.edition
                     && it.is_from(&pool)
-                    && it.body.is_attested(&pool) =>
+                    && (it.body.is_attested(&pool)
+                        || judge.rules() == Rules::V3 && it.body.is_attested_by_retired(&pool)) =>
             {
                 (it.author, self.read_finding(judge, it, &mut verdicts))
             }
@@ -180,6 +221,9 @@ impl Intake {
         vet(pool.root, judge.roster(), &mut batch);
         verdicts.extend(judge.apply_unnumbered(&batch));
         for report in batch.reports {
+            if judge.rules() == Rules::V3 {
+                self.deadlines.follow(&report);
+            }
             match report {
                 Report::Recheck(route, it) => {
                     self.rechecks.add((author.gateway, author.run), route, it)
@@ -213,6 +257,15 @@ impl Intake {
         Report::Begun(news)
     }
 
+    /// If `found` is a hit with no totals in an attempt whose recheck the log keeps: when that attempt's own run was first
+    /// heard. That run's totals came with the recheck, so the hit's hops are counted.
+    fn heard_ms_of_lost_recheck(&self, judge: &Judge, found: &Found) -> Option<u64> {
+        let has_totals = found.subjects.iter().flatten().any(|it| it.begun.is_some());
+        let audit = found.audit().filter(|_| !has_totals && judge.rules() == Rules::V3)?;
+        let (gateway, run) = self.rechecks.owner_of(audit.request)?;
+        self.runs.heard_ms(gateway, run)
+    }
+
     /// Gives the reports that a new `finding` makes in this ledger's ids. Its lost volunteers are taken back.
     fn read_finding(
         &mut self,
@@ -221,6 +274,7 @@ impl Intake {
         verdicts: &mut Vec<Verdict>,
     ) -> Vec<Report> {
         let (found, run) = (&finding.body, (finding.author.gateway, finding.author.run));
+        let first_run_heard_ms = self.heard_ms_of_lost_recheck(judge, found);
         let (mut ids, mut news) = (Vec::new(), BTreeMap::<_, Hops>::new());
         for (position, subject) in found.subjects.iter().enumerate() {
             let Some(stage) = Stage::at(position) else { break };
@@ -231,7 +285,8 @@ impl Intake {
             own.raise(tag, subject.begun.unwrap_or(0));
             let mut begun = own.take_owed(tag);
             if let Some(audit) = found.audit().filter(|it| it.findings.hits().contains(stage)) {
-                let uncounted = subject.begun.map_or(judge.uncounted_hops(id, audit), |_| 0);
+                let is_counted = subject.begun.is_some() || first_run_heard_ms.is_some();
+                let uncounted = if is_counted { 0 } else { judge.uncounted_hops(id, audit) };
                 begun = begun.saturating_add(self.runs.take_owed(subject.key) + uncounted);
             }
             news.entry(id).or_default().begun += begun;
@@ -242,7 +297,9 @@ impl Intake {
             Observation::Audit(audit) => Report::Audit(Audit {
                 route: (0..audit.route.len()).map(id_at).collect(),
                 // A run that began in an outage did not know the judge's time.
-                begun_after_ms: audit.begun_after_ms.max(run.heard_ms),
+                begun_after_ms: audit
+                    .begun_after_ms
+                    .max(first_run_heard_ms.unwrap_or(run.heard_ms)),
                 ..Audit::clone(audit)
             }),
             Observation::Shown(request) => Report::Shown(id_at(0), *request),

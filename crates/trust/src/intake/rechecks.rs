@@ -1,6 +1,6 @@
 //! The rechecks that are still to decide a term for silence, kept so that they outlive their gateways.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hearthmesh_judge::Judge;
 use hearthmesh_protocol::{LostRecheck, Recheck, RequestId, Route, Stage, StageSet, VolunteerId};
@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 const KEPT_MAX: usize = 1_024;
 /// Above the trail of any route.
 const JOB_BYTES_MAX: usize = 32 << 10;
+/// Stands for a run that has gone. Real ones are random.
+const NO_RUN: u64 = u64::MAX;
 /// So many are given out at a time.
 const PAGE: usize = 16;
 
@@ -31,6 +33,29 @@ impl Rechecks {
             all.drain(..all.len().saturating_sub(KEPT_MAX - 1));
             all.push_back(Kept { run, route, recheck });
         }
+    }
+
+    /// The ledger was restored from a backup. A run that lives on may have reported its rechecks since that was taken,
+    /// and will not do so again. So any gateway is to make them.
+    pub fn handle_loss(&mut self) {
+        self.0.values_mut().flatten().for_each(|kept| kept.run = NO_RUN);
+    }
+
+    /// The hops that stop their volunteers unless they are shown.
+    pub fn owed_hops(&self, judge: &Judge) -> BTreeSet<(VolunteerId, RequestId)> {
+        let mut hops = BTreeSet::new();
+        for kept in self.0.values().flatten().filter(|it| it.recheck.stops) {
+            let stages = kept.unshown(judge).intersection(kept.recheck.hops);
+            hops.extend(stages.iter().map(|it| (kept.route[it.position()], kept.recheck.request)));
+        }
+        hops
+    }
+
+    /// The gateway and the run whose attempt this `request` was, if its recheck is kept.
+    pub fn owner_of(&self, request: RequestId) -> Option<(u16, u64)> {
+        self.0.iter().find_map(|(gateway, all)| {
+            all.iter().find(|it| it.recheck.request == request).map(|it| (*gateway, it.run))
+        })
     }
 
     /// Drops those through `volunteer` that are decided.

@@ -61,8 +61,17 @@ impl Runs {
         all.any(|it| it.id == run && it.findings.contains(number))
     }
 
+    fn get(&self, gateway: u16, run: u64) -> Option<&Run> {
+        self.0.get(&gateway)?.iter().find(|it| it.id == run)
+    }
+
+    /// See [`Run::heard_ms`].
+    pub fn heard_ms(&self, gateway: u16, run: u64) -> Option<u64> {
+        self.get(gateway, run).map(|it| it.heard_ms)
+    }
+
     pub fn has_counts(&self, gateway: u16, run: u64, counts: &Counts) -> bool {
-        let Some(run) = self.0.get(&gateway).into_iter().flatten().find(|it| it.id == run) else {
+        let Some(run) = self.get(gateway, run) else {
             return false;
         };
         counts.0.iter().all(|it| run.totals.get(&it.tag).is_some_and(|own| own.told >= it.begun))

@@ -28,6 +28,7 @@ use hearthmesh_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::repair::{bare_hit, of_stage};
 use self::{
     copies::Carrier,
     held::{Content, Held, Room, Step, signed_anew},

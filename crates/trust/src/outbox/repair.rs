@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use hearthmesh_protocol::{
-    Attestation, Audit, Author, Cause, Finding, Findings, Found, Identity, Observation, Outcome,
-    Parcel, Pool, RecordId, Stage, Subject, VolunteerId,
+    Attestation, Audit, Author, Binding, Cause, Finding, Findings, Found, Hop, Identity,
+    Observation, Outcome, Parcel, Pool, RecordId, Stage, Subject, VolunteerId,
 };
 
 use super::{Outbox, held::Step};
@@ -90,19 +90,28 @@ impl Repair {
             }
             let named = found.subjects.iter().flatten().find(|it| it.key == hop.volunteer);
             let binding = named.and_then(|it| it.binding);
-            let signer = Subject { key: hop.volunteer, binding, begun: None };
-            let subjects = Stage::all(pool.stages).map(|it| (it == hit.stage).then_some(signer));
-            let findings =
-                Findings { hops: vec![hit.clone()], attestations, ..Findings::default() };
-            let route = Stage::all(pool.stages).map(|_| VolunteerId::NOBODY).collect();
-            let audit = Audit::new(hop.request, route, Cause::Drawn, findings);
-            let audit = Audit { first: hop.first, is_whole: false, ..audit };
-            salvaged.push((subjects.collect(), Observation::Audit(audit.into())));
+            salvaged.push(bare_hit((hit, hop), attestations, binding, pool.stages));
         }
         salvaged
     }
 }
 
-fn of_stage(attestations: &[Attestation], stage: Stage) -> Vec<Attestation> {
+/// A finding of just one `hit` and its `hop`, for a gateway that did not serve that attempt and has no totals for it.
+pub(crate) fn bare_hit(
+    (hit, hop): (&Finding, &Hop),
+    attestations: Vec<Attestation>,
+    binding: Option<Binding>,
+    stages: usize,
+) -> (Vec<Option<Subject>>, Observation) {
+    let signer = Subject { key: hop.volunteer, binding, begun: None };
+    let subjects = Stage::all(stages).map(|it| (it == hit.stage).then_some(signer));
+    let findings = Findings { hops: vec![hit.clone()], attestations, ..Findings::default() };
+    let route = Stage::all(stages).map(|_| VolunteerId::NOBODY).collect();
+    let audit = Audit::new(hop.request, route, Cause::Drawn, findings);
+    let audit = Audit { first: hop.first, is_whole: false, ..audit };
+    (subjects.collect(), Observation::Audit(audit.into()))
+}
+
+pub(crate) fn of_stage(attestations: &[Attestation], stage: Stage) -> Vec<Attestation> {
     attestations.iter().filter(|it| it.stage == stage).copied().collect()
 }

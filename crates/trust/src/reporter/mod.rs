@@ -15,13 +15,14 @@ mod served;
 use std::collections::{BTreeSet, VecDeque};
 
 use hearthmesh_protocol::{
-    Attestation, Author, Batch, BatchId, DrawNews, Epoch, Found, FromRun, Identity, Observation,
-    Parcel, Pool, PublicKey, Record, RecordId, Report, Roster, Subject, encode,
+    Attestation, Author, Batch, BatchId, DrawNews, Epoch, Findings, Found, FromRun, Identity,
+    Observation, Outcome, Parcel, Pool, PublicKey, Record, RecordId, Report, Roster, Subject,
+    encode,
 };
 
 pub use self::format_1::{SpooledBatch, import_spool};
 use self::served::{Served, is_finding};
-use crate::outbox::{CALL_BYTES, Outbox, Repair};
+use crate::outbox::{CALL_BYTES, Outbox, Repair, bare_hit, of_stage};
 
 /// Clean audits are kept only for a short outage, so that catching up takes a few calls.
 const CLEAN_BYTES_MAX: usize = 32 * CALL_BYTES;
@@ -256,6 +257,23 @@ impl Reporter {
     pub fn backlog(&self, outbox: &Outbox) -> usize {
         let findings = outbox.waiting().filter_map(Record::finding);
         self.unsaved.len() + findings.filter(|it| it.author.run != self.run).count()
+    }
+
+    /// Takes the confirmed hits among the `findings` of a recheck whose own gateway has gone.
+    pub fn handle_inherited_hits(
+        &mut self,
+        time_ms: u64,
+        findings: &Findings,
+        pool: &Pool,
+        outbox: &mut Outbox,
+    ) {
+        for hit in &findings.hops {
+            if let Outcome::Beyond { row_proof, .. } = &hit.outcome {
+                let attestations = of_stage(&findings.attestations, hit.stage);
+                let finding = bare_hit((hit, &row_proof.hop), attestations, None, pool.stages);
+                outbox.add(self.sign(time_ms, pool.edition, finding));
+            }
+        }
     }
 
     /// Ends a `repair`, with the `attestations` that count in `pool` for the hits that have been confirmed.

@@ -114,3 +114,26 @@ fn no_node_carries_a_forged_ban_or_a_hit_that_could_never_be_committed() {
     let are_carried = run.outbox.records().map(|it| is_worth_carrying(it, &ledger.pool()));
     assert_eq!(Vec::from_iter(are_carried), [true, false, false, true, false]);
 }
+
+#[test]
+fn a_retired_auditors_hit_counts_only_on_a_former_model_and_unless_its_key_was_stolen() {
+    for (is_routine, is_model_changed, hits) in
+        [(true, true, 1), (false, true, 0), (true, false, 0)]
+    {
+        let mut ledger = Ledger::new();
+        let mut run = Run::new(&ledger, 0, 7);
+        run.gather(vec![begun(1), hit(1)]);
+        ledger.publish(|pool| {
+            let old = std::mem::replace(&mut pool.auditors[0], peer(NEW_KEY)).key;
+            pool.former_auditors.push(old);
+            pool.routine_keys.extend(is_routine.then_some(old));
+            if is_model_changed {
+                let Pool { manifest, model, width, max_rows, reference, .. } = pool.clone();
+                pool.former_models.push(PoolModel { manifest, model, width, max_rows, reference });
+                pool.model = [1; 32];
+            }
+        });
+        ledger.serve(0, &mut run.outbox);
+        assert_eq!((ledger.pool().edition, ledger.judge.tally().hits), (2, hits));
+    }
+}

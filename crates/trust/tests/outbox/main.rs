@@ -5,5 +5,6 @@ mod carrying;
 mod counting;
 mod keeping;
 mod keys;
+mod lost_rechecks;
 mod rig;
 mod silences;

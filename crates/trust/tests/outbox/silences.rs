@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::rig::*;
 
-fn recheck(number: u32) -> Report {
+pub fn recheck(number: u32) -> Report {
     let (request, hops) = (request(number), StageSet::first(2));
     Report::Recheck(route(), Recheck { request, hops, stops: true, job: Default::default() })
 }

@@ -1,0 +1,64 @@
+//! A recheck outlives its gateway: its deadline, its hit and its answers' taints.
+
+use std::collections::BTreeSet;
+
+use hearthmesh_protocol::*;
+
+use crate::{rig::*, silences::recheck};
+
+/// Of a run that has gone, with so many of the pair's `hops`, and silences in its attempts from 1 to `silences`.
+fn with_rechecks(hops: u64, silences: u32) -> (Ledger, Run) {
+    let mut ledger = Ledger::new();
+    let mut run = Run::new(&ledger, 0, 7);
+    run.gather(vec![begun(hops)]);
+    (1..=silences).for_each(|number| run.gather(vec![silence(number), recheck(number)]));
+    ledger.serve(0, &mut run.outbox);
+    (ledger, run)
+}
+
+/// How many volunteers' past is in doubt once the ledger's time has come so far.
+fn doubted_at(ledger: &mut Ledger, horizon_ms: u64) -> usize {
+    ledger.intake.handle_tick(&mut ledger.judge, horizon_ms);
+    BTreeSet::from_iter(ledger.judge.roster().stops.keys().map(|it| it.name)).len()
+}
+
+#[test]
+fn the_ledger_doubts_a_pair_that_stays_away_for_ten_minutes_and_no_sooner() {
+    let (mut ledger, _) = with_rechecks(1, 1);
+    let doubted = [0, ABSENCE_MAX_MS - 1, ABSENCE_MAX_MS].map(|ms| doubted_at(&mut ledger, ms));
+    assert_eq!(doubted, [0, 0, 2]);
+}
+
+#[test]
+fn a_volunteer_that_shows_all_its_hops_in_time_is_not_doubted_however_many_they_are() {
+    for silences in [1, 600] {
+        let (mut ledger, _) = with_rechecks(1_000, silences);
+        doubted_at(&mut ledger, 0);
+        let mut heir = Run::new(&ledger, 1, 8);
+        heir.gather((1..=silences).map(|it| Report::Shown(FIRST, request(it))).collect());
+        ledger.serve(0, &mut heir.outbox);
+        let doubted = [1, 2, 3].map(|times| doubted_at(&mut ledger, times * ABSENCE_MAX_MS));
+        assert_eq!(doubted, [1; 3], "only its neighbour is");
+    }
+}
+
+#[test]
+fn a_restore_frees_the_rechecks_of_a_run_that_lives_on() {
+    let Ledger { intake, judge, .. } = with_rechecks(1, 1).0.restored();
+    assert_eq!(intake.lost_rechecks(&judge, (&[FIRST], None), |_, run| run != 7).len(), 1);
+}
+
+#[test]
+fn the_hits_that_an_heir_finds_weigh_what_they_would_have_at_their_own_gateway() {
+    let (mut ledger, mut run) = with_rechecks(3, 3);
+    let (mut inherited, mut heir) = (ledger.clone(), Run::new(&ledger, 1, 8));
+    run.gather((1..=3).map(hit).collect());
+    ledger.serve(0, &mut run.outbox);
+
+    for number in 1..=3 {
+        let findings = large_hit(number, 9).findings;
+        heir.reporter.handle_inherited_hits(0, &findings, &inherited.pool(), &mut heir.outbox);
+    }
+    inherited.serve(0, &mut heir.outbox);
+    assert_eq!(inherited.blamed(), Some(ledger.blamed().unwrap()));
+}
