@@ -88,5 +88,6 @@ def test_a_gateway_that_starts_in_an_outage_takes_the_date_from_its_peer(tmp_pat
         pool.restart("verifier:0")
         path = f"/v1/receipts/{answer['receipt']}"
         shown = eventually(lambda: peer.call("GET", path, token) or None, "the ledger is back").json()
-        assert shown["status"] == "unverified"
+        # It is `checked` if it happened to be drawn.
+        assert shown["status"] in ("unverified", "checked")
         assert abs(shown["time_ms"] / 1_000 - time.time()) < DAY_S
