@@ -35,6 +35,12 @@ def test_any_part_of_a_split_file_gives_the_model_of_the_whole_one(tmp_path, spl
     assert len(ids) == 1
 
 
+def test_parts_from_a_disk_are_said_to_need_their_checksums_compared(tmp_path):
+    (whole,), some = parts(tmp_path / "whole"), parts(tmp_path / "split", split_max_tensors=11)
+    said = [hearthmesh("init", tmp_path / model.stem, "--model", model, "--stages", 2).stderr for model in (whole, some[0])]
+    assert ["checksums" in it for it in said] == [False, True]
+
+
 def test_a_part_that_is_missing_cut_off_or_foreign_is_named(tmp_path):
     first, second, third = parts(tmp_path / "own", split_max_tensors=7)
     refusal = lambda model=first: init(model, tmp_path / "pool", expect=2).stderr

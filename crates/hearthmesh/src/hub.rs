@@ -52,6 +52,12 @@ pub fn find_model(named: &Path) -> Result<PathBuf> {
             has_folder || !may_be_name,
             "cannot use {text}: there is no such file; for a model on Hugging Face, say hf.co/{text}"
         );
+        if is_gguf(&text) && stem_of(&text) != text.trim_end_matches(".gguf") {
+            tracing::warn!(
+                "{text} is one of several parts, and nothing in those shows that they are of one model; \
+                 compare their checksums with the publisher's, or name the model as hf.co/ORG/NAME:FILE"
+            );
+        }
         return Ok(named.into());
     };
     let name = name?;
