@@ -1,6 +1,7 @@
 """Pools of a converted model, whose `exact` is the integer arithmetic, on real processes."""
 
 import json
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -61,6 +62,11 @@ def test_an_answer_has_the_same_bits_each_time_and_is_checked_and_compared(pool:
     first, second = checked_answer(pool), checked_answer(pool)
     assert first["choices"] == second["choices"] and first["hearthmesh"]["exact"]
     assert_compared_bit_for_bit(pool, exact=True)
+
+
+@pytest.mark.skipif(os.environ.get("HEARTHMESH_DEVICE", "cpu") == "cpu", reason="scripts/check-gpu runs it on a GPU")
+def test_every_trusted_gpu_is_guarded(pool: Pool) -> None:
+    assert all(", guarded" in pool.log(name).read_text() for name in pool.named("gateway", "auditor"))
 
 
 def test_a_later_turn_takes_over_its_pages_and_is_checked(pool: Pool) -> None:

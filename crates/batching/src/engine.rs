@@ -151,8 +151,8 @@ impl Engine {
         if let Some(batch) = state.scheduler.poll_batch() {
             let run = || kernel.run(&batch.chunks(), &batch.input);
             let output = MutexGuard::unlocked(state, run);
-            if let Err(damage @ DeviceError::Damaged(_)) = &output {
-                panic!("{damage}");
+            if let Err(lasting @ (DeviceError::Damaged(_) | DeviceError::Lost(_))) = &output {
+                panic!("{lasting}");
             }
             state.scheduler.handle_output(batch, output);
         }

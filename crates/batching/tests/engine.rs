@@ -359,3 +359,35 @@ fn a_lasting_flip_fails_the_step_and_in_the_weights_stops_the_node() {
     assert!(matches!(in_a_cache, Err(StepError::Device(_))));
     assert!(catch_unwind(AssertUnwindSafe(|| rows_on(|pass| pass % 2 == 0, true))).is_err());
 }
+
+/// A card that has been reset since it took its weights.
+struct Reset;
+
+impl Device for Reset {
+    fn name(&self) -> String {
+        "reset".into()
+    }
+
+    fn load_stage(&self, _: &Stage, _: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        Ok(Box::new(Self))
+    }
+
+    fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+        cpu().load_head(head)
+    }
+}
+
+impl StageKernel for Reset {
+    fn run(&mut self, _: &[Chunk<'_>], _: &Rows) -> Result<Rows, DeviceError> {
+        Err(DeviceError::Lost("it was reset".into()))
+    }
+}
+
+#[test]
+#[should_panic(expected = "the device is lost")]
+fn a_lost_device_stops_the_node() {
+    let mut samples = Samples::new(4);
+    let stage = small_stage(&mut samples);
+    let mut transcript = Transcript::new(Engine::new(&Reset, &stage, 1).unwrap().into());
+    _ = transcript.forward(0, samples.plain_rows(stage.shape.width, 1));
+}

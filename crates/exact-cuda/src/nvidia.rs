@@ -209,6 +209,20 @@ fn find_card(number: usize) -> Result<sys::CUdevice, DeviceError> {
 fn failure(DriverError(code): DriverError) -> DeviceError {
     match code {
         CUresult::CUDA_ERROR_OUT_OF_MEMORY => DeviceError::OutOfMemory("the card is full".into()),
+        // After any of these, CUDA fails every call until the process ends.
+        CUresult::CUDA_ERROR_ECC_UNCORRECTABLE
+        | CUresult::CUDA_ERROR_ILLEGAL_ADDRESS
+        | CUresult::CUDA_ERROR_LAUNCH_TIMEOUT
+        | CUresult::CUDA_ERROR_CONTEXT_IS_DESTROYED
+        | CUresult::CUDA_ERROR_HARDWARE_STACK_ERROR
+        | CUresult::CUDA_ERROR_ILLEGAL_INSTRUCTION
+        | CUresult::CUDA_ERROR_MISALIGNED_ADDRESS
+        | CUresult::CUDA_ERROR_INVALID_ADDRESS_SPACE
+        | CUresult::CUDA_ERROR_INVALID_PC
+        | CUresult::CUDA_ERROR_LAUNCH_FAILED
+        | CUresult::CUDA_ERROR_UNKNOWN => {
+            DeviceError::Lost(format!("NVIDIA's driver reports {code:?}"))
+        }
         _ => DeviceError::Failed(format!("NVIDIA's driver reports {code:?}")),
     }
 }

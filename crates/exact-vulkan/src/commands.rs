@@ -1,6 +1,6 @@
 //! Records work, hands it to the GPU in one submission, and waits for it.
 
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 
 use ash::vk::{self, AccessFlags as Access, PipelineStageFlags as Stages};
 use hearthmesh_exact::DeviceError;
@@ -8,7 +8,7 @@ use hearthmesh_exact::DeviceError;
 use crate::{
     gpu::{ARGUMENT_BYTES, Gpu, failure},
     kernels::Kernel,
-    memory::{Address, Buffer},
+    memory::{Address, Buffer, HostBuffer},
 };
 
 /// Every driver takes so many workgroups in each direction.
@@ -20,6 +20,8 @@ pub struct Commands {
     pool: vk::CommandPool,
     buffer: vk::CommandBuffer,
     fence: vk::Fence,
+    /// Each submission sets this last of all, since a lost device may signal the fence too.
+    has_ended: RefCell<HostBuffer>,
 }
 
 /// Takes the steps of one submission. Each starts when the one before has ended.
@@ -41,6 +43,7 @@ impl Commands {
             pool: vk::CommandPool::null(),
             buffer: vk::CommandBuffer::null(),
             fence: vk::Fence::null(),
+            has_ended: HostBuffer::new(gpu, size_of::<u32>())?.into(),
         };
         let info =
             vk::CommandPoolCreateInfo::default().queue_family_index(gpu.adapter.queue_family);
@@ -83,6 +86,13 @@ impl Commands {
 
     fn submit_and_wait(&self) -> Result<(), DeviceError> {
         let device = &self.gpu.device;
+        let mut has_ended = self.has_ended.borrow_mut();
+        has_ended.contents().fill(0);
+        Recorder(self).finish_writes(Stages::TRANSFER, Access::TRANSFER_WRITE);
+        // SAFETY: the buffer is being recorded, and the target takes transfers.
+        unsafe {
+            device.cmd_fill_buffer(self.buffer, has_ended.buffer.handle, 0, vk::WHOLE_SIZE, !0)
+        };
         Recorder(self).finish_writes(Stages::HOST, Access::HOST_READ | Access::HOST_WRITE);
         let buffers = [self.buffer];
         let submission = vk::SubmitInfo::default().command_buffers(&buffers);
@@ -92,8 +102,12 @@ impl Commands {
             device
                 .queue_submit(*self.gpu.queue.lock(), &[submission], self.fence)
                 .map_err(failure)?;
-            device.wait_for_fences(&[self.fence], true, u64::MAX).map_err(failure)
+            device.wait_for_fences(&[self.fence], true, u64::MAX).map_err(failure)?;
         }
+        if has_ended.contents()[0] == 0 {
+            return Err(DeviceError::Lost("it did not finish its work".into()));
+        }
+        Ok(())
     }
 }
 

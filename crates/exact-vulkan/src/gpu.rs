@@ -137,6 +137,7 @@ pub fn failure(error: vk::Result) -> DeviceError {
         vk::Result::ERROR_OUT_OF_DEVICE_MEMORY | vk::Result::ERROR_OUT_OF_HOST_MEMORY => {
             DeviceError::OutOfMemory(said)
         }
+        vk::Result::ERROR_DEVICE_LOST => DeviceError::Lost(said),
         _ => DeviceError::Failed(said),
     }
 }

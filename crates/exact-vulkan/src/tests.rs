@@ -1,11 +1,19 @@
 //! Reads the committed SPIR-V, and plants a fault in it.
 
-use std::{collections::HashMap, fs, path::PathBuf, sync::Arc};
+use std::{
+    collections::HashMap,
+    fs,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
 
+use ash::vk;
+use hearthmesh_exact::DeviceError;
 use sha2::{Digest, Sha256};
 
 use crate::{
     Kind, Vulkan, VulkanOptions,
+    exchange::Exchange,
     gpu::Gpu,
     kernels::{Kernel, words_of},
 };
@@ -167,4 +175,32 @@ fn a_fused_multiply_in_any_kernel_but_a_product_has_the_device_refused() {
         let why = vulkan.tested().err().unwrap_or_else(|| panic!("{kernel:?} passed")).to_string();
         assert!(why.contains("does not compute exactly"), "{why}");
     }
+}
+
+/// Vulkan allows a lost device to say that it has finished.
+#[test]
+fn a_device_that_signals_its_fence_and_does_no_work_is_lost() {
+    static SUBMIT: OnceLock<vk::PFN_vkQueueSubmit> = OnceLock::new();
+    unsafe extern "system" fn submit_nothing(
+        queue: vk::Queue,
+        _: u32,
+        work: *const vk::SubmitInfo<'_>,
+        fence: vk::Fence,
+    ) -> vk::Result {
+        // SAFETY: the caller's arguments are good for the real function, and none of `work` is read.
+        unsafe { SUBMIT.get().unwrap()(queue, 0, work, fence) }
+    }
+    let mut gpu = Arc::into_inner(untested_lavapipe().0).unwrap();
+    let real = gpu.device.clone();
+    SUBMIT.get_or_init(|| real.fp_v1_0().queue_submit);
+    gpu.device = ash::Device::from_parts_1_3(
+        real.handle(),
+        ash::DeviceFnV1_0 { queue_submit: submit_nothing, ..real.fp_v1_0().clone() },
+        real.fp_v1_1().clone(),
+        real.fp_v1_2().clone(),
+        real.fp_v1_3().clone(),
+    );
+    let mut exchange = Exchange::new(&Arc::new(gpu), 1024).unwrap();
+    let results = exchange.run([&[1; 4]], 1, |_, _| Ok(()));
+    assert!(matches!(results, Err(DeviceError::Lost(_))), "{results:?}");
 }

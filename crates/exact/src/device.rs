@@ -68,6 +68,9 @@ pub enum DeviceError {
     /// Weights or cached rows are not as they were stored, so the kernel is of no further use.
     #[error("this machine's memory is faulty: {0} changed after being stored")]
     Damaged(String),
+    /// It was reset, or has gone, and its driver takes no more work from this process.
+    #[error("the device is lost: {0}; start this program again")]
+    Lost(String),
     /// Its driver reported something else.
     #[error("the device failed: {0}")]
     Failed(String),

@@ -123,9 +123,9 @@ pub struct AuditorArgs {
 /// One thread serves the links; the arithmetic takes as many more as it needs.
 pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     let node = args.node.load(Role::Auditor)?;
-    // A hit is computed again before it counts, so an auditor's flipped bit blames nobody.
+    // It computes the answers that canaries displace, which nobody checks.
     if !has_left_integers(&node) {
-        args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::Never)?;
+        args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
     }
     let (model, all) = (&node.model, StageSet::first(node.model.stages()));
     let stages = if args.stages.is_empty() { all } else { args.stages.into_iter().collect() };
