@@ -68,6 +68,7 @@ struct State {
 impl Endpoint {
     /// Binds the listening socket. Connections wait there until [`Self::serve`].
     pub async fn bind(config: Config) -> io::Result<Self> {
+        let traffic = Arc::<Mutex<Traffic>>::default();
         let (keys, mut quic) =
             (Keys::new(&config.identity, &config.versions).map_err(io::Error::other)?, None);
         let (address, arrivals) = match config.listen {
@@ -82,7 +83,8 @@ impl Endpoint {
                 (Some(address), Some(arrivals.boxed()))
             }
             Listen::Quic(local) => {
-                let socket = quic.insert(quic::Socket::bind(&config, local).await?);
+                let socket =
+                    quic.insert(quic::Socket::bind(&config, local, traffic.clone()).await?);
                 let (direct, start) = (socket.direct_addresses(), rand::random());
                 let (arrivals, socket) = (socket.incoming(), socket.clone());
                 let arrivals =
@@ -92,7 +94,7 @@ impl Endpoint {
         };
         let (quic, state) =
             (OnceCell::new_with(quic), State { arrivals, ..State::default() }.into());
-        Ok(Self(Arc::new(Inner { config, keys, quic, address, traffic: Arc::default(), state })))
+        Ok(Self(Arc::new(Inner { config, keys, quic, address, traffic, state })))
     }
 
     /// Gives `handler` all links made from now on, and starts to answer dials.
@@ -127,6 +129,11 @@ impl Endpoint {
     pub fn connected(&self, peer: &PublicKey) -> Option<Link> {
         let link = self.0.state.lock().cache.get(peer)?.1.peek()?.clone();
         link.ok().filter(|link| !link.is_closed())
+    }
+
+    /// The links to `peer` that this node has dialled, and that have not ended.
+    pub fn dialled(&self, peer: PublicKey) -> Vec<Link> {
+        self.0.state.lock().links.get(&(peer, true)).cloned().unwrap_or_default()
     }
 
     /// A link to `peer` that is shared between callers, and closed after some idle minutes.
@@ -219,7 +226,7 @@ impl Endpoint {
                 (None, _, Some(peer)) => quic::local_ip_towards(&peer.to_string()).await?,
                 (None, _, None) => return Err(io::ErrorKind::HostUnreachable.into()),
             };
-            quic::Socket::bind(&self.0.config, (ip, 0).into()).await
+            quic::Socket::bind(&self.0.config, (ip, 0).into(), self.0.traffic.clone()).await
         };
         self.0.quic.get_or_try_init(|| Box::pin(bind())).await
     }

@@ -30,6 +30,11 @@ pub fn with_headers(frame_bytes: usize) -> usize {
     wrap(wrap(frame_bytes, RECORD_BYTES), PACKET_BYTES)
 }
 
+/// What it takes of the line to acknowledge a frame of so many bytes. TCP answers every second packet.
+pub(crate) fn acknowledgement_bytes(frame_bytes: usize) -> usize {
+    PACKET_BYTES.0 * frame_bytes.div_ceil(2 * PACKET_BYTES.1)
+}
+
 /// The body of one piece of a long message, on a line of this speed. With its head it fills whole packets.
 pub(crate) fn piece_bytes(bytes_per_s: f64) -> usize {
     let bytes = ((bytes_per_s * PIECE_S) as usize).clamp(PACKET_BYTES.1, RECORD_BYTES.1);

@@ -15,6 +15,7 @@ pub mod frame;
 mod keys;
 mod lane;
 mod link;
+mod meter;
 mod pacer;
 mod pump;
 mod queue;

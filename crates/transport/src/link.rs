@@ -29,7 +29,7 @@ use tokio::{
 use crate::{
     Closed, Direction, LinkError, PeerMisbehaved,
     carrier::Shortcut,
-    frame::{Frame, Kind},
+    frame::{Frame, Kind, acknowledgement_bytes},
     uplink::TURN_BYTES,
     wire::{Hold, Path},
 };
@@ -102,7 +102,7 @@ impl Drop for Cork {
 pub struct Traffic {
     /// Bytes handed to links.
     pub sent_bytes: u64,
-    /// What those took on the line that no [`Pacer`](crate::Pacer) sent, packets' headers included.
+    /// What the line has carried that no [`Pacer`](crate::Pacer) sent, headers and acknowledgements included.
     pub unpaced_bytes: u64,
     /// Bytes received in whole frames.
     pub received_bytes: u64,
@@ -321,7 +321,13 @@ impl Link {
     /// Settles a call, or returns what the handler should see.
     pub(crate) fn receive(&self, frame: Frame) -> Option<(Bytes, Option<Reply>)> {
         self.0.used.store(true, Relaxed);
-        self.0.traffic.lock().received_bytes += frame.size_bytes() as u64;
+        let mut traffic = self.0.traffic.lock();
+        traffic.received_bytes += frame.size_bytes() as u64;
+        // A test's wire carries frames alone.
+        if self.0.path.wire.is_none() {
+            traffic.unpaced_bytes += acknowledgement_bytes(frame.size_bytes()) as u64;
+        }
+        drop(traffic);
         let Frame { kind, call, body } = frame;
         match kind {
             _ if self.is_closed() => None,

@@ -28,13 +28,15 @@ use iroh::{
     },
 };
 use iroh_relay::{RelayConfig, RelayQuicConfig, tls::CaTlsConfig};
+use parking_lot::Mutex;
 use tokio::net::{UdpSocket, lookup_host};
 
 use crate::{
-    Config, DialError, Party,
+    Config, DialError, Party, Traffic,
     carrier::{Carrier, Sink},
     frame::Frame,
     keys,
+    meter::{Meter, Reading},
     queue::{party_at, party_of},
     screen, versions,
 };
@@ -53,6 +55,8 @@ pub(crate) struct Socket {
     relay: Option<RelayUrl>,
     /// Of the versions that it speaks, newest first.
     names: Vec<Vec<u8>>,
+    /// Its endpoint's.
+    traffic: Arc<Mutex<Traffic>>,
 }
 
 /// The local address from which packets to `host_and_port` would leave. Sends none.
@@ -72,7 +76,11 @@ async fn resolve(host_and_port: &str) -> io::Result<SocketAddr> {
 }
 
 impl Socket {
-    pub async fn bind(config: &Config, local: SocketAddr) -> io::Result<Self> {
+    pub async fn bind(
+        config: &Config,
+        local: SocketAddr,
+        traffic: Arc<Mutex<Traffic>>,
+    ) -> io::Result<Self> {
         let (identity, names) = (&config.identity, versions::spoken(&config.versions));
         if local.ip().is_unspecified() {
             return Err(io::Error::other("QUIC takes one local address, not all of them"));
@@ -113,7 +121,7 @@ impl Socket {
         let pinned =
             CaTlsConfig::custom_server_cert_verifier(Arc::new(move |_| Ok(keys::only(relay_key))));
         let endpoint = builder.ca_tls_config(pinned).bind().await.map_err(io::Error::other)?;
-        Ok(Self { endpoint, relay, names })
+        Ok(Self { endpoint, relay, names, traffic })
     }
 
     /// The addresses for others to try. With a relay there are none: a home's own addresses mean
@@ -130,14 +138,14 @@ impl Socket {
         let older = ConnectOptions::new().with_additional_alpns(self.names[1..].to_vec());
         let dial = self.endpoint.connect_with_opts(address, &self.names[0], older).await;
         let connection = dial.map_err(io::Error::other)?.await.map_err(io::Error::other)?;
-        Ok(punching(connection.open_bi().await?, connection))
+        Ok(self.punching(connection.open_bi().await?, connection))
     }
 
     /// Completes a handshake. The stream shows itself with the dialler's first frame.
     pub async fn answer(self, incoming: Incoming) -> io::Result<Carrier> {
         if let IncomingAddr::Relay { .. } = incoming.remote_addr() {
             let connection = incoming.await.map_err(io::Error::other)?;
-            return Ok(punching(connection.accept_bi().await?, connection));
+            return Ok(self.punching(connection.accept_bi().await?, connection));
         }
         // In this form iroh has not been told of it. It needs no hole punched.
         let connection = incoming.accept()?.into_0rtt();
@@ -148,10 +156,21 @@ impl Socket {
         let id = connection.remote_id().map_err(io::Error::other)?;
         if self.endpoint.remote_info(id).await.is_some() {
             let known = connection.handshake_completed().await.map_err(io::Error::other)?;
-            return Ok(punching(streams, known));
+            return Ok(self.punching(streams, known));
         }
         let version = versions::agreed(&connection.alpn().unwrap_or_default());
-        Ok(carrier((id, version), streams, connection))
+        let read = move || Reading { stats: connection.stats(), is_relayed: false };
+        Ok(carrier((id, version), streams, Meter::new(self.traffic.clone(), read)))
+    }
+
+    /// A carrier whose paths iroh looks after.
+    fn punching(&self, streams: (SendStream, RecvStream), connection: Connection) -> Carrier {
+        let peer = (connection.remote_id(), versions::agreed(connection.alpn()));
+        let read = move || Reading {
+            stats: connection.stats(),
+            is_relayed: !connection.paths().iter().any(|it| it.is_selected() && it.is_ip()),
+        };
+        carrier(peer, streams, Meter::new(self.traffic.clone(), read))
     }
 
     /// The connections that others make, each with the address that it claims, or the key that the relay saw.
@@ -192,27 +211,26 @@ impl Socket {
     }
 }
 
-/// A carrier whose paths iroh looks after.
-fn punching(streams: (SendStream, RecvStream), connection: Connection) -> Carrier {
-    carrier((connection.remote_id(), versions::agreed(connection.alpn())), streams, connection)
-}
-
+/// The `meter` holds the connection.
 fn carrier(
     (id, version): (iroh::PublicKey, Result<u32, DialError>),
     (send, receive): (SendStream, RecvStream),
-    connection: impl Send + 'static,
+    meter: Arc<Meter>,
 ) -> Carrier {
     let peer = PublicKey(*id.as_bytes());
-    let source = stream::unfold(receive, async |mut receive| {
-        Some((Ok(receive.read_chunk(usize::MAX).await.ok()??), receive))
+    let source = stream::unfold((receive, meter.clone()), async |(mut receive, meter)| {
+        let chunk = receive.read_chunk(usize::MAX).await.ok()??;
+        meter.charge_excess();
+        Some((Ok(chunk), (receive, meter)))
     });
-    let sink = Box::new((send, connection));
+    let sink = Box::new((send, meter));
     Carrier { peer, version, source: source.boxed(), sink, shortcut: None }
 }
 
 #[async_trait]
-impl<C: Send> Sink for (SendStream, C) {
+impl Sink for (SendStream, Arc<Meter>) {
     async fn write(&mut self, frames: &[Frame]) -> io::Result<()> {
+        self.1.note_frames(frames);
         let pieces = frames.iter().map(|it| [Bytes::copy_from_slice(&it.head()), it.body.clone()]);
         Ok(self.0.write_all_chunks(&mut Vec::from_iter(pieces.flatten())).await?)
     }
@@ -244,7 +262,9 @@ mod tests {
             let invitation = Invitation::issue(&key, Default::default(), terms, u64::MAX);
             let relay = Some(RelayPass { relay: relay.clone(), invitation });
             let usual = Config::new(Identity::generate(), Listen::Quic(LOCAL));
-            let socket = Socket::bind(&Config { scope, relay, ..usual }, LOCAL).await.unwrap();
+            let socket = Socket::bind(&Config { scope, relay, ..usual }, LOCAL, Arc::default())
+                .await
+                .unwrap();
             socket.reachable().await;
             socket
         };
@@ -272,7 +292,9 @@ mod tests {
     #[tokio::test]
     async fn a_key_that_dials_directly_is_proved_and_leaves_no_entry() {
         let configs = [(); 2].map(|()| Config::new(Identity::generate(), Listen::Quic(LOCAL)));
-        let bound = futures::future::try_join_all(configs.iter().map(|it| Socket::bind(it, LOCAL)));
+        let bound = futures::future::try_join_all(
+            configs.iter().map(|it| Socket::bind(it, LOCAL, Arc::default())),
+        );
         let sockets = bound.await.unwrap();
         let (victim, stranger) = (&sockets[0], &sockets[1]);
         let mut arrivals = victim.incoming().boxed();
