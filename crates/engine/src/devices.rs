@@ -63,6 +63,15 @@ pub struct DeviceChoice {
     pub guard: Guard,
 }
 
+/// A device that has passed the self-test.
+#[derive(Clone)]
+pub struct OpenDevice {
+    /// Behind its guard, if it has one.
+    pub device: Arc<dyn Device>,
+    /// Whether it has.
+    pub is_guarded: bool,
+}
+
 /// No device that was asked for passes the self-test.
 #[derive(Debug, thiserror::Error)]
 #[error("the device `{name}` cannot be used: {why}")]
@@ -76,10 +85,15 @@ pub struct NoDevice {
 impl DeviceChoice {
     /// Opens and tests it.
     pub fn open(self) -> Result<Arc<dyn Device>, NoDevice> {
+        self.choose().map(|it| it.device)
+    }
+
+    /// The same, for a caller that must know whether it is guarded.
+    pub fn choose(self) -> Result<OpenDevice, NoDevice> {
         self.open_among(if self.kind.is_some() { self.kind.as_slice() } else { DEVICES })
     }
 
-    fn open_among(self, kinds: &[DeviceKind]) -> Result<Arc<dyn Device>, NoDevice> {
+    fn open_among(self, kinds: &[DeviceKind]) -> Result<OpenDevice, NoDevice> {
         let (mut passed, mut failed) = (Vec::new(), Vec::new());
         for kind in kinds {
             match self.open_and_test(kind) {
@@ -93,16 +107,17 @@ impl DeviceChoice {
         let is_absent = |it: &NoDevice| matches!(it.why, Mismatch::Device(DeviceError::Absent(_)));
         failed.iter().filter(|it| !is_absent(it)).for_each(|it| tracing::warn!("{it}"));
         if passed.len() > 1 {
-            passed.sort_by_cached_key(|device| time(&**device).unwrap_or(Duration::MAX));
+            passed.sort_by_cached_key(|it| time(&*it.device).unwrap_or(Duration::MAX));
         }
         Ok(passed.remove(0))
     }
 
-    fn open_and_test(self, kind: &DeviceKind) -> Result<Arc<dyn Device>, Mismatch> {
+    fn open_and_test(self, kind: &DeviceKind) -> Result<OpenDevice, Mismatch> {
         let device = (kind.open)(self.threads)?;
         SELF_TEST_SEEDS.into_iter().try_for_each(|seed| conformance::check(&*device, seed))?;
         let is_guarded = self.guard == Guard::Always || self.guard == Guard::OnGpus && kind.is_gpu;
-        Ok(if is_guarded { Arc::new(Twice(device)) } else { device })
+        let device = if is_guarded { Arc::new(Twice(device)) } else { device };
+        Ok(OpenDevice { device, is_guarded })
     }
 }
 
@@ -184,7 +199,7 @@ mod tests {
         let inexact = DeviceKind { open: |_| Ok(Arc::new(Inexact)), ..gpu };
         let absent = DeviceKind { open: |_| Err(DeviceError::Absent("none".into())), ..gpu };
         let choice = DeviceChoice { kind: None, threads: 1, guard: Guard::OnGpus };
-        let name = |kinds: &[DeviceKind]| choice.open_among(kinds).map(|it| it.name());
+        let name = |kinds: &[DeviceKind]| choice.open_among(kinds).map(|it| it.device.name());
         assert_eq!(name(&[inexact, absent, DEVICES[0]]).unwrap(), open_cpu(1).unwrap().name());
         assert!(name(&[gpu, gpu]).unwrap().ends_with("guarded"));
         assert!(matches!(name(&[inexact]).unwrap_err().why, Mismatch::Stage { .. }));

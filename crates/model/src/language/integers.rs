@@ -77,18 +77,18 @@ impl IntegerStage {
 /// A converted model's head, and the tokenizer's data.
 pub(super) struct IntegerEnds {
     pub metadata: Metadata,
-    width: usize,
+    pub architecture: Architecture,
     head: Mutex<Box<dyn HeadKernel>>,
 }
 
 impl IntegerEnds {
     pub fn load(file: Gguf, compute: &Compute) -> Result<Self, ModelError> {
         let head = compute.device.load_head(&read_head(&file)?)?.into();
-        Ok(Self { width: Architecture::of(&file)?.width, head, metadata: file.metadata })
+        Ok(Self { architecture: Architecture::of(&file)?, head, metadata: file.metadata })
     }
 
     pub fn logits(&self, y: &Matrix) -> Matrix {
-        assert_eq!(y.width(), self.width, "the output must be as wide as the model");
+        assert_eq!(y.width(), self.architecture.width, "the output must be as wide as the model");
         let rows = to_rows(y.width(), y.values());
         let logits = self.head.lock().logits(&rows).unwrap_or_else(|error| panic!("{error}"));
         Matrix::new(logits.len() / y.rows(), logits).expect("whole rows")

@@ -220,6 +220,14 @@ impl Language {
         self.manifest.weights.map(|_| load(&self.integer_ends, make)).transpose()
     }
 
+    /// The shape of its layers. Loads the ends.
+    pub fn architecture(&self) -> Result<&Architecture, ModelError> {
+        match self.integer_ends()? {
+            Some(ends) => Ok(&ends.architecture),
+            None => Ok(self.ends()?.architecture()),
+        }
+    }
+
     /// Without the head, for a node that only embeds. None unless it was converted.
     pub fn embedding(&self) -> Result<Option<&Arc<Embedding>>, ModelError> {
         let read = || convert::read_embedding(&self.file(&self.manifest.ends)?);
