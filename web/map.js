@@ -36,7 +36,7 @@ export function mapCard(signal) {
     }),
   );
   function drawVolunteers() {
-    const members = stages.map((_, i) => pool.volunteers?.filter(({ name }) => stageOf(name) === i + 1) ?? []);
+    const members = stages.map((_, i) => pool.volunteers?.filter(({ name, moved_to }) => stageOf(name) === i + 1 && !moved_to) ?? []);
     const size = SIZES.find(([most]) => members.every((list) => list.length <= most));
     const named = size === SIZES[0];
     map.classList.toggle("named", named);

@@ -12,10 +12,11 @@ const STANDINGS = {
   flagged: ["bad", "is flagged", "A saved verdict blames it. It gets no more work, and every answer that went through it is tainted."],
 };
 
-function headline(name, state, error) {
+function headline(name, state, error, movedTo) {
   const verdict = verdictOn(name);
   if (error?.status === 404) return banner("warn", `No volunteer is named ${name}`, p(h("a", { href: "#/pool" }, "See who is in the pool")));
   if (state === "unknown") return banner("warn", `How ${name} stands is not known`, p(`It cannot be looked up just now: ${error?.message ?? "the gateway does not answer"}.`));
+  if (state === "away" && movedTo) return banner("plain", `${name} has moved`, p(`The pool needed its machine in stage ${stageOf(movedTo)}, where it is `, h("a", { href: `#/volunteers/${movedTo}` }, movedTo), "."));
   const [tone, title, words] = STANDINGS[state];
   const link = verdict && p(h("a", { href: `#/verdicts/${verdict.index}` }, "See what it did, and the evidence"));
   return banner(tone, `${name} ${title}`, p(words), link);
@@ -63,7 +64,7 @@ export function volunteer(signal, name) {
 
   const draw = () => {
     const state = verdictOn(name) ? "flagged" : known ? stateOf(known) : "unknown";
-    if (known || knownError || pool.status === null) update(top, headline(name, state, knownError));
+    if (known || knownError || pool.status === null) update(top, headline(name, state, knownError, known?.moved_to));
     update(figures, known && tiles(known, state, work));
     update(key, known && ["Its public key: ", h("code", {}, known.key)]);
     [locked.hidden, details.hidden] = [Boolean(work), !known || state === "flagged"];

@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashSet,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, SocketAddr, UdpSocket},
     time::Duration,
 };
 
@@ -10,11 +10,16 @@ use hearthmesh_protocol::Pool;
 use hearthmesh_transport::local_ip_towards;
 use tokio::{net::lookup_host, time::sleep};
 
-const LOOK_EVERY: Duration = Duration::from_secs(5);
+pub const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 /// The `host:port` that says through which interface `pool` is reached.
 pub fn way_to(pool: &Pool) -> &str {
     pool.relay.as_ref().map_or_else(|| &pool.gateways[0].address, |relay| &relay.address)
+}
+
+/// Whether this machine no longer has the `address`.
+pub fn is_lost(address: IpAddr) -> bool {
+    UdpSocket::bind((address, 0)).is_err()
 }
 
 /// Says what has changed, once something has. Its sockets are `bound` to that address, unless its owner chose one.

@@ -2,13 +2,10 @@
 
 use std::num::NonZero;
 
-use hearthmesh_model::Model;
-use hearthmesh_protocol::{Invitation, Pass, Pool, Stage, message::Refusal};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Invitation, Pass, message::Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-
-/// What the program takes beside weights, caches and tensors on their way.
-const BASE_BYTES: usize = 64 << 20;
 
 /// A machine asks where it is needed: before it downloads anything, and every few seconds while it serves.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -17,10 +14,21 @@ pub struct Offer {
     pub invitation: Invitation,
     /// How many adjacent stages it serves. It makes an offer for each.
     pub stages: NonZero<u8>,
-    /// The most that it may take for this one.
+    /// What it has for this one.
+    pub means: Means,
+}
+
+/// A machine's memory for one stage, and what bears on how much of that a stage takes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Means {
+    /// The most that it may take.
     pub memory_bytes: u64,
-    /// The most of that which may go to KV caches.
-    pub cache_bytes: u64,
+    /// The most of that which may go to KV caches, if its owner has said.
+    pub cache_bytes: Option<u64>,
+    /// The class that it is to declare.
+    pub class: Class,
+    /// Whether it holds the weights and the caches twice.
+    pub is_guarded: bool,
 }
 
 /// The reply to an [`Offer`]: an invitation to the stage that the machine is to serve.
@@ -40,7 +48,13 @@ pub enum Unplaced {
         "the pool's smallest stage needs over {mib} MiB; free some memory, or raise --memory-mib"
     )]
     TooSmall {
-        /// What that stage takes without caches.
+        /// The most that is too little for that stage with the smallest caches.
+        mib: u64,
+    },
+    /// No stage could start with its caches.
+    #[error("the KV cache needs at least {mib} MiB; raise --cache-mib")]
+    CacheTooSmall {
+        /// For the smallest stage.
         mib: u64,
     },
 }
@@ -66,17 +80,4 @@ impl Given {
         let hours = self.served_ms as f64 / 3_600_000.0;
         json!({ "requests": self.requests, "tokens": self.tokens, "hours": hours })
     }
-}
-
-/// The memory that a volunteer of `stage` takes in `exact`, with no session open.
-pub fn fixed_bytes(pool: &Pool, model: &Model, stage: Stage) -> usize {
-    let weights = model.language().map(|it| it.manifest()).map_or(0, |manifest| {
-        let file = manifest.stages[stage.position()].bytes;
-        // A first stage reads the embedding out of the ends' file.
-        let ends = if stage == Stage::FIRST { 3 * manifest.ends.bytes / 2 } else { 0 };
-        // While a converted stage loads, the device's copy is beside the weights that were read.
-        if model.is_converted() { 2 * file + ends } else { file }
-    });
-    // An opening of the longest hop is read, joined and encoded.
-    BASE_BYTES + weights as usize + 3 * pool.max_message_bytes(2)
 }

@@ -16,6 +16,7 @@ use hearthmesh_host::{
 use hearthmesh_model::STAGES_MAX;
 use hearthmesh_protocol::{Pass, encode};
 use tokio::{
+    sync::mpsc,
     task::{JoinHandle, spawn_blocking},
     time::sleep,
 };
@@ -33,6 +34,7 @@ pub struct Giving {
     file: PathBuf,
     earlier: Given,
     joined: OnceLock<Instant>,
+    left: OnceLock<Instant>,
 }
 
 impl Home {
@@ -60,7 +62,12 @@ impl Home {
 impl Giving {
     /// Goes on from what `home` holds. Blocks.
     pub fn open(home: &Home) -> Self {
-        Self { file: home.given_file(), earlier: home.given_here(), joined: OnceLock::new() }
+        Self {
+            file: home.given_file(),
+            earlier: home.given_here(),
+            joined: OnceLock::new(),
+            left: OnceLock::new(),
+        }
     }
 
     /// Counts for a `volunteer` that has just joined, for ever.
@@ -73,11 +80,19 @@ impl Giving {
             let is_due = told.elapsed() >= pause;
             if is_due {
                 (pause, told) = (LONGEST_PAUSE.min(2 * pause), Instant::now());
-                tell_gateways(volunteer, given);
+                drop(tell_gateways(volunteer, given));
             }
             if std::mem::replace(&mut tokens, given.tokens) != given.tokens || is_due {
                 _ = self.save(volunteer).await;
             }
+        }
+    }
+
+    /// Tells the gateways the last count of a `volunteer` that has left. Returns once each has answered or failed.
+    pub async fn tell_last(&self, volunteer: &Volunteer) {
+        if self.joined.get().is_some() {
+            self.left.get_or_init(Instant::now);
+            tell_gateways(volunteer, self.given(volunteer)).recv().await;
         }
     }
 
@@ -96,7 +111,8 @@ impl Giving {
         let gateways = 0..node.config.pool.gateways.len() as u16;
         let requests: u64 =
             gateways.map(|it| node.membership.begun(it)).fold(0, u64::saturating_add);
-        let served = self.joined.get().map_or(Duration::ZERO, Instant::elapsed);
+        let until = self.left.get().copied().unwrap_or_else(Instant::now);
+        let served = self.joined.get().map_or(Duration::ZERO, |joined| until - *joined);
         Given {
             requests: self.earlier.requests.saturating_add(requests),
             tokens: self.earlier.tokens.saturating_add(node.rows_served.load(Relaxed)),
@@ -105,16 +121,18 @@ impl Giving {
     }
 }
 
-/// Nothing waits for this, not even the program's end. A gateway that misses it is told next time.
-fn tell_gateways(Volunteer { node, .. }: &Volunteer, given: Given) {
+/// Each has a thread of its own, for which neither the others nor the program's end wait. The channel closes once all
+/// are done. A gateway that misses it is told next time.
+fn tell_gateways(Volunteer { node, .. }: &Volunteer, given: Given) -> mpsc::Receiver<()> {
     let told: Told = (Pass::new(node.config.invitation, &node.config.identity), given);
-    let (pool, cell) = (node.keyring.pool(), node.cell());
-    thread::spawn(move || {
-        for (_, gateway) in pool.gateways_in(cell) {
-            _ = put(
-                &format!("{}/v1/join/given", gateway.url.trim_end_matches('/')),
-                &encode(&told),
-            );
-        }
-    });
+    let (telling, done) = mpsc::channel(1);
+    for (_, gateway) in node.keyring.pool().gateways_in(node.cell()) {
+        let url = format!("{}/v1/join/given", gateway.url.trim_end_matches('/'));
+        let (body, telling) = (encode(&told), telling.clone());
+        thread::spawn(move || {
+            _ = put(&url, &body);
+            drop(telling);
+        });
+    }
+    done
 }

@@ -4,25 +4,26 @@
 //! root's key, the root signs the pool file, and that holds the hashes of the model and of a language
 //! model's manifest, which holds each stage's hash.
 
-use std::{fs, io, path::PathBuf, sync::Once, thread::sleep, time::Duration};
+use std::{fs, io, path::PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use hearthmesh_host::{
     disk::replace,
     http::{get, is_forbidden, is_unavailable},
     operator::PoolDir,
 };
 use hearthmesh_model::{
-    STAGES_MAX,
+    Model, STAGES_MAX,
     language::{Manifest, Part},
 };
 use hearthmesh_protocol::{
-    Name, Pass, Pool, PublicKey, SignedPool, Stage, Standing, VERSION, decode, message::Refusal,
+    Invitation, Name, Pass, Pool, PublicKey, SignedPool, Stage, Standing, VERSION, decode,
+    message::Refusal,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{download, membership::WAITING};
+use super::{Setback, download, membership::WAITING};
 
 /// A stand-in stage has three matrices, each of the width by twice that.
 const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = (STAGES_MAX * 3 * 2 * size_of::<f32>()) as u64;
@@ -55,34 +56,44 @@ impl Home {
         self.0.join("binding")
     }
 
-    /// Brings the pool file and the model up to date from the gateway at `url`, or else from another that it
-    /// knows of, and gives the path of the former. If that fails, earlier copies will do.
-    pub fn fetch(&self, url: &str, pass: &Pass) -> Result<PathBuf> {
-        let (dir, invitation, said) = (PoolDir(self.0.clone()), pass.invitation, Once::new());
-        let held = held_pool(&dir).filter(|it| it.root == invitation.root);
-        let url = url.trim_end_matches('/');
+    /// `url`, and then the others that its pool file lists for the holder of `invitation`. Blocks.
+    pub(super) fn gateway_urls(&self, url: &str, invitation: &Invitation) -> Vec<String> {
+        let (held, url) = (self.pool_of(invitation), url.trim_end_matches('/'));
         let gateways = held.iter().flat_map(|it| it.gateways_in(invitation.terms.cell()));
         let others = gateways.map(|(_, it)| it.url.trim_end_matches('/')).filter(|it| *it != url);
-        let others = Vec::from_iter(others);
-        while let Err(error) = update(&dir, url, pass) {
-            let is_final = is_forbidden(&error) || error.is::<Refusal>();
-            if !is_final && others.iter().any(|other| update(&dir, other, pass).is_ok()) {
-                break;
+        [url].into_iter().chain(others).map(String::from).collect()
+    }
+
+    fn pool_of(&self, invitation: &Invitation) -> Option<Pool> {
+        held_pool(&PoolDir(self.0.clone())).filter(|it| it.root == invitation.root)
+    }
+
+    /// Brings the pool file and the model up to date from the gateway at `url`, or else from another that it
+    /// knows of, and gives the path of the former. If that fails, earlier copies will do. Blocks.
+    pub fn fetch(&self, url: &str, pass: &Pass) -> Result<PathBuf, Setback> {
+        let (dir, invitation) = (PoolDir(self.0.clone()), pass.invitation);
+        let mut failures = Vec::new();
+        for url in self.gateway_urls(url, &invitation) {
+            match update(&dir, &url, pass) {
+                Ok(()) => return Ok(dir.pool_file()),
+                Err(error) => failures.push(error.context(format!("cannot join through {url}"))),
             }
-            // A gateway that is catching up cannot tell whether the invitation is still good.
-            let is_worth_waiting = is_unavailable(&error) || held.is_some() && !is_final;
-            let error = error.context(format!("cannot join through {url}"));
-            if has_stage(&dir, invitation.terms.stage) {
-                tracing::warn!("{error:#}; using the pool file from last time");
-                break;
-            }
-            if !is_worth_waiting {
-                return Err(error);
-            }
-            said.call_once(|| tracing::warn!("{WAITING} ({error:#})"));
-            sleep(Duration::from_secs(1));
         }
-        Ok(dir.pool_file())
+        let error = failures.swap_remove(failures.iter().position(is_denial).unwrap_or(0));
+        let knows_the_pool = self.pool_of(&invitation).is_some();
+        if knows_the_pool && has_stage(&dir, invitation.terms.stage) {
+            tracing::warn!("{error:#}; using the pool file from last time");
+            Ok(dir.pool_file())
+        } else if is_denial(&error) {
+            Err(Setback::Denied(error))
+        } else if !knows_the_pool && is_wrong_address(&error) {
+            Err(Setback::Final(error))
+        } else if is_unavailable(&error) {
+            // A gateway that is catching up cannot tell whether the invitation is still good.
+            Err(Setback::Passing(error.context(WAITING)))
+        } else {
+            Err(Setback::Passing(error))
+        }
     }
 
     /// Deletes the weights of every stage but this one, so that moves do not fill the disk.
@@ -163,8 +174,23 @@ impl Home {
     }
 }
 
-pub(super) fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
-    let status = get(&format!("{url}/v1/status"), None)?.read_to_vec()?;
+/// What failed was a call that every gateway answers for anybody.
+#[derive(Debug, thiserror::Error)]
+#[error("no gateway answers there")]
+struct NoGateway;
+
+fn is_denial(error: &Error) -> bool {
+    error.is::<Refusal>() || is_forbidden(error) && !error.is::<NoGateway>()
+}
+
+/// Whether something answered that has no files, or others than the pool's.
+fn is_wrong_address(error: &Error) -> bool {
+    let is_invalid = |it: &io::Error| it.kind() == io::ErrorKind::InvalidData;
+    is_forbidden(error) || error.downcast_ref().is_some_and(is_invalid)
+}
+
+fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
+    let status = get(&format!("{url}/v1/status"), None).context(NoGateway)?.read_to_vec()?;
     let oldest = serde_json::from_slice::<Value>(&status)?["oldest_version"].as_u64();
     ensure!(oldest <= Some(VERSION.into()), Refusal::Outdated);
     let (url, invitation) = (format!("{url}/v1/join"), pass.invitation);
@@ -192,13 +218,15 @@ fn held_pool(dir: &PoolDir) -> Option<Pool> {
 
 /// Whether an earlier start has left all that it takes to serve `stage`.
 fn has_stage(dir: &PoolDir, stage: Stage) -> bool {
-    let Ok(manifest) = fs::read(dir.model_folder().join(Manifest::FILE)) else {
-        return dir.pool_file().exists();
+    let Some((pool, model)) = held_pool(dir).zip(Model::open(dir.model_file()).ok()) else {
+        return false;
     };
-    let part =
-        Manifest::parse(&manifest).ok().and_then(|it| it.stages.get(stage.position()).cloned());
-    let is_the_pools = held_pool(dir).is_some_and(|it| blake3::hash(&manifest) == *it.manifest);
-    is_the_pools && part.is_some_and(|it| dir.model_folder().join(it.file).exists())
+    model.id() == pool.model
+        && model.language().is_none_or(|language| {
+            let (manifest, is_whole) = (language.manifest(), |part| language.file(part).is_ok());
+            manifest.hash()[..] == pool.manifest
+                && manifest.stages.get(stage.position()).is_some_and(is_whole)
+        })
 }
 
 /// Fills `dir` from `url/pool` and `url/model`, showing `word`. The pool must have this `root`, if one
@@ -214,7 +242,10 @@ pub fn fetch_stage(
     let hash = manifest.as_ref().map(|it| blake3::hash(it).as_bytes().to_vec());
     ensure!(
         root.is_none_or(|root| pool.root == root) && hash.unwrap_or_default() == pool.manifest,
-        "the pool that answered is not the one that this invitation is from"
+        io::Error::new(
+            io::ErrorKind::InvalidData,
+            "the pool that answered is not the one that this invitation is from"
+        )
     );
     let is_outdated = held_pool(dir).is_some_and(|held| held.is_later_than(&pool));
     ensure!(!is_outdated, "its pool file is out of date");

@@ -15,6 +15,7 @@ mod prefixes;
 mod ram_folder;
 mod segments;
 mod sessions;
+mod setback;
 mod store;
 mod tickets;
 mod upload;
@@ -31,7 +32,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 pub use conduct::{Arrival, Conduct, Honest};
+use futures::future::try_join_all;
 pub use giving::Giving;
 use hearthmesh_engine::{Backend, Booking};
 use hearthmesh_host::{Keyring, operator::Role};
@@ -41,11 +44,12 @@ use hearthmesh_protocol::{
     SignedHop, Stage, Ticket, digest_of, encode,
     message::{Hello, Refusal, Return, ToGateway, Welcome},
 };
-use hearthmesh_transport::{Endpoint, Listen, RelayPass, Scope, Wire};
+use hearthmesh_transport::{Endpoint, Link, Listen, RelayPass, Scope, Wire};
 pub use home::{Home, fetch_stage};
 use parking_lot::Mutex;
 pub use placing::Placing;
 pub use ram_folder::RamFolder;
+pub use setback::Setback;
 use tokio::task::JoinSet;
 pub use worker::NICENESS;
 
@@ -56,6 +60,7 @@ use self::{
 
 /// Only the few stages before this one have a reason to dial it.
 const STRANGER_SEATS: usize = 32;
+const HEARD_WITHIN: Duration = Duration::from_secs(2);
 const STATUS_EVERY_S: u64 = 5;
 /// Volunteers start afresh within this time of hearing that their cell has a further gateway.
 const RESTARTS_SPREAD: Duration = Duration::from_secs(20);
@@ -370,8 +375,23 @@ impl Volunteer {
     /// not confirm that in time.
     pub async fn leave(&self) -> bool {
         let drained = membership::leave(&self.node).await;
-        self.node.store.flush().await;
+        self.flush().await;
         drained
+    }
+
+    /// Waits until the hops that it keeps are written.
+    pub async fn flush(&self) {
+        self.node.store.flush().await;
+    }
+
+    /// Whether each gateway to which it has a link soon answers on that.
+    pub async fn is_heard(&self) -> bool {
+        let pool = self.node.keyring.pool();
+        let links = pool.gateways.iter().flat_map(|it| self.node.endpoint.dialled(it.key));
+        let probe = async |link: Link| {
+            link.call(encode(&ToGateway::Probe(Bytes::new())), HEARD_WITHIN).await
+        };
+        try_join_all(links.map(probe)).await.is_ok()
     }
 
     /// Stops at once, and tells its peers so.

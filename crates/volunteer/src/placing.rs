@@ -1,18 +1,17 @@
 //! Asks the pool which stage this machine is to serve.
 
-use std::{fs, path::PathBuf, sync::Once, thread::sleep, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use hearthmesh_host::{
     disk,
     http::{is_forbidden, is_unavailable, put},
     joining::{Offer, Placed, Unplaced},
-    operator::PoolDir,
 };
-use hearthmesh_protocol::{Invitation, Pass, Pool, decode, encode, message::Refusal};
+use hearthmesh_protocol::{Invitation, decode, encode, message::Refusal};
 use tokio::task::spawn_blocking;
 
-use super::{Home, home, membership::WAITING};
+use super::{Home, Setback, membership::WAITING};
 
 const ASK_EVERY: Duration = Duration::from_secs(4);
 
@@ -24,6 +23,7 @@ pub struct Placing {
     offer: Offer,
     /// Holds the last invitation that it was given.
     file: PathBuf,
+    binding_file: PathBuf,
 }
 
 impl Placing {
@@ -41,92 +41,78 @@ impl Placing {
             |it: &Invitation| it.terms.link_use().is_some_and(|it| it.numbered(0) == claim);
         let saved = fs::read(&file).ok().and_then(|it| decode(&it).ok()).filter(is_own);
         let invitation = saved.unwrap_or(link.with_terms(claim.terms(link.terms.stage)));
-        let pool = fs::read_to_string(PoolDir(home.0.clone()).pool_file()).ok();
-        let placing = Self { urls: vec![url.into()], offer: Offer { invitation, ..offer }, file };
-        Some(
-            match pool.and_then(|it| Pool::from_toml(&it).ok()).filter(|it| it.root == link.root) {
-                Some(pool) => placing.with_gateways_of(&pool),
-                None => placing,
-            },
-        )
+        Some(Self {
+            urls: home.gateway_urls(url, &link),
+            offer: Offer { invitation, ..offer },
+            file,
+            binding_file: home.binding_file(),
+        })
     }
 
-    /// Has it fall back on those of its cell.
-    pub fn with_gateways_of(mut self, pool: &Pool) -> Self {
-        self.urls.truncate(1);
-        let gateways = pool.gateways_in(self.offer.invitation.terms.cell());
-        let urls = gateways.map(|(_, it)| it.url.trim_end_matches('/').to_owned());
-        self.urls.extend(urls);
-        self.urls.dedup();
-        self
+    /// Has it fall back on the gateways of the pool file that `home` holds now. Blocks.
+    pub fn with_gateways_in(self, home: &Home) -> Self {
+        Self { urls: home.gateway_urls(&self.urls[0], &self.offer.invitation), ..self }
     }
 
     /// The invitation to serve on. If the pool cannot say, the last one will do. Blocks.
-    pub fn settle(&mut self) -> Result<Placed> {
-        let (last, said) = (self.offer.invitation, Once::new());
+    pub fn settle(&mut self) -> Result<Placed, Setback> {
+        let last = self.offer.invitation;
         let has_place = last.terms.link_use().is_some_and(|it| it.number > 0);
-        loop {
-            match self.ask() {
-                Ok(Ok(invitation)) => {
-                    self.offer.invitation = invitation;
-                    disk::replace(&self.file, &[&encode(&invitation)])?;
-                    return Ok(Ok(invitation));
+        match self.ask() {
+            Ok(Ok(invitation)) => {
+                self.offer.invitation = invitation;
+                if invitation != last
+                    && let Err(error) = disk::replace(&self.file, &[&encode(&invitation)])
+                {
+                    tracing::warn!(
+                        "cannot save this machine's place, so it will have to ask again: {error}"
+                    );
                 }
-                // A binding outlasts the key that signed its link.
-                Err(_) | Ok(Err(Unplaced::Refused(Refusal::ForeignInvitation))) if has_place => {
-                    return Ok(Ok(last));
-                }
-                Ok(Err(Unplaced::Refused(Refusal::NotYet))) => {}
-                Err(error) if is_unavailable(&error) => {}
-                other => {
-                    return other.with_context(|| format!("cannot join through {}", self.urls[0]));
-                }
+                Ok(Ok(invitation))
             }
-            said.call_once(|| tracing::warn!("{WAITING}"));
-            sleep(Duration::from_secs(1));
+            // A binding outlasts the key that signed its link.
+            Err(_) | Ok(Err(Unplaced::Refused(Refusal::ForeignInvitation))) if has_place => {
+                Ok(Ok(last))
+            }
+            Ok(unplaced) => Ok(unplaced),
+            // A gateway takes an offer from anybody, so this is the address of something else.
+            Err(error) if is_forbidden(&error) => Err(Setback::Final(error)),
+            Err(error) => Err(Setback::Passing(error)),
         }
     }
 
-    /// As [`Home::fetch`], from any gateway. A machine that has joined before tries until one answers: it may have
-    /// left its stage at the pool's word, and must not be lost for that. Blocks.
-    pub fn fetch(&self, home: &Home, pass: &Pass) -> Result<PathBuf> {
-        let dir = PoolDir(home.0.clone());
-        if !dir.pool_file().exists() {
-            return home.fetch(&self.urls[0], pass);
-        }
-        for url in self.urls.iter().cycle() {
-            match home::update(&dir, url, pass) {
-                Ok(()) => break,
-                Err(error) if is_forbidden(&error) || error.is::<Refusal>() => return Err(error),
-                Err(error) => tracing::warn!("cannot fetch from {url}: {error:#}; still trying"),
-            }
-            sleep(Duration::from_secs(1));
-        }
-        Ok(dir.pool_file())
-    }
-
-    /// Waits until the pool gives it another invitation.
-    pub async fn moved(&self) -> Invitation {
+    /// Waits until the pool gives it another invitation, or until others have taken its link's last use before it
+    /// could join. The relay would then not let it in to hear that.
+    pub async fn moved(&self) -> Placed {
         loop {
             tokio::time::sleep(ASK_EVERY).await;
             let own = self.clone();
-            if let Ok(Ok(Ok(invitation))) = spawn_blocking(move || own.ask()).await
-                && invitation != self.offer.invitation
-            {
-                return invitation;
+            if let Ok(Some(news)) = spawn_blocking(move || own.ask_for_news()).await {
+                return news;
             }
         }
     }
 
+    fn ask_for_news(&self) -> Option<Placed> {
+        self.ask().ok().filter(|placed| match placed {
+            Ok(invitation) => *invitation != self.offer.invitation,
+            Err(why) => *why == Refusal::LinkClosed.into() && !self.binding_file.exists(),
+        })
+    }
+
+    /// The word of the first gateway that can tell.
     fn ask(&self) -> Result<Placed> {
-        let mut failure = anyhow!("the pool has no gateway");
+        let mut failures = Vec::new();
         for url in &self.urls {
             let reply = put(&format!("{url}/v1/join/place"), &encode(&self.offer));
-            match reply.and_then(|mut it| Ok(decode(&it.read_to_vec()?)?)) {
+            let failure = match reply.and_then(|mut it| Ok(decode(&it.read_to_vec()?)?)) {
+                Ok(Err(Unplaced::Refused(Refusal::NotYet))) => anyhow!(WAITING),
                 Ok(placed) => return Ok(placed),
-                Err(error) => failure = error,
-            }
+                Err(error) if is_unavailable(&error) => error.context(WAITING),
+                Err(error) => error,
+            };
+            failures.push(failure.context(format!("cannot join through {url}")));
         }
-        Err(failure)
+        Err(failures.swap_remove(0))
     }
 }

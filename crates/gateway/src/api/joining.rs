@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, routing::put};
 use bytes::Bytes;
-use hearthmesh_dispatch::placement::{Applicant, Size, View};
+use hearthmesh_dispatch::placement::{Applicant, View};
 use hearthmesh_host::{
     http::Problem,
     joining::{Offer, Placed, Told, Unplaced},
@@ -20,8 +20,15 @@ const BODY_BYTES_MAX: usize = 1_024;
 
 pub fn routes() -> Router<Arc<Api>> {
     let place = async |api: Shared, body: Bytes| -> Result<Bytes, Problem> {
-        let offer = decode(&body).map_err(|_| Problem::bad_request("this is not an offer"))?;
-        Ok(encode(&place(&api, offer)))
+        let garbled = "this is not an offer of this pool's version; update the program";
+        let offer: Offer = decode(&body).map_err(|_| Problem::bad_request(garbled))?;
+        Ok(encode(&match place(&api, offer) {
+            // It may have become a member since this gateway last heard from the ledger.
+            Err(Unplaced::Refused(Refusal::Expired)) if !api.core.has_lease() => {
+                Err(Refusal::NotYet.into())
+            }
+            placed => placed,
+        }))
     };
     Router::new()
         .route("/v1/join/place", put(place))
@@ -29,21 +36,21 @@ pub fn routes() -> Router<Arc<Api>> {
         .route_layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }
 
-fn place(api: &Api, Offer { invitation, stages, memory_bytes, cache_bytes }: Offer) -> Placed {
-    let (Offers { demands, placer, started, .. }, keyring) = (&api.offers, &api.node.keyring);
+fn place(api: &Api, Offer { invitation, stages, means }: Offer) -> Placed {
+    let (Offers { placer, started, .. }, keyring) = (&api.offers, &api.node.keyring);
     let (claim, roster) = (invitation.terms.link_use(), api.core.roster());
     let claim = claim.filter(|_| invitation.is_from(&keyring.pool()));
     let claim = claim.ok_or(Refusal::ForeignInvitation)?;
     if claim.link.cell != api.node.cell() {
         return Err(Refusal::OtherCell(claim.link.cell).into());
     }
-    if usize::from(stages.get()) > demands.len() {
-        return Err(Unplaced::TooManyStages(demands.len()));
+    if usize::from(stages.get()) > api.node.pool.stages {
+        return Err(Unplaced::TooManyStages(api.node.pool.stages));
     }
     let applicant = Applicant {
         claim,
         last: (claim.number > 0).then_some(invitation.terms.stage),
-        size: Size { memory_bytes, cache_bytes },
+        size: api.offers.size_of(means),
         stages: stages.get().into(),
     };
     // The secret in a use's terms shows that it is this machine's.
@@ -60,8 +67,7 @@ fn place(api: &Api, Offer { invitation, stages, memory_bytes, cache_bytes }: Off
         now_ms: started.elapsed().as_millis() as u64,
     };
     let placed = placer.lock().handle_offer(view, applicant, admit)?;
-    let mib = demands.iter().map(|it| it.fixed_bytes >> 20).min().unwrap_or(0);
-    let (own, stage) = placed.ok_or(Unplaced::TooSmall { mib })?;
+    let (own, stage) = placed.ok_or_else(|| api.offers.lack_of(means, applicant.stages))?;
     Ok(invitation.with_terms(own.terms(stage)))
 }
 
@@ -72,6 +78,6 @@ async fn note_given(api: Shared, body: Bytes) -> Result<StatusCode, Problem> {
     let bound = register.bound.get(&pass.invitation.terms.serial).map(|it| it.key);
     let key = bound.filter(|key| pass.holder() == Some(*key));
     let key = key.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, "this is no member"))?;
-    api.offers.given.lock().insert(key, given);
+    api.offers.totals.note(key, given);
     Ok(StatusCode::NO_CONTENT)
 }

@@ -26,6 +26,7 @@ mod receipts;
 mod shown;
 mod state;
 mod taint_stream;
+mod totals;
 mod usage;
 mod verdicts;
 mod witness;

@@ -1,38 +1,90 @@
 //! What volunteers have offered this gateway, and what they say they have given.
 
-use std::{collections::HashMap, time::Instant};
+use std::time::Instant;
 
-use hearthmesh_dispatch::placement::{Demand, Placer};
+use hearthmesh_dispatch::placement::{Demand, Placer, Size};
+use hearthmesh_engine::{Footprint, Setup};
 use hearthmesh_host::{
     Trusted,
-    joining::{Given, fixed_bytes},
+    joining::{Means, Unplaced},
 };
-use hearthmesh_protocol::{PublicKey, Stage};
+use hearthmesh_model::language::Compute;
 use parking_lot::Mutex;
 
-/// What a gateway has heard from volunteers since it started. They soon say it all again.
+use super::totals::Totals;
+
+/// What a gateway has heard from volunteers.
 pub struct Offers {
-    pub demands: Vec<Demand>,
+    /// One for each stage.
+    footprints: Vec<Footprint>,
     pub placer: Mutex<Placer>,
     pub started: Instant,
-    /// Only of keys that the ledger has bound.
-    pub given: Mutex<HashMap<PublicKey, Given>>,
+    pub totals: Totals,
 }
 
 impl Offers {
     pub fn new(node: &Trusted) -> Self {
-        let demand = |stage: Stage| {
-            let part = node.model.language().map(|it| &it.manifest().stages[stage.position()]);
-            let fixed_bytes = fixed_bytes(&node.pool, &node.model, stage) as u64;
-            Demand { fixed_bytes, layers: part.map_or(1, |it| it.layers.len()) }
-        };
-        let demands = Vec::from_iter(Stage::all(node.pool.stages).map(demand));
-        let placer = Mutex::new(Placer::new(demands.clone()));
-        Self { demands, placer, started: Instant::now(), given: Mutex::default() }
+        let (language, opening_bytes) = (node.model.language(), node.pool.max_message_bytes(2));
+        let shape = language.map(|it| it.architecture().expect("a gateway has loaded the ends"));
+        let footprint = |position| Footprint::new(&node.model, shape, position, opening_bytes);
+        let footprints = Vec::from_iter((0..node.pool.stages).map(footprint));
+        let demands = footprints.iter().enumerate().map(|(position, footprint)| Demand {
+            fixed_bytes: too_little_bytes(footprint, Setup::PLAIN),
+            layers: language.map_or(1, |it| it.manifest().stages[position].layers.len()),
+        });
+        Self {
+            placer: Mutex::new(Placer::new(demands.collect())),
+            footprints,
+            started: Instant::now(),
+            totals: Totals::open(node.data_dir.join("given")),
+        }
     }
 
-    /// What the volunteer with this `key` last said.
-    pub fn given(&self, key: &PublicKey) -> Option<Given> {
-        self.given.lock().get(key).copied()
+    /// The placer knows only plain machines. This is the size of one that fits no stage for which these `means`
+    /// are too small.
+    pub fn size_of(&self, means: Means) -> Size {
+        let (setup, mut memory_bytes) = (setup_of(means), means.memory_bytes);
+        let mut least_extra_bytes = u64::MAX;
+        for footprint in &self.footprints {
+            let [plain_bytes, own_bytes] =
+                [Setup::PLAIN, setup].map(|it| too_little_bytes(footprint, it));
+            least_extra_bytes = least_extra_bytes.min(own_bytes.saturating_sub(plain_bytes));
+            if means.memory_bytes <= own_bytes || lacks_cache(footprint, means) {
+                memory_bytes = memory_bytes.min(plain_bytes);
+            }
+        }
+        Size {
+            memory_bytes: memory_bytes.min(means.memory_bytes.saturating_sub(least_extra_bytes)),
+            cache_bytes: means.cache_bytes.unwrap_or(Compute::CACHE_BYTES as u64),
+        }
     }
+
+    /// What a machine with these `means` lacks for the smallest run of so many adjacent `stages`.
+    pub fn lack_of(&self, means: Means, stages: usize) -> Unplaced {
+        let plain_mib = |it: &&Footprint| it.least_memory_mib(Setup::PLAIN);
+        let runs = self.footprints.windows(stages);
+        let largest_of_each = runs.filter_map(|run| run.iter().max_by_key(plain_mib));
+        match largest_of_each.min_by_key(plain_mib) {
+            None => Unplaced::TooManyStages(self.footprints.len()),
+            Some(it) if lacks_cache(it, means) => {
+                Unplaced::CacheTooSmall { mib: it.least_cache_mib(setup_of(means)) as u64 }
+            }
+            Some(it) => Unplaced::TooSmall {
+                mib: (stages * it.least_memory_mib(setup_of(means)) - 1) as u64,
+            },
+        }
+    }
+}
+
+fn setup_of(Means { class, is_guarded, .. }: Means) -> Setup {
+    Setup { class, is_guarded }
+}
+
+/// The most memory that is not enough.
+fn too_little_bytes(footprint: &Footprint, setup: Setup) -> u64 {
+    ((footprint.least_memory_mib(setup) as u64) << 20) - 1
+}
+
+fn lacks_cache(footprint: &Footprint, means: Means) -> bool {
+    means.cache_bytes.is_some_and(|it| it >> 20 < footprint.least_cache_mib(setup_of(means)) as u64)
 }

@@ -4,6 +4,7 @@
 //! case opens.
 
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,7 +17,7 @@ use axum::{
 };
 use bytes::Bytes;
 use hearthmesh_host::http::{Path, Problem};
-use hearthmesh_protocol::{Member, Name, VERSION};
+use hearthmesh_protocol::{Member, Name, Roster, Standing, VERSION};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -76,8 +77,11 @@ impl List {
         let online = api.core.online(roster.members.keys().copied());
         let mut members: Vec<_> = roster.members_in(api.node.cell()).collect();
         members.sort_unstable_by_key(|(_, member)| member.name);
-        let volunteers: Vec<_> =
-            members.into_iter().map(|(id, member)| public(member, online.contains(&id))).collect();
+        let moves = moves(&roster);
+        let volunteers: Vec<_> = members
+            .into_iter()
+            .map(|(id, member)| public(member, online.contains(&id), &moves))
+            .collect();
         let body = Bytes::from(json!({ "volunteers": volunteers }).to_string());
         let tag = format!("\"{:.16}\"", blake3::hash(&body).to_hex().as_str());
         Self { version: roster.version, made: Instant::now(), tag, body }
@@ -97,17 +101,35 @@ async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, P
     let member = roster.members.iter().find(|(_, member)| member.name == name);
     let (id, member) =
         member.ok_or_else(|| Problem::not_found(format!("no volunteer is named {name}")))?;
-    let mut standing = public(member, api.core.online([*id]).contains(id));
+    let moves = if member.standing == Standing::Away { moves(&roster) } else { BTreeMap::new() };
+    let mut standing = public(member, api.core.online([*id]).contains(id), &moves);
     standing["cell"] = json!(roster.cell_of(member));
     standing["key"] = json!(member.key);
     standing["uptime_s"] = json!(api.core.uptime(&member.key).map(|it| it.as_secs()));
-    if let Some(Value::Object(given)) = api.offers.given(&member.key).map(|it| it.to_json()) {
+    if let Some(Value::Object(given)) = api.offers.totals.of(&member.key).map(|it| it.to_json()) {
         given.into_iter().for_each(|(name, count)| standing[name] = count);
     }
     Ok(Json(standing))
 }
 
-fn public(member: &Member, is_online: bool) -> Value {
+fn public(member: &Member, is_online: bool, moves: &BTreeMap<Name, Name>) -> Value {
     let Member { name, class, standing, .. } = member;
-    json!({ "name": name, "class": class, "standing": standing, "online": is_online })
+    let mut public =
+        json!({ "name": name, "class": class, "standing": standing, "online": is_online });
+    if let Some(present) = moves.get(name) {
+        public["moved_to"] = json!(present);
+    }
+    public
+}
+
+/// For each name that is away while its machine serves another stage, the name that it has there.
+fn moves(roster: &Roster) -> BTreeMap<Name, Name> {
+    let names = |standing| {
+        let members = roster.members.values().filter(move |it| it.standing == standing);
+        members.filter_map(|it| {
+            Some((roster.register.bound.get(&it.invitation)?.terms.link_use()?, it.name))
+        })
+    };
+    let serving = BTreeMap::from_iter(names(Standing::Serving));
+    names(Standing::Away).filter_map(|(own, name)| Some((name, *serving.get(&own)?))).collect()
 }

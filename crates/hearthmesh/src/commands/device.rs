@@ -1,9 +1,9 @@
 //! The options that say where a converted model is computed.
 
-use std::{sync::Arc, thread::available_parallelism};
+use std::thread::available_parallelism;
 
 use anyhow::{Result, ensure};
-use hearthmesh_engine::{Device, DeviceChoice, DeviceKind, Guard};
+use hearthmesh_engine::{DeviceChoice, DeviceKind, Guard, OpenDevice};
 use hearthmesh_model::{Model, language::Compute};
 
 /// More seldom help: a step waits for memory, and for its slowest thread.
@@ -42,19 +42,30 @@ impl DeviceArgs {
     }
 
     /// Opens the device, tests it, and says which it is. It has the `usual` guard, unless one is asked for.
-    pub fn open(&self, threads: Option<usize>, usual: Guard) -> Result<Arc<dyn Device>> {
+    pub fn open(&self, threads: Option<usize>, usual: Guard) -> Result<OpenDevice> {
+        let opened = self.choice(threads, usual)?.choose()?;
+        tracing::info!("Computing on {}, which has passed the self-test.", opened.device.name());
+        Ok(opened)
+    }
+
+    /// Whether a volunteer's device would have the guard. Unless the options say, that takes opening it.
+    pub fn would_be_guarded(&self, threads: Option<usize>) -> Result<bool> {
+        match self.guard.or(self.device.map(|it| it.is_gpu)) {
+            Some(is_guarded) => Ok(is_guarded),
+            None => Ok(self.choice(threads, Guard::OnGpus)?.choose()?.is_guarded),
+        }
+    }
+
+    fn choice(&self, threads: Option<usize>, usual: Guard) -> Result<DeviceChoice> {
         let all = available_parallelism()?.get().min(DEFAULT_THREADS_MAX);
         let guard = self.guard.map_or(usual, |on| if on { Guard::Always } else { Guard::Never });
-        let choice = DeviceChoice { kind: self.device, threads: threads.unwrap_or(all), guard };
-        let device = choice.open()?;
-        tracing::info!("Computing on {}, which has passed the self-test.", device.name());
-        Ok(device)
+        Ok(DeviceChoice { kind: self.device, threads: threads.unwrap_or(all), guard })
     }
 
     /// Has a gateway or an auditor compute `model` there, for sessions of up to `max_rows`.
     pub fn set_up_trusted(&self, model: &Model, max_rows: usize, usual: Guard) -> Result<()> {
         if self.apply_to(model)? {
-            let device = self.open(None, usual)?;
+            let device = self.open(None, usual)?.device;
             let sessions =
                 if device.has_lazy_caches() { LONGEST_SESSIONS } else { LONGEST_SESSIONS_RESERVED };
             model.compute_on(Compute {

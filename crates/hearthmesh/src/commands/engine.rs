@@ -5,8 +5,8 @@ use std::{num::NonZero, sync::Arc, thread};
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Calibrated;
 use hearthmesh_engine::{
-    Backend, BackendError, Device, Finding, Guard, Guarded, OpenError, Options, Remote,
-    affordable_rows, default_class, test_stage,
+    Backend, BackendError, CACHE_PARTS, Finding, Guard, Guarded, OpenDevice, OpenError, Options,
+    Remote, affordable_rows, default_class, test_stage,
 };
 use hearthmesh_model::{Class, Model};
 use hearthmesh_protocol::Stage;
@@ -18,9 +18,6 @@ use super::device::DeviceArgs;
 /// A core does some 30 billion a second, and both the backend and the reference must do them.
 const BILLIONS_AT_START: usize = 80;
 pub const BILLIONS_ALONE: usize = 320;
-/// A coarse engine gets one part in so many of `--cache-mib`. Its sessions are checked, and so have a
-/// cache in `f32` too, of up to twice the size.
-const CACHE_PARTS: usize = 3;
 
 /// What does a volunteer's arithmetic.
 #[derive(clap::Args)]
@@ -44,7 +41,7 @@ pub struct ComputeArgs {
 
 impl ComputeArgs {
     /// The device for a converted model's `exact`. None for any other model.
-    pub fn open_device(&self, model: &Model) -> Result<Option<Arc<dyn Device>>> {
+    pub fn open_device(&self, model: &Model) -> Result<Option<OpenDevice>> {
         if !self.device.apply_to(model)? {
             return Ok(None);
         }

@@ -44,7 +44,8 @@ pub fn run(Args { model, stage, stages, json, mut compute }: Args) -> Result<Out
     })?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
     if !compute.asks_for_coarse()
-        && let Some((device, language)) = compute.open_device(&model)?.zip(model.language())
+        && let Some((device, language)) =
+            compute.open_device(&model)?.map(|it| it.device).zip(model.language())
     {
         return test_converted(&*device, language, stage, json);
     }

@@ -1,32 +1,39 @@
 //! `hearthmesh volunteer`: tests this machine, joins a pool, and serves until it is stopped.
 
+mod joining;
+
 use std::{
     fs,
     net::{IpAddr, SocketAddr},
     num::NonZero,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use hearthmesh_audit::Calibrated;
-use hearthmesh_engine::{Backend, Checked, Device, References, default_class, open_exact};
+use hearthmesh_engine::{
+    Backend, Checked, Footprint, OpenDevice, References, Setup, default_class, open_exact,
+};
 use hearthmesh_host::{
     disk,
-    joining::{Offer, Unplaced, fixed_bytes},
     operator::{read_secret, write_secret},
 };
-use hearthmesh_model::{Class, Model, Tensor, language::Compute};
-use hearthmesh_protocol::{
-    Address, Identity, Invitation, Pass, Pool, Stage, message::Refusal, placed::JoinLink,
+use hearthmesh_model::{
+    Class, Model, Tensor,
+    language::{Architecture, Compute},
 };
-use hearthmesh_system::{prepare_to_start_afresh, spare_memory_bytes, start_afresh};
+use hearthmesh_protocol::{
+    Address, Identity, Invitation, Pool, Stage, message::Refusal, placed::JoinLink,
+};
+use hearthmesh_system::{prepare_to_start_afresh, start_afresh};
 use hearthmesh_transport::{Listen, Scope, local_ip_towards};
-use hearthmesh_volunteer::{Config, Giving, Home, Placing, RamFolder, Volunteer, identity};
-use tokio::{runtime::Builder, sync::watch};
+use hearthmesh_volunteer::{Config, Giving, Home, Placing, RamFolder, Volunteer};
+use tokio::{runtime::Builder, sync::watch, time::timeout};
 
+use self::joining::{Place, find_places};
 use super::{
     Outcome,
     engine::{self, ComputeArgs},
@@ -44,6 +51,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Before it tries again after a refusal, in case the gateway that it fetches from has yet to change too.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 const SAVE_WAIT_MAX: Duration = Duration::from_secs(1);
+/// For gateways to take its last count.
+const TELL_WAIT_MAX: Duration = Duration::from_secs(2);
+/// For neighbours to confirm that its links have ended. One that hangs never does.
+const CLOSE_WAIT_MAX: Duration = Duration::from_millis(500);
+const THREADS_WAIT_MAX: Duration = Duration::from_millis(200);
 const DISK_WAIT_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -124,16 +136,7 @@ enum Ending {
     Refused,
 }
 
-/// A stage that the pool has given it.
-struct Place {
-    home: Home,
-    invitation: Invitation,
-    identity: Identity,
-    /// None if the invitation names the stage.
-    placing: Option<Placing>,
-}
-
-/// One that is loaded, and ready to serve.
+/// A stage that is loaded, and ready to serve.
 struct Loaded {
     home: Home,
     placing: Option<Placing>,
@@ -149,26 +152,23 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         u16::from(stages) <= uses,
         "each stage takes one use of a link; ask the operator for `invite --uses {stages}`"
     );
+    match &args.join {
+        Some(url) => ensure!(
+            url.starts_with("https://") || url.starts_with("http://"),
+            "a gateway's address starts with https:// or http://"
+        ),
+        None => ensure!(
+            link.terms.link_use().is_none(),
+            "this invitation leaves the stage to the pool, so give its link to --join"
+        ),
+    }
     args.memory_mib = args.memory_mib.map(|mib| mib / usize::from(stages));
     disk::claim(&home.0)?;
     rest(&args);
-    let (seed, mut places) = (load_seed(&args.key)?, Vec::new());
-    for offset in 0..usize::from(stages) {
-        let home = home.at_offset(offset);
-        fs::create_dir_all(&home.0)?;
-        let mut placing = placing(&args, (seed, offset), link)?;
-        let invitation = match placing.as_mut().map(Placing::settle).transpose()? {
-            None => link,
-            Some(Ok(placed)) => {
-                say!("The pool needs this machine in stage {}.", placed.terms.stage);
-                placed
-            }
-            Some(Err(Unplaced::Refused(refusal))) => return end(turned_away(refusal)),
-            Some(Err(misfit)) => return Err(misfit.into()),
-        };
-        let identity = identity(seed, invitation.terms.serial);
-        places.push(Place { home, invitation, identity, placing });
-    }
+    let places = match find_places(&args, load_seed(&args.key)?, link)? {
+        Ok(places) => places,
+        Err(refusal) => return end(turned_away(refusal)),
+    };
     let (mut all, mut device) = (Vec::new(), None);
     for place in places {
         let Some(loaded) = load(&mut args, place, &mut device)? else { return Ok(Outcome::Failed) };
@@ -185,23 +185,14 @@ fn end(ending: Ending) -> Result<Outcome> {
     }
 }
 
-/// Fetches, loads and tests a stage. The first opens the `device` for all. None if the self-test finds no class.
-fn load(
-    args: &mut Args,
-    place: Place,
-    device: &mut Option<Arc<dyn Device>>,
-) -> Result<Option<Loaded>> {
-    let Place { home, invitation, identity, placing } = place;
-    let pass = Pass::new(invitation, &identity);
-    match (&placing, &args.join) {
-        (Some(placing), _) => args.pool.pool = placing.fetch(&home, &pass)?,
-        (None, Some(url)) => args.pool.pool = home.fetch(url, &pass)?,
-        (None, None) => {}
-    }
+/// Loads and tests a stage. The first opens the `device` for all. None if the self-test finds no class.
+fn load(args: &mut Args, place: Place, device: &mut Option<OpenDevice>) -> Result<Option<Loaded>> {
+    let Place { home, files, invitation, identity, placing } = place;
+    args.pool = files;
     let stage = invitation.terms.stage;
     let (pool, model) = open_files(args, invitation)?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
-    let placing = placing.map(|it| it.with_gateways_of(&pool));
+    let placing = placing.map(|it| it.with_gateways_in(&home));
     if let Some(language) = model.language().filter(|_| placing.is_some()) {
         home.keep_only(&language.manifest().stages[stage.position()]);
     }
@@ -218,8 +209,9 @@ fn load(
     if device.is_none() {
         *device = args.compute.open_device(&model)?;
     }
-    args.compute.engine.cache_mib = cache_mib(args, &pool, &model, stage)?;
-    if let Some(device) = device.clone() {
+    let is_guarded = device.as_ref().is_some_and(|it| it.is_guarded);
+    args.compute.engine.cache_mib = cache_mib(args, &pool, &model, stage, is_guarded)?;
+    if let Some(OpenDevice { device, .. }) = device.clone() {
         let (cache_bytes, cache_rows_min) = match args.compute.integer_cache_mib() {
             Some(mib) => (mib.saturating_mul(1 << 20), model.known_input().rows()),
             None => (Compute::CACHE_BYTES, pool.max_rows),
@@ -283,26 +275,37 @@ fn serve_all(args: &Args, all: &[Loaded]) -> Result<Ending> {
     let ending = runtime.block_on(async {
         let (mut serving, has_ended) = (Vec::new(), &watch::Sender::new(false));
         for loaded in all {
-            let (listen, scope) = network(args, &loaded.config.pool).await?;
+            // The network may have gone while it loaded. It waits for that with its memory free.
+            let Ok(route) = route_to(&loaded.config.pool).await else {
+                return Ok(Ending::StartAfresh);
+            };
+            let (listen, scope) = network(args, &loaded.config.pool, route)?;
             let (Listen::Tcp(own) | Listen::Quic(own)) = listen else { unreachable!("it listens") };
             let bound = args.listen.is_none().then_some(own.ip());
             // Whoever caps its memory has the hops on disk, and so has a machine with no shared memory.
             ram.extend(args.memory_mib.is_none().then(|| RamFolder::open(&loaded.home.hops_dir())));
             let config = Config { listen, scope, ..loaded.config.clone() };
-            let volunteer = Volunteer::start(config).await.context("cannot listen")?;
+            let started = Volunteer::start(config).await;
+            if started.is_err() && route_to(&loaded.config.pool).await.ok() != Some(route) {
+                return Ok(Ending::StartAfresh);
+            }
+            let volunteer = started.context("cannot listen")?;
             serving.push(async move {
                 let ending = serve((&volunteer, bound), args, loaded, has_ended).await;
                 // A runtime that shuts down drops a task that has yet to start.
-                _ = tokio::time::timeout(SAVE_WAIT_MAX, loaded.giving.save(&volunteer)).await;
-                volunteer.close().await;
+                _ = timeout(SAVE_WAIT_MAX, loaded.giving.save(&volunteer)).await;
+                _ = timeout(CLOSE_WAIT_MAX, volunteer.close()).await;
                 ending
             });
         }
         Ok(try_join_all(serving).await?.into_iter().fold(Ending::StartAfresh, Ending::max))
     });
     // The hops in memory move to a disk that may hang. If it does, they stay where a crash leaves them.
-    runtime.spawn_blocking(move || drop(ram));
-    runtime.shutdown_timeout(DISK_WAIT_MAX);
+    let (moving, moved) = mpsc::channel::<()>();
+    std::thread::spawn(move || drop((ram, moving)));
+    // Others of its threads may be waiting for a gateway, or for a name to be looked up.
+    runtime.shutdown_timeout(THREADS_WAIT_MAX);
+    _ = moved.recv_timeout(DISK_WAIT_MAX);
     ending
 }
 
@@ -334,66 +337,33 @@ fn rest(args: &Args) {
     }
 }
 
-/// None if the `invitation` names a stage.
-fn placing(
-    args: &Args,
-    (seed, offset): ([u8; 32], usize),
-    invitation: Invitation,
-) -> Result<Option<Placing>> {
-    let Some(url) = &args.join else {
-        let advice = "this invitation leaves the stage to the pool, so give its link to --join";
-        ensure!(invitation.terms.link_use().is_none(), advice);
-        return Ok(None);
-    };
-    let bytes = |mib: usize| (mib as u64).saturating_mul(1 << 20);
-    let (memory_bytes, cache_bytes) = match args.memory_mib {
-        Some(mib) => (bytes(mib), u64::MAX),
-        None => (
-            spare_memory_bytes().map_or(u64::MAX, |it| it as u64 / u64::from(args.stages.get())),
-            args.compute.engine.cache_mib.map_or(Compute::CACHE_BYTES as u64, bytes),
-        ),
-    };
-    let offer = Offer { invitation, stages: args.stages, memory_bytes, cache_bytes };
-    Ok(Placing::new(
-        &args.home.home().at_offset(offset),
-        url.trim_end_matches('/'),
-        (seed, offset),
-        offer,
-    ))
-}
-
 fn turned_away(refusal: Refusal) -> Ending {
     Output::Error.print(format!("The pool turned this volunteer away: {refusal}\n").as_bytes());
     Ending::Refused
 }
 
 /// For all KV caches: what `--memory-mib` leaves, if that is given.
-fn cache_mib(args: &Args, pool: &Pool, model: &Model, stage: Stage) -> Result<Option<usize>> {
+fn cache_mib(
+    args: &Args,
+    pool: &Pool,
+    model: &Model,
+    stage: Stage,
+    is_guarded: bool,
+) -> Result<Option<usize>> {
     let (options, position) = (args.compute.engine.options(), stage.position());
     let Some((memory_mib, language)) = args.memory_mib.zip(model.language()) else {
         return Ok(options.cache_mib);
     };
-    let file = language.manifest().stages[position].bytes as usize;
-    let weights = || model.layers(position).map(|layers| layers.weights());
-    let unpacked = match args.compute.class.unwrap_or(default_class(model, &options)) {
-        Class::Exact => 0,
-        Class::Q8 => file + weights()? / 2,
-        class => weights()? * class.element().size(),
-    };
-    let coarse_copy = if model.is_converted() && args.compute.asks_for_coarse() { file } else { 0 };
-    let fixed_mib = (fixed_bytes(pool, model, stage) + coarse_copy + unpacked) >> 20;
-    ensure!(memory_mib > fixed_mib, "without caches it takes {fixed_mib} MiB; raise --memory-mib");
-    if !model.is_converted() {
-        return Ok(Some(memory_mib - fixed_mib));
-    }
-    // Beside its cache a session in integers holds its output, and at the first stage its input too.
-    let shape = hearthmesh_model::language::Architecture::of(
-        &language.file(&language.manifest().stages[position])?,
-    )?;
-    let cache_bytes = shape.layers.len() * 2 * shape.kv_heads * shape.head_size;
-    let beside_bytes =
-        (1 + usize::from(position == 0)) * model.exact_element().row_bytes(pool.width);
-    Ok(Some((memory_mib - fixed_mib) * cache_bytes / (cache_bytes + beside_bytes)))
+    let shape = Architecture::of(&language.file(&language.manifest().stages[position])?)?;
+    let footprint = Footprint::new(model, Some(&shape), position, pool.max_message_bytes(2));
+    let class = args.compute.class.unwrap_or(default_class(model, &options));
+    let setup = Setup { class, is_guarded };
+    let (fixed_mib, least_mib) = (footprint.fixed_mib(setup), footprint.least_memory_mib(setup));
+    ensure!(
+        memory_mib >= least_mib,
+        "without caches it takes {fixed_mib} MiB, and with the smallest {least_mib}; raise --memory-mib"
+    );
+    Ok(Some(footprint.cache_mib(setup, memory_mib)))
 }
 
 type Backends = [Arc<dyn Backend>; 2];
@@ -443,13 +413,27 @@ fn load_seed(path: &Path) -> Result<[u8; 32]> {
     read_secret(path)
 }
 
-/// Where to listen: by default, only on the interface through which the pool is reached. And where
-/// neighbours may be: nowhere more private than the pool is.
-async fn network(args: &Args, pool: &Pool) -> Result<(Listen, Scope)> {
+/// How this machine reaches the pool.
+#[derive(Clone, Copy, PartialEq)]
+struct Route {
+    /// Its own address on the way there.
+    local: IpAddr,
+    /// How private the pool's address is.
+    scope: Scope,
+}
+
+/// Fails while the network is down.
+async fn route_to(pool: &Pool) -> Result<Route> {
     let towards = network_watch::way_to(pool);
     let scope = Scope::of_host(towards).await.with_context(|| format!("cannot find {towards}"))?;
-    let scope = if args.private_network { scope.min(Scope::Private) } else { scope };
     let local = local_ip_towards(towards).await.context("there is no route to the pool")?;
+    Ok(Route { local, scope })
+}
+
+/// Where to listen: by default, only on the interface through which the pool is reached. And where
+/// neighbours may be: nowhere more private than the pool is.
+fn network(args: &Args, pool: &Pool, Route { local, scope }: Route) -> Result<(Listen, Scope)> {
+    let scope = if args.private_network { scope.min(Scope::Private) } else { scope };
     let own = args.listen.unwrap_or((local, 0).into());
     if args.listen.is_none() && pool.relay.is_some() {
         return Ok((Listen::Quic(own), scope));
@@ -489,7 +473,9 @@ async fn serve(
         () = args.hours.until(false) => Ending::StartAfresh,
         () = until_paused(&args.home) => Ending::StartAfresh,
         Some(next) = async { Some(placing.as_ref()?.moved().await) } => {
-            say!("The pool now needs this machine more in stage {}.", next.terms.stage);
+            if let Ok(next) = next {
+                say!("The pool now needs this machine more in stage {}.", next.terms.stage);
+            }
             Ending::StartAfresh
         }
         change = network_watch::until_changed(&config.pool, bound) => {
@@ -526,14 +512,37 @@ async fn serve(
         }
     };
     has_ended.send_replace(true);
-    say!("Leaving, once the work in hand is done and audited. Ctrl-C again stops at once.");
+    let leave = async {
+        say!("Leaving, once the work in hand is done and audited. Ctrl-C again stops at once.");
+        let drained = tokio::select! {
+            drained = volunteer.leave() => drained,
+            () = until_cut_off(volunteer, &config.pool, bound) => false,
+        };
+        _ = tokio::join!(volunteer.flush(), timeout(TELL_WAIT_MAX, giving.tell_last(volunteer)));
+        drained
+    };
     let (drained, outcome) = tokio::select! {
-        drained = volunteer.leave() => (drained, outcome),
+        // It listens for the signal before it says so.
+        biased;
         _ = stop_signal() => (false, outcome.max(Ending::Stopped)),
+        drained = leave => (drained, outcome),
     };
     let how = if drained { "Left" } else { "Stopped with work unfinished, which is no blame," };
     say!("{how} after {} hops.", volunteer.hops_served());
     Ok(outcome)
+}
+
+/// Returns once the machine has another address than its sockets are `bound` to, and they no longer work. Then no
+/// session can be finished, and no gateway's reply comes.
+async fn until_cut_off(volunteer: &Volunteer, pool: &Pool, bound: Option<IpAddr>) {
+    let Some(bound) = bound else { return std::future::pending().await };
+    loop {
+        let has_changed = route_to(pool).await.is_ok_and(|it| it.local != bound);
+        if has_changed && (network_watch::is_lost(bound) || !volunteer.is_heard().await) {
+            return;
+        }
+        tokio::time::sleep(network_watch::LOOK_EVERY).await;
+    }
 }
 
 /// Looks on another thread, since a disk may hang.

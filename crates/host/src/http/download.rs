@@ -65,7 +65,8 @@ impl Resource<'_> {
                     Host::Node => "manifest",
                     Host::Hub => "listing",
                 };
-                bail!("the {name} that it sent does not have the {list}'s hash");
+                let why = format!("the {name} that it sent does not have the {list}'s hash");
+                bail!(io::Error::new(io::ErrorKind::InvalidData, why));
             }
         }
     }
@@ -99,7 +100,7 @@ impl Resource<'_> {
                 continue;
             }
             let error = copied.err().unwrap_or_else(|| anyhow!("its file is too short"));
-            if self.host == Host::Hub && is_forbidden(&error) {
+            if is_forbidden(&error) {
                 return Err(error);
             }
             let Some(pause) = pauses.next() else {

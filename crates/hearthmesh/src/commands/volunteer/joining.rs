@@ -1,0 +1,131 @@
+//! All that a volunteer needs from outside before it loads anything: its stages, their files, and a route to the pool.
+//!
+//! Invariant: it gives up only on a final refusal or a wrong option. After any other failure it says why it waits,
+//! and begins again with the first step, since the pool may have given its place away meanwhile.
+
+use std::{fs, thread::sleep, time::Duration};
+
+use anyhow::{Context, Result};
+use hearthmesh_host::joining::{Means, Offer, Unplaced};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Identity, Invitation, Pass, message::Refusal};
+use hearthmesh_system::spare_memory_bytes;
+use hearthmesh_volunteer::{Home, Placing, Setback, identity};
+use tokio::runtime::Builder;
+
+use super::{Args, rest, route_to};
+use crate::settings::PoolArgs;
+
+/// The pauses between tries double up to the longest.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+/// A stage that the pool has given it.
+pub struct Place {
+    pub home: Home,
+    pub files: PoolArgs,
+    pub invitation: Invitation,
+    pub identity: Identity,
+    /// None if the invitation names the stage.
+    pub placing: Option<Placing>,
+}
+
+struct Joiner<'a> {
+    args: &'a Args,
+    seed: [u8; 32],
+    link: Invitation,
+    is_guarded: bool,
+    /// What it was last given, for each of its stages.
+    given: Vec<Option<Invitation>>,
+    /// Whether it has been denied the files since any of those changed.
+    was_denied: bool,
+}
+
+/// One place for each of its stages, for the machine whose key file holds `seed`. Blocks for as long as that takes.
+pub fn find_places(
+    args: &Args,
+    seed: [u8; 32],
+    link: Invitation,
+) -> Result<Result<Vec<Place>, Refusal>> {
+    // Without a cap it offers its free memory, of which a GPU's guard takes none.
+    let is_guarded = args.memory_mib.is_some()
+        && link.terms.link_use().is_some()
+        && args.compute.device.would_be_guarded(args.compute.engine.options().threads)?;
+    let given = vec![None; args.stages.get().into()];
+    let mut joiner = Joiner { args, seed, link, is_guarded, given, was_denied: false };
+    let (mut pause, mut said) = (FIRST_PAUSE, String::new());
+    loop {
+        let why = match (0..joiner.given.len()).map(|offset| joiner.try_place(offset)).collect() {
+            Ok(places) => return Ok(places),
+            Err(Setback::Final(error)) => return Err(error),
+            Err(Setback::Denied(error)) if joiner.was_denied => return Err(error),
+            Err(Setback::Denied(error)) => {
+                joiner.was_denied = true;
+                format!("{error:#}")
+            }
+            Err(Setback::Passing(error)) => {
+                joiner.was_denied = false;
+                format!("{error:#}")
+            }
+        };
+        if why != said {
+            tracing::warn!("{why}; still trying");
+            said = why;
+        }
+        sleep(pause);
+        pause = LONGEST_PAUSE.min(2 * pause);
+        rest(args);
+    }
+}
+
+impl Joiner<'_> {
+    /// Takes each step once, for the stage at this `offset` among its own.
+    fn try_place(&mut self, offset: usize) -> Result<Result<Place, Refusal>, Setback> {
+        let (args, home) = (self.args, self.args.home.home().at_offset(offset));
+        fs::create_dir_all(&home.0).with_context(|| format!("cannot make {}", home.0.display()))?;
+        let offer = Offer { invitation: self.link, stages: args.stages, means: self.means() };
+        let url = args.join.as_deref();
+        let mut placing = url.and_then(|url| Placing::new(&home, url, (self.seed, offset), offer));
+        let invitation = match placing.as_mut().map(Placing::settle).transpose()? {
+            None => self.link,
+            Some(Ok(placed)) => {
+                if self.given[offset].replace(placed) != Some(placed) {
+                    say!("The pool needs this machine in stage {}.", placed.terms.stage);
+                    self.was_denied = false;
+                }
+                placed
+            }
+            Some(Err(Unplaced::Refused(refusal))) => return Ok(Err(refusal)),
+            // Other programs may give their memory back.
+            Some(Err(lack @ Unplaced::TooSmall { .. })) if args.memory_mib.is_none() => {
+                return Err(Setback::Passing(lack.into()));
+            }
+            Some(Err(wrong_option)) => return Err(Setback::Final(wrong_option.into())),
+        };
+        let identity = identity(self.seed, invitation.terms.serial);
+        let files = PoolArgs {
+            pool: match url {
+                Some(url) => home.fetch(url, &Pass::new(invitation, &identity))?,
+                None => args.pool.pool.clone(),
+            },
+        };
+        let pool = files.load().map_err(Setback::Final)?;
+        let runtime = Builder::new_current_thread().enable_all().build();
+        runtime.context("cannot start")?.block_on(route_to(&pool))?;
+        Ok(Ok(Place { home, files, invitation, identity, placing }))
+    }
+
+    /// What it has for each stage now.
+    fn means(&self) -> Means {
+        let Args { memory_mib, stages, compute, .. } = self.args;
+        let bytes = |mib: usize| (mib as u64).saturating_mul(1 << 20);
+        let free_bytes = || Some(spare_memory_bytes()? as u64 / u64::from(stages.get()));
+        Means {
+            memory_bytes: memory_mib.map(bytes).or_else(free_bytes).unwrap_or(u64::MAX),
+            cache_bytes: compute.engine.cache_mib.map(bytes).or(memory_mib.map(|_| u64::MAX)),
+            // A backend has its weights and caches elsewhere.
+            class: compute.class.filter(|_| compute.backend.is_none()).unwrap_or(Class::Exact),
+            is_guarded: self.is_guarded,
+        }
+    }
+}
