@@ -19,7 +19,7 @@ pub struct DeviceArgs {
     /// What computes it: cpu, cuda or vulkan [default: the fastest that passes the self-test]
     #[arg(long, env = "HEARTHMESH_DEVICE", value_name = "DEVICE")]
     device: Option<DeviceKind>,
-    /// Compute each step twice, in twice the memory, so that no flipped bit gets out [default: on a GPU, but for an auditor's]
+    /// Compute each step twice, in twice the memory, so that no flipped bit gets out [default: on a GPU]
     // With it, a flip in the arithmetic, the weights or a KV cache is never signed. Off on a processor,
     // which has checksums on its weights and caches, since it halves the speed. Turn it on if the
     // processor itself is in doubt. See journal/integer-pools.md.
