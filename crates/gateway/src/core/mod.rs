@@ -192,7 +192,8 @@ impl Gateway {
             let is_fit = !is_held || self.await_fitness(&draft, &generators[0]).await;
             let mut served = self.close(&draft, ended)?;
             // What a later making takes over from the first, the user had not sent before.
-            served.cached_tokens = *cached_tokens.get_or_insert(served.cached_tokens);
+            let at_first = *cached_tokens.get_or_insert(served.cached_tokens);
+            served.cached_tokens = served.cached_tokens.min(at_first);
             let is_awaited = is_held && generators[0].cancelled().now_or_never().is_none();
             if !is_awaited || self.accept(&mut served.entry, is_fit) {
                 return Ok(served);
@@ -229,7 +230,9 @@ impl Gateway {
                     draft,
                     is_hurried: true,
                 };
-                self.canaries.generate(request, generator).await.inspect_err(|why| {
+                let ended = self.canaries.generate(request, generator).await;
+                self.moves.announce_answer(user, tokens, generator.tokens());
+                ended.inspect_err(|why| {
                     if *why != SessionError::Cancelled {
                         failure.get_or_init(|| *why);
                     }

@@ -34,7 +34,7 @@ use tokio::{
 };
 
 use super::{
-    exchange::Exchange,
+    exchange::{Exchange, REUSED_ROWS_MIN},
     moved_taints::MovedTaints,
     state::{Core, State},
     turns::{Fingerprint, Owner, Parked, fingerprint_index, rows_to_match},
@@ -149,6 +149,14 @@ impl Moves {
                 untold.push(*fingerprint);
                 peer.news_due.notify_one();
             }
+        }
+    }
+
+    /// The same once it has its `answer`, for a `prompt` that was too short to have a fingerprint.
+    pub(super) fn announce_answer(&self, owner: Owner, prompt: &[u32], answer: &[u32]) {
+        if prompt.len() < REUSED_ROWS_MIN {
+            let start = prompt.iter().chain(answer).take(REUSED_ROWS_MIN);
+            self.announce(owner, &Vec::from_iter(start.copied()), 0);
         }
     }
 
