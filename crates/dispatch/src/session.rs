@@ -90,6 +90,8 @@ pub struct Session {
     latest: Option<Route>,
     /// When it began, or a step last came back.
     moved_ms: u64,
+    /// When the queues on its route were last seen to move, if it has waited in them for long.
+    queue_moved_ms: u64,
     /// Until a step has come back: when its user is refused, however many waits came before.
     refused_ms: Option<u64>,
     /// Since when it has lacked a route, and why.
@@ -134,6 +136,7 @@ impl Session {
             is_moved: false,
             latest: None,
             moved_ms: now_ms,
+            queue_moved_ms: now_ms,
             refused_ms: None,
             unrouted: Some((now_ms, NoRoute::Congested)),
             waiting: Waiting::default(),
@@ -288,7 +291,7 @@ impl Session {
             _ => {}
         }
         (0..self.attempts.len()).for_each(|at| self.review_set_aside(dispatcher, at));
-        if self.deadline_ms().is_some_and(|deadline_ms| deadline_ms <= self.now_ms) {
+        if self.is_out_of_time(dispatcher) {
             self.stop(
                 dispatcher,
                 match (self.state, self.unrouted) {

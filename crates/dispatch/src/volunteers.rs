@@ -74,6 +74,8 @@ pub struct Volunteer {
     pub(crate) sessions_borne: u32,
     pub(crate) pace: Pace,
     pub(crate) uplink: Uplink,
+    /// When a chunk of any prompt last came back through it.
+    pub(crate) chunk_ms: u64,
     /// The recent mean of the time that a token took on routes through it.
     token_ms: Option<f32>,
 

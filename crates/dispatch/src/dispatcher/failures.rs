@@ -14,6 +14,17 @@ impl Dispatcher {
         self.timeouts.iter_mut().for_each(|timeouts| timeouts.note_return(sent_ms, took));
     }
 
+    /// A chunk of a prompt has come back through `route`.
+    pub(crate) fn handle_chunk(&mut self, now_ms: u64, route: &Route) {
+        self.volunteers.update(route, |_, it| it.chunk_ms = now_ms);
+    }
+
+    /// Since when every volunteer of `route` has passed on a chunk of somebody's prompt.
+    pub(crate) fn all_worked_since_ms(&self, route: &Route) -> u64 {
+        let latest = route.iter().map(|id| self.volunteers.get(*id).map_or(0, |it| it.chunk_ms));
+        latest.min().unwrap_or(0)
+    }
+
     /// What `stage` of `route` passed on was not taken. That is a route penalty, and no blame.
     pub fn handle_falling_out(&mut self, now_ms: u64, route: Route, stage: Stage) {
         self.router.handle_failure(now_ms, &mut self.volunteers, route, stage);

@@ -15,6 +15,9 @@ use crate::{
 const CONGESTION_WAIT_MS: u64 = 6_000;
 /// Long enough for volunteers to dial a gateway that has just started.
 const ROUTE_WAIT_MS: u64 = 5_000;
+/// A step waits behind other sessions' chunks for at most so much longer than its deadline. A volunteer may
+/// also sit on it, and serve the others.
+const QUEUED_MAX_MS: u64 = 120_000;
 /// A prompt begins again on quicker uplinks for no less a gain.
 const MOVE_GAINS_MIN: Duration = Duration::from_secs(3);
 
@@ -37,7 +40,8 @@ impl Session {
 
     /// A request that has shown its user nothing is refused sooner than a stream is broken.
     pub(super) fn deadline_ms(&self) -> Option<u64> {
-        let deadline_ms = self.moved_ms + self.waits.deadline.as_millis() as u64;
+        let deadline_ms =
+            self.moved_ms.max(self.queue_moved_ms) + self.waits.deadline.as_millis() as u64;
         let deadline_ms = deadline_ms.min(self.refused_ms.unwrap_or(u64::MAX));
         let is_any_late = self.attempts.iter().any(|it| it.phase == Phase::Late);
         // A large model's steps have longer, but a stage with nobody in it is not being slow.
@@ -65,6 +69,21 @@ impl Session {
             (State::Finishing, _) => (self.picked == 1).then_some(deadline_ms),
             (State::Stopped(_) | State::Done, _) => None,
         }
+    }
+
+    /// Whether it has to be given up. One that has got somewhere is not, while it only waits its turn among prompts.
+    pub(super) fn is_out_of_time(&mut self, dispatcher: &Dispatcher) -> bool {
+        let is_due = |it: &Self| it.deadline_ms().is_some_and(|at_ms| at_ms <= it.now_ms);
+        if !is_due(self) {
+            return false;
+        }
+        if self.furthest_rows > 0 {
+            let open = self.attempts.iter().filter(|it| it.phase.is_open());
+            let worked_ms =
+                open.map(|it| dispatcher.all_worked_since_ms(&it.departure.route)).max();
+            self.queue_moved_ms = worked_ms.unwrap_or(0).min(self.moved_ms + QUEUED_MAX_MS);
+        }
+        is_due(self)
     }
 
     pub(super) fn worry(&mut self, dispatcher: &mut Dispatcher, at: usize) {

@@ -23,6 +23,8 @@ impl Session {
         }
         if went && attempt.has_given {
             dispatcher.handle_token(&attempt.departure.route, took);
+        } else if went {
+            dispatcher.handle_chunk(self.now_ms, &attempt.departure.route);
         }
         (attempt.back_rows, attempt.since_ms, self.moved_ms) =
             (back_rows, self.now_ms, self.now_ms);

@@ -55,3 +55,31 @@ fn a_late_prompt_that_moves_again_keeps_only_a_hedge_that_could_overtake_it() {
         assert_eq!(user.open().filter(|it| *it != first).count(), kept, "{pipelines} pipelines");
     }
 }
+
+/// Lets so many seconds pass, in each of which another user's prompt passes the only route, if that `is_working`.
+fn wait_behind_others(pool: &mut Pool, user: &mut User, seconds: u64, is_working: bool) {
+    let mut other = User::new(pool, 30_000, 2);
+    for _ in 0..seconds {
+        pool.now_ms += 1_000;
+        pool.sync_all();
+        if is_working {
+            other.steps(pool, 1);
+        }
+        if user.result.is_none() {
+            user.tell(pool, Event::Tick);
+        }
+    }
+}
+
+#[test]
+fn a_prompt_that_has_got_somewhere_waits_its_turn_while_its_volunteers_work_but_not_for_ever() {
+    for (chunks_back, seconds, is_working, goes_on) in
+        [(1, 50, true, true), (1, 25, false, false), (0, 25, true, false), (1, 145, true, false)]
+    {
+        let mut pool = roomy_pool();
+        let mut user = User::new(&mut pool, 1_000, 2);
+        user.steps(&mut pool, chunks_back);
+        wait_behind_others(&mut pool, &mut user, seconds, is_working);
+        assert_eq!(user.result.is_none(), goes_on, "{chunks_back} chunks, then {seconds} s");
+    }
+}
