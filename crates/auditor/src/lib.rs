@@ -16,6 +16,7 @@ mod kept_jobs;
 mod memory;
 mod orphans;
 mod prefixes;
+mod readiness;
 mod stopping;
 mod volunteers;
 
@@ -53,6 +54,7 @@ use self::{
     memory::{Memory, arithmetic_bytes, tensor_bytes},
     orphans::Orphans,
     prefixes::Prefixes,
+    readiness::Announcement,
     stopping::Calls,
     volunteers::Volunteers,
 };
@@ -101,6 +103,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         passes: Default::default(),
         kept_jobs: Default::default(),
         started: Instant::now(),
+        announcement: Announcement::new(),
         is_cut_off: AtomicBool::new(false),
         hops_recomputed: AtomicU64::new(0),
         rows_computed: AtomicU64::new(0),
@@ -155,6 +158,7 @@ struct Auditor {
     /// None for the stand-in.
     displaced: Option<Arc<Displaced>>,
     started: Instant,
+    announcement: Announcement,
     /// An audit has failed since no volunteer could be reached, and none has answered since.
     is_cut_off: AtomicBool,
     hops_recomputed: AtomicU64,
@@ -309,7 +313,12 @@ impl Monitored for Auditor {
         if self.node.stop.is_asked() {
             return Some("this auditor is stopping");
         }
-        self.lacks_volunteers().then_some("volunteers have yet to dial this auditor")
+        if self.lacks_volunteers() {
+            return Some("volunteers have yet to dial this auditor");
+        }
+        let gateways = self.node.keyring.pool().gateways_in(self.node.cell()).count();
+        let is_known = self.announcement.has_reached(gateways);
+        (!is_known).then_some("gateways have yet to hear that this auditor is ready")
     }
 
     fn metrics(&self, registry: &mut Registry) {
@@ -402,11 +411,15 @@ impl Handler for LinkHandler {
                 auditor.courier.answer(gateway, call, reply);
             }
             (ToAuditor::Ping, true) => {
+                let is_ready = !auditor.lacks_volunteers();
                 reply.send(encode(&AuditorState {
-                    ready: if auditor.lacks_volunteers() { StageSet::NONE } else { auditor.stages },
+                    ready: if is_ready { auditor.stages } else { StageSet::NONE },
                     spare_bytes: auditor.memory.spare_bytes as u64,
                     is_stopping: auditor.node.stop.is_asked(),
                 }));
+                if is_ready {
+                    auditor.announcement.note_told(link.peer());
+                }
             }
             (ToAuditor::Hello(invitation), false) if link.is_stranger() => {
                 if let Err(refusal) = auditor.node.keyring.admit(&invitation, Some(link.peer())) {
