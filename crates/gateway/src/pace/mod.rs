@@ -110,6 +110,8 @@ struct OwnClock {
     sessions: f64,
     /// Places that have [given way](Place::gives_way) or whose prompts are due, and are not yet dropped.
     uncounted: usize,
+    /// The reading at which the last of its prompts is due.
+    last_due: Option<f64>,
     /// How many times slower it is. Each of its sessions weighs as many times less.
     crowd: f64,
     overloaded: Option<Instant>,
@@ -228,7 +230,7 @@ impl Pace {
     /// has to be likely to be due `within` that time.
     pub(super) fn has_room(&self, user: u64, work: f64, within: Duration) -> bool {
         let clock = &mut *self.clock.lock();
-        let crowding = self.crowding_on(clock, user);
+        let crowding = self.crowding_on(clock, user) * clock.lasting_share(user, work);
         let share = WAIT_SHARES[usize::from(crowding > CROWDED)];
         !clock.is_overloaded(user) || work * clock.slack * crowding <= share * within.as_secs_f64()
     }
@@ -282,6 +284,7 @@ impl Pace {
             read: (now, now),
             sessions: 0.0,
             uncounted: 0,
+            last_due: None,
             crowd: 1.0,
             overloaded: None,
             is_choosing,
@@ -313,6 +316,16 @@ impl Clock {
     /// What one user's displaced answers may ask for.
     fn own_at_once(&self) -> f64 {
         ((self.at_once / 2) as f64).max(self.own_answers_per_user * self.users.len() as f64)
+    }
+
+    /// How much of the present slowness of its own clock would last, on average, through new `work` of `user`.
+    /// The many choices of a short prompt are gone long before a long prompt is due.
+    fn lasting_share(&self, user: u64, work: f64) -> f64 {
+        let Some(own @ OwnClock { last_due: Some(last_due), .. }) = self.users.get(&user) else {
+            return 1.0;
+        };
+        let crowded = ((last_due - own.at(self.read.0)) / work).clamp(0.0, 1.0);
+        crowded + (1.0 - crowded) / own.crowd
     }
 
     fn slowness(&self) -> f64 {
@@ -419,7 +432,11 @@ impl Place {
     /// Waits until its first `work` is due, and for a margin. That work may have had to wait for a `probe`,
     /// and for the `step` of any other session. Once it is due, this session slows the clocks no longer.
     pub(super) async fn wait_for_prompt(&self, work: f64, probe: f64, step: f64) {
-        self.wait_until(self.began + work).await;
+        let due = self.began + work;
+        let note_due =
+            |own: &mut OwnClock| own.last_due = Some(due.max(own.last_due.unwrap_or(due)));
+        self.pace.clock.lock().users.entry(self.user).and_modify(note_due);
+        self.wait_until(due).await;
         self.uncount(&mut self.pace.clock.lock());
         let margin_s = |it: &Clock| {
             let own = &it.users[&self.user];
@@ -615,6 +632,22 @@ mod tests {
             assert!((2..100).contains(&leavers), "{leavers} of {work} s at {share}");
             drop(places);
             assert!(pace.clock.lock().users.is_empty());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_users_many_choices_have_its_long_prompt_refused_only_if_they_are_long_too() {
+        for (choice_work, is_served) in [(0.02, true), (2.0, false)] {
+            let (pace, work) = (Pace::new(0.2, 2), 2.0);
+            let choices = Vec::from_iter((0..16).map(|_| pace.enter(1)));
+            let choices = choices.iter().map(|it| it.wait_for_prompt(choice_work, 0.0, 0.0));
+            let long = async {
+                assert_eq!(pace.has_room(1, work, wait_max(work)), is_served);
+                let began = Instant::now();
+                pace.enter(1).wait_for_prompt(work, 0.0, 0.0).await;
+                assert_eq!(began.elapsed() < wait_max(work), is_served);
+            };
+            tokio::join!(biased; futures::future::join_all(choices), long);
         }
     }
 
