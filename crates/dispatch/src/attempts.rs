@@ -26,7 +26,7 @@ pub struct Payload {
     pub user: Option<u64>,
     /// Stands for its `prompt_cache_key`. One user's requests with different keys share no cache.
     pub cache_key: u64,
-    /// This gateway has sent the same input before.
+    /// An earlier request had the same input, which the stand-in rounds alike.
     pub repeat: bool,
     /// The serial of an earlier turn's attempt, and how many first rows the two have in common. Those
     /// are fewer than the prompt's.

@@ -88,6 +88,11 @@ impl Budget {
         honest_level: Some(0.25),
     };
 
+    /// Whether it is for a model whose sessions hand their KV caches on.
+    pub fn has_later_turns(&self) -> bool {
+        self.echoes > 0
+    }
+
     /// What promise 1 allows a pool that serves `model`.
     pub fn of(model: &Model) -> Self {
         if model.language().is_some() { Self::LANGUAGE } else { Self::default() }

@@ -131,7 +131,7 @@ impl Judge {
             self.records.forget_hits_before(self.clock.date_ms.saturating_sub(HITS_KEPT_MS));
         }
         for forgotten in self.membership.advance(self.clock.now_ms, &batch.entropy) {
-            self.records.forget(forgotten);
+            self.records.forget(forgotten, self.rules());
         }
         let ended_after_ms = batch.reports.iter().fold(u64::MAX, |ms, report| match report {
             Report::EndedAfter(told_ms) => ms.min(*told_ms),
@@ -147,7 +147,7 @@ impl Judge {
                 }
                 Report::Bound(lost) => {
                     let (enrolled, older) = self.membership.take_back_v1(lost);
-                    older.into_iter().for_each(|id| self.records.forget(id));
+                    older.into_iter().for_each(|id| self.records.forget(id, self.rules()));
                     verdicts.extend(self.note_enrolled(enrolled, (lost.key, lost.class)));
                 }
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
@@ -277,15 +277,16 @@ impl Judge {
         enrolled: Enrolled,
         (key, class): (PublicKey, Class),
     ) -> Option<Verdict> {
+        let rules = self.rules();
         match enrolled {
-            Enrolled::Newcomer(id) => self.records.add(id, (key, class), &self.budget),
+            Enrolled::Newcomer(id) => self.records.add(id, (key, class), &self.budget, rules),
             Enrolled::Readmitted(id, former) => {
-                self.records.add(id, (key, class), &self.budget);
+                self.records.add(id, (key, class), &self.budget, rules);
                 let verdict = self.verdict(VerdictKind::Readmitted, id, Run::default())?;
                 return Some(Verdict { formerly: Some(former), ..verdict });
             }
             Enrolled::Reclassed(id) => {
-                self.records.get_mut(id)?.signs.handle_class(class, &self.budget);
+                self.records.get_mut(id)?.signs.handle_class(class, &self.budget, rules);
             }
             Enrolled::Known(_) | Enrolled::Refused => {}
         }
@@ -324,10 +325,11 @@ impl Judge {
     }
 
     fn weigh_clean_hop(&mut self, audit: &Audit, stage: Stage, reading: &Reading) {
+        let rules = self.rules();
         let Some(record) = self.records.get_mut(audit.route[stage.position()]) else { return };
         self.tally.clean_hops += 1;
         record.clean_hops += 1;
-        let is_exact = audit.exact.contains(stage) || record.signs.is_exact();
+        let is_exact = audit.exact.contains(stage) || rules == Rules::V2 && record.signs.is_exact();
         if audit.findings.is_witnessed(stage) {
             record.quarantine.handle_witnessed();
         }

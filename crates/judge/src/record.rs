@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Orders, PublicKey, VolunteerId};
+use hearthmesh_protocol::{Orders, PublicKey, Rules, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Budget, hits::Hits, quarantine::Quarantine, watch::Signs};
@@ -24,8 +24,8 @@ pub(crate) struct Records {
     by_id: Vec<Option<Box<Record>>>,
     /// Those that the present batch has touched, and those that every batch has to look at.
     open: BTreeSet<VolunteerId>,
-    /// Of forgotten members that were ever in quarantine, so that staying away wipes no slate. At most
-    /// one for each invitation.
+    /// Of forgotten members that were ever in quarantine or had a coarse hop read, so that staying away wipes no slate.
+    /// At most one for each invitation.
     forgotten: BTreeMap<PublicKey, Box<Record>>,
 }
 
@@ -47,20 +47,35 @@ impl Record {
 }
 
 impl Records {
-    pub fn add(&mut self, id: VolunteerId, (key, class): (PublicKey, Class), budget: &Budget) {
-        let signs = Signs::new(class, budget);
-        let earlier = self.forgotten.remove(&key).map(|it| (it.hits, it.quarantine));
-        let (hits, quarantine) = earlier.unwrap_or_default();
+    pub fn add(
+        &mut self,
+        id: VolunteerId,
+        (key, class): (PublicKey, Class),
+        budget: &Budget,
+        rules: Rules,
+    ) {
+        let (mut signs, (mut hits, mut quarantine)) =
+            (Signs::new(class, budget), Default::default());
+        if let Some(earlier) = self.forgotten.remove(&key) {
+            (hits, quarantine) = (earlier.hits, earlier.quarantine);
+            if rules == Rules::V3 {
+                signs = earlier.signs;
+                signs.handle_class(class, budget, rules);
+            }
+        }
         self.by_id.resize(self.by_id.len().max(id.0 as usize + 1), None);
         self.by_id[id.0 as usize] =
             Some(Record { key, hits, signs, quarantine, clean_hops: 0 }.into());
         self.open.insert(id);
     }
 
-    pub fn forget(&mut self, id: VolunteerId) {
-        if let Some(record) =
-            self.take(id).filter(|it| it.hits.tries() > 0 || it.quarantine.has_past())
-        {
+    pub fn forget(&mut self, id: VolunteerId, rules: Rules) {
+        let has_past = |it: &Record| {
+            it.hits.tries() > 0
+                || it.quarantine.has_past()
+                || rules == Rules::V3 && it.signs.has_past()
+        };
+        if let Some(record) = self.take(id).filter(|it| has_past(it)) {
             self.forgotten.insert(record.key, record);
         }
     }

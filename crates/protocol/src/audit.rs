@@ -20,7 +20,8 @@ pub enum Cause {
     Drawn,
     /// An injected canary.
     Injected,
-    /// The volunteer is in quarantine. Only such a hop counts towards the end of a term.
+    /// A volunteer of its route is in quarantine, whether or not the draw picked it too. Only such a request
+    /// counts towards the end of a term.
     Quarantine,
     /// The volunteer's case looks back over hops that it had signed before.
     LookBack,
@@ -45,7 +46,8 @@ pub struct Audit {
     pub user: Option<u64>,
     /// Why it was audited.
     pub cause: Cause,
-    /// The gateway had seen this input before, so it is no fresh evidence of direction.
+    /// A user had sent this input before, so it is no fresh evidence of direction. Nothing that a volunteer does
+    /// makes an attempt a repeat.
     pub repeat: bool,
     /// It was audited, and ended with its answer's last token: a request that promise 2 surely counts.
     pub is_whole: bool,

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::{order::AuditOrder, recheck::neighbours};
 use crate::{
-    attempts::{Ended, Ending},
+    attempts::{Departure, Ended, Ending},
     log::Log,
     volunteers::Volunteers,
 };
@@ -51,14 +51,23 @@ impl Draw {
         });
         let alone = drawn_alone.union(quarantined).intersection(ran);
         let is_finite = !matches!(attempt.ending, Ending::NotFinite { .. });
-        let undrawn = if attempt.is_whole() { Cause::Quarantine } else { Cause::Unfinished };
-        let (cause, hops) = match attempt.departure.payload.canary {
-            true => (Cause::Injected, ran),
-            _ if is_drawn || attempt.departure.payload.is_drawn => (Cause::Drawn, ran),
-            _ if !is_finite || attempt.departure.is_early && attempt.audited => (undrawn, ran),
-            _ if !quarantined.is_empty() => (undrawn, alone),
-            _ if !alone.is_empty() => (Cause::Drawn, alone),
-            _ => return None,
+        let Departure { payload, is_early, .. } = attempt.departure;
+        // Volunteers see the audits of a coarse route, and a canary's later turns are canaries too.
+        let would_show = self.budget.has_later_turns() && !attempt.departure.is_exact();
+        let is_drawn = is_drawn || payload.is_drawn || payload.canary && !would_show;
+        let is_cut_short = !is_finite || is_early && attempt.audited;
+        let hops = if is_drawn || is_cut_short { ran } else { alone };
+        if hops.is_empty() && is_finite {
+            return None;
+        }
+        let cause = if payload.canary {
+            Cause::Injected
+        } else if !quarantined.is_empty() && attempt.is_whole() {
+            Cause::Quarantine
+        } else if !is_drawn && (is_cut_short || !quarantined.is_empty()) {
+            Cause::Unfinished
+        } else {
+            Cause::Drawn
         };
         let openers = if hops == ran {
             // The odd or the even stages hold all the tensors between them.

@@ -22,8 +22,6 @@ const URGENT_MS: u64 = 3_000;
 impl Dispatcher {
     /// Starts an attempt for a request that these routes, end to end, have `failed`. Each has to come
     /// to [`end`](Self::end) or [`abandon`](Self::abandon).
-    ///
-    /// From then on the `payload` is a repeat.
     pub fn start(
         &mut self,
         now_ms: u64,
@@ -81,7 +79,7 @@ impl Dispatcher {
             (RequestId(self.rng.random()), asked.union(self.volunteers.exact(&route)));
         // Only the first attempt tries the caches. If they are gone, the next replays on the same route.
         let earlier = earlier.filter(|it| {
-            !payload.repeat && !is_too_early && (it.route, it.exact) == (route, exact)
+            history.latest.is_none() && !is_too_early && (it.route, it.exact) == (route, exact)
         });
         earlier.and(follows).into_iter().for_each(|serial| self.hand_on(serial));
         let reused = match earlier.and(payload.follows) {
@@ -111,7 +109,6 @@ impl Dispatcher {
             self.outbox.count_begun(now_ms, &route);
         }
         self.out.insert(request, departure);
-        payload.repeat = true;
         Ok(departure)
     }
 

@@ -2,6 +2,7 @@
 
 mod auditing;
 mod classes;
+mod draw;
 mod excuses;
 mod full_checks;
 mod gathering;

@@ -1,7 +1,7 @@
 //! From one volunteer's hops inside the bound to an e-value for each sign.
 
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Audit, Cause, Reading, SKETCH_LEN, Stage};
+use hearthmesh_protocol::{Audit, Cause, Reading, Rules, SKETCH_LEN, Stage};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -43,6 +43,7 @@ pub(super) const SIGNS: [Sign; 5] =
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Signs {
+    /// The one that its baseline is for.
     class: Class,
     pub baseline: Baseline,
     /// Where its errors have lately pointed.
@@ -58,9 +59,17 @@ impl Signs {
         Self { class, baseline, heading: [0; _], monitors, listed_for: None }
     }
 
-    /// Its signs stay: changing class wipes no slate.
-    pub fn handle_class(&mut self, class: Class, budget: &Budget) {
-        (self.class, self.baseline) = (class, Baseline::of(class, budget));
+    /// Its signs stay: changing class wipes no slate. Only another coarse class gets another baseline, since coarse
+    /// hops from before a change to `exact` may still be read.
+    pub fn handle_class(&mut self, class: Class, budget: &Budget, rules: Rules) {
+        if rules == Rules::V2 || ![Class::Exact, self.class].contains(&class) {
+            (self.class, self.baseline) = (class, Baseline::of(class, budget));
+        }
+    }
+
+    /// Whether any hop has been read.
+    pub fn has_past(&self) -> bool {
+        self.monitors.iter().any(|it| *it != Monitor::default())
     }
 
     pub fn is_exact(&self) -> bool {

@@ -124,7 +124,9 @@ impl Bench {
         let findings = Findings { hops: hops.collect(), ..Findings::default() };
         Audit {
             exact: match self.judge.roster().members.get(&volunteer) {
-                Some(member) if member.orders.exact => StageSet::only(stage_of(volunteer)),
+                Some(member) if member.orders.exact || member.class == Class::Exact => {
+                    StageSet::only(stage_of(volunteer))
+                }
                 _ => StageSet::NONE,
             },
             user: self.user,

@@ -9,6 +9,7 @@
 //! 6. A cheater says that it lost the record, as an honest volunteer with a bad disk does.
 
 mod bench;
+mod choices;
 mod direction;
 mod evidence;
 mod hits;

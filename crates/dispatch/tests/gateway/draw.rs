@@ -1,0 +1,61 @@
+//! What the draw shows to volunteers, and what it tells the judge.
+
+use hearthmesh_dispatch::{Config, Dispatcher, Payload};
+use hearthmesh_judge::{Budget, coverage};
+use hearthmesh_protocol::{Cause, Report, Roster, StageSet};
+
+use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, seat, stage};
+
+/// One pipeline, whose sessions can have later turns.
+fn language_pool() -> Pool {
+    let mut pool = Pool::new(1, 1, 1);
+    let config = Config { budget: Budget::LANGUAGE, ..Pool::config(0, 1, 1) };
+    pool.gateways[0] = Dispatcher::new(config, Roster::default());
+    pool.gateways[0].handle_auditors(0, true);
+    (1..=8).for_each(|number| pool.enrol(seat(number, 0), stage(number)));
+    pool
+}
+
+fn share_audited(payload: Payload) -> f64 {
+    let mut pool = language_pool();
+    (0..5_000).filter(|_| !pool.smooth_attempt(payload).1.is_empty()).count() as f64 / 5_000.0
+}
+
+#[test]
+fn volunteers_are_asked_to_open_a_canarys_turn_no_more_often_than_a_users() {
+    for payload in [REAL, CANARY] {
+        let share = share_audited(payload);
+        assert!((share - coverage(&Budget::LANGUAGE, 0)).abs() < 0.02, "{share}");
+    }
+    assert_eq!(share_audited(Payload { exact: true, ..CANARY }), 1.0, "nobody sees these audits");
+}
+
+#[test]
+fn a_request_counts_toward_a_term_though_the_draw_picks_it_too() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.amend(seat(4, 0), |it| it.orders.quarantined = true);
+    pool.sync_all();
+    let mut drawn = 0;
+    for payload in [REAL, Payload { is_drawn: true, ..REAL }].repeat(100) {
+        let order = pool.smooth_attempt(payload).1[0];
+        assert_eq!(order.cause, Cause::Quarantine);
+        drawn += usize::from(order.scope.hops == StageSet::first(8));
+    }
+    assert!((105..130).contains(&drawn), "{drawn} had every hop audited");
+}
+
+#[test]
+fn no_further_attempt_is_a_repeat_to_the_judge() {
+    let (mut pool, mut payload) = (language_pool(), Payload { is_drawn: true, ..REAL });
+    let gateway = &mut pool.gateways[0];
+    let without_cache = gateway.start(0, &mut payload, &[]).unwrap();
+    gateway.abandon(&without_cache);
+    let replay = gateway.start(0, &mut payload, &[]).unwrap();
+    gateway.come_back(0, &replay);
+    let order = gateway.poll_audit().unwrap();
+    gateway.handle_findings(0, &order, Some(clean(&order)));
+    let Some(Report::Audit(audit)) = gateway.poll_batch(u64::MAX, 0).unwrap().reports.pop() else {
+        panic!("the audit is reported");
+    };
+    assert!(!audit.repeat);
+}
