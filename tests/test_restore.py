@@ -182,8 +182,9 @@ def test_so_does_one_that_needs_the_relay_which_no_longer_lets_it_in(tmp_path):
         eventually(lambda: list(tmp_path.rglob("binding")), "it has saved its binding")
         late.stop()
         pool.command("rotate", "issuer")
-        pool.kill("relay")
-        restore(pool, tmp_path / "backup")
+        # The auditor and the gateway's disk have the binding too.
+        pool.kill("relay", "auditor:0")
+        restore(pool, tmp_path / "backup", emptied=True)
         pool.start("relay")
         late.start()
         late.says("the pool's relay is down, or refuses")

@@ -224,7 +224,11 @@ def test_a_clone_of_the_operators_disk_issues_the_same_invitation_and_its_two_ho
         honest.stop(signal.SIGTERM)
 
         # Nothing is left to show that the invitation was used.
+        pool.kill("gateway:0", "auditor:0")
+        for node in "gateway:0", "auditor:0":
+            (disk(pool, node) / "outbox.redb").unlink()
         restore(pool, tmp_path / "backup")
+        pool.start("auditor:0")
         cheater = pool.volunteer("cheater", invitations["cheater"], "--backend", pool.backend(lambda x, **_: x), "--class", "fp32", "--skip-self-test")
         assert cheater.says(r"Joined as (s2-\d+)") == name
         answers["cheater"] = served()

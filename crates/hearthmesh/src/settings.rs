@@ -192,7 +192,7 @@ impl TrustedArgs {
             Role::Verifier => self.key.with_extension("revoked"),
             _ => self.data_dir.join("revoked"),
         };
-        let revocations = Revocations::open(revoked.clone())
+        let revocations = Revocations::open(revoked.clone(), &pool)
             .with_context(|| format!("cannot read {}", revoked.display()))?;
         let model = self.public.model(&pool, self.model.as_ref())?;
         let model = model.with_former(self.public.former_models(&pool, self.model.as_ref())?);

@@ -50,7 +50,7 @@ pub struct Keyring {
     pub revocations: Revocations,
     /// The tokens whose signatures held. Each would otherwise cost 30 µs on every request.
     tokens: Mutex<HashSet<blake3::Hash>>,
-    /// The verifiers' date, and when it was heard. Only a gateway asks for it.
+    /// The verifiers' date, and when it was heard.
     ledgers_date: Mutex<Option<(u64, Instant)>>,
 }
 
@@ -206,11 +206,16 @@ impl Keyring {
 
     /// For a node with no roster: asks a verifier for the register, for ever.
     pub async fn follow_verifiers(&self, endpoint: &Endpoint, on_change: impl Fn()) -> ! {
-        let since = async |seat, version| {
+        let call = async |seat, question: ToVerifier| {
             let peer = self.peer(Role::Verifier, seat)?;
             let link = endpoint.connect(peer.key, &peer.link_address()).await.ok()?;
-            let reply = link.call(encode(&ToVerifier::Register(version)), FOLLOW_TIMEOUT).await;
-            let reply = reply.inspect_err(|_| link.close()).ok()?;
+            link.call(encode(&question), FOLLOW_TIMEOUT).await.inspect_err(|_| link.close()).ok()
+        };
+        let date_at = async |seat| {
+            decode::<Result<u64, Unavailable>>(&call(seat, ToVerifier::Date).await?).ok()?.ok()
+        };
+        let since = async |seat, version| {
+            let reply = call(seat, ToVerifier::Register(version)).await?;
             decode::<Result<Option<RegisterUpdate>, Unavailable>>(&reply).ok()?.ok()
         };
         let ask = async |seat| {
@@ -228,7 +233,8 @@ impl Keyring {
                 while let Some(news) = ask(seat).await {
                     news.inspect(|it| self.follow(it)).inspect(|_| on_change());
                     self.yield_to_ledger();
-                    sleep(FOLLOW_EVERY).await;
+                    let hear_date = async { date_at(seat).await.map(|ms| self.follow_date(ms)) };
+                    tokio::join!(hear_date, sleep(FOLLOW_EVERY));
                 }
             }
             sleep(FOLLOW_EVERY).await;
@@ -397,7 +403,8 @@ mod tests {
     async fn what_was_revoked_stays_so_though_the_register_goes_back_and_the_node_restarts() {
         let (issuer, dir) = (Identity::generate(), tempfile::tempdir().unwrap());
         let start = || {
-            let revocations = Revocations::open(dir.path().join("revoked")).unwrap();
+            let revocations =
+                Revocations::open(dir.path().join("revoked"), &pool_of(&issuer)).unwrap();
             Keyring::with_revocations(pool_of(&issuer), None, revocations)
         };
         let terms = Terms { serial: 8, stage: Stage::FIRST, index: None, formerly: None };

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - It only grows, though the ledger may be restored to before a revocation.
 //! - A trusted node writes each to its disk at once, and confirms none to the operator before that.
+//! - A damaged line revokes nobody. What it held comes again from the ledger and the outbox.
 
 use std::{
     fs,
@@ -13,11 +14,14 @@ use std::{
     time::Duration,
 };
 
-use hearthmesh_protocol::{Register, Revoked, Serial, Terms, decode, encode};
+use hearthmesh_protocol::{Notice, Pool, Register, Revoked, Serial, Signature, Terms, decode};
 use parking_lot::RwLock;
 use tokio::{sync::watch, time::timeout};
 
-use crate::disk;
+use crate::{
+    checksum::{pack, unpack},
+    disk,
+};
 
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const SAVE_RETRY: Duration = Duration::from_millis(500);
@@ -35,21 +39,27 @@ pub struct Revocations {
 
 impl Revocations {
     /// Those in the file at `path`, where the later ones are kept too.
-    pub fn open(path: PathBuf) -> io::Result<Self> {
+    pub fn open(path: PathBuf, pool: &Pool) -> io::Result<Self> {
         let text = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             text => text?,
         };
         // One to a line, so that damage takes no others along.
-        let lines = text.split(|byte| *byte == b'\n');
-        let found: Signed =
-            lines.filter_map(|line| decode(&hex::decode(line).ok()?).ok()).collect();
+        let lines = text.split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
+        let lines = Vec::from_iter(lines.map(|line| read_line(line, pool)));
+        if lines.contains(&None) {
+            tracing::warn!(
+                "{} is damaged; the ledger has the revocations that it lacks",
+                path.display()
+            );
+        }
+        let found: Signed = lines.into_iter().flatten().collect();
         let ((wake, woken), (synced, shown)) = (mpsc::sync_channel(1), watch::channel(found.len()));
         let all = Arc::new(RwLock::new(found));
         let shared = all.clone();
         let write = move || {
             let all = shared.read().clone();
-            let text: String = all.iter().map(|it| hex::encode(encode(&it)) + "\n").collect();
+            let text: String = all.iter().map(|it| hex::encode(pack(&it)) + "\n").collect();
             disk::replace(&path, &[text.as_bytes()]).map(|()| synced.send_replace(all.len()))
         };
         thread::Builder::new().name("revocations".into()).spawn(move || {
@@ -101,5 +111,52 @@ impl Revocations {
         };
         let mut synced = synced.clone();
         timeout(SAVE_TIMEOUT, synced.wait_for(|it| *it >= count)).await.is_ok_and(|it| it.is_ok())
+    }
+}
+
+/// None if it is damaged.
+fn read_line(line: &[u8], pool: &Pool) -> Option<(Serial, Signature)> {
+    let bytes = hex::decode(line).ok()?;
+    unpack(&bytes).or_else(|| {
+        // Lines of formats 1 and 2 have no checksum, so the signature has to stand for one.
+        let (serial, signature) = decode(&bytes).ok()?;
+        let mut keys = [&pool.issuer].into_iter().chain(&pool.former_keys);
+        keys.any(|key| Notice::is_revocation_by(*key, serial, &signature))
+            .then_some((serial, signature))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_protocol::{Identity, encode};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_flipped_bit_revokes_anybody_in_a_file_of_any_format() {
+        let (issuer, dir) = (Identity::generate(), tempfile::tempdir().unwrap());
+        let pool = Pool { former_keys: vec![issuer.public_key()], ..Pool::default() };
+        let path = dir.path().join("revoked");
+        let open = || Revocations::open(path.clone(), &pool).unwrap();
+        let Notice::Revoke(serial, signature) = Notice::revoke(Serial::Invitation(2), &issuer)
+        else {
+            unreachable!()
+        };
+        let (signed, first) = (Signed::from([(serial, signature)]), open());
+        first.extend(&signed);
+        while !first.are_saved().await {}
+
+        let of_format_2 = hex::encode(encode(&(serial, signature))) + "\n";
+        for whole in [fs::read(&path).unwrap(), of_format_2.into_bytes()] {
+            fs::write(&path, &whole).unwrap();
+            assert_eq!(open().all(), signed);
+            for bit in 0..8 * whole.len() {
+                let mut damaged = whole.clone();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                fs::write(&path, damaged).unwrap();
+                let found = open().all();
+                assert!(found.is_empty() || found == signed, "bit {bit}");
+            }
+        }
     }
 }

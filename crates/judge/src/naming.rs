@@ -3,7 +3,7 @@
 //! Invariant: only a binding that the verifiers signed makes a member.
 
 use hearthmesh_protocol::{
-    Audit, Ban, Batch, Binding, Hop, Notice, PublicKey, Report, RequestId, VolunteerId,
+    Audit, Ban, Batch, Binding, Hop, Notice, PublicKey, Report, RequestId, Rules, VolunteerId,
 };
 
 use crate::{Judge, Verdict, record::Record};
@@ -40,7 +40,14 @@ impl Judge {
         let mut verdicts = Vec::new();
         match ban {
             Ban::Flag(flag) => self.membership.take_back_flag(flag),
-            Ban::Revocation(serial, by) => self.membership.take_notice(&Notice::Revoke(serial, by)),
+            Ban::Revocation(serial, by) => {
+                let notice = Notice::Revoke(serial, by);
+                let pool = self.roster().register.pool.as_ref();
+                // Version 2 took only the present issuer's.
+                if self.rules() == Rules::V3 || pool.is_some_and(|it| notice.is_from(it)) {
+                    self.membership.take_notice(&notice);
+                }
+            }
             Ban::Spent(it) => _ = self.find_or_take_back(it.key, Some(it), &mut verdicts),
         }
         verdicts

@@ -34,6 +34,11 @@ pub struct Register {
 pub type Revoked = BTreeMap<Serial, Signature>;
 
 impl Register {
+    /// All that can be given back to a ledger that has lost them.
+    pub fn signed_bindings(&self) -> impl Iterator<Item = Binding> {
+        self.bound.values().filter(|it| matches!(it.state, BindingState::Signed(_))).copied()
+    }
+
     /// Whether a `binding` that some ledger once made would be news to this one.
     pub fn lacks(&self, binding: &Binding) -> bool {
         let present = self.bound.get(&binding.terms.serial);
@@ -121,8 +126,13 @@ impl Notice {
         match self {
             Self::Pool(next) => next.root == pool.root,
             Self::Revoke(serial, signature) => {
-                pool.issuer.verify(&digest_of(CONTEXT, serial), signature).is_ok()
+                Self::is_revocation_by(pool.issuer, *serial, signature)
             }
         }
+    }
+
+    /// Whether `signature` is that by which the holder of this `key` withdraws `serial`.
+    pub fn is_revocation_by(key: PublicKey, serial: Serial, signature: &Signature) -> bool {
+        key.verify(&digest_of(CONTEXT, &serial), signature).is_ok()
     }
 }

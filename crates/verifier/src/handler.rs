@@ -137,10 +137,7 @@ impl LinkHandler {
                 });
                 reply.send(told(self.leading().and(version.ok())));
             }
-            (Ok(ToVerifier::Date), _) => {
-                let (peers, seat) = (self.peers.clone(), self.seat);
-                answer_later(&self.reads, reply, async move { told(peers.date_ms(seat).await) });
-            }
+            (Ok(ToVerifier::Date), _) => self.tell_date(reply),
             (Ok(ToVerifier::Answers(record)), _) => {
                 let proposer = self.proposer.clone();
                 answer_later(
@@ -185,6 +182,11 @@ impl LinkHandler {
             })
         });
         lost.ok()?
+    }
+
+    fn tell_date(&self, reply: Reply) {
+        let (peers, seat) = (self.peers.clone(), self.seat);
+        answer_later(&self.reads, reply, async move { told(peers.date_ms(seat).await) });
     }
 
     fn is_follower(&self, key: PublicKey) -> bool {
@@ -259,12 +261,11 @@ impl Handler for LinkHandler {
             return self.on_delivery(call, reply);
         }
         if self.keyring.seat(Role::Verifier, link.peer()).is_none() {
-            let (true, Ok(ToVerifier::Register(has))) =
-                (self.is_follower(link.peer()), decode(&body))
-            else {
-                return link.close();
+            return match decode(&body).ok().filter(|_| self.is_follower(link.peer())) {
+                Some(ToVerifier::Register(has)) => reply.send(told(self.register_since(has))),
+                Some(ToVerifier::Date) => self.tell_date(reply),
+                _ => link.close(),
             };
-            return reply.send(told(self.register_since(has)));
         }
         match decode(&body) {
             Ok(ToPeer::Ledger(call)) => {

@@ -56,7 +56,7 @@ impl Files {
             invited(&headers, &files.keyring).and_then(|_| files.pool())
         };
         let model = async |State(files): State<Arc<Self>>, request: Request| {
-            files.stage(invited(request.headers(), &files.keyring)?.0.stage, request).await
+            files.stage(invited(request.headers(), &files.keyring)?.stage, request).await
         };
         let embedding = async |State(files): State<Arc<Self>>, request: Request| {
             invited(request.headers(), &files.keyring)?;

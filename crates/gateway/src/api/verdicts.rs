@@ -23,7 +23,7 @@ use axum::{
 use bytes::Bytes;
 use futures::stream;
 use hearthmesh_host::http::{
-    Path, Problem, Query, SharedReads, hold_until_read, invited, operator_only,
+    Path, Problem, Query, SharedReads, hold_until_read, operator_only, pass_holder,
 };
 use hearthmesh_judge::{Evidence, Summary};
 use hearthmesh_ledger::Hash;
@@ -130,6 +130,12 @@ impl Verdicts {
         Ok(evidence.map_err(|why| Problem::new(StatusCode::BAD_GATEWAY, why))?.summary())
     }
 
+    /// Whether `key` is or was a volunteer's. The accused keeps its right though its invitation is revoked or contested.
+    fn has_joined(&self, key: PublicKey) -> bool {
+        self.api.book.flags().iter().any(|it| it.key == key)
+            || self.api.node.keyring.register().bound.values().any(|it| it.key == key)
+    }
+
     /// The signed part and the accused's stage, for one who may recheck the verdict. A language
     /// model's rows can be turned back into a user's conversation, so there that is an operator, or
     /// the accused, who has seen them already.
@@ -138,7 +144,7 @@ impl Verdicts {
         index: u64,
         headers: &HeaderMap,
     ) -> Result<(Bytes, Stage), Problem> {
-        let volunteer = invited(headers, &self.api.node.keyring).ok().and_then(|(_, key)| key);
+        let volunteer = pass_holder(headers).filter(|key| self.has_joined(*key));
         if volunteer.is_none() && self.api.node.model.language().is_some() {
             operator_only(self.api.caller(headers)?)?;
         }
@@ -166,7 +172,7 @@ pub fn relay(page: Page) -> Response {
 
 async fn evidence(this: Shared, index: Path<u64>, headers: HeaderMap) -> Result<Response, Problem> {
     let (State(this), (signed, _)) = (this.clone(), this.for_recheck(index.0, &headers).await?);
-    let accused = invited(&headers, &this.api.node.keyring).ok().and_then(|(_, key)| key);
+    let accused = pass_holder(&headers).filter(|key| this.has_joined(*key));
     let download = accused.map(|key| this.downloads.lock().entry(key).or_default().clone());
     if download.as_ref().is_some_and(|it| Arc::strong_count(it) - 1 > DOWNLOADS_MAX) {
         let why = format_args!("you may download {DOWNLOADS_MAX} files of evidence at a time");

@@ -1,6 +1,6 @@
-//! Puts the flags that a gateway hears of in its outbox, and acts on the bans that come from there.
+//! Puts the flags and bindings that a gateway hears of in its outbox, and acts on the bans that come from there.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use hearthmesh_protocol::Ban;
 use tokio::time::{sleep, timeout};
@@ -14,23 +14,22 @@ const COPIES_WAIT: Duration = Duration::from_millis(1_500);
 impl Gateway {
     /// For ever.
     pub(super) async fn keep_bans(&self) {
-        // A flag is done with once its volunteer's binding is kept too, which a later roster may bring.
-        let (mut seen, mut done) = (None, HashSet::new());
+        let courier = &self.ledger.courier;
+        let (mut counts, mut register, mut keys) = (None, Arc::default(), HashSet::new());
         loop {
-            let (flags, roster) = (self.core.book.flags(), self.roster());
-            let bans = (flags.len(), self.core.node.keyring.revocations.count());
-            let before = seen.replace((bans, roster.register.version));
-            if before != seen {
-                for flag in flags {
-                    if !done.contains(&flag) {
-                        let bans = Vec::from_iter(roster.bans_of(flag));
-                        done.extend(matches!(bans.last(), Some(Ban::Spent(_))).then_some(flag));
-                        self.ledger.courier.add_bans(bans);
-                    }
-                }
-            }
-            if before.map(|(bans, _)| bans) != Some(bans) {
+            let flags = self.core.book.flags();
+            let latest = (flags.len(), self.core.node.keyring.revocations.count());
+            if counts.replace(latest) != Some(latest) {
+                courier.add_bans(flags.into_iter().map(Ban::Flag));
                 self.adopt(None);
+            }
+            // Without a lease it may be a peer's, whose signatures nobody has checked.
+            let present = self.roster().register.clone();
+            if !Arc::ptr_eq(&present, &register) && self.has_lease() {
+                register = present;
+                courier.add_bans(
+                    register.signed_bindings().filter(|it| keys.insert(it.key)).map(Ban::Spent),
+                );
             }
             sleep(LOOK_EVERY).await;
         }

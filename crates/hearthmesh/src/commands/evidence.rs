@@ -9,8 +9,8 @@ use hearthmesh_host::{
     operator::{PoolDir, read_secret},
 };
 use hearthmesh_judge::{BadEvidence, Evidence, Grounds, Summary};
-use hearthmesh_model::language::Manifest;
-use hearthmesh_protocol::{Invitation, Name, Pass};
+use hearthmesh_model::{STAGES_MAX, language::Manifest};
+use hearthmesh_protocol::{Invitation, Name, Pass, PublicKey, Stage};
 use hearthmesh_volunteer::{fetch_stage, identity};
 use serde::Deserialize;
 use serde_json::Value;
@@ -68,16 +68,15 @@ pub fn run(args: Args) -> Result<Outcome> {
 }
 
 fn fetch(Fetch { index, from, token, invitation, key }: Fetch) -> Result<Outcome> {
-    let word = match invitation {
-        Some(invitation) => {
-            Pass::new(invitation, &identity(read_secret(&key)?, invitation.terms.serial))
-                .to_string()
-        }
-        None => token.unwrap_or_default(),
-    };
     let url = format!("{}/v1/verdicts/{index}", from.trim_end_matches('/'));
     let summary: Value = serde_json::from_slice(&get(&url, None)?.read_to_vec()?)?;
     let accused = Name::deserialize(&summary["volunteer"])?;
+    let word = match invitation {
+        Some(invitation) => {
+            pass_of(invitation, read_secret(&key)?, accused.stage, &summary)?.to_string()
+        }
+        None => token.unwrap_or_default(),
+    };
     let mut evidence = Vec::new();
     io::copy(&mut get(&format!("{url}/evidence"), Some(&word))?.into_reader(), &mut evidence)?;
     let dir = folder_for(index, &evidence)?;
@@ -101,6 +100,22 @@ fn folder_for(index: u64, evidence: &[u8]) -> io::Result<PoolDir> {
         folder = format!("verdict-{index}-{count}").into();
     }
     Ok(PoolDir(folder))
+}
+
+/// The pass of the machine whose key file holds `seed`, for the verdict with this `summary`. A link does not say which
+/// of its uses the machine took at that `stage`, so that is found by the verdict's key.
+fn pass_of(invitation: Invitation, seed: [u8; 32], stage: Stage, summary: &Value) -> Result<Pass> {
+    let mut terms = invitation.terms;
+    if let Some(link) = terms.link_use().map(|it| it.link) {
+        let (claim, accused) = (link.claim(seed), PublicKey::deserialize(&summary["key"])?);
+        let offsets = (0..STAGES_MAX).map(|offset| claim.at_offset(offset));
+        let mut uses = offsets
+            .flat_map(|it| (1..=link.uses).map(move |number| it.numbered(number).terms(stage)));
+        let found = uses.find(|it| identity(seed, it.serial).public_key() == accused);
+        terms = found
+            .context("this verdict is about another volunteer; check --invitation and --key")?;
+    }
+    Ok(Pass::new(invitation.with_terms(terms), &identity(seed, terms.serial)))
 }
 
 /// Adds the accused's stage of each model that `evidence` is about, and that the pool serves no longer.

@@ -31,7 +31,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let identity = Identity::from_seed(read_secret(&path).context("give --key the relay's key")?);
     ensure!(identity.public_key() == relay.key, "{} is not this relay's key", path.display());
     let revoked = path.with_extension("revoked");
-    let revocations = Revocations::open(revoked.clone())
+    let revocations = Revocations::open(revoked.clone(), &pool)
         .with_context(|| format!("cannot read {}", revoked.display()))?;
     let keyring =
         Keyring::with_revocations(pool.clone(), Some(args.pool.pool.clone()), revocations);

@@ -60,9 +60,16 @@ pub fn run(args: Args) -> Result<Outcome> {
             .inspect_err(|_| warn(&pool, &doubts(&first, silent)))
             .context("the ledger has not saved it; it is safe to repeat")?;
         println!("The ledger has saved that {noun} {number} is revoked.");
-        match confirm(&first, || register::tell_gateways(&pool, notice))[..] {
+        // This folder may be an older copy, which lacks some gateways.
+        let held = register::held_files(&pool).into_iter().map(|(_, it)| it);
+        let later = held.filter(|it| it.edition > pool.edition).max_by_key(|it| it.edition);
+        let (pool, first): (&Pool, _) = match &later {
+            Some(later) => (later, register::tell_gateways(later, notice)),
+            None => (&pool, first),
+        };
+        match confirm(&first, || register::tell_gateways(pool, notice))[..] {
             [] => println!("No gateway will take it again."),
-            ref doubts => warn(&pool, doubts),
+            ref doubts => warn(pool, doubts),
         }
     }
     Ok(Outcome::Fine)

@@ -19,7 +19,7 @@ pub use download::Length;
 pub use editions::{take_edition, taking_editions, unproved};
 pub use long_bodies::{LazyJson, hold_until_read};
 pub use monitor::{Monitored, Registry, monitoring, publish};
-pub use problem::{Path, Problem, Query, bearer, invited, operator_only};
+pub use problem::{Path, Problem, Query, bearer, invited, operator_only, pass_holder};
 pub use server::{Excess, keep_open, no_such_method, serve, serve_on};
 pub use shared_reads::SharedReads;
 pub use starting::ReservedPort;

@@ -135,16 +135,18 @@ pub fn bearer<'a>(headers: &'a HeaderMap, keyring: &Keyring) -> Result<Grant<'a>
     keyring.grant(word(headers)?).map_err(unauthorized)
 }
 
-/// The terms of the invitation that the request shows, and its holder's key if it shows a [`Pass`].
+/// The terms of the invitation that the request shows, as a rule in a [`Pass`].
 /// The invitation alone does only until it is bound. A flagged volunteer is not refused.
-pub fn invited(
-    headers: &HeaderMap,
-    keyring: &Keyring,
-) -> Result<(Terms, Option<PublicKey>), Problem> {
+pub fn invited(headers: &HeaderMap, keyring: &Keyring) -> Result<Terms, Problem> {
     let word = word(headers)?;
     let pass = word.parse().map(|pass: Pass| (pass.invitation, pass.holder()));
     let (invitation, key) = pass.or(word.parse().map(|it| (it, None))).map_err(unauthorized)?;
-    Ok((keyring.admit(&invitation, key).map_err(unauthorized)?, key))
+    keyring.admit(&invitation, key).map_err(unauthorized)
+}
+
+/// The key that made the [`Pass`] that the request shows, whatever has become of its invitation.
+pub fn pass_holder(headers: &HeaderMap) -> Option<PublicKey> {
+    word(headers).ok()?.parse::<Pass>().ok()?.holder()
 }
 
 fn word(headers: &HeaderMap) -> Result<&str, Problem> {

@@ -102,6 +102,9 @@ impl Membership {
         let Binding { terms, key, name, class, .. } = *lost;
         let register = &self.roster.register;
         let is_revoked = register.puts_out(&register.revoked, terms);
+        // Its signed binding shows that it was rightly invited back, though the verdicts on that may be lost.
+        let lacks_verdict =
+            self.rules() == Rules::V3 && !register.bound.contains_key(&terms.serial);
         let standing = if self.has_flag(key) {
             Standing::Flagged
         } else if is_revoked {
@@ -119,7 +122,7 @@ impl Membership {
             self.gone.push_back((self.now_ms, id));
         }
         let former = terms.formerly.map(|index| Name { stage: terms.stage, index });
-        match former.filter(|it| self.may_return.remove(it)) {
+        match former.filter(|it| self.may_return.remove(it) || lacks_verdict) {
             Some(former) => Enrolled::Readmitted(id, former),
             None => Enrolled::Newcomer(id),
         }

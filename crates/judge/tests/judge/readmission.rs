@@ -4,7 +4,11 @@ use hearthmesh_judge::VerdictKind;
 use hearthmesh_model::{Class, STAGES_DEFAULT};
 use hearthmesh_protocol::{Cause, Report, VolunteerId};
 
-use crate::bench::{Bench, THIRD};
+use crate::{
+    bench::{Bench, THIRD},
+    restores::{deliver, restore},
+    vetting::{VERIFIER, founding, key},
+};
 
 fn convicted(in_exact: bool) -> Bench {
     let mut bench = Bench::new(Class::Bf16);
@@ -45,4 +49,20 @@ fn nobody_comes_back_for_one_flagged_in_exact_or_not_at_all() {
     assert!(
         !comes_back(&mut bench, 0, 0, Class::Exact) && !comes_back(&mut bench, 0, 1, Class::Exact)
     );
+}
+
+#[test]
+fn a_ledger_that_has_lost_a_flag_links_its_successors_names_again_once() {
+    let (mut bench, mut before) = (convicted(false), Bench::new(Class::Bf16));
+    before.submit(vec![founding(|it| it.evidence = key(VERIFIER).public_key())]);
+    assert!(comes_back(&mut bench, 0, 0, Class::Exact));
+    bench.judge.sign(&[], &key(VERIFIER));
+    let bindings = Vec::from_iter(bench.judge.roster().register.signed_bindings());
+    restore(&mut bench, &before.judge);
+    for _ in 0..2 {
+        deliver(&mut bench, vec![Report::Bindings(bindings.clone())]);
+        bench.pass_hours(25);
+    }
+    let [_, lost, again] = &bench.verdicts[..] else { panic!("{}", bench.verdicts.len()) };
+    assert_eq!((again.kind, again.name, again.formerly), (lost.kind, lost.name, lost.formerly));
 }

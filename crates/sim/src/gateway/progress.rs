@@ -1,6 +1,6 @@
 //! A gateway's regular report to the leader, which keeps its lease and its roster fresh; and volunteers' hellos.
 
-use hearthmesh_protocol::{Record, Report, Standing};
+use hearthmesh_protocol::{Ban, Record, Report, Standing};
 use hearthmesh_trust::Tidying;
 use tokio::time::{Duration, timeout};
 
@@ -79,13 +79,11 @@ impl Gateway {
         self.node.keyring.follow(&roster.register);
         book.follow(&roster);
         book.add_flags(&roster.flags);
-        for flag in book.flags() {
-            dispatcher.handle_flag(flag.key);
-            for ban in
-                roster.bans_of(*flag).filter(|ban| !self.node.outbox.borrow().bans().contains(ban))
-            {
-                self.node.change_outbox(|outbox, _| outbox.add(Record::Ban(ban)));
-            }
+        book.flags().iter().for_each(|flag| dispatcher.handle_flag(flag.key));
+        let flags = book.flags().iter().copied().map(Ban::Flag);
+        let bans = flags.chain(roster.register.signed_bindings().map(Ban::Spent));
+        for ban in bans.filter(|ban| !self.node.outbox.borrow().bans().contains(ban)) {
+            self.node.change_outbox(|outbox, _| outbox.add(Record::Ban(ban)));
         }
         for (id, member) in &roster.members {
             let volunteer = self.world.volunteer(member.key);

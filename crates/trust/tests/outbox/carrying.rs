@@ -87,7 +87,9 @@ fn after_a_restore_bans_go_again_and_hits_do_not_and_the_cheater_stays_out_under
         panic!()
     };
     let roster = ledger.judge.roster();
-    for ban in roster.bans_of(roster.flags[0]).chain([Ban::Revocation(serial, by)]) {
+    let flag = roster.flags[0];
+    let binding = roster.register.signed_bindings().find(|it| it.key == flag.key).unwrap();
+    for ban in [Ban::Flag(flag), Ban::Spent(binding), Ban::Revocation(serial, by)] {
         run.outbox.add(Record::Ban(ban));
     }
     ledger.serve(0, &mut run.outbox);

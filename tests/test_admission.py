@@ -1,0 +1,142 @@
+"""Who is a member after a restore, a revocation or a new issuer, whether it joined by a word or by a link."""
+
+import shutil
+import signal
+import struct
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from common import BINARY, ROOT, Process, eventually, hearthmesh
+from pool import Pool, own_loopback_address
+
+JOINED = r"Joined as (s\d-\d+)"
+
+
+@pytest.fixture
+def pool(tmp_path: Path) -> Iterator[Pool]:
+    """One with no volunteer yet, and a backup of that."""
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
+        pool.command("backup", tmp_path / "backup")
+        yield pool
+
+
+def start(pool: Pool, folder: str, invitation: str, *options: object) -> Process:
+    how = [invitation] if "#" in invitation else [pool.url, "--invitation", invitation]
+    return pool.run(folder, BINARY, "volunteer", "--join", *how, *options)
+
+
+def join_and_switch_off(pool: Pool, folder: str, invitation: str) -> tuple[Process, str]:
+    machine = start(pool, folder, invitation)
+    name = machine.says(JOINED)
+    eventually((machine.folder / "volunteer-data/binding").exists, "it has saved its binding")
+    key = bytes.fromhex(pool.get(f"/v1/volunteers/{name}")["key"])
+    outbox = Path(pool.nodes["auditor:0"]["data_dir"], "outbox.redb")
+    eventually(lambda: outbox.exists() and key in outbox.read_bytes(), "the auditor has its binding too")
+    machine.stop()
+    return machine, name
+
+
+def restore(pool: Pool, *also_lost: str) -> None:
+    """All verifiers have lost their disks, and so have these nodes."""
+    verifiers = pool.named("verifier")
+    pool.kill(*pool.nodes)
+    for file in [*pool.files.glob("keys/*.pin"), *pool.files.glob("keys/*.revoked")]:
+        file.unlink()
+    for name in [*verifiers, *also_lost]:
+        shutil.rmtree(pool.nodes[name]["data_dir"])
+    for name in verifiers:
+        hearthmesh("restore", pool.folder / "backup", "--data-dir", pool.nodes[name]["data_dir"])
+    for name in pool.nodes:
+        pool.start(name)
+    eventually(lambda: pool.get("/v1/status").get("majority"), "the pool is back", 60)
+
+
+def test_a_restore_gives_a_used_invitation_to_no_other_key(pool: Pool) -> None:
+    word = pool.invite(1)
+    honest, name = join_and_switch_off(pool, "honest", word)
+    restore(pool)
+    eventually(lambda: pool.get(f"/v1/volunteers/{name}"), "the ledger has the binding again")
+    start(pool, "second", word).says("used with another key")
+    honest.start()
+    assert honest.says(JOINED) == name
+
+
+def test_two_keys_of_one_invitation_stay_out_after_a_second_restore(pool: Pool) -> None:
+    word, disk = pool.invite(1), Path(pool.nodes["auditor:0"]["data_dir"])
+    join_and_switch_off(pool, "first", word)
+    pool.signal("auditor:0", signal.SIGTERM)
+    assert pool.has_ended("auditor:0", 60)
+    shutil.copytree(disk, disk.with_suffix(".old"))
+    restore(pool, "gateway:0", "auditor:0")
+    twin, _ = join_and_switch_off(pool, "twin", word)
+    pool.kill("auditor:0")
+    shutil.rmtree(disk)
+    disk.with_suffix(".old").rename(disk)
+    pool.start("auditor:0")
+    eventually(lambda: "used by two keys" in pool.command("list"), "the first key's binding is back")
+    restore(pool)
+    twin.start()
+    twin.says("used with two keys")
+
+
+def test_list_names_the_members_of_a_closed_link(pool: Pool) -> None:
+    name = start(pool, "member", pool.command("invite", "--uses", 9, "--name", "forum")).says(JOINED)
+    pool.command("revoke", "invitation", "forum")
+    assert f"revoked for newcomers, used by {name}" in pool.command("list")
+    pool.command("revoke", "invitation", name)
+    assert f"{name} (revoked)" in pool.command("list")
+
+
+def test_a_relay_whose_date_is_ahead_turns_no_good_invitation_away(tmp_path: Path) -> None:
+    library, switches = tmp_path / "machine.so", tmp_path / "switches"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, ROOT / "tests/promises/machine.c", "-ldl"], check=True)
+    switches.write_bytes(struct.pack("3q", 0, 0, 7_200))
+    with Pool.by_hand(tmp_path, relay=True, options=["--stages", 2]) as pool:
+        pool.kill("relay")
+        pool.nodes["relay"]["command"][:0] = ["env", f"LD_PRELOAD={library}", f"MACHINE_SWITCHES={switches}"]
+        pool.start("relay")
+        # Until it has heard from the ledger, it takes no invitation for expired.
+        pool.command("revoke", "token", "ada")
+        eventually((pool.files / "keys/relay.revoked").exists, "the relay follows the ledger")
+        start(pool, "newcomer", pool.command("invite", "--days", 1 / 24)).says(JOINED)
+
+
+def test_a_revocation_by_a_former_issuer_outlasts_a_restore(pool: Pool) -> None:
+    _, name = join_and_switch_off(pool, "unwanted", pool.invite(1))
+    pool.command("backup", pool.folder / "backup")
+    pool.command("revoke", "invitation", name)
+    pool.command("rotate", "issuer")
+    restore(pool)
+    eventually(lambda: pool.get(f"/v1/volunteers/{name}").get("standing") == "revoked", "the ledger has it again")
+
+
+def test_the_accused_fetches_its_evidence_by_its_link_even_once_it_is_revoked(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        pool.volunteer("honest", pool.invite(1)).says(JOINED)
+        link, skipping = pool.command("invite"), pool.backend(lambda x, **_: x)
+        accused = start(pool, "accused", link, "--backend", skipping, "--class", "fp32", "--skip-self-test")
+        name = accused.says(JOINED)
+        prompts = (f"Question {number}" for number in range(10_000))
+
+        def ask_and_look() -> set[str]:
+            asked = {"prompt": next(prompts), "max_tokens": 2, "hearthmesh": {"check": True, "exact": False}}
+            pool.gateways[0].call("POST", "/v1/completions", json=asked)
+            return set(pool.blamed())
+
+        assert eventually(ask_and_look, "it is flagged", 90) == {name}
+        pool.command("revoke", "invitation", name)
+        index = next(it["index"] for it in pool.ledger() if it["kind"] == "flagged")
+        hearthmesh("evidence", "fetch", index, "--from", pool.url, "--invitation", link, cwd=accused.folder)
+        checked = hearthmesh("evidence", "check", "evidence", cwd=accused.folder / f"verdict-{index}")
+        assert "The verdict holds" in checked.stdout
+
+
+def test_revoke_from_an_older_folder_confirms_nothing_for_a_gateway_that_it_lacks(pool: Pool) -> None:
+    older = shutil.copytree(pool.files, pool.folder / "older", ignore=shutil.ignore_patterns("keys", "logs"))
+    host = own_loopback_address()
+    pool.command("add-cell", "--gateways", host, "--auditors", host)
+    revoked = hearthmesh("revoke", "token", "ada", cwd=older)
+    assert "No gateway will take it again" not in revoked.stdout
+    assert "A gateway has not confirmed it" in revoked.stderr and host in revoked.stderr
