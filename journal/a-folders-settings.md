@@ -11,6 +11,6 @@
 
 The defaults and the ranking of keys are from running `transformers` 5.27.1's configurations. The lists of harmless keys were tried on the three SmolLM2 folders and on folders that it saved. Other makers' folders could not be fetched, so some may have a harmless key that is refused.
 
-**Old pools.** A node or `evidence check` may be given the published folder, and must then get the pool's very bytes. So if the present reading gives another id, the folder is read once more without what was added since, and with its name. That cannot make again a pool whose `config.json` was misread. Its own folder `model` still serves for that, and `evidence fetch` downloads it.
+**Old pools.** A node or `evidence check` may be given the published folder, and must then get the pool's very bytes. So if the present reading gives another id, the folder is read once more without what was added since, and with its name. At first that used the new defaults, and an independent test found that a node then refused the folder of a pool that had been misread. So it has the old ones.
 
 **A wrong guess:** that the name could simply be dropped. Clients ask for the model by it.

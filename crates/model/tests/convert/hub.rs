@@ -300,3 +300,23 @@ fn the_model_of_a_pool_of_format_2_is_made_again_from_its_folder() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/convert/families/mistral3");
     assert_eq!(Form::find(id, &folder, 2).unwrap().id(), id);
 }
+
+#[test]
+fn so_is_one_whose_configuration_was_misread() {
+    let id = <[u8; 32]>::try_from(
+        hex::decode("c0b3f258f5ab5387061e6ea92d66f7446d18a8ee4d24b6c6c1ca5f511c163076").unwrap(),
+    )
+    .unwrap();
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/convert/families/mistral3");
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = scratch.path().join("misread");
+    fs::create_dir(&folder).unwrap();
+    for file in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), folder.join(file.file_name())).unwrap();
+    }
+    let mut config: Value =
+        serde_json::from_slice(&fs::read(folder.join("config.json")).unwrap()).unwrap();
+    config["text_config"]["rope_scaling"] = json!({"rope_type": "linear", "factor": 2});
+    edit(&folder, "config.json", "text_config", config["text_config"].take());
+    assert_eq!(Form::find(id, &folder, 2).unwrap().id(), id);
+}

@@ -5,7 +5,6 @@ use serde_json::{Map, Value, json};
 
 use super::{
     CONFIG,
-    generation::Ids,
     keys::{Ignorable, Unread},
     rope::Rope,
     unsupported,
@@ -32,7 +31,8 @@ const HARMLESS: &str = "architectures transformers_version transformers.js_confi
     initializer_range attention_dropout gradient_checkpointing pretraining_tp router_aux_loss_coef \
     router_jitter_noise use_cache attn_implementation chunk_size_feed_forward return_dict output_attentions \
     output_hidden_states output_router_logits bos_token_id pad_token_id unk_token_id sep_token_id max_length \
-    max_sequence_length max_window_layers attention_bias mlp_bias experts_per_token initial_context_length";
+    max_sequence_length max_window_layers attention_bias mlp_bias experts_per_token initial_context_length \
+    model_name num_labels is_decoder torchscript use_bfloat16 tf_legacy_loss";
 /// Mistral 3's keys beside its part for text.
 const OF_PICTURES: &str = "model_type vision_config vision_feature_layer image_token_index image_token_id \
     multimodal_projector_bias projector_hidden_act spatial_merge_size";
@@ -83,6 +83,23 @@ pub(super) struct Config {
     pub eos_token_id: Option<Ids>,
     #[serde(flatten)]
     unread: Unread,
+}
+
+/// One token's id, or a list of them.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "`eos_token_id` must be a token's number, or a list of them")]
+pub(super) enum Ids {
+    One(u32),
+    Several(Vec<u32>),
+}
+
+impl Ids {
+    pub fn as_slice(&self) -> &[u32] {
+        match self {
+            Self::One(id) => std::slice::from_ref(id),
+            Self::Several(ids) => ids,
+        }
+    }
 }
 
 /// What an absent key means in this family, where that is not what it means in a Llama.
@@ -157,10 +174,17 @@ impl Config {
         Ok(config)
     }
 
+    /// Format 2 gave every family a Llama's defaults, and let `rope_parameters` prevail.
+    pub fn as_in_format_2(whole: Map<String, Value>) -> serde_json::Result<Self> {
+        let mut config = Self::deserialize(for_text(whole)?)?;
+        config.rope_parameters = config.rope_parameters.or(config.rope_scaling.take());
+        Ok(config)
+    }
+
     pub fn refuse_unread(&self) -> Result<(), ModelError> {
         self.rope_parameters.iter().try_for_each(Rope::refuse_unread)?;
         let neutral = json!({
-            "is_causal": true, "is_decoder": false, "is_encoder_decoder": false,
+            "is_causal": true, "is_encoder_decoder": false,
             "add_cross_attention": false, "partial_rotary_factor": 1, "rope_interleaved": false,
             "use_mrope": false, "decoder_sparse_step": 1, "mlp_only_layers": [],
             "shared_expert_intermediate_size": 0, "qkv_bias": false, "use_qk_norm": true,

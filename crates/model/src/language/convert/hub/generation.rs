@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::{
-    config::Config,
+    config::{Config, Ids},
     keys::{Ignorable, Unread},
     optional,
     tokenizer::key,
@@ -20,24 +20,9 @@ const HARMLESS: &str = "transformers_version max_length max_new_tokens max_time 
     decoder_start_token_id num_return_sequences use_cache cache_implementation cache_config max_cache_len \
     compile_config disable_compile low_memory prefill_chunk_size output_attentions output_hidden_states \
     output_scores output_logits return_dict_in_generate renormalize_logits remove_invalid_values \
-    early_stopping length_penalty chat_format trust_remote_code";
-
-/// One token's id, or a list of them.
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "`eos_token_id` must be a token's number, or a list of them")]
-pub(super) enum Ids {
-    One(u32),
-    Several(Vec<u32>),
-}
-
-impl Ids {
-    fn as_slice(&self) -> &[u32] {
-        match self {
-            Self::One(id) => std::slice::from_ref(id),
-            Self::Several(ids) => ids,
-        }
-    }
-}
+    early_stopping length_penalty chat_format trust_remote_code num_assistant_tokens \
+    num_assistant_tokens_schedule assistant_confidence_threshold assistant_lookbehind target_lookbehind \
+    is_assistant prompt_lookup_num_tokens";
 
 #[derive(Default, Deserialize)]
 pub(super) struct Generation {
@@ -63,7 +48,7 @@ impl Generation {
             "num_beams": 1, "num_beam_groups": 1, "diversity_penalty": 0, "min_length": 0,
             "min_new_tokens": 0, "no_repeat_ngram_size": 0, "encoder_no_repeat_ngram_size": 0,
             "encoder_repetition_penalty": 1, "typical_p": 1, "epsilon_cutoff": 0, "eta_cutoff": 0,
-            "token_healing": false,
+            "token_healing": false, "presence_penalty": 0, "frequency_penalty": 0, "guidance_scale": 1,
         });
         Ignorable { harmless: HARMLESS, neutral }.refuse_others(FILE, &self.unread)
     }

@@ -28,7 +28,7 @@ pub fn is_hub_folder(path: &Path) -> bool {
 
 /// The model in `folder`, as its GGUF file would hold it. No file there may change while it is in use.
 pub fn open_hub_folder(folder: &Path) -> Result<Gguf, ModelError> {
-    let mut read = Folder::read(folder)?;
+    let mut read = Folder::read(folder, Config::of(required(folder, CONFIG)?))?;
     let added = read.settings.read_added_tokens(folder)?;
     read.tokenizer.add(added, &read.settings, read.config.vocab_size)?;
     let mut file = read.describe()?;
@@ -45,7 +45,8 @@ pub fn open_hub_folder(folder: &Path) -> Result<Gguf, ModelError> {
 /// As much of that as a pool of format 2 has in its files, which also hold the folder's name.
 /// This is only to make such a pool's model again.
 pub fn open_hub_folder_as_in_format_2(folder: &Path) -> Result<Gguf, ModelError> {
-    let mut file = Folder::read(folder)?.describe()?;
+    let config = Config::as_in_format_2(required(folder, CONFIG)?);
+    let mut file = Folder::read(folder, config)?.describe()?;
     file.metadata.set_text("general.name", &name_of_folder(folder)?);
     Ok(file)
 }
@@ -65,8 +66,8 @@ struct Folder<'a> {
 }
 
 impl<'a> Folder<'a> {
-    fn read(path: &'a Path) -> Result<Self, ModelError> {
-        let config = Config::of(required(path, CONFIG)?).map_err(|it| unreadable(CONFIG, it))?;
+    fn read(path: &'a Path, config: serde_json::Result<Config>) -> Result<Self, ModelError> {
+        let config = config.map_err(|it| unreadable(CONFIG, it))?;
         config.check()?;
         let tokenizer = required(path, "tokenizer.json")?;
         let (generation, settings) = (Generation::read(path)?, Settings::read(path)?);

@@ -46,9 +46,10 @@ impl Rope {
     }
 
     pub fn refuse_unread(&self) -> Result<(), ModelError> {
+        // `transformers` does not read `attn_factor`, which is not its `attention_factor`.
+        let harmless = "max_position_embeddings finetuned attn_factor";
         let neutral = json!({"partial_rotary_factor": 1});
-        Ignorable { harmless: "max_position_embeddings finetuned", neutral }
-            .refuse_others(CONFIG, &self.unread)
+        Ignorable { harmless, neutral }.refuse_others(CONFIG, &self.unread)
     }
 
     /// Puts any scaling of positions in `file`.

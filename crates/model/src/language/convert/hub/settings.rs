@@ -7,9 +7,7 @@ use serde_json::{Map, Value, json};
 
 use super::{
     keys::{Ignorable, Unread},
-    optional, required, text_of,
-    tokenizer::AddedToken,
-    unreadable, unsupported,
+    optional, required, text_of, unreadable, unsupported,
 };
 use crate::ModelError;
 
@@ -22,7 +20,20 @@ const HARMLESS: &str = "tokenizer_class processor_class backend is_local local_f
     model_max_length max_length stride padding padding_side pad_to_multiple_of pad_token_type_id truncation \
     truncation_side truncation_strategy return_tensors errors legacy sp_model_kwargs add_bos_token \
     add_eos_token add_prefix_space trim_offsets clean_up_tokenization_spaces spaces_between_special_tokens \
-    use_default_system_prompt response_schema response_template fix_mistral_regex";
+    use_default_system_prompt response_schema response_template fix_mistral_regex vocab_file merges_file \
+    tool_parser_type";
+
+/// A token that is found in a text before the rest is cut up.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct AddedToken {
+    pub id: usize,
+    pub content: String,
+    pub special: bool,
+    pub lstrip: bool,
+    pub rstrip: bool,
+    pub single_word: bool,
+}
 
 /// `tokenizer_config.json`.
 pub(super) struct Settings(Map<String, Value>);

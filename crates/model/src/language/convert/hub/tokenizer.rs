@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{settings::Settings, unsupported};
+use super::{
+    settings::{AddedToken, Settings},
+    unsupported,
+};
 use crate::{ModelError, language::Metadata, text::splitter_with};
 
 /// GGUF's numbers for the kinds of token.
@@ -43,18 +46,6 @@ struct Bpe {
 enum Merge {
     Spaced(String),
     Pair([String; 2]),
-}
-
-/// A token that is found in a text before the rest is cut up.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub(super) struct AddedToken {
-    pub id: usize,
-    pub content: String,
-    pub special: bool,
-    pub lstrip: bool,
-    pub rstrip: bool,
-    pub single_word: bool,
 }
 
 pub(super) fn key(name: &str) -> String {
