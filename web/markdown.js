@@ -26,10 +26,11 @@ parser.inline.State = class extends parser.inline.State {
     const [before, mark, after] = [start - 1, start, start + length].map((at) => this.src.charAt(at));
     const isAlone = /^(\(\)|\[\]|""|'')$/.test(before + after);
     const isFormatting = mark !== "_" && !isAlone;
+    const isPointer = length === 1 && after === ")";
     return {
       length,
       can_open: can_open && isFormatting && BEFORE_EMPHASIS.test(before) && !/[./\\,=]/.test(after),
-      can_close: can_close && isFormatting && AFTER_EMPHASIS.test(after) && !/[/\\]/.test(before),
+      can_close: can_close && isFormatting && AFTER_EMPHASIS.test(after) && !/[/\\]/.test(before) && !isPointer,
     };
   }
 };
@@ -41,9 +42,9 @@ function opened(token) {
   return h(/^h\d$/.test(token.tag) ? "h4" : token.tag);
 }
 
-// A browser would number the items anew, and draw a bullet for the sign of "- 5" or "+ x".
+// A browser would number the items anew, and draw a bullet for the sign of "- $20" or "+ x". So a bullet is only for an item that begins with a word.
 function item({ info, markup }, words) {
-  const matters = info || markup === "+" || /^[\d.,\s]+$/.test(words.split("\n")[0]);
+  const matters = info || markup === "+" || !/^(\*\*|[`["“]|\p{L}{2}|[AI] \p{L})/u.test(words);
   return h("li", {}, matters && h("span", { class: "marker" }, `${info}${markup} `));
 }
 
@@ -85,6 +86,14 @@ function isWhole(nodes, source) {
   return [...source.replace(FORMATTING, "")].every((letter) => shown.get(letter)?.pop());
 }
 
+// Whether it has marks of formatting that are meant as signs: ">= 18", or more bars in a row than its table has cells.
+function hasSigns([first], source) {
+  const cells = (row) => row.trim().replace(/^\||\|$/g, "").split(/(?<!\\)\|/).length;
+  const [head, ...rows] = source.split("\n").map(cells);
+  if (first.tag === "table") return rows.some((count) => count > head);
+  return first.tag !== "code" && /^[\s*+\-\d.)]*>\S/m.test(source);
+}
+
 export const asWritten = (text) => h("p", { class: "as-written" }, text);
 
 // A block that would lose anything, such as a table's row with too many cells, is shown as it was written.
@@ -97,6 +106,6 @@ export function markdown(text) {
   return blocks.flatMap((tokens, at) => {
     const source = lines.slice(tokens[0].map[0], blocks[at + 1]?.[0].map[0]).join("\n");
     const nodes = nodesOf(tokens);
-    return isWhole(nodes, source) ? nodes : asWritten(source.trimEnd());
+    return isWhole(nodes, source) && !hasSigns(tokens, source) ? nodes : asWritten(source.trimEnd());
   });
 }
