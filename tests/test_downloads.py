@@ -110,3 +110,15 @@ def test_a_small_file_that_is_damaged_in_the_cache_is_fetched_again(hub: Hub) ->
     config = hub.init()["config.json"]
     (hub.cache / "config.json").write_bytes(config.replace(b"10000.0", b"30000.0"))
     assert hub.init("another") == hub.files
+
+
+def test_without_the_hub_a_whole_copy_serves_and_any_other_says_what_it_lacks(
+    hub: Hub, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    hub.files["special_tokens_map.json"] = b"{}"
+    hub.init()
+    monkeypatch.setenv("HF_ENDPOINT", "nowhere")
+    assert hub.init("offline") == hub.files
+    (hub.cache / "special_tokens_map.json").unlink()
+    said = hearthmesh("init", hub.folder / "lacking", "--model", "hf.co/org/name", expect=2).stderr
+    assert "special_tokens_map.json was never fetched" in said and str(hub.cache) in said

@@ -232,6 +232,16 @@ impl Hub<'_> {
             (Err(error), _) if is_forbidden(&error) => return Err(error.context(ACCESS)),
             (Err(error), None) => return Err(error),
             (Err(error), Some(earlier)) => {
+                let is_missing = |it: &&Listed| !folder.join(&it.path).exists();
+                if let Some(Listed { path, .. }) =
+                    name.choose(earlier)?.into_iter().find(is_missing)
+                {
+                    let folder = folder.display();
+                    let why = format!(
+                        "its {path} was never fetched; to do without it, name the folder {folder}"
+                    );
+                    return Err(error.context(why));
+                }
                 tracing::warn!("{error:#}; using {name} as it was last fetched");
                 ("main", earlier)
             }
