@@ -318,7 +318,7 @@ def converse(pool, gateway, first, more):
     pool.stage.seen.clear()
     for added in [[], more, more[:3], []]:
         # A gateway guesses for no session while its audits are 15 s behind, and the two gateways' need not be alike in that.
-        eventually(lambda: re.search(r"^hearthmesh_audits_pending 0", gateway.call("GET", "/metrics", pool.operator).text, re.M), "its audits end", 120)
+        eventually(lambda: float(re.search(r"^hearthmesh_audit_lag_seconds (.+)", gateway.call("GET", "/metrics", pool.operator).text, re.M)[1]) < 5, "its audits keep up", 120)
         answer = complete(gateway, prompt=prompt + added, seed=1, max_tokens=25, stop="DDD", **FEW)["choices"][0]["token_ids"]
         prompt = prompt + added + answer[:-1] * (len(added) != 3)
     return (pool.stage.seen.copy(), pool.stage.last) if metric(pool, gateway, "attempts") == attempts + 4 else None

@@ -248,7 +248,7 @@ fn in_a_pool_of_integers_every_attack_on_rows_alters_what_is_sent() {
     let altered_of_20 = |attack: Attack| {
         let mut tamperer = Tamperer::new(&model, 1, arithmetic, 7);
         let mut alters = || {
-            tamperer.remember(&prompt);
+            tamperer.remember(&prompt.slice(0..76));
             let mut session = tamperer.begin(attack, 1.5, 76);
             [0..76, 76..80].into_iter().any(|rows| {
                 let (x, honest) = (&prompt.slice(rows.clone()), &honest.slice(rows));
