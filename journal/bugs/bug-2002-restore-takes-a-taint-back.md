@@ -11,3 +11,5 @@
 **Tests.** `news_that_was_committed_with_no_carrier_in_reach_…` and `the_oldest_expired_moves_make_room_…` in `crates/trust/tests/outbox/keeping.rs`; the invariant `flags_taint`.
 
 **Cost.** An outbox holds the window's moves, and 4 MiB of expired ones. It offers them all again at each start.
+
+**Checked independently.** That found both copies on verifiers, whose disks a restore has lost. One is now always on an auditor or a gateway (`later_volunteers_that_went_to_two_verifiers_…`).

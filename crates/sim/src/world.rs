@@ -6,11 +6,11 @@ use std::{
     time::Duration,
 };
 
-use hearthmesh_host::operator::Role;
+use hearthmesh_host::{courier, operator::Role};
 use hearthmesh_ledger::Pin;
 use hearthmesh_protocol::{NodeStart, PublicKey, Record};
 use hearthmesh_testbed::{Cluster, Drive, Process, Weather};
-use hearthmesh_trust::outbox::{NodeKind, Outbox};
+use hearthmesh_trust::outbox::Outbox;
 use parking_lot::MutexGuard;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -125,10 +125,7 @@ impl World {
 
     /// Makes a new `process` the one that answers for node `id`.
     pub fn boot(&self, id: NodeId, process: Arc<Process>) -> &'static Node {
-        let kind_of = |id| match self.plan.gateways.contains(&id) {
-            true => NodeKind::Gateway,
-            false => NodeKind::Other,
-        };
+        let kind_of = |id| courier::kind_of(self.plan.seat_of(id).0);
         let mut peers = Vec::from_iter(self.plan.nodes().filter(|peer| *peer != id));
         peers.shuffle(&mut *self.rng());
         let node = leak(Node {

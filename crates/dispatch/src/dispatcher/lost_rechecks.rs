@@ -104,7 +104,7 @@ impl Dispatcher {
         let away = was_away.intersection(*unshown).without(cleared);
         let excused = away.union(neighbours(away, route.len()));
         let withheld = recheck.hops.without(findings.recomputed()).without(excused);
-        for stage in withheld.union(hits).intersection(*unshown).iter().filter(|_| recheck.stops) {
+        for stage in withheld.intersection(*unshown).iter().filter(|_| recheck.stops) {
             self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
         }
         !withheld.is_empty()

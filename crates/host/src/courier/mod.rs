@@ -198,8 +198,10 @@ impl Courier {
     ) -> Option<Offered<Carried>> {
         (records.len() <= RECORDS_PER_CALL_MAX).then_some(())?;
         let pool = self.node.keyring.pool();
+        let is_only_a_question = records.is_empty();
         let check = move || records.into_iter().partition(|it| is_worth_carrying(it, &pool));
-        let (records, declined): (Vec<_>, _) = spawn_blocking(check).await.ok()?;
+        let (records, declined): (Vec<_>, _) =
+            if is_only_a_question { check() } else { spawn_blocking(check).await.ok()? };
         records.iter().for_each(|it| self.heed(it));
         let ids = match self.change(|outbox, now_ms| outbox.handle_offer(now_ms, giver, records))? {
             Offered::Lacks(hashes) => return Some(Offered::Lacks(hashes)),
@@ -221,8 +223,13 @@ impl Courier {
     }
 }
 
-fn kind_of(role: Role) -> NodeKind {
-    if role == Role::Gateway { NodeKind::Gateway } else { NodeKind::Other }
+/// What an outbox knows of a node with this `role`.
+pub fn kind_of(role: Role) -> NodeKind {
+    match role {
+        Role::Gateway => NodeKind::Gateway,
+        Role::Auditor => NodeKind::Other,
+        Role::Verifier => NodeKind::Verifier,
+    }
 }
 
 /// All other trusted nodes, best carriers first. The roles take turns, so that two copies are seldom on one machine,

@@ -1,6 +1,7 @@
 //! Which records go to which other trusted nodes.
 //!
 //! - A gateway's findings, taints and later volunteers go to two, if any are in reach, so that they outlive its disk.
+//! - One copy of later volunteers is on no verifier, since a restore is what they are kept for.
 //! - Taints go to all, so that no gateway shows a better label while one waits.
 //! - No copy is taken on trust for long. Nodes that share records ask each other for their starts, and one that has
 //!   started anew or fallen silent counts as having none. So its copies are made again.
@@ -42,7 +43,9 @@ const BANS_PER_CALL: usize = 512;
 pub enum NodeKind {
     /// It makes findings, and can repair them.
     Gateway,
-    /// An auditor or a verifier, which only carries them.
+    /// It only carries them, and a restore begins with the loss of its disk.
+    Verifier,
+    /// Any other only carries them.
     Other,
 }
 
@@ -176,7 +179,7 @@ impl Outbox {
 
     /// A peer has taken this record. If that was for its repair, the ledger is asked again after a while.
     fn note_repair_asked(&mut self, now_ms: u64, id: RecordId) {
-        if self.kind == NodeKind::Other
+        if self.kind != NodeKind::Gateway
             && let Some(held) = self.held_mut(id).filter(|it| matches!(it.step, Step::Repair(_)))
         {
             held.step = Step::Delivery(now_ms + (REPAIR_WAIT_MS << held.repairs_asked));
@@ -249,20 +252,27 @@ impl Outbox {
         let mut willing =
             self.in_reach(now_ms).filter(can_be_called).filter(|it| !held.declined_by.contains(it));
         let copies_wanted = match self.kind {
-            NodeKind::Other if matches!(held.step, Step::Repair(_)) => {
+            NodeKind::Other | NodeKind::Verifier if matches!(held.step, Step::Repair(_)) => {
                 return willing.next() == Some(peer);
             }
             _ if held.is_spread_by_giver || !needs_copies(now_ms, held) => return false,
             NodeKind::Gateway if held.content == Content::Taints => usize::MAX,
             NodeKind::Gateway => COPIES_WANTED,
-            NodeKind::Other => 1,
+            NodeKind::Other | NodeKind::Verifier => 1,
         };
+        let outlives_restore = |it: &usize| self.carriers[*it].kind != NodeKind::Verifier;
+        if held.content.is_kept()
+            && !held.holders.iter().any(outlives_restore)
+            && willing.clone().find(outlives_restore) == Some(peer)
+        {
+            return true;
+        }
         let lacking = willing.filter(|it| !held.holders.contains(it));
         lacking.take(copies_wanted.saturating_sub(held.holders.len())).any(|it| it == peer)
     }
 
     /// The peers that have not just failed, best first.
-    fn in_reach(&self, now_ms: u64) -> impl Iterator<Item = usize> {
+    fn in_reach(&self, now_ms: u64) -> impl Iterator<Item = usize> + Clone {
         self.preferred.iter().copied().filter(move |it| now_ms >= self.carriers[*it].rests_until_ms)
     }
 }

@@ -232,3 +232,20 @@ fn a_gateway_knows_whether_a_peer_may_hold_a_taint_that_the_ledger_lacks() {
     nodes.outboxes[GATEWAY].handle_outage_end();
     assert!(!is_clear(&nodes), "it has not been asked since");
 }
+
+#[test]
+fn later_volunteers_that_went_to_two_verifiers_also_go_to_the_auditor_once_it_is_back() {
+    let peers = [NodeKind::Other, NodeKind::Verifier, NodeKind::Verifier];
+    let (mut outbox, mut holders) =
+        (Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), peers), Vec::new());
+    outbox.add(moved(0, vec![flag_of(&Ledger::new(), PAIR[0]).holder]));
+    for now_ms in [0, 5_000] {
+        while let Some(Consignment { peer, parcels }) = outbox.poll_copy(now_ms) {
+            let is_up = peer > 0 || now_ms > 0;
+            holders.extend((is_up && !parcels.is_empty()).then_some(peer));
+            let reply = Carried { start: NodeStart(0), declined: Vec::new(), is_clear: true };
+            outbox.handle_copied(now_ms, peer, is_up.then_some(reply));
+        }
+    }
+    assert_eq!(holders, [1, 2, 0]);
+}
