@@ -1,11 +1,13 @@
 """What a gateway has begun is seen through after it has gone, and its restart costs nobody a label."""
 
+import random
 import signal
 from pathlib import Path
 
 import pytest
 from common import eventually
 from pool import Pool
+from test_moved_turns import ask, cached, words
 from test_power_cuts import POOL, cases, complete, route, stream, undrawn
 
 TWO_PIPELINES = POOL.replace("pipelines = 1", "pipelines = 2")
@@ -29,6 +31,7 @@ def test_a_recheck_that_finds_a_hit_after_a_restart_taints_its_answer_and_counts
             pool.signal(name, signal.SIGCONT)
         eventually(lambda: gateway.status(answer) == "tainted", "the answer is tainted", 60)
         eventually(lambda: pool.blamed() or gateway.get("/v1/cases/s2-0", pool.operator)["hits"], "the hit counts")
+        assert "stopped" not in [it["kind"] for it in pool.ledger()]
 
 
 def test_a_restart_does_not_doubt_the_past_of_a_pair_that_then_shows_its_hops(tmp_path: Path) -> None:
@@ -48,3 +51,29 @@ def test_a_restart_does_not_doubt_the_past_of_a_pair_that_then_shows_its_hops(tm
             pool.signal(name, signal.SIGCONT)
         eventually(lambda: not cases(pool), "their terms are undone", 60)
         assert set(map(gateway.status, theirs)) - {"checked"} == {"audited"}
+
+
+@pytest.mark.no_canaries("a canary would catch the cheater first")
+def test_a_taint_reaches_a_later_turn_whose_gateway_has_restarted(tmp_path: Path) -> None:
+    cheater = 'cheater = [{ volunteer = "s2-0", class = "fp32", share = 1.0, strength = 50 }]'
+    scenario = cheater + POOL.replace("gateways = 1", "gateways = 2") % "fp32"
+
+    def moves_before_either_is_drawn() -> bool:
+        with Pool.up(tmp_path / str(random.random()), scenario) as pool:
+            giver, taker = pool.gateways
+            first = ask(giver, prompt := words(61))["hearthmesh"]
+            # A look-up at the other gateway waits for the answer's end, and so for its prompt to be announced.
+            taker.status(first)
+            later = ask(taker, [*prompt, 30])
+            pool.signal("gateway:1", signal.SIGTERM)
+            assert pool.has_ended("gateway:1", 60)
+            if not cached(later) or cases(pool) or giver.status(later["hearthmesh"]) == "tainted":
+                return False
+            pool.restart("gateway:1")
+            assert giver.call("POST", f"/v1/receipts/{first['receipt']}/check").ok
+            eventually(lambda: giver.status(later["hearthmesh"]) == "tainted", "the later turn is tainted", 60)
+            assert pool.ledger() == []
+            return True
+
+    # Each turn is drawn one time in five.
+    assert any(moves_before_either_is_drawn() for _ in range(20))

@@ -10,7 +10,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -24,7 +24,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::Link;
 
-use super::presence::Contact;
+use super::{caches_taint::CachesTaint, presence::Contact};
 use crate::{
     strands,
     trips::{Trip, Trips},
@@ -44,7 +44,7 @@ pub(super) struct Transcript {
     /// For each stage, the seed that the attempt which began its KV caches has chosen.
     dithers: Vec<u64>,
     /// Shared by all attempts on those caches, and set once any of them is tainted.
-    pub(super) taint: Arc<AtomicBool>,
+    pub(super) taint: Arc<CachesTaint>,
     /// Step by step.
     input: Vec<Tensor>,
     output: Vec<Tensor>,

@@ -7,6 +7,7 @@ mod absences;
 mod auditing;
 mod auditors;
 mod bans;
+mod caches_taint;
 mod canaries;
 mod confirm;
 mod driver;

@@ -6,10 +6,12 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, Weak, atomic::AtomicBool},
+    sync::{Arc, Weak},
 };
 
 use hearthmesh_protocol::RequestId;
+
+use super::caches_taint::CachesTaint;
 
 /// A minute's worth if every one of 1,200 turns a second moves, which is far longer than one takes to settle.
 const RECENT_MAX: usize = 1 << 16;
@@ -17,16 +19,16 @@ const RECENT_MAX: usize = 1 << 16;
 #[derive(Default)]
 pub(super) struct MovedTaints {
     /// The latest, which are kept whether or not any attempt here has them.
-    recent: HashMap<RequestId, Arc<AtomicBool>>,
+    recent: HashMap<RequestId, Arc<CachesTaint>>,
     /// Their turns, oldest first.
     order: VecDeque<RequestId>,
     /// Earlier ones, for as long as anything has them.
-    older: HashMap<RequestId, Weak<AtomicBool>>,
+    older: HashMap<RequestId, Weak<CachesTaint>>,
 }
 
 impl MovedTaints {
     /// The taint that all attempts on the caches of `turn` share.
-    pub(super) fn of(&mut self, turn: RequestId) -> Arc<AtomicBool> {
+    pub(super) fn of(&mut self, turn: RequestId) -> Arc<CachesTaint> {
         if let Some(taint) = self.older.get(&turn).and_then(Weak::upgrade) {
             return taint;
         }
@@ -48,7 +50,6 @@ impl MovedTaints {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::Ordering::Relaxed;
 
     use super::*;
 
@@ -59,9 +60,9 @@ mod tests {
     #[test]
     fn a_taint_that_overtakes_its_turn_waits_for_it() {
         let mut taints = MovedTaints::default();
-        taints.of(turn(0)).store(true, Relaxed);
+        taints.of(turn(0)).set();
         taints.tidy();
-        assert_eq!([0, 1].map(|it| taints.of(turn(it)).load(Relaxed)), [true, false]);
+        assert_eq!([0, 1].map(|it| taints.of(turn(it)).is_set()), [true, false]);
     }
 
     #[test]
@@ -72,8 +73,8 @@ mod tests {
         assert!(Arc::strong_count(&given_on) > 1);
         (1..=RECENT_MAX + 1).for_each(|it| drop(taints.of(turn(it))));
         taints.tidy();
-        taints.of(turn(0)).store(true, Relaxed);
-        assert!(given_on.load(Relaxed));
+        taints.of(turn(0)).set();
+        assert!(given_on.is_set());
         assert_eq!((taints.recent.len(), taints.older.len()), (RECENT_MAX, 1));
     }
 }

@@ -7,15 +7,13 @@
 //! Invariants:
 //! - A turn is given only to a gateway that shows its tokens, and only on the terms on which a later turn
 //!   could follow it here. A canary's moves like any other.
-//! - A taint follows the caches to the gateway that has taken them.
+//! - A taint follows the caches to the gateway that has taken them. That one names its answers on them to all who
+//!   had them before, so those are tainted even if it has restarted.
 //! - A gateway that does not answer costs one wait, and then a replay for each of its conversations.
 
 use std::{
     collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -26,14 +24,16 @@ use hearthmesh_host::{Client, operator::Role};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{RequestId, decode, encode, message::ToGateway};
 use hearthmesh_transport::Endpoint;
+use hearthmesh_trust::AnswerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, mpsc},
     time::{Instant, sleep, timeout},
 };
 
 use super::{
+    caches_taint::{CachesTaint, Giver, ToGivers},
     exchange::{Exchange, REUSED_ROWS_MIN},
     moved_taints::MovedTaints,
     state::{Core, State},
@@ -52,6 +52,8 @@ const ASK_EVERY: Duration = Duration::from_millis(20);
 const HOLDERS_KEPT: usize = 1 << 19;
 /// The most that wait for one gateway.
 const UNTOLD_MAX: usize = 1 << 14;
+/// Some 40 kB.
+const HEIRS_IN_A_CALL: usize = 1_024;
 
 /// What one gateway says to another.
 #[derive(Serialize, Deserialize)]
@@ -61,6 +63,8 @@ enum Call {
     /// It wants the turn that this prompt follows, and has this share of canaries. The reply is a
     /// `Result<Given, Unmoved>`.
     Give(Owner, Vec<u32>, f64),
+    /// It has made each of these answers on the caches of that turn, which the other gave away.
+    Heirs(Vec<(RequestId, AnswerId)>),
 }
 
 /// A parked turn on its way, cut to the rows that it has in common with the next.
@@ -73,6 +77,8 @@ struct Given {
     turns: u32,
     prefix_rows: usize,
     made_up: Option<(Vec<u32>, Tensor)>,
+    /// All who have had its caches so far.
+    givers: Vec<Giver>,
 }
 
 pub(super) struct Moves {
@@ -84,6 +90,10 @@ pub(super) struct Moves {
     /// Which gateway last told of each fingerprint: the newer ones, and then the older.
     holders: Mutex<[HashMap<Fingerprint, Holder>; 2]>,
     taints: Mutex<MovedTaints>,
+    /// Those of the turns that it has given away, for as long as an attempt here has them.
+    given_taints: Mutex<HashMap<RequestId, Weak<CachesTaint>>>,
+    to_givers: ToGivers,
+    for_givers: tokio::sync::Mutex<mpsc::UnboundedReceiver<(Giver, AnswerId)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -102,8 +112,10 @@ struct Peer {
 #[derive(Default)]
 struct Outbox {
     untold: Vec<Fingerprint>,
+    /// See [`Call::Heirs`]. Oldest first.
+    heirs: Vec<(RequestId, AnswerId)>,
     /// The turns that it was given, for as long as one may yet be tainted.
-    given: Vec<(RequestId, Arc<AtomicBool>)>,
+    given: Vec<(RequestId, Arc<CachesTaint>)>,
     /// How often it has not answered a call for a turn.
     silences: u32,
 }
@@ -113,12 +125,16 @@ impl Moves {
         let peer = |client| Peer { client, outbox: Mutex::default(), news_due: Notify::new() };
         let clients = Client::all(endpoint, &core.node, Role::Gateway);
         let peers = clients.into_iter().map(peer).collect();
+        let (to_givers, for_givers) = mpsc::unbounded_channel();
         Arc::new(Self {
             core,
             canary_share,
             peers,
             holders: Mutex::default(),
             taints: Mutex::default(),
+            given_taints: Mutex::default(),
+            to_givers,
+            for_givers: for_givers.into(),
         })
     }
 
@@ -181,6 +197,32 @@ impl Moves {
                 }
                 Some(Bytes::new())
             }
+            Call::Heirs(heirs) => {
+                heirs.into_iter().for_each(|(turn, heir)| self.note_heir(turn, heir));
+                Some(Bytes::new())
+            }
+        }
+    }
+
+    fn note_heir(&self, turn: RequestId, heir: AnswerId) {
+        let taint = self.given_taints.lock().get(&turn).and_then(Weak::upgrade);
+        if let Some(taint) = taint {
+            self.core.lock().records.add_heir(&taint, heir);
+        }
+    }
+
+    /// Sorts the answers on moved caches by who has to hear of them, for ever.
+    async fn keep_naming_heirs(&self) {
+        let mut for_givers = self.for_givers.lock().await;
+        while let Some((Giver { gateway, turn }, heir)) = for_givers.recv().await {
+            if gateway == self.core.index {
+                self.note_heir(turn, heir);
+            } else if let Some(peer) = self.peers.get(usize::from(gateway)) {
+                let heirs = &mut peer.outbox.lock().heirs;
+                heirs.truncate(UNTOLD_MAX);
+                heirs.push((turn, heir));
+                peer.news_due.notify_one();
+            }
         }
     }
 
@@ -190,9 +232,14 @@ impl Moves {
             loop {
                 sleep(TAINTS_EVERY).await;
                 self.taints.lock().tidy();
+                self.given_taints.lock().retain(|_, taint| taint.strong_count() > 0);
             }
         };
-        tokio::join!(join_all(self.others().map(Peer::keep_telling)), forget);
+        tokio::join!(
+            join_all(self.others().map(Peer::keep_telling)),
+            self.keep_naming_heirs(),
+            forget
+        );
     }
 
     /// Those of this cell: no other can reach the volunteers that have a turn's caches.
@@ -242,7 +289,7 @@ impl Moves {
     }
 
     fn adopt(&self, owner: Owner, prompt: &[u32], given: Given) -> Option<()> {
-        let Given { turn, output, dithers, turns, prefix_rows, made_up } = given;
+        let Given { turn, output, dithers, turns, prefix_rows, made_up, givers } = given;
         let (pool, rows) = (&self.core.node.pool, output.rows());
         let tokens = prompt.get(..rows)?.to_vec();
         let fits = |it: &Tensor| it.width() == pool.width && it.rows() > 0;
@@ -255,6 +302,7 @@ impl Moves {
             Box::new(Exchange::new(departure, contacts).adopted(number, output, dithers))
         };
         exchange.transcript.taint = self.taints.lock().of(exchange.departure.request);
+        exchange.transcript.taint.note_givers(givers, self.to_givers.clone());
         self.core.turns.lock().park(Parked {
             user: owner,
             tokens,
@@ -283,7 +331,10 @@ impl Moves {
         let exchange = &mut parked.exchange;
         let output = Tensor::join(exchange.outputs(), 0..rows as usize).ok_or(Unmoved::Never)?;
         let taint = exchange.transcript.taint.clone();
-        peer.outbox.lock().given.push((exchange.departure.request, taint));
+        let own = Giver { gateway: self.core.index, turn: exchange.departure.request };
+        let givers = [taint.givers(), &[own]].concat();
+        self.given_taints.lock().insert(own.turn, Arc::downgrade(&taint));
+        peer.outbox.lock().given.push((own.turn, taint));
         let dithers = exchange.give_away();
         Ok(Given {
             turn,
@@ -292,6 +343,7 @@ impl Moves {
             turns: parked.turns,
             prefix_rows: parked.prefix_rows,
             made_up: parked.made_up.take(),
+            givers,
         })
     }
 }
@@ -301,14 +353,23 @@ impl Peer {
         self.client.call(encode(&ToGateway::Turns(encode(call))), limit).await
     }
 
-    /// Lost fingerprints cost replays. A taint is told until it has been heard.
+    async fn tell_heirs(&self) {
+        let heirs = Vec::from_iter(self.outbox.lock().heirs.iter().copied().take(HEIRS_IN_A_CALL));
+        let count = heirs.len();
+        if count > 0 && self.call(&Call::Heirs(heirs), CALL_TIMEOUT).await.is_some() {
+            self.outbox.lock().heirs.drain(..count);
+        }
+    }
+
+    /// Lost fingerprints cost replays. A taint or an heir is told until it has been heard.
     async fn keep_telling(&self) {
         loop {
             _ = timeout(TAINTS_EVERY, self.news_due.notified()).await;
+            self.tell_heirs().await;
             let (untold, tainted) = {
                 let Outbox { untold, given, .. } = &mut *self.outbox.lock();
-                given.retain(|(_, taint)| Arc::strong_count(taint) > 1 || taint.load(Relaxed));
-                let tainted = given.iter().filter(|(_, taint)| taint.load(Relaxed));
+                given.retain(|(_, taint)| Arc::strong_count(taint) > 1 || taint.is_set());
+                let tainted = given.iter().filter(|(_, taint)| taint.is_set());
                 (std::mem::take(untold), Vec::from_iter(tainted.map(|(turn, _)| *turn)))
             };
             if untold.is_empty() && tainted.is_empty() {

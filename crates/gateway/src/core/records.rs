@@ -12,10 +12,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -34,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::{
+    caches_taint::CachesTaint,
     exchange::Transcript,
     flights::{Listener, News},
 };
@@ -129,7 +127,7 @@ impl Records {
 
     /// For the attempt that the dispatcher has just ended.
     pub(super) fn push(&mut self, transcript: Transcript, listener: Listener) {
-        if transcript.taint.load(Relaxed) {
+        if transcript.taint.is_set() {
             self.mark(self.log.serials().end, Fact::Tainted);
         }
         let bytes = PINNED_BYTES + transcript.tensor_bytes();
@@ -159,7 +157,7 @@ impl Records {
         let taint = &self.log.get(order.serial)?.transcript.taint;
         let turns =
             self.log.since(order.serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
-        let answers = turns.filter_map(|(_, it)| it.answer).collect();
+        let answers = turns.filter_map(|(_, it)| it.answer).chain(taint.heirs()).collect();
         let stakes = encode(&Stakes { answers, taints_if_withheld: order.taints_if_withheld() });
         Some(AuditJob { stakes, ..self.job(order)?.job })
     }
@@ -188,13 +186,22 @@ impl Records {
         Some(())
     }
 
-    /// Taints the attempts from `serial` on that share this `taint`, ended or not.
-    pub(super) fn taint_caches(&mut self, taint: &Arc<AtomicBool>, serial: u64) {
-        taint.store(true, Relaxed);
-        let heirs =
+    /// Taints the attempts from `serial` on that share this `taint`, ended or not, and its heirs.
+    pub(super) fn taint_caches(&mut self, taint: &Arc<CachesTaint>, serial: u64) {
+        taint.set();
+        taint.heirs().into_iter().for_each(|heir| self.book.taint(heir));
+        let later =
             self.log.since(serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
-        let heirs: Vec<_> = heirs.map(|(serial, _)| serial).collect();
-        heirs.into_iter().for_each(|serial| self.mark(serial, Fact::Tainted));
+        let later: Vec<_> = later.map(|(serial, _)| serial).collect();
+        later.into_iter().for_each(|serial| self.mark(serial, Fact::Tainted));
+    }
+
+    /// An answer has been made on the caches that have this `taint`, after they were given away.
+    pub(super) fn add_heir(&mut self, taint: &CachesTaint, heir: AnswerId) {
+        taint.add_heir(heir);
+        if taint.is_set() {
+            self.book.taint(heir);
+        }
     }
 
     /// See [`Links::mark`].
@@ -334,6 +341,7 @@ impl<'a> Draft<'a> {
         attempts.own.push(serial);
         if let Some(record) = records.log.get_mut(serial) {
             record.answer = Some(served.entry.receipt.id);
+            record.transcript.taint.tell_givers(served.entry.receipt.id);
         }
         let answer = served.entry.number();
         self.book.with(|book, now_ms| records.links.link(now_ms, book, serial, answer));

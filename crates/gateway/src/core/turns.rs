@@ -12,7 +12,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -154,7 +154,7 @@ impl Turns {
         let matches = candidates.filter_map(|&(_, number)| {
             let (parked, _) = &self.all[&number];
             let rows = common_start(&parked.tokens, prompt);
-            let is_sound = parked.user == owner && !parked.exchange.transcript.taint.load(Relaxed);
+            let is_sound = parked.user == owner && !parked.exchange.transcript.taint.is_set();
             let found = Match { parked, rows: rows as u32, number };
             (is_sound && rows >= parked.rows_to_match).then_some(found)
         });

@@ -1,0 +1,73 @@
+//! What all attempts on one conversation's KV caches share at one gateway: whether those are spoilt, and which other
+//! gateways' answers that would reach.
+//!
+//! Invariant: a gateway that has given a turn away hears of every later answer on its caches. So it taints those
+//! together with its own, whatever has become of the gateways that gave them.
+
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use hearthmesh_dispatch::canary::TURNS_MAX;
+use hearthmesh_protocol::RequestId;
+use hearthmesh_trust::AnswerId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::UnboundedSender;
+
+/// A gateway that has given the caches on, after its attempt `turn`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Giver {
+    pub(super) gateway: u16,
+    pub(super) turn: RequestId,
+}
+
+/// Takes each answer that a giver has to hear of.
+pub(super) type ToGivers = UnboundedSender<(Giver, AnswerId)>;
+
+#[derive(Debug, Default)]
+pub(super) struct CachesTaint {
+    is_set: AtomicBool,
+    /// Oldest first. None if the caches began here.
+    givers: OnceLock<(Vec<Giver>, ToGivers)>,
+    /// The answers that were made on them after they left this gateway.
+    heirs: Mutex<Vec<AnswerId>>,
+}
+
+impl CachesTaint {
+    pub(super) fn is_set(&self) -> bool {
+        self.is_set.load(Relaxed)
+    }
+
+    pub(super) fn set(&self) {
+        self.is_set.store(true, Relaxed);
+    }
+
+    /// The caches have come here by way of these `givers`.
+    pub(super) fn note_givers(&self, givers: Vec<Giver>, to_givers: ToGivers) {
+        _ = self.givers.set((givers, to_givers));
+    }
+
+    pub(super) fn givers(&self) -> &[Giver] {
+        self.givers.get().map_or(&[], |(givers, _)| givers)
+    }
+
+    /// An `answer` of this gateway stands on the caches.
+    pub(super) fn tell_givers(&self, answer: AnswerId) {
+        if let Some((givers, to_givers)) = self.givers.get() {
+            givers.iter().for_each(|giver| _ = to_givers.send((*giver, answer)));
+        }
+    }
+
+    pub(super) fn add_heir(&self, answer: AnswerId) {
+        let mut heirs = self.heirs.lock();
+        if heirs.len() < TURNS_MAX as usize && !heirs.contains(&answer) {
+            heirs.push(answer);
+        }
+    }
+
+    pub(super) fn heirs(&self) -> Vec<AnswerId> {
+        self.heirs.lock().clone()
+    }
+}
