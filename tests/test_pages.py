@@ -304,6 +304,7 @@ def test_what_only_looks_like_markdown_stays_and_the_raw_text_can_be_had(chat: C
     for text in NOT_FORMATTING:
         shown = chat.ask("Repeat", text).locator(".said").inner_text()
         assert shown.split() == text.split()
+        button(page, "Clear the chat").click()
 
     reply = chat.ask("Tea?", MARKDOWN)
     button(reply, "Show raw text").click()
