@@ -47,6 +47,10 @@ def pool(home: IO[str], tmp_path: Path) -> Iterator[Pool]:
         yield pool
 
 
+def sent_kbit() -> float:
+    return int(re.findall(r"bytes (\d+)", sh("nft list counter ip line up").stdout)[0]) / 125
+
+
 def test_it_waits_for_a_network_that_is_down_when_its_rest_ends(home: IO[str], pool: Pool) -> None:
     with inside(home):
         machine = by_word(pool, "machine", 2)
@@ -75,9 +79,6 @@ def test_it_takes_no_leave_from_an_address_that_it_has_lost(home: IO[str], pool:
 def test_its_cap_holds_for_the_packets_that_go_through_the_relay(home: IO[str], pool: Pool) -> None:
     cap_kbit = 500
 
-    def sent_kbit() -> float:
-        return int(re.findall(r"bytes (\d+)", sh("nft list counter ip line up").stdout)[0]) / 125
-
     sh("nft -f -", input=COUNT_AND_BLOCK_UDP)
     with inside(home):
         by_word(pool, "machine", 2, "--upload-kbit", cap_kbit).says(JOINED)
@@ -94,3 +95,27 @@ def test_its_cap_holds_for_the_packets_that_go_through_the_relay(home: IO[str], 
             pool.kill("gateway:0")
     print(f"it sent {rate_kbit:.0f} kbit/s")
     assert rate_kbit < 1.1 * cap_kbit
+
+
+@pytest.mark.no_canaries("its one answer must come from volunteers")
+@pytest.mark.xfail(run=False, reason="K89: openings are not paced, since a late one puts an honest pair in quarantine")
+def test_its_cap_holds_while_it_shows_tensors_to_an_auditor(home: IO[str], tmp_path: Path) -> None:
+    cap_kbit = 500
+    sh("nft -f -", input=COUNT_AND_BLOCK_UDP)
+    with Pool.by_hand(tmp_path, POOL_HOST, options=["--model", "tiny", "--stages", 2]) as pool:
+        by_word(pool, "first", 1, "--class", "q8").says(JOINED)
+        with inside(home):
+            by_word(pool, "machine", 2, "--class", "q8", "--upload-kbit", cap_kbit).says(JOINED)
+
+        def check_a_long_answer() -> None:
+            receipt = complete(pool, [10] * 2000).json()["id"]
+            assert pool.gateways[0].call("POST", f"/v1/receipts/{receipt}/check").ok
+
+        with ThreadPoolExecutor(1) as user:
+            checked, rates_kbit = user.submit(check_a_long_answer), []
+            while not checked.done():
+                began, before = time.monotonic(), sent_kbit()
+                time.sleep(2)
+                rates_kbit.append((sent_kbit() - before) / (time.monotonic() - began))
+        checked.result()
+        assert max(rates_kbit) < 1.1 * cap_kbit
