@@ -74,6 +74,8 @@ pub struct Config {
     pub pool: Arc<Pool>,
     /// Where later editions of the pool file are kept, if anywhere.
     pub pool_file: Option<PathBuf>,
+    /// The address that it joined through, which may outlast those in its pool file.
+    pub join_url: Option<String>,
     /// Where the verifiers' signed word that it has joined is kept, if anywhere.
     pub binding_file: Option<PathBuf>,
     /// Its leave to join, which names its stage.
@@ -135,6 +137,7 @@ impl Config {
             identity,
             pool,
             pool_file: None,
+            join_url: None,
             binding_file: None,
             invitation,
             class,

@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use hearthmesh_host::{disk, operator::Role};
+use hearthmesh_host::{ask_for_edition, disk, operator::Role};
 use hearthmesh_protocol::{
     Binding, MacKey, Peer, Pool, RequestId, Stage, Ticket, decode, encode,
     message::{Failure, Hello, Refusal, ToAuditor, ToGateway, Welcome},
@@ -40,6 +40,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(40);
 const LONGEST_RETRY: Duration = Duration::from_millis(800);
 /// A refusal that is not final is still not likely to change soon.
 const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(30);
+/// While it has a link to no gateway, it asks so often for the pool file.
+const EDITION_EVERY: Duration = Duration::from_secs(10);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// A large model's sessions and audits take minutes.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -112,10 +114,15 @@ impl Membership {
         }
     }
 
+    /// Whether it has a link to any gateway.
+    fn is_linked(&self) -> bool {
+        self.gateways.iter().any(|it| it.lock().is_linked())
+    }
+
     /// A gateway's refusal is final unless another keeps its link: one key may have been stolen.
     async fn heed(&self, refusal: Refusal) {
         sleep(2 * LONGEST_RETRY).await;
-        if !self.gateways.iter().any(|it| it.lock().is_linked()) {
+        if !self.is_linked() {
             self.answer.send_replace(Some(Err(refusal)));
         }
         tracing::warn!("a gateway says: {refusal}");
@@ -262,7 +269,21 @@ pub fn keep_links(node: &Arc<Node>) -> JoinSet<()> {
         tasks.spawn(keep_gateway(node.clone(), index));
     }
     tasks.spawn(keep_auditors(node.clone()));
+    tasks.spawn(catch_up_on_editions(node.clone()));
     tasks
+}
+
+/// Editions come over links. A machine that slept while keys or addresses changed can make none.
+async fn catch_up_on_editions(node: Arc<Node>) {
+    loop {
+        sleep(EDITION_EVERY.mul_f64(rand::random_range(0.5..1.0))).await;
+        if !node.membership.is_linked() {
+            let pool = node.keyring.pool();
+            let urls = pool.gateways_in(node.cell()).map(|(_, it)| it.url.clone());
+            let urls = urls.chain(node.config.join_url.clone()).collect();
+            ask_for_edition(&node.keyring, urls).await;
+        }
+    }
 }
 
 /// Those of later editions too: to an auditor that it did not dial, it would seem to withhold its hops.

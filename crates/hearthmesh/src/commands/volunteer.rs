@@ -230,6 +230,7 @@ fn load(args: &mut Args, place: Place, device: &mut Option<OpenDevice>) -> Resul
         hops_dir: Some(home.hops_dir()),
         binding_file: Some(home.binding_file()),
         pool_file: Some(args.pool.pool.clone()),
+        join_url: args.join.clone(),
         exact_speed,
         ..Config::new(identity, pool, invitation, class, backends).for_model(&model)
     };
