@@ -2,10 +2,11 @@
 //!
 //! Invariant: a damaged row costs no other. A damaged file is set aside, and counts as lost.
 
-use std::{fs, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use anyhow::Result;
 use hearthmesh_ledger::database::{self, is_damage};
+use hearthmesh_protocol::RecordId;
 use hearthmesh_trust::outbox::{Changes, Stored};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 
@@ -47,6 +48,19 @@ impl Table {
                 }
             }
             Ok(all)
+        })
+    }
+
+    /// Whether it has yet to be opened, or opened again. The file may then be another, or an older one.
+    pub(super) fn is_closed(&self) -> bool {
+        self.open.is_none()
+    }
+
+    /// Those of the records that it has.
+    pub(super) fn ids(&mut self) -> Result<BTreeSet<RecordId>> {
+        self.with_database(|database| match database.begin_read()?.open_table(RECORDS) {
+            Err(TableError::TableDoesNotExist(_)) => Ok(BTreeSet::new()),
+            table => table?.iter()?.map(|row| Ok(RecordId(row?.0.value()))).collect(),
         })
     }
 

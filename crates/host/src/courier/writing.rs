@@ -69,6 +69,10 @@ impl Courier {
     }
 
     fn write(&self, table: &mut Table) -> Result<()> {
+        if table.is_closed() && !self.look(|outbox| outbox.is_all_written()) {
+            let ids = table.ids()?;
+            self.outbox.lock().handle_reopened(&ids);
+        }
         let Some(changes) = self.outbox.lock().poll_write() else { return Ok(()) };
         table.write(&changes)?;
         self.change(|outbox, _| outbox.handle_written());
