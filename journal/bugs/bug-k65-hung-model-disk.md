@@ -6,8 +6,8 @@
 
 **Cause.** The gateway confirms such a hit itself, and waited for the stage's file without limit.
 
-**Fix.** After 15 s, and a second for each 10 MB, the audit counts as not made. The answer goes out `unverified`, and the gateway is unready until the read ends. Passing the hit on unconfirmed would let one stolen auditor's key expel anybody.
+**Fix.** After 15 s, and a second for each 10 MB, the audit counts as not made. Until the read ends the gateway is unready, and answers are `unverified` unless two auditors are up. Passing the hit on unconfirmed would let one stolen auditor's key expel anybody. Doubting the pair could get an honest neighbour stopped, and holding every stage in memory would cost each gateway the whole model.
 
 **Tests.** `test_a_request_is_answered_though_its_hit_cannot_be_confirmed` in `tests/test_hung_disks.py`.
 
-**Cost.** Hits of that time are not counted, as when no auditor is up. Before, they counted once the disk answered.
+**Cost.** Nobody is caught through that gateway meanwhile, as when no auditor is up.

@@ -119,7 +119,7 @@ impl Auditors {
 
     /// Whether as many are ready as have to sign a hit.
     pub(super) fn suffice(&self) -> bool {
-        self.ready() >= self.keyring.pool().auditors_needed()
+        self.ready() >= super::stage_files::auditors_needed(&self.keyring.pool())
     }
 
     /// How many are ready for the stage that has the fewest.

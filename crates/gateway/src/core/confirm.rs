@@ -165,7 +165,8 @@ pub(super) async fn sign_again(
 pub(super) async fn recheck(node: &Trusted, hit: Outcome) -> Option<Outcome> {
     let (model, _thread) = (node.model.clone(), THREADS.acquire().await);
     if let Outcome::Beyond { row_proof, .. } = &hit {
-        stage_files::load(&model, row_proof.hop.stage.position()).await?;
+        stage_files::load(model.or_former(row_proof.hop.model), row_proof.hop.stage.position())
+            .await?;
     }
     let recheck = move || {
         let Outcome::Beyond { drift, row_proof } = &hit else { return Outcome::Unseen };
