@@ -1,5 +1,6 @@
 """A gateway that has seen a verdict stops a ledger that has lost it, and follows one that was restored."""
 
+import os
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,9 +16,10 @@ VERIFIER = "verifier:0"
 
 @pytest.fixture
 def pool(tmp_path: Path) -> Iterator[Pool]:
-    """Its verifier's machine is lost after a verdict. There is a backup from before that."""
+    """Its verifier's machine is lost after a verdict. There is a backup from before that, and a copy of the disk."""
     with Pool.up(tmp_path, SCENARIO) as pool:
         pool.command("backup", tmp_path / "backup")
+        pool.copy_disk(VERIFIER)
         pool.catch_cheater()
         checkpoint = Path(pool.nodes["gateway:0"]["data_dir"]) / "checkpoint"
         eventually(checkpoint.exists, "the gateway has saved what it saw")
@@ -41,9 +43,31 @@ def test_a_new_key_hides_no_lost_verdict(pool: Pool, options: list[str]) -> None
     eventually(has_stopped, "the new ledger stops")
 
 
+def test_nor_does_an_old_disk_with_a_new_key(pool: Pool) -> None:
+    disk = pool.nodes[VERIFIER]["data_dir"]
+    shutil.move(f"{disk}.old", disk)
+    test_a_new_key_hides_no_lost_verdict(pool, [])
+
+
 def test_a_gateway_that_lives_through_a_restore_shows_the_restored_chain(pool: Pool) -> None:
     hearthmesh("restore", pool.folder / "backup", "--data-dir", pool.nodes[VERIFIER]["data_dir"])
     pool.restart(VERIFIER)
     shown = pool.ledger()
     saved = eventually(lambda: get(pool.nodes[VERIFIER]["url"] + "/v1/verdicts", 10), "the verifier answers")
     assert shown == saved["verdicts"][: len(shown)]
+
+
+def test_a_checkpoint_that_takes_long_to_read_is_still_shown(pool: Pool) -> None:
+    pool.kill("gateway:0")
+    checkpoint = Path(pool.nodes["gateway:0"]["data_dir"]) / "checkpoint"
+    saved = checkpoint.read_bytes()
+    checkpoint.unlink()
+    os.mkfifo(checkpoint)
+    pool.start(VERIFIER)
+    pool.start("gateway:0")
+    eventually(lambda: pool.get("/v1/status"), "the gateway is up")
+    eventually(lambda: pool.gateways[0].call("GET", "/v1/verdicts").ok, "it takes tokens without its disk")
+
+    checkpoint.write_bytes(saved)
+    replica = pool.nodes[VERIFIER]["url"] + "/v1/replica"
+    eventually(lambda: "a gateway has seen" in str(get(replica).get("fault")), "the new ledger stops")

@@ -1,8 +1,8 @@
 //! Gateways as witnesses of the ledger. Each keeps the newest [`Sighting`] and keeps showing it to the
 //! verifiers, so a verdict cannot vanish unseen even if every verifier that held it has gone back.
 //!
-//! Invariant: only what a verifier signed after a linearizable read can stop a replica. A key that was replaced
-//! as stolen can stop only a ledger that is younger than its word, as one is that was founded anew after a loss.
+//! Invariant: only what a verifier signed after a linearizable read can stop a replica. Its word outlasts its
+//! key, since verifiers that have lost their disks have often lost their keys too.
 
 use std::sync::Arc;
 
@@ -42,13 +42,8 @@ impl Sighting {
         Peer::index_in(&pool.verifiers, self.verifier).is_some()
     }
 
-    /// Whether it binds a ledger whose first volunteer joined at `founded_ms`.
-    fn counts(&self, pool: &Pool, founded_ms: Option<u64>) -> bool {
-        let is_heard = match pool.is_stolen(self.verifier) {
-            true => founded_ms.is_none_or(|founded_ms| self.date_ms < founded_ms),
-            false => self.is_by_present_key(pool) || pool.is_replaced(self.verifier),
-        };
-        is_heard
+    fn is_from(&self, pool: &Pool) -> bool {
+        (self.is_by_present_key(pool) || pool.former_verifiers.contains(&self.verifier))
             && self.verifier.verify(&digest(self.head, self.date_ms, pool), &self.signature).is_ok()
     }
 }
@@ -64,14 +59,11 @@ pub fn router(node: &Trusted, ledger: Ledger<StateMachine>) -> Router {
         let shown = hex::decode(shown).map_err(Problem::bad_request)?;
         let shown: Option<Sighting> = decode(&shown).map_err(Problem::bad_request)?;
         let pool = keyring.pool();
-        let look = |state: &StateMachine, all: &[Record]| {
-            (all.last().map(Record::head).unwrap_or_default(), state.founded_ms)
+        let shown = shown.filter(|it| it.is_from(&pool));
+        let head = match shown {
+            Some(shown) => ledger.hear_witness(shown.head, shown.date_ms).await?,
+            None => ledger.read(|_, all| all.last().map(Record::head).unwrap_or_default()).await?,
         };
-        let (mut head, founded_ms) = ledger.read(look).await?;
-        let shown = shown.filter(|it| it.counts(&pool, founded_ms));
-        if let Some(shown) = shown.filter(|it| it.head != head) {
-            head = ledger.hear_witness(shown.head, shown.date_ms).await?;
-        }
         // The same one again spares the gateway a write. An empty chain needs no witness.
         let same = shown.filter(|it| it.head == head && it.is_by_present_key(&pool));
         let newest =
@@ -86,27 +78,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_present_verifiers_unchanged_word_counts() {
+    fn only_a_verifiers_unchanged_word_counts() {
         let (verifier, head) = (Identity::generate(), Head { count: 2, hash: [7; 32] });
         let (address, url) = Default::default();
         let verifiers =
             vec![Peer { key: verifier.public_key(), address, url, cell: Default::default() }];
         let pool = Pool { verifiers, ..Pool::default() };
         let real = Sighting::sign(head, &pool, &verifier);
-        assert!(real.counts(&pool, None));
-        assert!(!Sighting::sign(head, &pool, &Identity::generate()).counts(&pool, None));
-        assert!(!Sighting { head: Head { count: 3, ..head }, ..real }.counts(&pool, None));
-        assert!(!Sighting { date_ms: real.date_ms + 1, ..real }.counts(&pool, None));
+        assert!(real.is_from(&pool));
+        assert!(!Sighting::sign(head, &pool, &Identity::generate()).is_from(&pool));
+        assert!(!Sighting { head: Head { count: 3, ..head }, ..real }.is_from(&pool));
+        assert!(!Sighting { date_ms: real.date_ms + 1, ..real }.is_from(&pool));
     }
 
     #[test]
-    fn a_replaced_keys_word_counts_unless_it_was_stolen_from_this_very_ledger() {
-        let (verifier, head) = (Identity::generate(), Head { count: 2, hash: [7; 32] });
-        let stolen = Pool { former_keys: vec![verifier.public_key()], ..Pool::default() };
-        let routine = Pool { routine_keys: stolen.former_keys.clone(), ..stolen.clone() };
-        let seen = Sighting::sign(head, &stolen, &verifier);
-        let foundings = [None, Some(seen.date_ms + 1), Some(seen.date_ms - 1)];
-        assert_eq!(foundings.map(|it| seen.counts(&routine, it)), [true, true, true]);
-        assert_eq!(foundings.map(|it| seen.counts(&stolen, it)), [true, true, false]);
+    fn so_does_that_of_a_replaced_key_if_it_was_a_verifiers() {
+        let (old, head) = (Identity::generate(), Head { count: 2, hash: [7; 32] });
+        let of_a_gateway = Pool { former_keys: vec![old.public_key()], ..Pool::default() };
+        let seen = Sighting::sign(head, &of_a_gateway, &old);
+        assert!(!seen.is_from(&of_a_gateway));
+        assert!(seen.is_from(&Pool { former_verifiers: vec![old.public_key()], ..of_a_gateway }));
     }
 }
