@@ -166,3 +166,24 @@ def test_add_cell_is_safe_to_repeat_after_it_has_failed(tmp_path: Path) -> None:
         pool.restart("verifier:0")
         hearthmesh(*add_cell, cwd=desk)
         assert len(held_by(pool, "verifier:0")["gateways"]) == 2
+
+
+def test_an_old_copy_undoes_no_change_of_model(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        old_copy = desk_of(pool)
+        pool.command("change-model", "tiny", "--weights", "original")
+        for _ in range(2):
+            hearthmesh("rotate", "issuer", "--offline", cwd=old_copy)
+        assert "the pool has a later file" in hearthmesh("publish", cwd=old_copy, expect=2).stderr
+
+
+def test_no_node_saves_its_pool_file_over_an_edit_that_is_half_written(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path) as pool:
+        desk, shared = desk_of(pool), Path(pool.cluster["pool"])
+        with shared.open("w") as editor:
+            hearthmesh("rotate", "issuer", cwd=desk)
+            log = pool.log("verifier:0")
+            eventually(lambda: shared.read_text() or "cannot save the pool file" in log.read_text(), "a node has tried")
+            edited = (desk / "pool.toml").read_text() + "# edited\n"
+            editor.write(edited)
+        assert shared.read_text() == edited

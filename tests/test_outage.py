@@ -429,10 +429,7 @@ def test_a_gateway_on_a_slow_line_follows_a_large_change_of_the_roster(tmp_path)
         pool.signal("gateway:0", signal.SIGSTOP)
         # Together these editions are as large as some thousands of newcomers.
         for more in 15_000, 30_000, 60_000, 5_000, 5_000, 5_000:
-            edited = file.with_suffix(".edited")
-            edited.write_text(re.sub(r'(\[\[auditors\]\][^[]*url = "[^"]*)', lambda it: it[1] + "/" + "x" * more, file.read_text()))
-            # The nodes share this file, and one that found it half written would mend it.
-            edited.replace(file)
+            file.write_text(re.sub(r'(\[\[auditors\]\][^[]*url = "[^"]*)', lambda it: it[1] + "/" + "x" * more, file.read_text()))
             pool.command("publish")
         pool.signal("gateway:0", signal.SIGCONT)
         eventually(lambda: len(pool.gateways[0].call("GET", "/v1/pool.toml").text) > 120_000, "it has the last", 60)

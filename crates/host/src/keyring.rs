@@ -323,11 +323,21 @@ fn keep_saving(
 }
 
 fn save(path: &Path, before: &Pool, pool: &Pool) -> io::Result<()> {
-    // Nodes on one machine may share the file with each other, and with the operator.
-    let saved = || fs::read_to_string(path).ok().and_then(|it| Pool::from_toml(&it).ok());
-    let is_due =
-        || saved().is_none_or(|saved| pool.is_later_than(&saved) || saved.text == before.text);
-    if is_due() { disk::replace_if(path, &[pool.text.as_bytes()], is_due) } else { Ok(()) }
+    let is_still_due = || is_due(path, before, pool).unwrap_or(false);
+    while is_due(path, before, pool)? {
+        disk::replace_if(path, &[pool.text.as_bytes()], is_still_due)?;
+    }
+    Ok(())
+}
+
+/// Nodes on one machine may share the file with each other, and with the operator. So one that cannot be parsed
+/// is an error: it may be an edit that is half written.
+fn is_due(path: &Path, before: &Pool, pool: &Pool) -> io::Result<bool> {
+    if !fs::exists(path)? {
+        return Ok(true);
+    }
+    let saved = Pool::from_toml(&fs::read_to_string(path)?).map_err(io::Error::other)?;
+    Ok(pool.is_later_than(&saved) || saved.text == before.text)
 }
 
 #[cfg(test)]
