@@ -18,12 +18,17 @@ def disk(pool: Pool, name: str) -> Path:
     return Path(pool.nodes[name]["data_dir"])
 
 
+def await_mark(pool: Pool) -> None:
+    eventually(lambda: list(disk(pool, VERIFIER).glob("of-pool-*")), "the verifier has marked its folder")
+
+
 @pytest.fixture(scope="module")
 def trial(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """What an earlier pool has left: a backup, and its verifier's folder."""
     folder = tmp_path_factory.mktemp("trial")
     with Pool.up(folder, small(1)) as pool:
         pool.command("backup", folder / "backup")
+        await_mark(pool)
         pool.kill(VERIFIER)
         shutil.copytree(disk(pool, VERIFIER), folder / "verifier")
     return folder
@@ -75,6 +80,7 @@ def test_restore_refuses_another_pools_backup(pool: Pool, trial: Path) -> None:
     assert "another pool" in by_pool_file.stderr
     assert not (empty / "ledger.redb").exists()
 
+    await_mark(pool)
     pool.kill(VERIFIER)
     (disk(pool, VERIFIER) / "ledger.redb").unlink()
     by_folder = hearthmesh("restore", trial / "backup", "--data-dir", disk(pool, VERIFIER), expect=2)
@@ -100,6 +106,7 @@ def test_a_verifier_refuses_another_pools_ledger_however_it_came(pool: Pool, tri
     lose_disk()
     shutil.copytree(trial / "verifier", folder, ignore=shutil.ignore_patterns("of-*"))
     start_in_vain()
+    assert not list(folder.glob("of-pool-*")), "its own pool can still use the folder"
 
     lose_disk()
     shutil.copytree(trial / "verifier", folder)

@@ -1,5 +1,6 @@
 """A node does not start from a key file that is damaged."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -38,5 +39,6 @@ def test_so_is_one_in_a_file_from_before_there_were_checksums(tmp_path: Path) ->
         pool.start("gateway:0")
         eventually(lambda: fetch(pool.url + "/healthz") is not None, "it starts from such a file")
         pool.kill("gateway:0")
+        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
         flip_a_bit(key_file, 1)
         assert_refuses(pool.start("gateway:0"), "has changed")

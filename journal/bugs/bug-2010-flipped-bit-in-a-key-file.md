@@ -6,8 +6,8 @@
 
 **Cause.** Nothing checked a role's shared secret, except at verifiers.
 
-**Fix.** A key file with several secrets ends in a checksum, which older programs pass over. For older files, a node marks its folder with the checksum at its first start, and refuses any other afterwards.
+**Fix.** A key file with several secrets ends in a checksum, which older programs pass over. For older files, a node marks its own folder and its key's with the checksum at its first start, and refuses any other afterwards.
 
 **Tests.** `tests/test_key_files.py`.
 
-**Cost.** An old key file that is damaged before its first start in a folder still passes. `rotate --routine` gives it a checksum.
+**Cost.** An old key file that is damaged before its first start on this release still passes. `rotate --routine` gives it a checksum.

@@ -182,7 +182,6 @@ impl TrustedArgs {
         let first = first(http, certificate.clone());
         disk::claim(&self.data_dir)?;
         disk::check_pool(&self.data_dir, pool.root)?;
-        disk::mark_pool(&self.data_dir, pool.root);
         check_unchanged(&self.key, identity.public_key(), &self.data_dir)?;
         disk::make_private(&self.data_dir);
         // A second node on this folder has no use for advice about ports.

@@ -78,7 +78,7 @@ pub(crate) fn write_mark(dir: &Path, name: &str) {
     if !dir.join(name).exists()
         && let Err(error) = File::create(dir.join(name))
     {
-        tracing::warn!(%error, dir = %dir.display(), "cannot mark this folder");
+        tracing::debug!(%error, dir = %dir.display(), "cannot mark this folder");
     }
 }
 

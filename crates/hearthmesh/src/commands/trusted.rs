@@ -1,15 +1,22 @@
 //! `hearthmesh gateway`, `auditor` and `verifier`: the trusted roles.
 
-use std::{fs, path::PathBuf, thread::available_parallelism, time::Duration};
+use std::{
+    fs,
+    path::PathBuf,
+    thread::{self, available_parallelism},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::Guard;
-use hearthmesh_host::{Trusted, draft_model, http::ReservedPort, operator::Role};
+use hearthmesh_host::{Trusted, disk, draft_model, http::ReservedPort, operator::Role};
 use hearthmesh_model::text::Template;
 use hearthmesh_protocol::{Stage, StageSet};
 
 use super::{Outcome, device::DeviceArgs, run_node};
 use crate::{edition_watch::EditionWatch, settings::TrustedArgs};
+
+const LOOK_FOR_LEDGER_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
@@ -148,7 +155,18 @@ fn run_trusted(
     watch: EditionWatch,
     work: impl Future<Output = Result<()>>,
 ) -> Result<Outcome> {
+    let node = watch.node.clone();
+    thread::Builder::new().name("mark".into()).spawn(move || mark_once_joined(&node))?;
     run_node(threads, Some(watch.node.stop.clone()), work, watch.until_outdated())
+}
+
+/// Marks the node's folder as its pool's, but not before it has the ledger's pool file. A start by mistake on
+/// another pool's folder must leave that usable. Blocks.
+fn mark_once_joined(node: &Trusted) {
+    while node.keyring.register().pool.is_none() {
+        thread::sleep(LOOK_FOR_LEDGER_EVERY);
+    }
+    disk::mark_pool(&node.data_dir, node.pool.root);
 }
 
 /// One thread: the log is applied in order anyway, and handing tasks between threads costs CPU.

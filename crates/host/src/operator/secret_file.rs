@@ -33,19 +33,26 @@ pub(super) fn read_all_secrets(path: &Path) -> Result<Vec<[u8; 32]>> {
     Ok(secrets)
 }
 
-/// Fails if the file of a node's `key` is not what it was when the node first ran in `data_dir`. That is all
-/// that can be told of one from before there were checksums.
+/// Fails if the file of a node's `key` is not what it was when the node first ran. That is all that can be told
+/// of one from before there were checksums. It is noted in `data_dir`, which may be lost, and beside the file,
+/// where that can be written.
 pub fn check_unchanged(path: &Path, key: PublicKey, data_dir: &Path) -> Result<()> {
-    let (prefix, present) = (format!("of-key-{key}-"), checksum(&read_all_secrets(path)?));
-    if let Some(first) = disk::read_mark(data_dir, &prefix)? {
-        ensure!(
-            first == present,
-            "{} has changed since this node first ran; copy it again, or if it was damaged then, delete {}",
-            path.display(),
-            data_dir.join(prefix + &first).display()
-        );
+    if fs::read_to_string(path)?.contains(CHECKSUM_PREFIX) {
+        return Ok(());
     }
-    disk::write_mark(data_dir, &(prefix + &present));
+    let (prefix, present) = (format!("of-key-{key}-"), checksum(&read_all_secrets(path)?));
+    let folders = [data_dir.to_owned(), std::path::absolute(path)?.with_file_name("")];
+    for folder in &folders {
+        if let Ok(Some(first)) = disk::read_mark(folder, &prefix) {
+            ensure!(
+                first == present,
+                "{} has changed since this node first ran; copy it again, or if it was damaged then, delete {}",
+                path.display(),
+                folder.join(prefix + &first).display()
+            );
+        }
+    }
+    folders.iter().for_each(|folder| disk::write_mark(folder, &format!("{prefix}{present}")));
     Ok(())
 }
 
