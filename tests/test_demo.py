@@ -121,7 +121,7 @@ def test_an_answer_outlives_a_volunteer_that_is_killed_under_it(demo, page, lag_
         if (ms) window.fetch = (...asked) => prompt(...asked).then((reply) => new Promise((go) => setTimeout(go, ms, reply)));
     }""", lag_ms)
     button(page, f"Kill {name}").click()
-    expect(page.get_by_text("Other volunteers took over")).to_be_visible(timeout=PATIENCE_MS)
+    expect(page.get_by_text("Its work was taken over")).to_be_visible(timeout=PATIENCE_MS)
     before, after = page.locator(".said").text_content().split(f"{name} killed")
     assert before.strip() and len(after.split()) > 10
     expect(page.locator(".stop.bad")).to_have_text(f"{name}killed")
