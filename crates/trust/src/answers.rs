@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use hearthmesh_protocol::{AnswerUpdate, Identity, SignedAnswers, decode, digest_of, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{AnswerId, Fact, ReceiptV1, Row, Rows, RunId};
+use crate::{AnswerId, Fact, ReceiptV1, Row, Rows, RunId, rows::RowsV2};
 
 const CONTEXT: &str = "hearthmesh answers";
 /// Format 1's copies do not say how long their gateway kept answers. A week is far above the default.
@@ -23,6 +23,14 @@ pub struct Answers {
     pub expires_ms: u64,
     /// What is known of them.
     pub rows: Rows,
+}
+
+/// The same as format 2 signed it. It lacks the last field of [`Rows`], so no body decodes as both.
+#[derive(Deserialize)]
+struct AnswersV2 {
+    run: RunId,
+    expires_ms: u64,
+    rows: RowsV2,
 }
 
 impl Answers {
@@ -69,6 +77,9 @@ impl Answers {
 
     /// What the record says, whoever signed it.
     pub(crate) fn unchecked(signed: &SignedAnswers) -> Option<Self> {
-        decode(&signed.body).ok()
+        decode(&signed.body).ok().or_else(|| {
+            let AnswersV2 { run, expires_ms, rows } = decode(&signed.body).ok()?;
+            Some(Self { run, expires_ms, rows: rows.into() })
+        })
     }
 }

@@ -191,6 +191,7 @@ impl Book {
         if !is_auditing || self.peek(receipt) == Label::Unverified {
             self.mark(now_ms, number, Fact::Doubted);
         }
+        self.own.rows.add_outlived_stops(number, self.as_if_ended(receipt).row.outlived_stops);
         self.mark(now_ms, number, Fact::Ended);
         self.peek(receipt)
     }
@@ -315,9 +316,17 @@ impl Book {
     /// The label that one of its answers would get if it were handed over now, under live sampling. For any answer,
     /// it is [`Label::Tainted`] if a refused look-up is to warn.
     pub fn peek(&self, receipt: &Receipt) -> Label {
+        label(receipt, &self.as_if_ended(receipt))
+    }
+
+    fn as_if_ended(&self, receipt: &Receipt) -> Reading {
         let mut reading = self.recall(receipt);
-        reading.row.set(Fact::Ended, true);
-        label(receipt, &reading)
+        let Reading { row, stopped_at, .. } = &mut reading;
+        if row.has(Fact::Exact) && !row.has(Fact::Ended) && *stopped_at > receipt.roster_version {
+            row.outlived_stops = self.roster_version;
+        }
+        row.set(Fact::Ended, true);
+        reading
     }
 
     /// What the ledger will say of an answer once it has all that is known here, less an uncommitted check.

@@ -71,12 +71,15 @@ pub fn label(receipt: &Receipt, reading: &Reading) -> Label {
     let is_disowned = own_epoch.is_none() || own_epoch != *epoch || *voucher == Voucher::Thief;
     // `expired` says that nobody on the route is flagged, which takes the whole route.
     let is_route_known = row.is_route_complete() || receipt.id.expires_ms < *remembers_from_ms;
+    // Only its end shows whether an open answer outlives a stop.
+    let is_stopped =
+        row.has(Fact::Ended) && *stopped_at > receipt.roster_version.max(row.outlived_stops);
     let lines = [
         (!flagged.is_empty() || row.has(Fact::Tainted), Label::Tainted),
         (receipt.id.expires_ms < *horizon_ms && is_route_known, Label::Expired),
         (is_disowned, Label::Unverified),
         (row.has(Fact::Checked), Label::Checked),
-        (row.has(Fact::Doubted) || *stopped_at > receipt.roster_version, Label::Unverified),
+        (row.has(Fact::Doubted) || is_stopped, Label::Unverified),
         (!row.has(Fact::Ended), Label::NotEnded),
     ];
     lines.into_iter().find(|(applies, _)| *applies).map_or(Label::Audited, |(_, label)| label)

@@ -9,8 +9,6 @@ use hearthmesh_protocol::{CheckError, Flag, Holder, Mark, Name, Stage};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use crate::flagged_among;
-
 /// Something that is true of an answer, and stays true.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fact {
@@ -65,6 +63,9 @@ pub struct Row {
     pub later: Vec<Holder>,
     /// Its latest full check.
     pub check: Option<Check>,
+    /// The roster's version at its end, if it was all in `exact` and a volunteer of it was stopped while it was open.
+    /// Otherwise 0. Such a stop does not doubt it: it is drawn after the stop, and its audit asks no volunteer.
+    pub outlived_stops: u64,
 }
 
 impl Row {
@@ -95,6 +96,7 @@ impl Row {
         let is_decided = self.has(Fact::Checked) || self.has(Fact::Tainted);
         Fact::ALL.into_iter().all(|it| it == Fact::Settled || self.has(it) || !other.has(it))
             && other.later.iter().all(|it| self.later.contains(it))
+            && self.outlived_stops >= other.outlived_stops
             && (is_decided || self.check >= other.check)
     }
 }
@@ -108,6 +110,27 @@ pub struct Rows {
     facts: [RoaringTreemap; Fact::ALL.len()],
     later: BTreeMap<u64, Vec<PackedHolder>>,
     checks: BTreeMap<u64, Check>,
+    outlived_stops: BTreeMap<u64, u64>,
+}
+
+/// [`Rows`] as format 2 stores them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RowsV2 {
+    facts: [RoaringTreemap; Fact::ALL.len()],
+    later: BTreeMap<u64, Vec<PackedHolder>>,
+    checks: BTreeMap<u64, Check>,
+}
+
+impl From<RowsV2> for Rows {
+    fn from(RowsV2 { facts, later, checks }: RowsV2) -> Self {
+        Self { facts, later, checks, outlived_stops: BTreeMap::new() }
+    }
+}
+
+impl From<Rows> for RowsV2 {
+    fn from(Rows { facts, later, checks, .. }: Rows) -> Self {
+        Self { facts, later, checks }
+    }
 }
 
 impl Rows {
@@ -123,6 +146,7 @@ impl Rows {
             facts: Fact::ALL.map(|it| self.with(it).contains(number)),
             later: self.later.get(&number).into_iter().flatten().map(unpack).collect(),
             check: self.checks.get(&number).copied(),
+            outlived_stops: self.outlived_stops.get(&number).copied().unwrap_or(0),
         }
     }
 
@@ -131,6 +155,7 @@ impl Rows {
         let pack = |it: &Holder| (it.name.stage, it.name.index, it.mark);
         self.add_later(number, row.later.iter().map(pack));
         row.check.into_iter().for_each(|check| self.add_check(number, check));
+        self.add_outlived_stops(number, row.outlived_stops);
         for fact in Fact::ALL.into_iter().filter(|it| row.has(*it)) {
             self.add_fact(number, fact);
         }
@@ -160,6 +185,13 @@ impl Rows {
         }
     }
 
+    /// See [`Row::outlived_stops`].
+    pub(crate) fn add_outlived_stops(&mut self, number: u64, version: u64) {
+        if version > self.outlived_stops.get(&number).copied().unwrap_or(0) {
+            self.outlived_stops.insert(number, version);
+        }
+    }
+
     /// Adds all that `other` knows.
     pub fn merge(&mut self, other: &Self) {
         self.facts.iter_mut().zip(&other.facts).for_each(|(own, more)| *own |= more);
@@ -169,6 +201,7 @@ impl Rows {
         }
         other.later.iter().for_each(|(number, it)| self.add_later(*number, it.iter().copied()));
         other.checks.iter().for_each(|(number, check)| self.add_check(*number, *check));
+        other.outlived_stops.iter().for_each(|(number, it)| self.add_outlived_stops(*number, *it));
     }
 
     /// All that it knows of the answers with these `numbers`.
@@ -180,6 +213,10 @@ impl Rows {
                 .filter_map(|it| Some((it, self.later.get(&it)?.clone())))
                 .collect(),
             checks: numbers.iter().filter_map(|it| Some((it, *self.checks.get(&it)?))).collect(),
+            outlived_stops: numbers
+                .iter()
+                .filter_map(|it| Some((it, *self.outlived_stops.get(&it)?)))
+                .collect(),
         }
     }
 
@@ -187,13 +224,14 @@ impl Rows {
     pub fn bad_news(&self) -> Self {
         let if_bad =
             |it: Fact| if it.is_bad() { self.with(it).clone() } else { Default::default() };
-        Self { facts: Fact::ALL.map(if_bad), later: self.later.clone(), checks: BTreeMap::new() }
+        Self { facts: Fact::ALL.map(if_bad), later: self.later.clone(), ..Self::default() }
     }
 
     /// Whether it has more than that.
     pub(crate) fn has_good_news(&self) -> bool {
         Fact::ALL.iter().any(|it| !it.is_bad() && !self.with(*it).is_empty())
             || !self.checks.is_empty()
+            || !self.outlived_stops.is_empty()
     }
 
     /// The numbers of the answers that have later volunteers, each with those.
@@ -204,7 +242,8 @@ impl Rows {
     /// Whether it has all that `other` knows.
     pub(crate) fn covers(&self, other: &Self) -> bool {
         let has_facts = self.facts.iter().zip(&other.facts).all(|(own, more)| more.is_subset(own));
-        let mut with_more = other.later.keys().chain(other.checks.keys());
+        let mut with_more =
+            other.later.keys().chain(other.checks.keys()).chain(other.outlived_stops.keys());
         has_facts && with_more.all(|number| self.row(*number).covers(&other.row(*number)))
     }
 
@@ -233,6 +272,7 @@ impl Rows {
             numbers.optimize();
         }
         self.checks = self.checks.split_off(&number);
+        self.outlived_stops = self.outlived_stops.split_off(&number);
     }
 
     /// Keeps nothing of them, as format 2 did.
@@ -255,7 +295,7 @@ impl Rows {
     pub(crate) fn forget_older_routes(&mut self, number: u64, flags: &[Flag]) {
         let count = self.later.range(..number).count().div_ceil(2);
         for (number, later) in Vec::from_iter(self.moves().take(count)) {
-            if !flagged_among(&later, flags).is_empty() {
+            if later.iter().any(|holder| flags.iter().any(|flag| flag.blames(holder))) {
                 self.add_fact(number, Fact::Tainted);
             }
             self.later.remove(&number);

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Answers, Fact, Reading, Receipt, RunId, Tick, Voucher, flagged_among,
     stops::Stops,
-    window::{Window, expire_all},
+    window::{Window, WindowV2, expire_all},
 };
 
 /// What a majority has committed about all answers in the retention window, and what can taint earlier ones.
@@ -37,19 +37,21 @@ pub struct Table {
 pub struct TableV2 {
     epoch: Option<Epoch>,
     horizon_ms: u64,
-    runs: BTreeMap<RunId, Run>,
+    runs: BTreeMap<RunId, RunV2>,
     stops: Stops,
     taint_count: u64,
 }
 
 impl From<TableV2> for Table {
     fn from(TableV2 { epoch, horizon_ms, runs, stops, taint_count }: TableV2) -> Self {
+        let runs = runs.into_iter().map(|(id, run)| (id, run.into())).collect();
         Self { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms: None }
     }
 }
 
 impl From<Table> for TableV2 {
     fn from(Table { epoch, horizon_ms, runs, stops, taint_count, .. }: Table) -> Self {
+        let runs = runs.into_iter().map(|(id, run)| (id, run.into())).collect();
         Self { epoch, horizon_ms, runs, stops, taint_count }
     }
 }
@@ -60,6 +62,26 @@ struct Run {
     window: Window,
     /// Whether its gateway has spoken since the leader last gave it up.
     may_be_unsettled: bool,
+}
+
+/// A [`Run`] as format 2 stores it.
+#[derive(Serialize, Deserialize)]
+struct RunV2 {
+    owner: Option<Owner>,
+    window: WindowV2,
+    may_be_unsettled: bool,
+}
+
+impl From<RunV2> for Run {
+    fn from(RunV2 { owner, window, may_be_unsettled }: RunV2) -> Self {
+        Self { owner, window: window.into(), may_be_unsettled }
+    }
+}
+
+impl From<Run> for RunV2 {
+    fn from(Run { owner, window, may_be_unsettled }: Run) -> Self {
+        Self { owner, window: window.into(), may_be_unsettled }
+    }
 }
 
 /// The gateway that gives a run's good news.

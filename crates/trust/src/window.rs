@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use hearthmesh_protocol::Flag;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fact, Numbers, Rows};
+use crate::{Fact, Numbers, Rows, rows::RowsV2};
 
 /// Rows expire in steps of this much of the ledger's time.
 const EXPIRY_STEP_MS: u64 = 10_000;
@@ -21,6 +21,25 @@ pub(crate) struct Window {
     pub rows: Rows,
     /// For each time of expiry, the lowest number that has to be kept until then.
     expiries: BTreeMap<u64, u64>,
+}
+
+/// A [`Window`] as format 2 stores it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WindowV2 {
+    rows: RowsV2,
+    expiries: BTreeMap<u64, u64>,
+}
+
+impl From<WindowV2> for Window {
+    fn from(WindowV2 { rows, expiries }: WindowV2) -> Self {
+        Self { rows: rows.into(), expiries }
+    }
+}
+
+impl From<Window> for WindowV2 {
+    fn from(Window { rows, expiries }: Window) -> Self {
+        Self { rows: rows.into(), expiries }
+    }
 }
 
 impl Window {

@@ -5,5 +5,6 @@ mod ledger;
 mod looking_up;
 mod receipts;
 mod rig;
+mod stops;
 mod twins;
 mod window;
