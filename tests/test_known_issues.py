@@ -1,0 +1,70 @@
+"""Known issues that have no file of their own. Each test asserts what is promised, and is expected to fail."""
+
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from common import eventually, fetch, get
+from pool import WITH_CHEATER, Pool, small
+from pool.gateway import Gateway, all_from_volunteers
+
+TINY = "pool = { model = 'tiny', stages = 2, pipelines = 1, spares = 0, gateways = 2, verifiers = 1, auditors = 1 }"
+
+
+@pytest.fixture(scope="module")
+def with_a_verdict(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    with Pool.up(tmp_path_factory.mktemp("known"), WITH_CHEATER) as pool:
+        pool.catch_cheater()
+        yield pool
+
+
+@pytest.mark.xfail(reason="bug 2208: a verdict's public summary says which of its hits were canaries")
+def test_nothing_public_names_a_canary(with_a_verdict: Pool) -> None:
+    assert not any("is_canary" in it for it in with_a_verdict.get("/v1/verdicts/1")["steps"])
+
+
+@pytest.mark.xfail(reason="K46: verifiers' HTTP is plain by default")
+def test_a_backup_does_not_cross_the_network_in_the_clear(with_a_verdict: Pool) -> None:
+    url = with_a_verdict.nodes["verifier:0"]["url"]
+    assert fetch(url.replace("https:", "http:") + "/healthz", 10) is None
+
+
+@pytest.mark.xfail(reason="K39: the secret that a role shares is never replaced")
+def test_a_new_key_file_has_no_secret_of_the_stolen_one(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path) as pool:
+        file = pool.files / "keys/gateway-0.key"
+        stolen = set(file.read_text().split()[:2])
+        pool.command("rotate", "gateway-0")
+        assert not stolen & set(file.read_text().split())
+
+
+@pytest.mark.xfail(reason="K96: an idle volunteer is not pinged")
+def test_a_volunteer_that_hangs_while_idle_is_not_shown_online(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1)) as pool:
+        pool.signal("s1-0", signal.SIGSTOP)
+        eventually(lambda: not get(pool.url + "/v1/volunteers/s1-0", 10)["online"], "it is shown as away")
+
+
+@pytest.mark.xfail(reason="K47: `cached_tokens` answers a guess at a prompt that was sent with the same token")
+def test_whoever_shares_a_token_learns_nothing_of_its_prompts(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TINY) as pool:
+        asked = {"prompt": list(range(40, 240)), "max_tokens": 1}
+        clients = [Gateway(pool.url, pool.token) for _ in range(2)]
+        answers = all_from_volunteers(
+            lambda: [it.call("POST", "/v1/completions", json=asked | {"user": str(id(it))}).json() for it in clients],
+            lambda it: it["hearthmesh"],
+        )
+        assert answers[1]["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+
+
+@pytest.mark.xfail(reason="K88: gateways that cannot reach each other each spend all that is left")
+def test_a_budget_is_spent_once(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TINY) as pool:
+        token, asked = pool.command("token", "cy", "--budget", 12), {"prompt": [50] * 10, "max_tokens": 2}
+        statuses = []
+        for gateway, other in zip(pool.gateways, ["gateway:1", "gateway:0"], strict=True):
+            pool.signal(other, signal.SIGSTOP)
+            pool.signal("gateway:0" if other == "gateway:1" else "gateway:1", signal.SIGCONT)
+            statuses.append(gateway.call("POST", "/v1/completions", token, json=asked).status_code)
+        assert statuses == [200, 429]
