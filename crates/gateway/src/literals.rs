@@ -60,15 +60,21 @@ pub(super) fn replace_half_characters(json: &[u8]) -> Cow<'_, [u8]> {
 
 /// `json`, written so that none of its integers is read as a float.
 pub(super) fn keep_integers(json: &str) -> Result<String, &'static str> {
+    if long_integers(json).next().is_some() {
+        return Err("it has an integer of more than 64 bits; use a string");
+    }
     let mut kept = json.to_owned();
-    for place in literals(json.as_bytes()) {
-        let literal = &json[place.clone()];
-        let is_integer = literal.bytes().all(|it| it == b'-' || it.is_ascii_digit());
-        if literal == "-0" {
-            kept.replace_range(place, " 0");
-        } else if is_integer && literal.parse::<i64>().is_err() && literal.parse::<u64>().is_err() {
-            return Err("it has an integer of more than 64 bits; use a string");
-        }
+    for place in literals(json.as_bytes()).filter(|it| &json[it.clone()] == "-0") {
+        kept.replace_range(place, " 0");
     }
     Ok(kept)
+}
+
+/// Where the integers of more than 64 bits are.
+pub(super) fn long_integers(json: &str) -> impl Iterator<Item = Range<usize>> {
+    literals(json.as_bytes()).filter(|place| {
+        let literal = &json[place.clone()];
+        let is_integer = literal.bytes().all(|it| it == b'-' || it.is_ascii_digit());
+        is_integer && literal.parse::<i64>().is_err() && literal.parse::<u64>().is_err()
+    })
 }

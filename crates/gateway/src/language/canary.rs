@@ -295,8 +295,12 @@ impl Generator for Paced<'_> {
             biases.push((canary.guess(rows, place), bias));
         }
         let (prompt, so_far) = canary.tokens.split_at(rows);
-        let steering =
-            Steering { prompt: prompt.into(), answer: so_far.into(), biases, mask: None };
+        let steering = Steering {
+            prompt: prompt.into(),
+            answer: so_far.into(),
+            biases,
+            ..Steering::default()
+        };
         let sampling = Sampling { seed: canary.seed, ..answer.settings.sampling };
         let (own, next) = answer.ask_head(output, sampling, steering).await;
         canary.tokens.push(own.token);

@@ -17,7 +17,9 @@ use hearthmesh_model::{
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{Completions, Grammar, drafts::Outlook, guessing::Guesser, head::Order};
+use super::{
+    Completions, Grammar, drafts::Outlook, grammar::Masks, guessing::Guesser, head::Order,
+};
 use crate::{answers::Entry, generator::Generator, trips::Trip};
 
 /// A row waits for company at the head for at most this share of its time among the volunteers.
@@ -178,7 +180,8 @@ impl Completion {
         let Settings { min_tokens, ignore_eos, ref biases, .. } = *self.settings;
         let (text, answer) = (&self.shared.model.text, self.tokens.clone());
         let prompt = self.settings.prompt.clone();
-        let mut steering = Steering { prompt, answer, biases: biases.clone(), mask: None };
+        let mut steering =
+            Steering { prompt, answer, biases: biases.clone(), ..Steering::default() };
         steering.biases.extend(text.suppressed().iter().map(|it| (*it, f32::NEG_INFINITY)));
         if self.tokens.len() < min_tokens && !ignore_eos {
             steering.biases.extend(text.ends().iter().map(|end| (*end, f32::NEG_INFINITY)));
@@ -192,11 +195,13 @@ impl Completion {
         if let Some(grammar) = &mut self.grammar {
             // After a rewind, the question under way is the wrong one.
             grammar.ask(&self.tokens).await;
-            steering.mask = Some(grammar.reply().await.map(Vec::from).unwrap_or_else(|_| {
+            if let Ok(Masks { allowed, unusual }) = grammar.reply().await {
+                (steering.mask, steering.unusual) = (Some(allowed.into()), unusual.into());
+            } else {
                 let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);
                 mask[end as usize / 8] = 1 << (end % 8);
-                mask
-            }));
+                steering.mask = Some(mask);
+            }
         }
         steering
     }

@@ -12,13 +12,16 @@
 //! - A tool that is not strict fails no answer. Its schema is followed as far as it can be: whole, in
 //!   outline, or, if even that ends the process, not at all.
 
+#[cfg(test)]
+mod spellings;
+
 use std::{
     collections::HashSet,
     io::{self, IoSlice, IoSliceMut, Read, Write},
     mem::MaybeUninit,
     os::{
         fd::{AsFd, OwnedFd},
-        unix::net::UnixStream,
+        unix::{net::UnixStream, process::CommandExt},
     },
     process::{Child, Command, Stdio},
     sync::Arc,
@@ -40,7 +43,7 @@ use rustix::{
     process::{Resource, Rlimit, getrlimit, setrlimit},
     time::{ClockId, clock_gettime},
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     task::spawn_blocking,
@@ -48,7 +51,9 @@ use tokio::{
 
 use super::{
     Completions,
+    json::{self, Lark},
     loosening::{any_object, outline},
+    unusual::Unusual,
     validation::{Validation, has_held_numbers, naming},
 };
 
@@ -61,6 +66,8 @@ const TOKENS_A_SECOND: u64 = 50;
 const FIRST_BYTES: u64 = 512 << 20;
 /// What it may add from then on.
 const GROWTH_BYTES: u64 = 48 << 20;
+/// Five times llguidance's own, since each value has several spellings.
+const LEXER_FUEL_A_MASK: u64 = 1_000_000;
 /// No text has this byte, and llguidance marks a control token with it.
 const SPECIAL: u8 = TokTrie::SPECIAL_TOKEN_MARKER;
 const NICENESS: i32 = 5;
@@ -68,9 +75,22 @@ const FD_SPACE: usize = rustix::cmsg_space!(ScmRights(1));
 
 /// How many of the answer's tokens stand, and those that follow them.
 type Question = (usize, Vec<u32>);
-/// The processor time used so far, the memory that it may take, and a bit for each token or why there
-/// is none.
-type Reply = (Duration, usize, Result<Bytes, String>);
+/// The processor time used so far, the memory that it may take, and the masks or why there are none.
+type Reply = (Duration, usize, Result<Masks, String>);
+
+/// What may follow an answer so far. Each has a bit for each token.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Masks {
+    pub(super) allowed: Bytes,
+    /// Those of them that are [`Unusual`].
+    pub(super) unusual: Bytes,
+}
+
+/// What is worked out once for a vocabulary.
+struct Tokens {
+    factory: ParserFactory,
+    unusual: Unusual,
+}
 
 /// Starts the process from which the others are forked when it is first needed, and again if it ends.
 #[derive(Default)]
@@ -91,7 +111,7 @@ pub struct Grammar {
     socket: tokio::net::UnixStream,
     /// The answer that the latest question is about, and the reply once it has been read.
     asked: Vec<u32>,
-    reply: Option<Result<Bytes, String>>,
+    reply: Option<Result<Masks, String>>,
     /// The processor time that it had taken by its latest reply.
     pub cpu: Duration,
     /// The most memory that it can take, as far as that is known.
@@ -151,6 +171,8 @@ pub(super) fn spawn(command: &str) -> io::Result<(Child, UnixStream)> {
     let path = std::env::current_exe().ok().filter(|it| it.exists());
     let child = Command::new(path.unwrap_or("/proc/self/exe".into()))
         .arg(command)
+        // Ctrl-C goes to a whole group, and a gateway that stops still finishes its answers.
+        .process_group(0)
         .stdin(OwnedFd::from(theirs))
         .stdout(Stdio::null())
         .stderr(Stdio::null())
@@ -228,9 +250,9 @@ impl Grammar {
         _ = self.socket.write_all(&frame(&(kept, &answer[kept..]))).await;
     }
 
-    /// A bit for each token that may follow the answer last asked about, at first an empty one.
+    /// What may follow the answer last asked about, at first an empty one.
     /// An error stands until tokens are taken back.
-    pub async fn reply(&mut self) -> Result<Bytes, String> {
+    pub async fn reply(&mut self) -> Result<Masks, String> {
         let reply = self.read().await;
         let Some((completions, rules)) = self.spare.clone().filter(|_| reply.is_err()) else {
             return reply;
@@ -248,7 +270,7 @@ impl Grammar {
     }
 
     /// The reply of the process that it has now.
-    async fn read(&mut self) -> Result<Bytes, String> {
+    async fn read(&mut self) -> Result<Masks, String> {
         if let Some(reply) = &self.reply {
             return reply.clone();
         }
@@ -277,7 +299,7 @@ fn allowance_s(tokens: usize) -> u64 {
 /// The process from which the others are forked. It ends with its gateway, and must have one thread.
 pub fn serve_grammars() -> Result<()> {
     let mut control = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let factory = factory(read_frame(&mut control)?)?;
+    let tokens = Tokens::new(read_frame(&mut control)?)?;
     // SAFETY: ignoring a signal installs no handler. Children then leave no zombies.
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_IGN) };
     loop {
@@ -302,7 +324,7 @@ pub fn serve_grammars() -> Result<()> {
             // If many fill the machine's memory together, the kernel is to end these first.
             _ = std::fs::write("/proc/self/oom_score_adj", "1000");
             let allow = |tokens| limit(Resource::Cpu, allowance_s(tokens));
-            return follow(&factory, socket.into(), allow, || confine(shared_bytes));
+            return follow(&tokens, socket.into(), allow, || confine(shared_bytes));
         }
     }
 }
@@ -328,18 +350,21 @@ pub(super) fn limit(what: Resource, to: u64) -> Result<()> {
     Ok(setrlimit(what, Rlimit { current: Some(to), ..getrlimit(what) })?)
 }
 
-fn factory((words, ends): (Vec<Vec<u8>>, Vec<u32>)) -> Result<ParserFactory> {
-    let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, ends[0]), &words);
-    let tokens: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(&ends)));
-    let mut factory = ParserFactory::new_simple(&tokens)?;
-    factory.quiet().limits_mut().verbose_errors = false;
-    Ok(factory)
+impl Tokens {
+    fn new((words, ends): (Vec<Vec<u8>>, Vec<u32>)) -> Result<Self> {
+        let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, ends[0]), &words);
+        let tokens: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(&ends)));
+        let mut factory = ParserFactory::new_simple(&tokens)?;
+        factory.quiet().limits_mut().verbose_errors = false;
+        factory.limits_mut().step_lexer_fuel = LEXER_FUEL_A_MASK;
+        Ok(Self { factory, unusual: Unusual::new(&trie) })
+    }
 }
 
 /// Replies to one [`Grammar`] until it is dropped. `allow` gives the time for an answer of so many tokens,
 /// and `confine` limits the memory once the first mask is made.
 fn follow(
-    factory: &ParserFactory,
+    Tokens { factory, unusual }: &Tokens,
     mut socket: UnixStream,
     allow: fn(usize) -> Result<()>,
     confine: impl FnOnce() -> Result<usize>,
@@ -357,7 +382,10 @@ fn follow(
             let validation = validation.as_ref().map_err(|why| anyhow!("{why}"))?;
             validate(validation, trie, &said, &mut mask)?;
             ensure!(!mask.is_zero(), "nothing fits it");
-            Ok(mask.as_slice().iter().flat_map(|bits| bits.to_le_bytes()).collect())
+            let unusual = unusual.among(&mask, &mut matcher, &said)?;
+            let [allowed, unusual] = [mask, unusual]
+                .map(|it| it.as_slice().iter().flat_map(|bits| bits.to_le_bytes()).collect());
+            Ok(Masks { allowed, unusual })
         });
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
         let bytes = confine.take().map_or(Ok(0), |confine| confine())?;
@@ -382,9 +410,15 @@ fn compile(
     allowed: &mut Allowed,
 ) -> Result<TokenParser> {
     let parser = |allowed: &Allowed| {
-        factory.create_parser(TopLevelGrammar::from_lark(
-            format.grammar(allowed).context("it is any text")?,
-        ))
+        let (frame, mut schemas) =
+            (format.grammar(allowed).context("it is any text")?, Lark::default());
+        if let Some(schema) = allowed.schema.as_ref().filter(|_| !allowed.must_call) {
+            json::define(&mut schemas, "answer", schema, true)?;
+        }
+        for (index, tool) in allowed.tools.iter().enumerate() {
+            json::define(&mut schemas, &format!("arguments{index}"), &tool.schema, tool.is_strict)?;
+        }
+        factory.create_parser(TopLevelGrammar::from_lark(frame + &schemas.into_text()))
     };
     for tool in allowed.tools.iter_mut().filter(|it| !it.is_strict && !has_held_numbers(&it.schema))
     {
@@ -471,8 +505,8 @@ mod tests {
     /// On a thread, since a test's program cannot serve grammars.
     fn grammar(text: &Text, allowed: &Allowed) -> Grammar {
         let (mut ours, theirs) = UnixStream::pair().unwrap();
-        let factory = factory(vocabulary(text)).unwrap();
-        thread::spawn(move || follow(&factory, theirs, |_| Ok(()), || Ok(0)));
+        let tokens = Tokens::new(vocabulary(text)).unwrap();
+        thread::spawn(move || follow(&tokens, theirs, |_| Ok(()), || Ok(0)));
         ours.write_all(&frame(&&*Grammar::rules(text, allowed).unwrap().asked)).unwrap();
         Grammar::new(ours).unwrap()
     }
@@ -531,6 +565,17 @@ mod tests {
             ("a <tool> <tool_c".to_owned(), true, Some("a <tool> <tool_c")),
             (format!("<<{one}\n{other}"), true, Some(r#"<<|go{"to":"}\\\"{"}|go_on{"to":"é"}"#)),
             (format!("{one}\n{other}"), false, None),
+            (
+                format!("{other}{other}").replace([' ', '\n'], ""),
+                true,
+                Some(r#"|go_on{"to":"é"}|go_on{"to":"é"}"#),
+            ),
+            (
+                other.replace("{\"name", "{\n  \"name").replace(", ", ",\n  "),
+                true,
+                Some(r#"|go_on{"to":"é"}"#),
+            ),
+            (r#"<tool_call>{"arguments": {}, "name": "go"}</tool_call>"#.into(), true, None),
             (format!("So {}", call("stay", json!(""))), true, None),
             (format!("So {}", call("go", json!(1))), true, None),
             (one[..one.len() - 1].to_owned(), true, None),
@@ -550,7 +595,11 @@ mod tests {
         let tokens = [&text.encode(said).unwrap(), &text.ends()[..1]].concat();
         for (place, token) in tokens.iter().map(|it| *it as usize).enumerate() {
             grammar.ask(&tokens[..place]).await;
-            grammar.reply().await.ok().filter(|mask| mask[token / 8] >> (token % 8) & 1 == 1)?;
+            grammar
+                .reply()
+                .await
+                .ok()
+                .filter(|it| it.allowed[token / 8] >> (token % 8) & 1 == 1)?;
         }
         let parts = CallReader::new(text.calls(), allowed).push(said, true).into_iter();
         let read = parts.map(|part| match part {
@@ -619,6 +668,28 @@ mod tests {
             (&may, "[THINK]a[/THINK]b", Some("(a)b")),
         ] {
             assert_eq!(read(&text, allowed, said).await.as_deref(), wanted, "{said}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_call_in_channels_is_held_to_its_schema_under_any_header() {
+        let mut metadata = tiny().metadata;
+        metadata.set_text("tokenizer.chat_template", "<|channel|>final<|message|>");
+        let text = Text::new(&metadata).unwrap();
+        let tools = vec![Tool::new("go", &Value::Null, true).unwrap()];
+        let allowed = Allowed { tools, thinking: text.thinking(""), ..Allowed::default() };
+        let thought = "<|channel|>analysis<|message|>a<|end|><|start|>assistant";
+        for header in
+            [" to=functions.go<|channel|>commentary json", "<|channel|>analysis to=functions.go"]
+        {
+            for (thoughts, wanted) in [(0, "|go{}"), (1, "(a)|go{}"), (2, "(a)(\n\na)|go{}")] {
+                let said = format!("{}{header}<|message|>", thought.repeat(thoughts));
+                assert_eq!(
+                    read(&text, &allowed, &format!("{said}{{}}")).await.as_deref(),
+                    Some(wanted)
+                );
+                assert_eq!(read(&text, &allowed, &format!("{said}[]")).await, None, "{said}");
+            }
         }
     }
 

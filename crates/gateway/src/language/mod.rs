@@ -10,6 +10,7 @@ mod drafts;
 mod grammar;
 mod guessing;
 mod head;
+mod json;
 mod look_up;
 mod loosening;
 mod openings;
@@ -18,6 +19,7 @@ mod resumed;
 mod scores;
 mod short_prompts;
 mod template;
+mod unusual;
 mod validation;
 
 use std::{

@@ -6,9 +6,12 @@
 //! - A stop string ends only words. It cuts neither thinking, nor JSON, nor a call, nor the mark that
 //!   opens one.
 
-use std::{mem::take, sync::Arc};
+use std::mem::take;
 
-use super::thinking::{Span, SpanKind, Splitter, Thinking};
+use super::{
+    spacing::{Found, Opening},
+    thinking::{Span, SpanKind, Splitter, Thinking},
+};
 
 /// The end of an answer that cannot be shown yet. Small, so that a copy serves to go back to.
 #[derive(Clone, Debug, Default)]
@@ -27,9 +30,9 @@ pub(super) enum Words {
     #[default]
     All,
     /// What comes before this mark.
-    Until(Arc<str>),
+    Until(Opening),
     /// All, unless it begins with this mark.
-    Unless(Arc<str>),
+    Unless(Opening),
     None,
 }
 
@@ -100,12 +103,12 @@ impl Decoder {
             Words::Until(mark) => (mark, held.len()),
             Words::Unless(mark) => (mark, 0),
         };
-        let fits = |at: &usize| held[*at..].starts_with(&**mark) || mark.starts_with(&held[*at..]);
+        let fits = |at: &usize| mark.at_start_of(&held[*at..]) != Found::None;
         let Some(start) = (0..=starts).filter(|at| held.is_char_boundary(*at)).find(fits) else {
             self.words = Words::All;
             return held.len();
         };
-        if held.len() - start >= mark.len() {
+        if mark.at_start_of(&held[start..]) == Found::All {
             self.words = Words::None;
         }
         start

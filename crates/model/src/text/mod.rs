@@ -9,6 +9,7 @@ mod prompt;
 mod python;
 mod results;
 mod sampler;
+mod spacing;
 mod subset;
 mod template;
 mod thinking;
@@ -37,9 +38,14 @@ const TRANSCRIPT: &str = "{{ bos_token }}{% for message in messages %}\
     {{ message.role | capitalize }}: {{ message.content }}\n\n{% endfor %}Assistant:";
 /// Such a model would go on to write the next turn too.
 const TRANSCRIPT_STOPS: &[&str] = &["\n\nUser:", "\n\nAssistant:"];
+/// What templates call tokens other than the first and the last, and the keys of their ids.
+const FURTHER_TOKENS: [(&str, &str); 2] = [
+    ("pad_token", "tokenizer.ggml.padding_token_id"),
+    ("unk_token", "tokenizer.ggml.unknown_token_id"),
+];
 
 /// Why text and tokens cannot be turned into each other.
-#[derive(Debug, thiserror::Error, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum TextError {
     /// The vocabulary is damaged, or of a kind that is not supported.
     #[error("the model's tokenizer cannot be used: {0}")]
@@ -77,6 +83,8 @@ pub struct Text {
     template: Template,
     /// Some files have another for conversations with tools.
     tool_template: Option<Template>,
+    /// Why that cannot be used, if it cannot. The model still serves other conversations.
+    tool_template_fault: Option<TextError>,
     calls: CallFormat,
     /// What is done to a history that the template refuses.
     fits: BTreeSet<Fit>,
@@ -102,9 +110,16 @@ impl Text {
         let spell = |token: Option<u32>| token.map_or("", |token| &tokens[token as usize]);
         let bos_token = spell(bos.filter(|_| *adds_bos || template.is_some()));
         let chat_stops = if template.is_none() { TRANSCRIPT_STOPS } else { &[] };
-        let compile = |source| Template::new(source, bos_token, spell(*eos));
+        let further_tokens = FURTHER_TOKENS.into_iter().filter_map(|(name, key)| {
+            Some((name.to_owned(), tokens.get(metadata.integer(key)? as usize)?.to_string()))
+        });
+        let compile = |source| {
+            let template = Template::new(source, bos_token, spell(*eos))?;
+            Ok::<_, TextError>(template.with_tokens(further_tokens.clone().collect()))
+        };
         let template = compile(template.unwrap_or(TRANSCRIPT))?;
         let tool_template = metadata.text("tokenizer.chat_template.tool_use").map(compile);
+        let tool_template_fault = tool_template.clone().and_then(Result::err);
         let tool_template = tool_template.and_then(Result::ok);
         let calls = CallFormat::of(tool_template.as_ref().unwrap_or(&template));
         let marks = Marks::of(template.source());
@@ -128,6 +143,7 @@ impl Text {
             thinking_key: history::thinking_key(template.source()),
             template,
             tool_template,
+            tool_template_fault,
             calls,
             fits: BTreeSet::new(),
             marks,

@@ -32,6 +32,9 @@ impl Text {
         variables: Map<String, Value>,
         time_s: i64,
     ) -> Result<String, TextError> {
+        if let Some(fault) = self.tool_template_fault.as_ref().filter(|_| !tools.is_empty()) {
+            return Err(fault.clone());
+        }
         if channels::are_in(self.template.source()) {
             tools.iter_mut().for_each(channels::describe);
         }

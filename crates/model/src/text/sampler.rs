@@ -79,13 +79,19 @@ pub struct Steering {
     pub biases: Vec<(u32, f32)>,
     /// A bit for each token, set if it may be picked.
     pub mask: Option<Vec<u8>>,
+    /// The same for some of those, which are picked only if they would be with no mask. It may be empty.
+    pub unusual: Vec<u8>,
 }
 
 impl Steering {
     /// Whether the mask lets `token` be picked.
     pub fn allows(&self, token: u32) -> bool {
-        self.mask.as_ref().is_none_or(|mask| mask[token as usize / 8] >> (token % 8) & 1 == 1)
+        self.mask.as_ref().is_none_or(|mask| has(mask, token as usize))
     }
+}
+
+fn has(bits: &[u8], token: usize) -> bool {
+    bits.get(token / 8).is_some_and(|byte| byte >> (token % 8) & 1 == 1)
 }
 
 /// A token, and what was asked about it. Log-probabilities are the model's own, before the
@@ -112,13 +118,7 @@ impl Sampling {
         logits.iter_mut().for_each(|it| *it = if it.abs() < LOGIT_MAX { *it } else { -LOGIT_MAX });
         let own = self.logprobs.map(|count| (logits.to_vec(), count));
         self.steer(logits, steering);
-
-        let best = highest(logits);
-        let token = if self.temperature < TEMPERATURE_MIN {
-            place_of(logits, best)
-        } else {
-            self.draw(logits, best, steering.answer.len())
-        };
+        let token = self.choose_allowed(logits, steering);
         let Some((own, count)) = own else {
             return Pick { token: token as u32, ..Pick::default() };
         };
@@ -156,14 +156,41 @@ impl Sampling {
                     times as f32 * self.frequency_penalty + self.presence_penalty;
             }
         }
-        if steering.mask.is_some() {
-            let banned = (0..).zip(&mut *logits).filter(|(token, _)| !steering.allows(*token));
-            banned.for_each(|(_, logit)| *logit = f32::NEG_INFINITY);
+    }
+
+    fn choose_allowed(&self, logits: &mut [f32], steering: &Steering) -> usize {
+        let (place, unusual) = (steering.answer.len(), &steering.unusual);
+        let Some(mask) = &steering.mask else { return self.choose(logits, place) };
+        let among = |open: &[u8]| {
+            let or_banned = |(token, logit): (_, &f32)| {
+                if has(open, token) { *logit } else { f32::NEG_INFINITY }
+            };
+            self.choose(&mut Vec::from_iter(logits.iter().enumerate().map(or_banned)), place)
+        };
+        let token = among(mask);
+        if !has(unusual, token) {
+            return token;
         }
+        let own = self.choose(&mut logits.to_vec(), place);
+        if has(mask, own) {
+            return own;
+        }
+        among(&Vec::from_iter(
+            mask.iter().zip(unusual).map(|(allowed, unusual)| allowed & !unusual),
+        ))
+    }
+
+    fn choose(&self, logits: &mut [f32], place: usize) -> usize {
         if (1..logits.len()).contains(&self.top_k) {
             let by_merit = |a: &f32, b: &f32| b.total_cmp(a);
             let floor = *logits.to_vec().select_nth_unstable_by(self.top_k - 1, by_merit).1;
             logits.iter_mut().filter(|it| **it < floor).for_each(|it| *it = f32::NEG_INFINITY);
+        }
+        let best = highest(logits);
+        if self.temperature < TEMPERATURE_MIN {
+            place_of(logits, best)
+        } else {
+            self.draw(logits, best, place)
         }
     }
 

@@ -60,6 +60,8 @@ pub struct Template {
     source: String,
     bos_token: String,
     eos_token: String,
+    /// The spellings of other tokens, by their names.
+    further_tokens: BTreeMap<String, String>,
 }
 
 /// A template to compile, and the variables and the time to render it with, if any.
@@ -79,9 +81,17 @@ impl Template {
     /// Checks `source`, for a model whose first and last tokens are spelt so.
     pub fn new(source: &str, bos_token: &str, eos_token: &str) -> Result<Self, TextError> {
         let [source, bos_token, eos_token] = [source, bos_token, eos_token].map(str::to_owned);
-        let job = TemplateJob(Self { source, bos_token, eos_token }, None);
+        let job = TemplateJob(
+            Self { source, bos_token, eos_token, further_tokens: BTreeMap::new() },
+            None,
+        );
         job.hand_in()?;
         Ok(job.0)
+    }
+
+    /// The same template, which is also given these spellings under these names.
+    pub(super) fn with_tokens(self, further_tokens: BTreeMap<String, String>) -> Self {
+        Self { further_tokens, ..self }
     }
 
     /// From now on this process compiles and renders no template itself, but gives that to `runner`.
@@ -120,10 +130,10 @@ impl Template {
 impl TemplateJob {
     /// Does it in this process.
     pub fn run(&self) -> Result<String, TextError> {
-        let Self(Template { source, bos_token, eos_token }, input) = self;
+        let Self(template @ Template { source, .. }, input) = self;
         // Jinja reads every end of a line so.
         let source = mend(&mend_raw(&source.replace("\r\n", "\n").replace('\r', "\n"))?)?;
-        let compiled = Compiled::new(&source, bos_token, eos_token, self.messages())?;
+        let compiled = Compiled::new(&source, template, self.messages())?;
         input.as_ref().map_or(Ok(String::new()), |(all, time_s)| compiled.render(all, *time_s))
     }
 
@@ -143,12 +153,7 @@ impl TemplateJob {
 }
 
 impl<'a> Compiled<'a> {
-    fn new(
-        source: &'a str,
-        bos_token: &str,
-        eos_token: &str,
-        messages: usize,
-    ) -> Result<Self, TextError> {
+    fn new(source: &'a str, template: &Template, messages: usize) -> Result<Self, TextError> {
         let mut jinja = Environment::new();
         let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
         jinja.remove_global("debug");
@@ -166,8 +171,11 @@ impl<'a> Compiled<'a> {
             let now = timestamp(state.lookup(NOW).and_then(|it| it.as_i64()).unwrap_or_default());
             jiff::fmt::strtime::format(format, now).map_err(|why| python::refusal(why.to_string()))
         });
-        jinja.add_global("bos_token", bos_token);
-        jinja.add_global("eos_token", eos_token);
+        jinja.add_global("bos_token", template.bos_token.as_str());
+        jinja.add_global("eos_token", template.eos_token.as_str());
+        for (name, spelling) in &template.further_tokens {
+            jinja.add_global(name.clone(), spelling.as_str());
+        }
         let tree = parse(source, NAME, syntax)?;
         let Barred { hidden, macros, namespaces } = subset::check(&tree)?;
         let mut code = CodeGenerator::new(NAME, source);

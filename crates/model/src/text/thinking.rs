@@ -18,7 +18,7 @@ const MARKS: [(&str, &str); 6] = [
     (channels::THINKING, channels::END),
 ];
 /// Around a mark these belong to neither the thinking nor the answer.
-const BLANKS: [char; 4] = [' ', '\t', '\r', '\n'];
+pub(super) const BLANKS: [char; 4] = [' ', '\t', '\r', '\n'];
 /// Any number of them, in llguidance's Lark.
 pub(super) const BLANKS_RULE: &str = r"/[ \t\r\n]*/";
 

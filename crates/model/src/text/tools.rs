@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use super::{
     Decoder, Template, channels,
     decoder::Words,
+    spacing::{Found, Opening, loosely, without_blanks},
     thinking::{BLANKS_RULE, Span, SpanKind, Splitter, Thinking},
 };
 
@@ -76,9 +77,12 @@ impl Tool {
             _ if is_strict => return Err("its `parameters` must be the schema of an object"),
             _ => json!({ "additionalProperties": true }),
         };
-        // JSON Schema allows any further arguments unless told not to, but no function wants those.
+        // JSON Schema allows any further arguments unless told not to, but a function that lists its
+        // own, or has no schema, wants none.
         let usual = ["type", "title", "description", "properties", "required", "$defs", "$schema"];
-        if schema.as_object().is_some_and(|it| it.keys().all(|key| usual.contains(&key.as_str()))) {
+        let is_usual =
+            schema.as_object().is_some_and(|it| it.keys().all(|key| usual.contains(&key.as_str())));
+        if is_usual && (schema == json!({}) || schema.get("properties").is_some()) {
             schema["additionalProperties"] = false.into();
         }
         schema["type"] = "object".into();
@@ -149,8 +153,15 @@ impl CallFormat {
 
     /// False if `answer` surely has no call. Far cheaper than reading it.
     pub fn may_call_in(&self, answer: &str) -> bool {
-        let is_in_channels = self.open == channels::CALL[0];
-        answer.contains(if is_in_channels { channels::FIRST_CALL_OPENING } else { &self.open })
+        match self.open == channels::CALL[0] {
+            true => answer.contains(channels::FIRST_CALL_OPENING),
+            false => answer.contains(self.opening().0.mark()),
+        }
+    }
+
+    /// With what follows it before the first name.
+    fn opening(&self) -> (Opening, &str) {
+        Opening::of(&self.open, self.is_bare())
     }
 
     /// Whether a call may follow text. If not, only an answer that begins as a call is one.
@@ -165,19 +176,19 @@ impl CallFormat {
             match allowed {
                 Allowed { must_call: true, .. } | Allowed { schema: Some(_), .. } => Words::None,
                 _ if allowed.tools.is_empty() => Words::All,
-                _ if self.follows_text(allowed) => Words::Until(self.open.as_str().into()),
-                _ => Words::Unless(self.open.as_str().into()),
+                _ if self.follows_text(allowed) => Words::Until(self.opening().0),
+                _ => Words::Unless(self.opening().0),
             },
         )
     }
 
-    /// The grammar of what is `allowed`, in llguidance's Lark. None if that is any text.
+    /// The grammar of what is `allowed`, in llguidance's Lark. None if that is any text. It lacks the
+    /// rules of the schemas: `answer`, and `arguments0` and so on for the tools.
     pub fn grammar(&self, allowed: &Allowed) -> Option<String> {
-        let Allowed { tools, must_call, parallel, schema, thinking } = allowed;
+        let Allowed { tools, must_call, schema, thinking, .. } = allowed;
         if tools.is_empty() && schema.is_none() {
             return None;
         }
-        let quote = |text: &str| Value::from(text).to_string();
         let is_free = !must_call && schema.is_none();
         let (gap, header) = match thinking.has_channels() {
             true => {
@@ -192,23 +203,13 @@ impl CallFormat {
         if is_free {
             first.push("TEXT");
             later.push("TEXT");
-        } else if let Some(schema) = schema.as_ref().filter(|_| !must_call) {
-            rules.push(format!("json: {header} {}", json_rule(schema, true)));
+        } else if !must_call {
+            rules.push(format!("json: {header} answer"));
             first.push("json");
             later.push("GAP? json");
         }
         if !tools.is_empty() {
-            let more = self.between.as_deref().filter(|_| *parallel);
-            let more = more.map_or(String::new(), |between| format!("({} call)*", quote(between)));
-            let close = if self.close.is_empty() { String::new() } else { quote(&self.close) };
-            let calls = tools.iter().map(|Tool { name, schema, is_strict }| {
-                let head = match thinking.has_channels() {
-                    true => format!("{} {}", quote(name), channels::AFTER_NAME_RULE),
-                    false => quote(&format!("{name}{}", self.middle)),
-                };
-                format!("{head} {}", json_rule(schema, *is_strict))
-            });
-            rules.push(format!("calls: call {more} {close}\ncall: {}", calls.format(" | ")));
+            rules.extend(self.call_rules(allowed, is_free));
             // What may come before the first call, with no thinking and after it.
             let (lead, later_lead) = match (self.follows_text(allowed), is_free) {
                 (true, _) => ("TEXT", "TEXT"),
@@ -224,6 +225,7 @@ impl CallFormat {
                     format!("({})", channels::CALL_OPENINGS.map(quote).join(" | ")),
                     format!("| {}", quote(channels::FIRST_CALL_OPENING)),
                 ),
+                false if is_free => (self.opening().0.rule(), String::new()),
                 false => (quote(&self.open), String::new()),
             };
             rules.push(format!("OPEN: ({lead} {open} {or_first}) {unless_thinking}"));
@@ -250,6 +252,33 @@ impl CallFormat {
         rules.push(format!("later: {}", later.join(" | ")));
         starts.push("thought later");
         Some(format!("start: {}\n{}", starts.join(" | "), rules.join("\n")))
+    }
+
+    /// The rule `calls`, for all that follows their opening. A model that `is_free` to call or not has
+    /// begun in its own way, and may go on so. Any other is led through the template's own spelling.
+    fn call_rules(&self, allowed: &Allowed, is_free: bool) -> Vec<String> {
+        let has_channels = allowed.thinking.has_channels();
+        let mut rules = Vec::new();
+        let mut terminal = |name: &'static str, mark: &str| {
+            if mark.is_empty() {
+                return "";
+            }
+            let is_loose = is_free && !mark.trim().is_empty();
+            rules.push(format!("{name}: {}", if is_loose { loosely(mark) } else { quote(mark) }));
+            name
+        };
+        let lead = terminal("LEAD", if is_free { self.opening().1 } else { "" });
+        let middle =
+            if has_channels { channels::AFTER_NAME_RULE } else { terminal("MIDDLE", &self.middle) };
+        let between = self.between.as_deref().filter(|_| allowed.parallel);
+        let more =
+            between.map_or(String::new(), |it| format!("({} call)*", terminal("BETWEEN", it)));
+        let close = terminal("CLOSE", &self.close);
+        let calls = allowed.tools.iter().enumerate();
+        let calls =
+            calls.map(|(index, it)| format!("{} {middle} arguments{index}", quote(&it.name)));
+        rules.push(format!("calls: {lead} call {more} {close}\ncall: {}", calls.format(" | ")));
+        rules
     }
 
     /// For a template that knows nothing of tools: puts `tools` in the first message, calls in the
@@ -298,23 +327,14 @@ impl CallFormat {
     }
 }
 
-/// With free whitespace a model, or a volunteer, could fill the whole answer with it.
-/// Unless it `is_strict`, llguidance passes over the keywords and formats that it lacks.
-fn json_rule(schema: &Value, is_strict: bool) -> String {
-    let mut schema = schema.as_object().cloned().unwrap_or_default();
-    let style = json!({
-        "whitespace_flexible": false,
-        "item_separator": ", ?",
-        "key_separator": ": ?",
-        "lenient": !is_strict,
-    });
-    schema.insert("x-guidance".into(), style);
-    format!("%json {}", Value::Object(schema))
+fn quote(text: &str) -> String {
+    Value::from(text).to_string()
 }
 
 /// Takes an answer's text as it comes, and tells its thinking, its words and its calls apart.
 pub struct CallReader {
     format: CallFormat,
+    opening: Opening,
     follows_text: bool,
     splitter: Splitter,
     state: State,
@@ -331,13 +351,15 @@ enum State {
     Before,
     /// None can any more.
     Words,
-    Name,
+    /// In the marks around a name, or in those that end the calls.
+    Name {
+        is_first: bool,
+    },
     Arguments {
         depth: usize,
         in_string: bool,
         is_escaped: bool,
     },
-    After,
 }
 
 impl State {
@@ -366,6 +388,7 @@ impl CallReader {
         let splitter = Splitter::new(allowed.thinking);
         Self {
             format: format.clone(),
+            opening: format.opening().0,
             follows_text,
             splitter,
             state,
@@ -398,7 +421,7 @@ impl CallReader {
                     self.state = State::NO_ARGUMENTS_YET;
                 }
                 (SpanKind::Answer | SpanKind::Call(_), _) => {
-                    parts.extend(text.chars().filter_map(|letter| self.read(letter)));
+                    text.chars().for_each(|letter| self.read(letter, &mut parts));
                 }
             }
         }
@@ -412,22 +435,18 @@ impl CallReader {
         (!self.held.is_empty()).then(|| Part::Words(take(&mut self.held)))
     }
 
-    fn read(&mut self, letter: char) -> Option<Part> {
-        let (CallFormat { open, middle, between, .. }, held) = (&self.format, &mut self.held);
-        held.push(letter);
+    fn read(&mut self, letter: char, parts: &mut Vec<Part>) {
+        self.held.push(letter);
         match &mut self.state {
-            State::Before if held == open => (self.state, *held) = (State::Name, String::new()),
-            State::Before if open.starts_with(&**held) => {}
-            State::Before if self.follows_text => {
-                let mut starts = held.char_indices().map(|(at, _)| at);
-                let unsure = starts.find(|at| open.starts_with(&held[*at..]));
-                return Some(Part::Words(held.drain(..unsure.unwrap_or(held.len())).collect()));
-            }
-            State::Before | State::Words => self.state = State::Words,
-            State::Name => {
-                held.truncate(held.strip_suffix(&**middle)?.len());
-                self.state = State::NO_ARGUMENTS_YET;
-                return Some(Part::Call(take(held)));
+            State::Before => self.read_before(parts),
+            State::Words => {}
+            &mut State::Name { is_first } => {
+                let name = (letter == '{').then(|| self.name_in_held(is_first)).flatten();
+                if let Some(name) = name {
+                    parts.push(Part::Call(name));
+                    (self.state, self.held) = (State::NO_ARGUMENTS_YET, String::new());
+                    self.read(letter, parts);
+                }
             }
             State::Arguments { depth, in_string, is_escaped } => {
                 match letter {
@@ -435,17 +454,36 @@ impl CallReader {
                     '\\' => *is_escaped = true,
                     '"' => *in_string ^= true,
                     '{' if !*in_string => *depth += 1,
-                    '}' if !*in_string && *depth <= 1 => self.state = State::After,
+                    '}' if !*in_string && *depth <= 1 => {
+                        self.state = State::Name { is_first: false }
+                    }
                     '}' if !*in_string => *depth -= 1,
                     _ => {}
                 }
-                return held.pop().map(Part::Argument);
+                parts.extend(self.held.pop().map(Part::Argument));
             }
-            State::After if Some(&*held) == between.as_ref() => {
-                (self.state, *held) = (State::Name, String::new());
-            }
-            State::After => {}
         }
-        None
+    }
+
+    fn read_before(&mut self, parts: &mut Vec<Part>) {
+        let Self { opening, held, .. } = self;
+        match opening.at_start_of(held) {
+            Found::All => (self.state, *held) = (State::Name { is_first: true }, String::new()),
+            Found::Some => {}
+            Found::None if self.follows_text => {
+                let mut starts = held.char_indices().map(|(at, _)| at);
+                let unsure = starts.find(|at| opening.at_start_of(&held[*at..]) != Found::None);
+                parts.push(Part::Words(held.drain(..unsure.unwrap_or(held.len())).collect()));
+            }
+            Found::None => self.state = State::Words,
+        }
+    }
+
+    /// A call's name, if all that stands around it has come, and the brace of its arguments.
+    fn name_in_held(&self, is_first: bool) -> Option<String> {
+        let before =
+            if is_first { self.format.opening().1 } else { self.format.between.as_ref()? };
+        let [held, before, after] = [&self.held, before, &self.format.middle].map(without_blanks);
+        Some(held.strip_prefix(&before)?.strip_suffix('{')?.strip_suffix(&after)?.into())
     }
 }

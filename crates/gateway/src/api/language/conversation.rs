@@ -8,6 +8,7 @@ use super::{
     Endpoint,
     extent::Extent,
     fields::{Fields, text_of},
+    long_integers::LongIntegers,
 };
 use crate::literals;
 
@@ -27,6 +28,7 @@ pub(super) struct Conversation {
     variables: Map<String, Value>,
     /// That of all its calls' arguments, which came as text.
     arguments: Extent,
+    long_integers: LongIntegers,
 }
 
 /// Whether the answer calls tools, and which.
@@ -130,7 +132,13 @@ impl Conversation {
     }
 
     /// Offers a `tool` that is written as templates take it.
-    pub fn offer(&mut self, tool: Value, is_strict: bool) -> Result<(), String> {
+    pub fn offer(&mut self, mut tool: Value, is_strict: bool) -> Result<(), String> {
+        // It is a hint, and a template would show it to the model.
+        for place in ["", "/function"] {
+            if let Some(Value::Object(fields)) = tool.pointer_mut(place) {
+                fields.shift_remove("cache_control");
+            }
+        }
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "_-.".contains(letter);
         let name = text_of(&tool["function"], "name")?;
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
@@ -154,6 +162,10 @@ impl Conversation {
             if !tool[theirs].is_null() {
                 function[ours] = tool[theirs].clone();
             }
+        }
+        // Templates have no place for examples, so the model is told in words.
+        for example in tool["input_examples"].as_array().into_iter().flatten() {
+            append(&mut function["description"], &format!("Example of arguments: {example}"));
         }
         self.offer(json!({ "type": "function", "function": function }), tool["strict"] == true)
     }
@@ -231,6 +243,7 @@ impl Conversation {
             return Err(Problem::invalid("chat_template_kwargs", why));
         }
         self.variables.extend(variables);
+        self.long_integers = std::mem::take(&mut fields.long_integers);
         Ok(self)
     }
 
@@ -262,7 +275,8 @@ impl Conversation {
         };
         let param = endpoint.prompt_param();
         match text.conversation(self.messages, self.tools, self.variables, time_s as i64) {
-            Ok(mut prompt) => {
+            Ok(prompt) => {
+                let mut prompt = self.long_integers.put_back(prompt);
                 let thinking = text.prefill(&mut prompt, &self.prefill);
                 Ok((prompt, thinking))
             }

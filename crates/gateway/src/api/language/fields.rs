@@ -9,6 +9,7 @@ use hearthmesh_host::http::Problem;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json, value::RawValue};
 
+use super::long_integers::LongIntegers;
 use crate::literals;
 
 /// These say who asks, or how a server might cache, schedule or bill. Any answer that is right
@@ -77,12 +78,15 @@ const NEUTRAL: [(&str, &str); 25] = [
 pub(super) struct Fields<'a> {
     unread: Map<String, Value>,
     body: &'a [u8],
+    /// Those of the [tools](Self::tools) that have been read.
+    pub long_integers: LongIntegers,
 }
 
 impl<'a> Fields<'a> {
     pub fn of(body: &'a [u8]) -> Result<Self, Problem> {
         literals::check_keys(body).map_err(Problem::bad_request)?;
-        Ok(Self { unread: serde_json::from_slice(body).map_err(malformed)?, body })
+        let unread = serde_json::from_slice(body).map_err(malformed)?;
+        Ok(Self { unread, body, long_integers: LongIntegers::default() })
     }
 
     /// Leaves it unread.
@@ -117,26 +121,29 @@ impl<'a> Fields<'a> {
     /// Reads a parameter again so that no integer in it is rounded, since the model is shown it.
     pub fn keep_integers(&mut self, name: &str) -> Result<(), Problem> {
         if let Some(json) = self.written(name)? {
-            self.unread[name] = exactly(json).map_err(|why| Problem::invalid(name, why))?;
+            self.unread[name] = exactly(json.get()).map_err(|why| Problem::invalid(name, why))?;
         }
         Ok(())
     }
 
-    /// The `tools`. Only a strict one is refused for an integer that has to be rounded.
+    /// The `tools`. Only a strict one is refused for an integer of more than 64 bits.
     pub fn tools(&mut self) -> Result<Vec<Value>, Problem> {
         let Some(json) = self.written("tools")? else { return Ok(Vec::new()) };
         let mut tools: Vec<Value> = self.need("tools")?;
         let written: Vec<&RawValue> = serde_json::from_str(json.get()).map_err(malformed)?;
         for (tool, json) in tools.iter_mut().zip(written) {
             let function = tool.get("function").unwrap_or(tool);
-            match exactly(json) {
+            match exactly(json.get()) {
                 Ok(exact) => *tool = exact,
                 Err(why) if function["strict"] == true => {
                     let name = function["name"].as_str().unwrap_or_default();
                     let why = format_args!("in the tool `{name:.128}`, {why}");
                     return Err(Problem::invalid("tools", why).of("tools", "invalid_schema"));
                 }
-                Err(_) => {}
+                Err(_) => {
+                    let json = self.long_integers.take_from(json.get());
+                    *tool = exactly(&json).map_err(|why| Problem::invalid("tools", why))?;
+                }
             }
         }
         Ok(tools)
@@ -173,8 +180,8 @@ fn malformed(why: serde_json::Error) -> Problem {
     Problem::bad_request(format!("the body is not a JSON object: {:.200}", why.to_string()))
 }
 
-fn exactly(json: &RawValue) -> Result<Value, String> {
-    serde_json::from_str(&literals::keep_integers(json.get())?).map_err(|why| why.to_string())
+fn exactly(json: &str) -> Result<Value, String> {
+    serde_json::from_str(&literals::keep_integers(json)?).map_err(|why| why.to_string())
 }
 
 /// Reads each of the `values` of the list `param`. An error names the one at fault.

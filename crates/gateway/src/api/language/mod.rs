@@ -19,6 +19,7 @@ mod extent;
 mod fields;
 mod form;
 mod further_routes;
+mod long_integers;
 mod messages;
 mod plain;
 mod prepare;
@@ -211,6 +212,14 @@ impl Service {
             let (grammar_cost, _) = finish(Vec::from_iter(completion.grammar)).await;
             slot.settle(prepaid, CHECK_PRICE * count + grammar_cost);
             let first_difference = found.iter().position(|(_, agrees)| !agrees);
+            // A gateway starts anew for each model, and nothing tells when an earlier one was served.
+            let may_be_of_another_model = !this.api.node.pool.former_models.is_empty()
+                && given.created.is_some_and(|it| u64::from(it) < this.started_s);
+            if first_difference.is_some() && may_be_of_another_model {
+                let why = "this answer is not the present model's, but may be that of one which the \
+                           pool served before; to compare it all the same, leave out `created`";
+                return Err(Problem::bad_request(why).of("answer", "model_changed"));
+            }
             Ok(json!({
                 "object": "comparison",
                 "status": if first_difference.is_some() { "differs" } else { "matches" },

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use futures::FutureExt;
+use hearthmesh_dispatch::CheckError;
 use hearthmesh_host::http::{Problem, keep_open};
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
@@ -18,7 +19,7 @@ use crate::{
     api::{
         admission::{Resource, Slot},
         receipts::await_check,
-        shown::explain_check,
+        shown::{explain_check, failure},
         state::{About, EXACT_PRICE},
     },
     language::{Completion, Reader},
@@ -86,7 +87,7 @@ impl Running {
             let is_read = picked > 0 || was_cancelled;
             let read = if is_read { prompts.iter().map(|it| it.1.len()).sum() } else { 0 };
             let checks = check && served.is_ok() && !was_cancelled;
-            let price = if exact { EXACT_PRICE } else { 1 } + if checks { CHECK_PRICE } else { 0 };
+            let price = if exact { EXACT_PRICE } else { 1 };
             held.settle(prepaid, price * (read + picked) + grammars_cost);
             api.tally.prompt_tokens.inc_by(read as u64);
             api.tally.answer_tokens.inc_by(picked as u64);
@@ -103,6 +104,9 @@ impl Running {
             let mut more = json!({ "seed": sampling.seed, CACHED: served.cached_tokens });
             if checks {
                 more["check"] = await_check(&api, served.entry.receipt).await;
+                if more["check"] != failure(CheckError::Unable) {
+                    held.settle(0, CHECK_PRICE * (read + picked));
+                }
             }
             Ok(Made { served, more })
         };

@@ -211,10 +211,8 @@ fn a_message_has_a_block_for_each_and_its_events_add_up_to_them() {
     assert_eq!(whole["stop_reason"], "tool_use");
 
     let (cut, _) = write(Messages, &body, &text[..text.find("Lima").unwrap()], Finish::Length);
-    assert_eq!(
-        (&cut["stop_reason"], &cut["content"][2]["input"]),
-        (&json!("max_tokens"), &json!({}))
-    );
+    assert_eq!(cut["stop_reason"], "max_tokens");
+    assert_eq!(joined(cut["content"].as_array().unwrap(), "/type"), "thinkingtext");
 }
 
 #[test]

@@ -92,7 +92,8 @@ fn message(chat: &mut Conversation, given: &Value) -> Result<(), String> {
             }
         }
     }
-    if !words.is_empty() {
+    // Without an empty turn of the user's, the assistant's last answer would be a prefill.
+    if !words.is_empty() || (blocks.is_empty() && role == "user") {
         chat.say(role, &words.join("\n"))?;
     }
     Ok(())

@@ -94,15 +94,22 @@ impl Writer for Blocks {
 
     fn whole(&mut self, answer: &Answer, choices: Vec<Stretch>, about: &Value) -> LazyJson {
         let mut said = Vec::from_iter(choices.into_iter().flat_map(|it| it.said));
+        // A call that was cut short has no `input` that could be written, and clients would run it with none.
+        said.retain(|it| {
+            !matches!(it.kind, Kind::Call { .. })
+                || serde_json::from_str::<&RawValue>(&it.text).is_ok()
+        });
         if said.is_empty() {
             said.push(Said::NOTHING);
         }
         let blocks = said.into_iter().map(|Said { kind, text, .. }| {
             let block = block(&kind, &text);
-            // As the model wrote it, so that no number is rounded. One that was cut short is no JSON.
-            match RawValue::from_string(text) {
-                Ok(input) => LazyJson::within(&block, "input", LazyJson::of(input)),
-                Err(_) => LazyJson::of(block),
+            // As the model wrote it, so that no number is rounded.
+            match (kind, RawValue::from_string(text)) {
+                (Kind::Call { .. }, Ok(input)) => {
+                    LazyJson::within(&block, "input", LazyJson::of(input))
+                }
+                _ => LazyJson::of(block),
             }
         });
         let (mut message, (reason, sequence)) = (message(answer, about), stop_reason(answer));

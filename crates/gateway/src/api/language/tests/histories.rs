@@ -55,7 +55,11 @@ fn with_template(source: &str) -> Text {
 }
 
 /// The prompt's text, and whether the answer is taken to begin with thinking.
-fn prompt(text: &Text, endpoint: Endpoint, body: &Value) -> Result<(String, Thinking), Problem> {
+fn prompt(
+    text: &Text,
+    endpoint: Endpoint,
+    body: &impl ToString,
+) -> Result<(String, Thinking), Problem> {
     let request = endpoint.read(body.to_string().as_bytes(), &|_| None)?;
     let settings = request.fit(text, 1 << 20)?.settings.remove(0);
     let bytes = settings.prompt.iter().flat_map(|it| text.spelling(*it)).copied().collect();
@@ -249,4 +253,73 @@ fn a_prefill_is_words_unless_it_opens_the_thinking_itself() {
         assert!(found.ends_with(end), "{family}: {found}");
         assert_eq!(matches!(thinking, Thinking::Begun(_)), is_thinking, "{family}");
     }
+}
+
+fn greeting_with(tool: Value) -> Value {
+    json!({ "messages": [{ "role": "user", "content": "Hi" }], "tools": [tool] })
+}
+
+#[test]
+fn a_model_is_shown_all_that_is_said_of_a_tool_and_no_hint() {
+    for family in ["qwen3", "smollm2"] {
+        let text = published(family);
+        let shown = |endpoint, tool| prompt(&text, endpoint, &greeting_with(tool)).unwrap().0;
+        let with_example = json!({ "name": "go", "input_examples": [{ "to": "Oslo" }] });
+        assert!(shown(Messages, with_example).contains("Oslo"));
+
+        let hint = json!({ "type": "ephemeral" });
+        let function = json!({ "name": "go", "cache_control": hint });
+        let hinted = json!({ "type": "function", "function": function, "cache_control": hint });
+        assert!(!shown(Chat, hinted).contains("ephemeral"));
+
+        let long = ["100000000000000000001", "-340282366920938463463374607431768211457"];
+        let body = greeting_with(json!({ "name": "go", "input_schema": { "examples": ["LONG"] } }));
+        let body = body.to_string().replace("\"LONG\"", &long.join(","));
+        let (found, _) = prompt(&text, Messages, &body).unwrap();
+        assert!(long.iter().all(|it| found.contains(it)), "{found}");
+    }
+}
+
+#[test]
+fn an_empty_last_turn_makes_no_prefill_of_the_answer_before_it() {
+    let (text, mut history) = (published("smollm2"), History::default());
+    ["user", "assistant"].into_iter().for_each(|role| history.say(role));
+    history.messages.push(json!({ "role": "user", "content": [] }));
+    let (found, _) = prompt(&text, Messages, &json!({ "messages": history.messages })).unwrap();
+    assert!(found.ends_with("<|im_start|>assistant\n"), "{found}");
+}
+
+#[test]
+fn a_second_template_for_tools_loses_no_calls_and_hides_no_fault() {
+    let with_second = |source| {
+        let mut metadata = tiny().metadata;
+        metadata.set_text("tokenizer.chat_template.tool_use", source);
+        Text::new(&metadata).unwrap()
+    };
+    let mut history = History::default();
+    history.say("user");
+    history.call(&[0, 1], false, false);
+    let [(endpoint, mut body), ..] = history.bodies();
+    let refusal = prompt(&with_second("{% include 'more' %}"), endpoint, &body).unwrap_err();
+    assert!(refusal.message.contains("`include`"), "{refusal:?}");
+
+    let text = with_second(
+        "{{ tools | tojson }}{% for m in messages %}({{ m.content }}\
+         {% for it in m.tool_calls or [] %}<{{ it.function | tojson }}>{% endfor %}){% endfor %}",
+    );
+    body["tool_choice"] = "none".into();
+    let (found, _) = prompt(&text, endpoint, &body).unwrap();
+    assert!(
+        text.calls().is_native && found.contains("asked-0.") && found.contains("asked-1."),
+        "{found}"
+    );
+}
+
+#[test]
+fn a_template_is_given_the_token_for_padding() {
+    let mut metadata = tiny().metadata;
+    metadata.set_text("tokenizer.chat_template", "{{ pad_token }}{{ messages[0].content }}");
+    metadata.set_integer("tokenizer.ggml.padding_token_id", 1);
+    let body = json!({ "messages": [{ "role": "user", "content": "Hi" }] });
+    assert_eq!(prompt(&Text::new(&metadata).unwrap(), Chat, &body).unwrap().0, "<|im_start|>Hi");
 }

@@ -1,0 +1,112 @@
+//! The grammar of the JSON that fits a schema, in llguidance's Lark. No I/O.
+//!
+//! llguidance has such a compiler, but its grammars allow one spelling of each document: one order of
+//! keys, few escapes, no exponent under a bound. A model that has begun another spelling is then pushed
+//! to another value. So llguidance only [says](screening) whether a schema can be followed.
+//!
+//! Invariant: whatever a rule has allowed so far can be completed.
+
+mod arrays;
+mod cases;
+mod digits;
+mod formats;
+mod lark;
+mod numbers;
+mod objects;
+mod screening;
+mod strings;
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+
+use self::cases::Case;
+pub(super) use self::lark::Lark;
+
+/// Room for any usual layout. With no bound a model, or a volunteer, could fill the whole answer with it.
+const BLANKS: &str = r"[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?";
+
+/// Adds to `lark` the rule with this `name`, for the JSON that fits `schema`. Unless it `is_strict`,
+/// keywords and formats that cannot be followed are passed over.
+pub(super) fn define(lark: &mut Lark, name: &str, schema: &Value, is_strict: bool) -> Result<()> {
+    screening::check(schema, is_strict)?;
+    let mut compiler = Compiler { lark, root: schema, rules: HashMap::new() };
+    let mut body = compiler.rule(vec![schema.clone()])?.context("nothing fits it")?;
+    // Nothing else tells where a number ends, and a model that may not end its line adds a digit.
+    if schema["type"] == "number" || schema["type"] == "integer" {
+        body += r" /\r?\n/?";
+    }
+    lark.define(name, &body);
+    Ok(())
+}
+
+struct Compiler<'a> {
+    lark: &'a mut Lark,
+    /// What a `$ref` points into.
+    root: &'a Value,
+    /// By the text of their schemas. One that is being made is here already, since it may refer to itself.
+    rules: HashMap<String, Option<String>>,
+}
+
+impl Compiler<'_> {
+    /// The name of the rule for the values that fit all of `schemas`. None if there are none.
+    fn rule(&mut self, schemas: Vec<Value>) -> Result<Option<String>> {
+        let mut texts = Vec::from_iter(schemas.iter().map(Value::to_string));
+        texts.sort();
+        texts.dedup();
+        let key = texts.join(",");
+        if let Some(known) = self.rules.get(&key) {
+            return Ok(known.clone());
+        }
+        let name = self.lark.new_rule_name();
+        self.rules.insert(key.clone(), Some(name.clone()));
+        let options = self.options(&cases::of(&schemas, self.root)?)?;
+        if options.is_empty() {
+            self.rules.insert(key, None);
+            return Ok(None);
+        }
+        self.lark.define(&name, &options.join(" | "));
+        Ok(Some(name))
+    }
+
+    fn options(&mut self, cases: &[Case]) -> Result<Vec<String>> {
+        let (mut options, mut constants) = (Vec::new(), Vec::new());
+        for case in cases {
+            if let Some(listed) = case.constants() {
+                constants.extend(listed.filter(|it| screening::admits(case, it)));
+                continue;
+            }
+            let words = [&Value::Null, &Value::Bool(false), &Value::Bool(true)];
+            constants.extend(words.into_iter().filter(|it| case.has_type_of(it)));
+            if case.has_type("integer") && screening::has_any(case, case.number_type()) {
+                options.extend(numbers::within(self.lark, case));
+            }
+            if case.has_type("string") && screening::has_any(case, "string") {
+                options.push(strings::within(self.lark, case)?);
+            }
+            if case.has_type("array") {
+                options.extend(self.array(case)?);
+            }
+            if case.has_type("object") {
+                options.extend(self.object(case)?);
+            }
+        }
+        let are_integers = !constants.iter().any(|it| it.is_f64());
+        let spellings = constants.into_iter().flat_map(|constant| match constant {
+            Value::String(text) => vec![strings::constant(self.lark, text)],
+            Value::Number(number) => numbers::constant(number, are_integers),
+            word => vec![vec![format!("\"{word}\"")]],
+        });
+        let spellings = Vec::from_iter(spellings);
+        if !spellings.is_empty() {
+            options.push(self.lark.any_sequence(spellings));
+        }
+        Ok(options)
+    }
+
+    /// The terminal for a `regex`, in which each space stands for any blanks.
+    fn punctuation(&mut self, regex: &str) -> String {
+        self.lark.regex(&regex.replace(' ', BLANKS))
+    }
+}

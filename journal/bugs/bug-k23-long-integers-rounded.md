@@ -1,0 +1,13 @@
+# Bug K23: a loose tool's long integers reached the model rounded
+
+**Found by** the project's own list of limits.
+
+**How it showed.** An integer of over 64 bits in its schema was shown as `1e+20`.
+
+**Cause.** Neither a tree of JSON nor a template can hold one.
+
+**Fix.** A float of its own stands in for each, and is replaced by the digits once the prompt is written.
+
+**Test.** `a_model_is_shown_all_that_is_said_of_a_tool_and_no_hint`.
+
+**Cost.** One pass over such a prompt. Calls to a tool that is not strict are still not validated.

@@ -1,0 +1,48 @@
+# Every spelling of an answer in JSON
+
+**The problem.** llguidance's grammar for a schema allows one spelling of each document. A model that began another was pushed to another value, which was valid and `checked`:
+bugs [2016](bugs/bug-2016-escapes-garbled.md), [2017](bugs/bug-2017-fields-out-of-order-dropped.md), [2018](bugs/bug-2018-exponent-cut-off.md), [2201](bugs/bug-2201-indented-json-emptied.md) and [2202](bugs/bug-2202-numbers-within-bounds-changed.md).
+
+| option | why not |
+| --- | --- |
+| llguidance's options | They reach neither the order of keys, nor exponents, nor escapes under a pattern or in a key. |
+| Loosen the schema, and let validation fail the answer | Nothing would make a small model write a required key or keep a bound. Not built. |
+| Decode escapes before the matcher | Each mask needs a walk over many tokens, and it mends escapes only. Not built. |
+| **Write the grammar ourselves, in llguidance's Lark** | Chosen: `crates/gateway/src/language/json`. |
+
+llguidance still says which schemas can be followed, so the same ones are refused.
+
+A wider mask also gives a model more ways to put off what it has to write. So a token that begins an escape, a line break or an exponent, or adds a digit to a number that could end, is picked only if the model would pick it with no mask.
+
+## Numbers
+
+SmolLM2-135M, eight small schemas that it was not shown, eight seeds each, 100 tokens. *Closed* schemas have `additionalProperties: false`, as strict ones do. No request ended with `invalid_schema` in any row.
+
+| of 64 answers | closed: cut by `length` | closed: tokens | open: cut by `length` | integers with a point, closed and open |
+| --- | --- | --- | --- | --- |
+| before | 3 | 1,353 | 10 | 0 |
+| every valid spelling, and four unlisted keys before the required ones | 3 | 1,561 | 49 | 21 |
+| chosen | 3 | 1,500 | 20 | 0 |
+
+Under an open schema the model now indents, and in the cut answers that were read it went on to invent keys.
+
+## Wrong guesses
+
+- **An integer may be written `5.0` or `1.5e3`.** The model wrote `5.0` for most ratings, which typed clients refuse, and a price of `1.99` had to be finished as `1.99E12`. Integers now have no point, and such a number ends where its point would be.
+- **A few unlisted keys may come before the required ones.** The model began with keys of its own, and three answers in four never ended. That is now allowed only where a schema has `additionalProperties`, and not as false, or a pattern for keys that begins with `^`.
+- **Bounds and steps can be intersected over the whole number.** The lexer ran out of fuel on `1.5e3`. Each range of exponents now has a form of its own.
+
+## What it costs
+
+- Under a maximum of 1, a model that wants 30 may write `3`, since `3e-1` fits, and then ends with some tiny number: 2 answers of 8.
+- An enum of 10,000 strings takes 0.4 s to compile, of the 2 s that a grammar has.
+
+## Still banned, though valid
+
+A model that begins one of these is led to a value that fits, which may not be its own.
+
+- An integer with a point, and any other spelling than the plain one in a list of integers.
+- A mantissa that has not one digit before its point and is itself out of bounds, as `25e-8` under a maximum of 1.
+- Under `multipleOf`, a mantissa with more decimals than the step. Under one whose last digits do not tell, such as 60 or 0.3, llguidance's own spellings are the only ones.
+- Unlisted keys before the required ones, as above. In an object with more than about 60 required keys, the later ones keep their order.
+- Blanks before the document, and unlisted arguments of a tool that lists its own.
