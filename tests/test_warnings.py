@@ -1,16 +1,19 @@
 """What look-ups, lists and streams of taints say while other nodes are away, and once an answer is old."""
 
 import json
+import shutil
 import signal
 import time
 from pathlib import Path
 
 import pytest
+import requests
 from common import eventually
 from pool import Pool
 from pool.wrong_answer import undrawn_wrong_answer
 from test_date_steps import pool_with_a_date
 from test_gateway_disks import OWNER, PEER, POOL, come_back, first_word, look_up, outbox_of, taint_in_an_outage
+from test_hung_disks import hang_on
 
 SMALL = "pool = { stages = 2, pipelines = 1, spares = 0, gateways = 2, auditors = 1, verifiers = 1 }"
 DAY_S = 86_400
@@ -91,3 +94,39 @@ def test_a_gateway_that_starts_in_an_outage_takes_the_date_from_its_peer(tmp_pat
         # It is `checked` if it happened to be drawn.
         assert shown["status"] in ("unverified", "checked")
         assert abs(shown["time_ms"] / 1_000 - time.time()) < DAY_S
+
+
+def test_an_auditor_whose_disk_hangs_says_so_before_any_gateway_has_to_guess(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + 'model = "tiny"\nstages = 2\npipelines = 1') as pool:
+        gateway, auditor = pool.gateways[0], pool.nodes["auditor:0"]
+        pool.kill("auditor:0")
+        own_model = shutil.copytree(pool.files / "model", tmp_path / "model")
+        auditor["command"] += ["--model", own_model]
+        pool.restart("auditor:0")
+        # It reads each again for its first coarse audit.
+        for file in own_model.glob("stage-*"):
+            hang_on(file)
+
+        def complete() -> str:
+            reply = gateway.call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 2})
+            return str(reply.json().get("hearthmesh", {}).get("integrity"))
+
+        def says_so() -> bool:
+            complete()
+            return "hangs" in requests.get(auditor["url"] + "/readyz", timeout=30).text
+
+        eventually(says_so, "an audit hangs", 60)
+        eventually(lambda: complete() == "unverified", "the gateway hears of it")
+        assert "ends no audit" not in pool.log(OWNER).read_text()
+        pool.kill("auditor:0")
+
+
+@pytest.mark.xfail(strict=False, reason="K9: only its own gateway's disk says which answers are a user's")
+def test_a_list_keeps_the_taints_of_a_gateway_that_has_lost_its_disk(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        gateway, spoilt = pool.gateways[0], undrawn_wrong_answer(pool)
+        gateway.call("POST", f"/v1/receipts/{spoilt['receipt']}/check")
+        eventually(lambda: first_word(gateway, spoilt)["status"] == "tainted", "its check finds the hit", 60)
+        come_back(pool, "empty")
+        first_word(gateway, spoilt)
+        assert spoilt["receipt"] in [it["receipt"] for it in gateway.get("/v1/tainted")["answers"]]

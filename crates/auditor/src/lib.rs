@@ -64,6 +64,8 @@ const HELLO_BYTES_MAX: usize = 256;
 const VOLUNTEER_QUEUE_BYTES: usize = 1 << 20;
 /// The most that a job holds, beside one for each stage: the session's two ends, and a baton's four and a bit.
 const JOB_TENSORS_MAX: usize = 7;
+/// With a ping's delay, gateways then stop calling answers `audited` within 2 s.
+const DISK_HANGS_AFTER: Duration = Duration::from_millis(1_500);
 /// After a start, volunteers need a moment to dial it.
 const WARM_UP: Duration = Duration::from_secs(1);
 /// What is taken to be spare where the system does not say.
@@ -290,6 +292,14 @@ impl Auditor {
         self.node.model.language().map_or((hops * rows) as u64 * width * width, |_| u64::MAX)
     }
 
+    /// Why it can end no audit just now.
+    fn hindrance(&self) -> Option<&'static str> {
+        if hearthmesh_model::disk_stall() > DISK_HANGS_AFTER {
+            return Some("the disk with this auditor's model hangs");
+        }
+        self.lacks_volunteers().then_some("volunteers have yet to dial this auditor")
+    }
+
     fn lacks_volunteers(&self) -> bool {
         self.started.elapsed() < WARM_UP || self.is_cut_off.load(Relaxed)
     }
@@ -313,8 +323,8 @@ impl Monitored for Auditor {
         if self.node.stop.is_asked() {
             return Some("this auditor is stopping");
         }
-        if self.lacks_volunteers() {
-            return Some("volunteers have yet to dial this auditor");
+        if let Some(hindrance) = self.hindrance() {
+            return Some(hindrance);
         }
         let gateways = self.node.keyring.pool().gateways_in(self.node.cell()).count();
         let is_known = self.announcement.has_reached(gateways);
@@ -411,7 +421,7 @@ impl Handler for LinkHandler {
                 auditor.courier.answer(gateway, call, reply);
             }
             (ToAuditor::Ping, true) => {
-                let is_ready = !auditor.lacks_volunteers();
+                let is_ready = auditor.hindrance().is_none();
                 reply.send(encode(&AuditorState {
                     ready: if is_ready { auditor.stages } else { StageSet::NONE },
                     spare_bytes: auditor.memory.spare_bytes as u64,

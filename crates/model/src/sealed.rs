@@ -18,6 +18,8 @@ use bytes::Bytes;
 use hearthmesh_system::files;
 use memmap2::MmapMut;
 
+use crate::stalls;
+
 /// The bytes under one checksum.
 const PAGE: usize = 2_048;
 
@@ -79,7 +81,13 @@ pub(crate) fn stop_unless(is_intact: bool) {
 
 /// A copy of some bytes of `file`, aligned to a page.
 pub(crate) fn read(file: &File, range: Range<usize>) -> io::Result<Bytes> {
-    fill(range.len(), |memory| files::read_exact_at(file, memory, range.start as u64))
+    fill(range.len(), |memory| {
+        let offsets = range.clone().step_by(stalls::STEP_BYTES);
+        for (part, offset) in memory.chunks_mut(stalls::STEP_BYTES).zip(offsets) {
+            stalls::timed(|| files::read_exact_at(file, part, offset as u64))?;
+        }
+        Ok(())
+    })
 }
 
 /// So many bytes as `write` leaves them, aligned to a page.

@@ -50,7 +50,7 @@ use self::{
     convert::{Options, Quality},
     integers::IntegerEnds,
 };
-use crate::{Embedding, Matrix, ModelError, Tensor, Tokens, progress::Progress, sealed};
+use crate::{Embedding, Matrix, ModelError, Tensor, Tokens, progress::Progress, sealed, stalls};
 
 /// A split language model.
 ///
@@ -307,7 +307,7 @@ fn read(path: &Path, part: &Part) -> Result<Gguf, ModelError> {
         _ => it.kind(),
     };
     let named = |it: io::Error| io::Error::new(kind(&it), format!("{}: {it}", path.display()));
-    let file = File::open(path).map_err(named)?;
+    let file = stalls::timed(|| File::open(path)).map_err(named)?;
     let bytes = sealed::read(&file, 0..file.metadata()?.len() as usize).map_err(named)?;
     seal(bytes, part, path.display())
 }

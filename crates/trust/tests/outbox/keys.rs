@@ -137,3 +137,16 @@ fn a_retired_auditors_hit_counts_only_on_a_former_model_and_unless_its_key_was_s
         assert_eq!((ledger.pool().edition, ledger.judge.tally().hits), (2, hits));
     }
 }
+
+#[test]
+#[should_panic(expected = "the silence is lost")]
+fn known_issue_k6_a_gateway_that_loses_disk_and_key_in_an_outage_loses_its_silences() {
+    let mut ledger = Ledger::new();
+    let mut run = Run::new(&ledger, 0, 7);
+    run.gather(vec![begun(1), silence(1)]);
+    let mut carrier = Outbox::new(NodeKind::Other, key(AUDITOR), []);
+    hand_over(0, &mut run.outbox, &mut carrier);
+    ledger.publish(|pool| pool.gateways[0] = peer(NEW_KEY));
+    ledger.serve(1_000, &mut carrier);
+    assert!(ledger.member(PAIR[0]).unwrap().orders.withheld, "the silence is lost");
+}
