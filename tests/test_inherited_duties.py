@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from common import eventually
 from pool import Pool
-from test_moved_turns import ask, cached, words
+from test_moved_turns import cached, words
 from test_power_cuts import POOL, cases, complete, route, stream, undrawn
 
 TWO_PIPELINES = POOL.replace("pipelines = 1", "pipelines = 2")
@@ -61,13 +61,18 @@ def test_a_taint_reaches_a_later_turn_whose_gateway_has_restarted(tmp_path: Path
     def moves_before_either_is_drawn() -> bool:
         with Pool.up(tmp_path / str(random.random()), scenario) as pool:
             giver, taker = pool.gateways
-            first = ask(giver, prompt := words(61))["hearthmesh"]
+            prompt = words(61)
+            reply = giver.call("POST", "/v1/completions", json={"prompt": prompt, "max_tokens": 8, "ignore_eos": True})
+            # It fails if the cheater is caught at once.
+            if not reply.ok:
+                return False
+            first = reply.json()["hearthmesh"]
             # A look-up at the other gateway waits for the answer's end, and so for its prompt to be announced.
             taker.status(first)
-            later = ask(taker, [*prompt, 30])
+            later = taker.call("POST", "/v1/completions", json={"prompt": [*prompt, 30], "max_tokens": 8}).json()
             pool.signal("gateway:1", signal.SIGTERM)
             assert pool.has_ended("gateway:1", 60)
-            if not cached(later) or cases(pool) or giver.status(later["hearthmesh"]) == "tainted":
+            if "error" in later or not cached(later) or cases(pool) or giver.status(later["hearthmesh"]) == "tainted":
                 return False
             pool.restart("gateway:1")
             assert giver.call("POST", f"/v1/receipts/{first['receipt']}/check").ok
