@@ -6,7 +6,7 @@
 
 **Cause.** A running volunteer heard of editions only over links, which take a key that it knows. So did an auditor and the relay, whose links go to verifiers.
 
-**Fix.** A volunteer with no link to a gateway asks the gateways, and the address that it joined through, for `/v1/pool.toml` every 5 to 10 s. The file is taken only if the root signed it and it succeeds the node's own.
+**Fix.** A volunteer with no link to a gateway asks the gateways, and the address that it joined through, for `/v1/pool.toml` every 5 to 10 s. An auditor or relay that no verifier answers asks the verifiers. The file is taken only if the root signed it and it succeeds the node's own.
 
 **Test.** `tests/test_missed_editions.py`.
 

@@ -25,10 +25,15 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{Endpoint, Link};
 use parking_lot::{Mutex, RwLock};
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tokio::{
+    sync::watch,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Revocations, date_ms, disk,
+    missed_editions::fetch_editions,
     operator::{BadToken, Grant, Role},
 };
 
@@ -237,7 +242,12 @@ impl Keyring {
                     tokio::join!(hear_date, sleep(FOLLOW_EVERY));
                 }
             }
-            sleep(FOLLOW_EVERY).await;
+            // They may all have been given new keys while this node was away.
+            let urls = self.pool().verifiers.iter().map(|it| it.url.clone()).collect();
+            _ = tokio::join!(
+                timeout(FOLLOW_EVERY, ask_for_edition(self, urls)),
+                sleep(FOLLOW_EVERY)
+            );
         }
     }
 
@@ -306,6 +316,11 @@ impl Keyring {
         let is_revoked = self.revocations.contains(Serial::Token(grant.serial));
         if is_revoked { Err(BadToken::Revoked) } else { Ok(grant) }
     }
+}
+
+/// Gives `keyring` any later edition that the gateways or verifiers at `urls` have. That takes no link.
+pub async fn ask_for_edition(keyring: &Keyring, urls: Vec<String>) {
+    fetch_editions(keyring.pool().root, urls, |edition| keyring.adopt(edition)).await;
 }
 
 /// Tries to save `pool` for as long as that is the `latest`.

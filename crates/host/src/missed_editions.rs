@@ -5,14 +5,14 @@
 use std::thread;
 
 use anyhow::Result;
-use hearthmesh_protocol::{Pool, SignedPool};
+use hearthmesh_protocol::{Pool, PublicKey, SignedPool};
 use tokio::sync::mpsc;
 
-use crate::{Keyring, http::get};
+use crate::http::get;
 
-/// Takes any later edition that the gateways or verifiers at `urls` have. One that hangs holds up neither the others'
-/// files nor the program's end.
-pub async fn ask_for_edition(keyring: &Keyring, urls: Vec<String>) {
+/// Has `take` see each file of this `root` that the gateways or verifiers at `urls` have. One that hangs holds up
+/// neither the others' files nor the program's end.
+pub async fn fetch_editions(root: PublicKey, urls: Vec<String>, take: impl Fn(&SignedPool)) {
     let (found, mut texts) = mpsc::unbounded_channel();
     for url in urls {
         let found = found.clone();
@@ -20,8 +20,8 @@ pub async fn ask_for_edition(keyring: &Keyring, urls: Vec<String>) {
     }
     drop(found);
     while let Some(text) = texts.recv().await {
-        if Pool::is_signed(&text, keyring.pool().root) {
-            SignedPool::try_from(text).iter().for_each(|it| keyring.adopt(it));
+        if Pool::is_signed(&text, root) {
+            SignedPool::try_from(text).iter().for_each(&take);
         }
     }
 }
