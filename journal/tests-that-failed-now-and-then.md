@@ -1,0 +1,33 @@
+# Tests that failed now and then
+
+CI refused a submission for four tests, in a run that took 2,251 s where 1,000 are usual. Five more had failed elsewhere. They were tried again beside a compiler on the same three or four cores.
+
+| | test | cause | what was done |
+| --- | --- | --- | --- |
+| K99 | `test_upload_is_capped_…` | The test. It averaged a volunteer's first three lines of status, and on a slow host the first was from before the load: 0, 497 and 569 kbit/s. | It counts only lines from within the load. Its limits are the same, and on such a host the uncapped volunteer is still near its own. |
+| K99 | `test_the_only_volunteer_of_a_stage_holds_its_cap_…` | The failure above left two volunteers running, which took this one's work. | A fixture stops them. |
+| K100 | `test_a_canary_has_the_steps_guesses_…` | The test, by reading. One step lacked its guesses. A gateway sends none while its audits are 15 s behind, and the test compares two gateways whose audits differ. It did not fail again. | Each turn waits until they are under 5 s behind. |
+| K101 | `test_a_crowd_of_long_prompts_…` | [The product](bugs/bug-k101-a-prompt-fails-while-it-waits-its-turn.md). It failed at the first try. | Fixed, and the test is unchanged. |
+| K98 | `both_kinds_of_scores_agree_with_a_drill` | The test. Its yardstick was the mean of two simulated runs, 7.98, and one of them is the highest of 600, whose mean is 5.3. | That mean is corrected by the luck of the same two seeds among twenty. |
+| K102 | `streams_are_whole_and_right_…` | Its gaps are the processor time of replays. In five drills the longest was 0.9 to 1.6 s, of 2.5 allowed. | **Nothing.** It can still fail on starved cores. |
+| K103 | `test_it_serves_only_in_its_hours_…` | The test. Its hours lasted 4 s, and a self-test can take 10. | They last ten minutes, and the volunteer's date is moved to just before each end. |
+| K104 | `test_a_gateway_on_a_slow_line_…` | [The product](bugs/bug-k104-pool-file-saved-over-an-edit.md). | Fixed, and the test is unchanged. |
+| K105 | `test_a_leaver_is_done_though_a_gateway_dies_…` | Both, by reading. A gateway runs on for a moment after SIGSTOP, and a leaver said nothing of one that was gone before it looked. | The test waits until it has stopped, and the leaver says so. |
+| K106 | the fuzzer's samples | A valid briefing had to be found by chance. | One is written out. |
+
+## Wrong guesses
+
+An independent check of the changed tests rejected two of the first mends.
+
+- **K104's test was made to edit the pool file in one step.** That hid the product's race, which the check then showed on real processes. The test is as it was.
+- **K100's test waited for all audits before each turn.** Then no turn ever met a pending one. Now it waits only on a starved host.
+
+That check also noted that K98's test does not assert that its paired runs share their secrets. Whether the lag of audits tells a volunteer of canaries, by way of missing guesses, has not been drilled.
+
+## Seen once, and open
+
+`a_cheater_is_flagged_and_the_verdict_outlives_the_leader_…` failed at a load of 135 on 32 cores, since under 200 of an outage's 360 requests ended within it. The drill's own checks held. On three cores, 20ced15e and the mended programs both answered each such request within 0.5 s.
+
+## Not yet brought back
+
+Of the tests that were removed or weakened, K107 to K112 and K114 to K116 are as they were. K113's three wrong checks are mended, and the simulation's `taints_stay` and `flags_taint` have lost their excuses.
