@@ -65,7 +65,9 @@ impl EditionWatch {
         let started = &self.node.pool;
         let computes_otherwise = latest.present_model() != started.present_model()
             || latest.verification != started.verification;
+        // A seat that was freed may have gone to another cell.
         self.has_moved(latest)
+            || !latest.keeps_cells_of(started)
             || match self.role {
                 Role::Gateway => computes_otherwise || latest.exact != started.exact,
                 Role::Auditor => computes_otherwise,
@@ -128,7 +130,7 @@ impl EditionWatch {
     /// A restart gains nothing until the ledger has saved the edition, or until a node that it adds is up.
     async fn is_worth_a_restart(&self, latest: &Pool) -> bool {
         let is_latest = |saved: &SignedPool| saved.text == latest.text;
-        if !self.node.keyring.register().pool.as_ref().is_some_and(is_latest) {
+        if !self.node.keyring.register().pool.as_ref().is_none_or(is_latest) {
             return false;
         }
         self.has_other_settings(latest)

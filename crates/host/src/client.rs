@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hearthmesh_protocol::{encode, message::ToAuditor};
+use hearthmesh_protocol::{Cell, Peer, encode, message::ToAuditor};
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,8 +22,9 @@ pub struct Client {
     pub role: Role,
     /// Its place among the nodes of that role.
     pub seat: usize,
-    /// It is an auditor of another cell. No volunteer of this one dials it, so it is never called.
+    /// At this node's start it was an auditor of another cell.
     pub is_foreign: bool,
+    own_cell: Cell,
     /// The model that each call names, as [`ToAuditor::Of`] asks.
     later_model: Option<[u8; 32]>,
     /// When the first call was made that has timed out since the last answer, or is large. Later by the
@@ -41,6 +42,7 @@ impl Client {
             role,
             seat,
             is_foreign: auditor.is_some_and(|it| it.cell != node.cell()),
+            own_cell: node.cell(),
             later_model: Some(node.pool.model)
                 .filter(|it| role == Role::Auditor && *it != node.pool.first_model()),
             silent_since: None.into(),
@@ -51,6 +53,13 @@ impl Client {
     pub fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
         let seats = 0..role.peers(&node.pool).len();
         seats.map(|seat| Self::new(endpoint, node, role, seat)).collect()
+    }
+
+    /// Who has the seat now. No volunteer of this cell dials another cell's auditor, so that is never called.
+    fn peer(&self) -> Option<Peer> {
+        let peer = self.keyring.peer(self.role, self.seat)?;
+        let has_turned_foreign = self.role == Role::Auditor && peer.cell != self.own_cell;
+        (!self.is_foreign && !has_turned_foreign).then_some(peer)
     }
 
     fn with_model(&self, message: Bytes) -> Bytes {
@@ -67,7 +76,7 @@ impl Client {
 
     /// A call on the link that is there, which fails only once its reply stops coming.
     pub async fn fetch(&self, message: Bytes) -> Option<Bytes> {
-        let link = self.endpoint.connected(&self.keyring.peer(self.role, self.seat)?.key)?;
+        let link = self.endpoint.connected(&self.peer()?.key)?;
         let stalled = async {
             let mut pieces = None;
             while pieces.replace(link.pieces_received()) < pieces {
@@ -83,10 +92,7 @@ impl Client {
 
     /// Dials if need be, within the same `limit`.
     pub async fn call(&self, message: Bytes, limit: Duration) -> Option<Bytes> {
-        if self.is_foreign {
-            return None;
-        }
-        let (peer, started) = (self.keyring.peer(self.role, self.seat)?, Instant::now());
+        let (peer, started) = (self.peer()?, Instant::now());
         let link = match self.endpoint.connected(&peer.key) {
             Some(link) => link,
             None => timeout(limit, self.endpoint.connect(peer.key, &peer.link_address()))

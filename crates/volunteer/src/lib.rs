@@ -341,7 +341,7 @@ impl Volunteer {
         };
         let lacks_a_gateway = async {
             let count = |pool: &Pool| pool.gateways_in(self.node.cell()).count();
-            keyring.until(|latest| count(latest) > count(started)).await;
+            keyring.until(|it| count(it) > count(started) || !it.keeps_cells_of(started)).await;
             // By its key, so that not all volunteers are away at once.
             let turn = f64::from(self.node.config.identity.public_key().0[0]) / 256.0;
             tokio::time::sleep(RESTARTS_SPREAD.mul_f64(turn)).await;

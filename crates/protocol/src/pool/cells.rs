@@ -41,7 +41,7 @@ impl Pool {
     }
 
     /// Whether each gateway and auditor that both list is in the same cell as in `other`.
-    pub(super) fn keeps_cells_of(&self, other: &Self) -> bool {
+    pub fn keeps_cells_of(&self, other: &Self) -> bool {
         let gateways = self.gateways.iter().zip(&other.gateways);
         let auditors = self.auditors.iter().zip(&other.auditors);
         gateways.chain(auditors).all(|(own, other)| own.cell == other.cell)
