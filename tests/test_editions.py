@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import time
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -58,6 +59,40 @@ def test_nodes_that_start_from_a_refused_file_go_back_to_the_ledgers(tmp_path: P
         pool.command("publish", "--offline")
         pool.restart("verifier:0")
         eventually(lambda: len(held_by(pool, "verifier:0")["gateways"]) == 2, "it gives the file up")
+
+
+def test_so_does_a_gateway_to_which_that_file_gave_another_seat(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TWO_GATEWAYS) as pool:
+        file, url = Path(pool.cluster["pool"]), pool.gateways[1].url
+        pool.kill(*pool.named("gateway"))
+        file.write_text(without_gateway(file.read_text(), 0))
+        pool.command("publish", "--offline")
+        pool.start("gateway:1").says("must keep its place", 30)
+        eventually(lambda: get(url + "/v1/status").get("auditing"), "it serves in its own seat", 90)
+
+
+def test_no_gateway_takes_an_edit_that_the_ledger_has_not_saved(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1)) as pool:
+        file = desk_of(pool) / "pool.toml"
+        pool.kill("verifier:0")
+        file.write_text(file.read_text() + "\n")
+        hearthmesh("publish", "--pool", file, expect=2)
+        assert held_by(pool, "gateway:0")["edition"] == 1
+
+
+def test_a_freed_seat_gives_no_cell_the_auditor_of_another(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1).replace("auditors = 1", "auditors = 2")) as pool:
+        desk, host = desk_of(pool), own_loopback_address()
+        pool.kill(*pool.named("auditor"))
+        eventually(lambda: pool.get("/v1/status")["auditors"] == 0, "both are missed")
+        last = re.findall(r"\[\[auditors\]\][^[]*", (desk / "pool.toml").read_text())[-1]
+        edit_and_publish(desk, last, "")
+        hearthmesh("add-cell", "--gateways", host, "--auditors", host, cwd=desk)
+        pool.run("desk", BINARY, "auditor", "--key=keys/auditor-1.key", "--model", pool.model, "--data-dir=data")
+        eventually(lambda: fetch(f"http://{host}:8200/healthz"), "the new cell's is up")
+        for _ in range(25):
+            assert not pool.get("/v1/status").get("auditors")
+            time.sleep(0.2)
 
 
 def test_a_running_gateway_asks_those_of_an_added_cell(tmp_path: Path) -> None:

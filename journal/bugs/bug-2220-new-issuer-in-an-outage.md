@@ -6,7 +6,7 @@
 
 **Cause.** `rotate` told only the verifiers.
 
-**Fix.** `rotate issuer` and `publish` hand the edition to gateways and auditors, whether or not the ledger has saved it.
+**Fix.** `rotate issuer` and `publish` hand an edition with a new issuer to gateways and auditors, whether or not the ledger has saved it.
 
 **Tests.** `test_gateways_hear_of_a_new_issuer_in_an_outage` in `tests/test_editions.py`.
 

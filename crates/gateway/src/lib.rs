@@ -4,6 +4,7 @@ pub mod answers;
 pub mod api;
 mod bookkeeping;
 mod core;
+mod editions;
 pub mod generator;
 pub mod language;
 mod literals;
@@ -76,6 +77,7 @@ pub async fn run(
     gateway.share_prefixes(shared_prefixes);
     tokio::spawn(api.peers.clone().keep(node.data_dir.clone()));
     tokio::spawn(api.feed.clone().keep());
+    tokio::spawn(editions::keep_to_the_ledgers(gateway.clone(), node.keyring.clone()));
     scopeguard::defer!({
         gateway.ledger.flush();
         book.index.save_before_exit();

@@ -159,7 +159,11 @@ impl Keyring {
 
     /// For a node whose register is current: gives up a later pool file that the ledger will never take.
     pub fn yield_to_ledger(&self) {
-        let Some(saved) = &self.register().pool else { return };
+        self.register().pool.iter().for_each(|saved| self.yield_to(saved));
+    }
+
+    /// The same for one that has just read the ledger's own file from a verifier.
+    pub fn yield_to(&self, saved: &SignedPool) {
         self.adopt_if(saved, |own| {
             let refusal = own.check_succession(saved).err();
             refusal

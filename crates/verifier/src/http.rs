@@ -104,6 +104,11 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
         };
         Ok::<_, Problem>(Json(teller.read(news).await?))
     };
+    let keeper = ledger.clone();
+    let saved_pool = async move || {
+        let saved = keeper.read(|state, _| state.judge.roster().register.pool.clone()).await?;
+        saved.map(String::from).ok_or_else(|| Problem::not_found("the ledger has saved none yet"))
+    };
     let reader = ledger.clone();
     let profile = async move |Path(name)| {
         Ok::<_, Problem>(Json(reader.read(move |state, _| Profile::of(&state.judge, name)).await?))
@@ -115,6 +120,7 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
     Router::new()
         .route("/v1/cases", get(cases))
         .route("/v1/cases/{name}", get(profile))
+        .route("/v1/saved-pool", get(saved_pool))
         .route("/v1/feed/{after}", get(feed))
         .route("/v1/attachments/{hash}", get(attachment))
 }

@@ -105,7 +105,10 @@ pub fn publish(args: Args) -> Result<Outcome> {
         replace(&args.pool.pool, &[signed.text.as_bytes()])?;
     }
     let sent = args.send(signed.clone());
-    args.hand_out(&signed);
+    // The operator may yet drop an edition that was not saved, unless the old issuer's key has gone with it.
+    if sent.is_ok() || register::is_issuer_news(&signed) {
+        args.hand_out(&signed);
+    }
     sent
 }
 

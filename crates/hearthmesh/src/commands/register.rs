@@ -45,13 +45,22 @@ pub fn save(pool: &Pool, notice: &Notice) -> Result<()> {
 
 /// The pool file of each verifier that answers, and where it was read.
 pub fn held_files(pool: &Pool) -> Vec<(String, SignedPool)> {
-    let held = |verifier: &Peer| {
-        let url = url(verifier, "pool.toml");
+    files_at(&pool.verifiers, pool)
+}
+
+/// Whether some gateway knows another issuer than that of `pool`.
+pub fn is_issuer_news(pool: &Pool) -> bool {
+    files_at(&pool.gateways, pool).iter().any(|(_, held)| held.issuer != pool.issuer)
+}
+
+fn files_at(nodes: &[Peer], pool: &Pool) -> Vec<(String, SignedPool)> {
+    let held = |node: &Peer| {
+        let url = url(node, "pool.toml");
         let held = SignedPool::try_from(get(&url, None).ok()?.read_to_string().ok()?).ok()?;
         (held.root == pool.root).then_some((url, held))
     };
     scope(|scope| {
-        let asked = Vec::from_iter(pool.verifiers.iter().map(|it| scope.spawn(move || held(it))));
+        let asked = Vec::from_iter(nodes.iter().map(|it| scope.spawn(move || held(it))));
         asked.into_iter().filter_map(|it| it.join().ok()?).collect()
     })
 }

@@ -1,0 +1,31 @@
+//! Gives up a pool file that the ledger will never take. With another seat in it, a gateway would get no roster.
+
+use std::{sync::Arc, time::Duration};
+
+use hearthmesh_host::Keyring;
+use hearthmesh_protocol::SignedPool;
+use tokio::time::sleep;
+
+use crate::core::Gateway;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// Asks a verifier for the ledger's file whenever no roster shows that this gateway's own will do, for ever.
+pub(crate) async fn keep_to_the_ledgers(gateway: Arc<Gateway>, keyring: Arc<Keyring>) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let own = keyring.pool();
+        let will_do = |saved: &SignedPool| saved.text == own.text || own.succeeds(saved);
+        if !keyring.register().pool.as_ref().is_some_and(will_do)
+            && let Some(saved) = read_saved(&gateway).await
+        {
+            keyring.adopt_saved(&saved);
+            keyring.yield_to(&saved);
+        }
+    }
+}
+
+async fn read_saved(gateway: &Gateway) -> Option<SignedPool> {
+    let page = gateway.ledger.read("/v1/saved-pool".into()).await.ok()?;
+    String::from_utf8(page.body.into()).ok()?.try_into().ok()
+}
