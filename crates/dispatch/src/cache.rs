@@ -6,6 +6,8 @@
 //! - A short session waits for no reservation, and new requests leave an eighth of the rows free for such.
 //! - A volunteer's word that it is full takes work from nobody but itself.
 
+use hearthmesh_protocol::StageSet;
+
 /// New requests leave one part in so many free.
 const KEPT_PART: u32 = 8;
 
@@ -62,6 +64,10 @@ pub(crate) struct Need {
     /// Those of its input so far.
     pub(crate) sure_rows: u64,
     pub(crate) place: Place,
+    /// The stages at which only a volunteer that is leaving could hold all that it may come to have.
+    pub(crate) tied_to_leavers: StageSet,
+    /// Many volunteers have been full, so it tries no further one before this time.
+    pub(crate) rests_until_ms: u64,
 }
 
 /// The rows of one attempt, or of all at one volunteer.

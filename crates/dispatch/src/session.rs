@@ -170,6 +170,7 @@ impl Session {
         if self.unrouted.is_none() {
             self.cancel_reservation(dispatcher);
         }
+        self.keep_leavers(dispatcher);
         self.book(dispatcher);
         self.attempts.retain(|attempt| attempt.phase != Phase::Over);
     }
@@ -223,6 +224,8 @@ impl Session {
 
     /// Gives up every attempt at once, for a driver that cannot go on. No answer may stand on them.
     pub fn abandon(&mut self, dispatcher: &mut Dispatcher) {
+        self.unrouted = None;
+        self.keep_leavers(dispatcher);
         self.cancel_reservation(dispatcher);
         self.attempts.iter_mut().for_each(|attempt| attempt.book(dispatcher, 0));
         for attempt in self.attempts.drain(..).filter(|it| !matches!(it.phase, Phase::Held(_))) {

@@ -84,6 +84,8 @@ pub struct Volunteer {
     pub(crate) in_flight: u32,
     /// Those that have been closed and wait to end. They do not count as in flight.
     pub(crate) set_aside: u32,
+    /// The sessions that it had last, and that wait for a route.
+    pub(crate) paused: u32,
     /// The hops that it has agreed to keep, each with the first of those counts then.
     kept: FxHashMap<RequestId, u64>,
     /// How many attempts the gateway had begun at its latest.
@@ -458,14 +460,15 @@ impl Volunteers {
         })
     }
 
-    /// Whether any attempt through `volunteer` is out.
+    /// Whether any attempt through `volunteer` is out, or a session waits to come back to it.
     pub fn is_at_work(&self, volunteer: VolunteerId) -> bool {
-        self.get(volunteer).is_some_and(|it| it.in_flight > 0)
+        self.get(volunteer).is_some_and(|it| it.in_flight + it.paused > 0)
     }
 
-    /// Whether any attempt through `volunteer` is out, or is not below `finished_below`.
+    /// Whether any attempt through `volunteer` is out, or is not below `finished_below`, or a session may come back to it.
     pub(crate) fn is_needed(&self, volunteer: VolunteerId, finished_below: u64) -> bool {
-        self.get(volunteer)
-            .is_some_and(|it| it.in_flight + it.set_aside > 0 || it.ended_below > finished_below)
+        self.get(volunteer).is_some_and(|it| {
+            it.in_flight + it.set_aside + it.paused > 0 || it.ended_below > finished_below
+        })
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: a session that waits has rows reserved at one volunteer of each stage, which nobody behind it
 //! may book. So the first in line waits only for attempts that are under way.
 
-use hearthmesh_protocol::{Route, Stage, VolunteerId};
+use hearthmesh_protocol::{Route, Stage, StageSet, VolunteerId};
 
 use super::Dispatcher;
 use crate::{
@@ -54,6 +54,12 @@ impl Dispatcher {
             it.cache.handle_overflow(now_ms + hold_ms);
             it.sessions_borne = it.sessions_borne.min(it.load(sizes));
         });
+    }
+
+    /// A session that kept the volunteers of one route `before` from leaving keeps those of another `now`.
+    pub(crate) fn keep_for_paused(&mut self, before: &Route, now: &Route) {
+        self.volunteers.update(before, |_, it| it.paused = it.paused.saturating_sub(1));
+        self.volunteers.update(now, |_, it| it.paused += 1);
     }
 
     /// For a session that begins to wait.
@@ -115,8 +121,23 @@ impl Volunteers {
             Some(sessions) => sizes.rows_for_newcomers(sessions),
             None => u64::MAX,
         };
-        volunteer.cache.has_room(now_ms, need, self.cache_rows(volunteer), usable_rows)
+        let stage = || self.roster.members[&id].name.stage;
+        let is_in_leavers_place = !need.tied_to_leavers.is_empty()
+            && need.tied_to_leavers.contains(stage())
+            && !self.can_finish(id);
+        now_ms >= need.rests_until_ms
+            && !is_in_leavers_place
+            && volunteer.cache.has_room(now_ms, need, self.cache_rows(volunteer), usable_rows)
             && self.may_hold(id, need.sure_rows)
+    }
+
+    /// The stages of `route` whose volunteers are leaving, and hold more of so many `rows` than any other could.
+    pub(crate) fn irreplaceable_leavers(&self, route: &Route, rows: u64) -> StageSet {
+        self.on(route, |id, leaver| {
+            let held_rows = rows.min(self.cache_rows(leaver));
+            let mut others = self.workers(self.roster.members[&id].name.stage);
+            self.can_finish(id) && others.all(|other| self.cache_rows(&self[other]) < held_rows)
+        })
     }
 
     /// Whether it is worth giving so many `rows`, once it is empty. Claims are rounded down, so where none

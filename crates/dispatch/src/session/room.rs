@@ -3,9 +3,10 @@
 //! Invariants:
 //! - An answer that has begun waits for room, where a new request would be refused, and goes ahead of those.
 //! - An answer that outgrows its booking takes no rows that another has booked. It pauses, and is replayed.
+//! - A volunteer that is leaving stays for a session that has paused, and keeps one that no other could hold.
 //! - No session waits for long on rows that its own attempts hold.
 
-use hearthmesh_protocol::Stage;
+use hearthmesh_protocol::{Route, Stage};
 
 use super::{Phase, Session, SessionError};
 use crate::{
@@ -27,6 +28,8 @@ const OVERFLOW_HOLDS_MS: [u64; 2] = [1_000, 32_000];
 /// A session that is longer than its volunteer's whole cache fails at this overflow. By then a larger
 /// volunteer has had time to restart.
 const OVERFLOWS_IF_TOO_LONG: u32 = 5;
+/// After more than so many, a session rests between its attempts, or many full volunteers would soon use those up.
+const OVERFLOWS_WITHOUT_REST: u32 = 4;
 /// Longer than any answer takes that it may be waiting for.
 const PAUSE_MAX_MS: u64 = 3_600_000;
 /// A session that waits looks for a route at least so often.
@@ -42,6 +45,9 @@ pub(super) struct Waiting {
     reservation: Option<Reservation>,
     /// How often a volunteer was full since a token was last released.
     pub(super) overflows: u32,
+    rests_until_ms: u64,
+    /// Those who may not leave while it waits.
+    kept: Route,
     /// Another session of its request has released a token.
     pub(super) has_answer_begun: bool,
 }
@@ -89,6 +95,10 @@ impl Session {
             rows: self.rows_to_book(dispatcher, self.payload.prefix_rows),
             sure_rows: self.rows().into(),
             place: Place { is_newcomer: !self.has_begun(), number },
+            tied_to_leavers: dispatcher
+                .volunteers()
+                .irreplaceable_leavers(&self.latest.unwrap_or_default(), self.rows_max().into()),
+            rests_until_ms: self.waiting.rests_until_ms,
         })
     }
 
@@ -113,14 +123,20 @@ impl Session {
             (self.attempts[at].departure.route[stage.position()], OVERFLOW_HOLDS_MS);
         let hold_ms = last_ms.min(first_ms << self.waiting.overflows.min(16));
         dispatcher.handle_overflow(self.now_ms, id, hold_ms);
+        if let Some(rests) = self.waiting.overflows.checked_sub(OVERFLOWS_WITHOUT_REST) {
+            self.waiting.rests_until_ms = self.now_ms + last_ms.min(first_ms << rests.min(16));
+        }
         self.waiting.overflows += 1;
         // It still counts among all its attempts.
         self.tries = self.tries.saturating_sub(1);
         self.fail(dispatcher, at, Ending::BrokenOff);
 
         let all = dispatcher.volunteers();
-        let is_too_long = |id| all.cache_rows(&all[id]) < self.rows().into();
-        if self.waiting.overflows >= OVERFLOWS_IF_TOO_LONG && all.workers(stage).all(is_too_long) {
+        let is_too_long =
+            |id| all.get(id).is_some_and(|it| all.cache_rows(it) < self.rows().into());
+        if self.waiting.overflows >= OVERFLOWS_IF_TOO_LONG
+            && all.workers(stage).chain([id]).all(is_too_long)
+        {
             self.stop(dispatcher, SessionError::TooLong);
         }
     }
@@ -149,6 +165,15 @@ impl Session {
             if is_lost || self.now_ms >= attempt.since_ms + late_ms {
                 self.close(dispatcher, at, Ending::BrokenOff);
             }
+        }
+    }
+
+    /// While it has no route, it may need those of its latest, though they are leaving.
+    pub(super) fn keep_leavers(&mut self, dispatcher: &mut Dispatcher) {
+        let kept = self.unrouted.and(self.latest).unwrap_or_default();
+        if kept != self.waiting.kept {
+            dispatcher.keep_for_paused(&self.waiting.kept, &kept);
+            self.waiting.kept = kept;
         }
     }
 

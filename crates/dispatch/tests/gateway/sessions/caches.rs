@@ -133,6 +133,54 @@ fn a_leaver_finishes_the_streams_for_which_nobody_else_has_rows() {
     assert_eq!((crowd.finish(10), crowd.refused_steps), (vec![Ok(()); 10], 0));
 }
 
+/// As when its owner presses Ctrl-C.
+fn begin_to_leave(pool: &mut Pool, id: VolunteerId) {
+    pool.gateways[0].handle_leaving(id, true);
+    pool.gateways[0].handle_reachable(id, false);
+    send_away(pool, id);
+}
+
+#[test]
+fn a_leaver_keeps_a_stream_that_is_or_may_grow_too_long_for_the_others() {
+    for (prompt_rows, answer_rows) in [(3_200, 800), (2_500, 1_500)] {
+        let mut crowd = Crowd::new(&[50_000, 2_816], 1);
+        crowd.pool.gateways[0].handle_reachable(seat(3, 1), false);
+        crowd.ask(prompt_rows, answer_rows);
+        crowd.pool.gateways[0].handle_reachable(seat(3, 1), true);
+        crowd.rounds(100, 10);
+        begin_to_leave(&mut crowd.pool, seat(3, 0));
+        assert_eq!((crowd.finish(10), crowd.attempts()), (vec![Ok(())], vec![1]));
+    }
+}
+
+#[test]
+fn a_leaver_stays_for_a_stream_that_has_paused() {
+    let (mut crowd, leaver) = (Crowd::new(&[8_192], 1), seat(3, 0));
+    crowd.ask(1_000, 500);
+    crowd.rounds(50, 10);
+    begin_to_leave(&mut crowd.pool, leaver);
+    crowd.cache_rows.insert(leaver, 500);
+    for _ in 0..600 {
+        crowd.round(100);
+        assert!(crowd.pool.gateways[0].is_needed(leaver));
+    }
+    crowd.cache_rows.insert(leaver, 8_192);
+    assert_eq!(crowd.finish(100), [Ok(())]);
+    crowd.rounds(20, 100);
+    assert!(!crowd.pool.gateways[0].is_needed(leaver));
+}
+
+#[test]
+fn many_volunteers_that_other_gateways_have_filled_do_not_use_up_a_streams_attempts() {
+    let mut crowd = Crowd::new(&[8_192; 16], 1);
+    crowd.ask(1_000, 500);
+    crowd.rounds(50, 10);
+    crowd.cache_rows.values_mut().for_each(|rows| *rows = 500);
+    crowd.rounds(3_000, 100);
+    crowd.cache_rows.values_mut().for_each(|rows| *rows = 8_192);
+    assert_eq!(crowd.finish(100), [Ok(())]);
+}
+
 #[test]
 fn the_streams_of_a_lost_volunteer_wait_for_rows_for_longer_than_a_new_request_would() {
     let mut crowd = Crowd::new(&[8_192; 2], 1);
@@ -190,6 +238,10 @@ fn a_prompt_that_no_volunteer_can_hold_is_refused_with_that_reason() {
 #[test]
 fn long_sessions_bear_a_large_cache_out_beside_a_small_one() {
     let (mut crowd, rows) = (Crowd::new(&[200_000, 2_816], 1), 1_088);
+    // Both have been seen to serve.
+    for _ in 0..20 {
+        User::new(&mut crowd.pool, 4, 1).steps(&mut crowd.pool, 1);
+    }
     for _ in 0..20 {
         // As one user's requests are admitted.
         let room = crowd.pool.gateways[0].volunteers().sessions_max() * 256 * 4 / 5;
