@@ -36,6 +36,18 @@ def stream(pool: Pool) -> Iterator[Any]:
         yield from (json.loads(line[5:]) for line in response.iter_lines() if line.startswith(b"data: {"))
 
 
+def test_a_later_turn_says_how_much_of_it_was_cached(pool: Pool) -> None:
+    await_canaries(pool)
+
+    def reuses_a_turn() -> bool:
+        prompt = tokens(100)
+        first, second = (complete(pool.gateways[0], prompt=it) for it in (prompt, prompt + prompt))
+        cached = [it["usage"]["prompt_tokens_details"]["cached_tokens"] for it in (first, second)]
+        return "served_by" in second["hearthmesh"] and cached[0] == 0 and cached[1] >= len(prompt)
+
+    eventually(reuses_a_turn, "a displaced turn tells of its cache")
+
+
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "freezes"])
 def test_an_answer_is_the_same_if_its_auditor_fails_in_the_middle(pool: Pool, how: int) -> None:
     await_canaries(pool)

@@ -104,6 +104,7 @@ pub(super) async fn carry(
         input: vec![prompt],
         listener,
         exchanges: Vec::new(),
+        closed: Vec::new(),
         guesses: None,
         passage: None,
         released_ms: None,
@@ -226,6 +227,8 @@ struct Driver<'a> {
     listener: Listener,
     /// One for each attempt, until the session is done.
     exchanges: Vec<Exchange>,
+    /// Those of them whose volunteers have been told that they are closed.
+    closed: Vec<RequestId>,
     /// Rows to go behind the latest token's, if that is sent at once and on this attempt.
     guesses: Option<(RequestId, Tensor)>,
     /// That of the step which has just come back, for the dispatcher.
@@ -250,6 +253,10 @@ impl Driver<'_> {
     fn handle(&mut self, event: Event) -> Vec<Action> {
         if self.session.lacks_route() && self.draft.parts.lock().is_some() {
             self.session.handle_answer_begun();
+        }
+        // Ahead of the draw, or volunteers could time the ordering of an audit, which every canary has.
+        if matches!(event, Event::Picked { is_last: true } | Event::Cancelled) {
+            self.close_all();
         }
         // Every token takes the lock twice, and the allocator has locks of its own to wait for.
         let mut actions = Vec::with_capacity(2);
@@ -307,7 +314,7 @@ impl Driver<'_> {
                 let exchange = self.exchange(request);
                 if !std::mem::replace(&mut exchange.has_released, true) {
                     match is_canary {
-                        true => draft.enter_displaced(),
+                        true => draft.enter_displaced(exchange.departure.reused),
                         false => draft.enter(state.dispatcher.roster(), &exchange.departure),
                     }
                     self.link(state, now_ms, request);
@@ -368,12 +375,27 @@ impl Driver<'_> {
                 tokio::spawn(liveness::trace(core.clone(), attempt, rows, limit));
             }
             Action::Close(request) => {
-                self.exchange(request).close(steps);
+                self.close(request);
                 if steps == Steps::Many {
                     core.vacancy.notify_one();
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Tells an attempt's volunteers that it is closed, unless they have been told.
+    fn close(&mut self, request: RequestId) {
+        if !self.closed.contains(&request) {
+            self.closed.push(request);
+            let steps = self.steps;
+            self.exchange(request).close(steps);
+        }
+    }
+
+    fn close_all(&mut self) {
+        for at in 0..self.exchanges.len() {
+            self.close(self.exchanges[at].departure.request);
         }
     }
 
@@ -408,7 +430,7 @@ impl Driver<'_> {
 impl Drop for Driver<'_> {
     fn drop(&mut self) {
         if !self.exchanges.is_empty() || self.session.lacks_route() {
-            self.exchanges.iter_mut().for_each(|exchange| exchange.close(self.steps));
+            self.close_all();
             self.core.decide(|state, _| {
                 self.session.abandon(&mut state.dispatcher);
                 self.exchanges.iter().for_each(|it| state.flights.close(it.departure.request));

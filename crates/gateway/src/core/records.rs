@@ -308,10 +308,10 @@ impl<'a> Draft<'a> {
         served.route.extend(newcomers);
     }
 
-    /// The gateway computes some of it, while a canary takes its place.
-    pub(super) fn enter_displaced(&self) {
+    /// The gateway computes some of it, while a canary takes its place, and takes over so many `cached_tokens`.
+    pub(super) fn enter_displaced(&self, cached_tokens: u32) {
         let mut parts = self.parts.lock();
-        let served = &mut parts.get_or_insert_with(|| self.open(&[], 0)).served;
+        let served = &mut parts.get_or_insert_with(|| self.open(&[], cached_tokens)).served;
         served.by_gateway = true;
         self.book.mark(served.entry.number(), Fact::ByGateway);
     }
@@ -408,7 +408,7 @@ mod tests {
         records.push(own, listener);
         let taints_its_answer = |serial: &u64| {
             let draft = Draft::new(UserId(0), &book);
-            draft.enter_displaced();
+            draft.enter_displaced(0);
             draft.link(&mut records, *serial, true);
             book.peek(&draft.parts.lock().as_ref().unwrap().served.entry.receipt) == Label::Tainted
         };

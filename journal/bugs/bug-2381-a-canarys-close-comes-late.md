@@ -1,0 +1,11 @@
+# Bug 2381: a canary's close reaches volunteers 130 µs late
+
+**Who found it.** The red team, in drills with drafts. The last stage's wait for the close alone had an AUC of 0.527, where 0.52 is promised.
+
+**Cause.** The gateway ended the attempt, made its draw and built the audit's job, and only then told the volunteers. Every canary has an audit, and only a fifth of other sessions do.
+
+**Fix.** At the last token or a hang-up, it tells the volunteers first.
+
+**Test.** None in the repository: it takes thousands of canaries to show. With the same change on an earlier branch, that feature scored 0.498 on 4,830 canaries. That was not measured again.
+
+**Cost.** None.
