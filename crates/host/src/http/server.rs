@@ -4,7 +4,9 @@
 //! charged to whoever it works for. Which lane depends on what is known of it, see [`Site`].
 //!
 //! Invariant: no request is refused for another party's flood. Only one that has itself waited
-//! [`WAIT_MAX`] for its turn is marked as [`Excess`].
+//! too long for its turn, in an [`Overload`], is marked as [`Excess`].
+
+mod overload;
 
 use std::{
     convert::Infallible,
@@ -32,6 +34,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -40,6 +43,7 @@ use tokio::{
 use tokio_io_timeout::TimeoutWriter;
 use tower_service::Service;
 
+use self::overload::Overload;
 use super::{
     Certificate, Problem, bearer,
     capacity::connections_max,
@@ -55,7 +59,6 @@ const MAX_HEAD_BYTES: usize = 32 << 10;
 /// A client that reads nothing for so long is dropped, or it would pin its answer in memory.
 const MAX_STALL: Duration = Duration::from_secs(20);
 const MAX_LINGER: Duration = Duration::from_secs(2);
-const WAIT_MAX: Duration = Duration::from_secs(2);
 /// Of those that have waited too long. The rest are served, or refusals could take all the time.
 const REFUSED_SHARE: f64 = 0.75;
 
@@ -75,6 +78,7 @@ struct Site {
     requests: Lane,
     /// The same from then on. Finishing work goes before beginning more.
     answers: Lane,
+    overload: Mutex<Overload>,
 }
 
 #[derive(Clone)]
@@ -116,7 +120,15 @@ pub(super) async fn serve_site(
     // The slices say how a thread with too much to do is shared.
     let [new, public, requests, answers] =
         [1_000, 250, 2_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
-    let site = Arc::new(Site { router, certificate, keyring, public, requests, answers });
+    let site = Arc::new(Site {
+        router,
+        certificate,
+        keyring,
+        public,
+        requests,
+        answers,
+        overload: Mutex::default(),
+    });
     let arrivals = stream::poll_fn(|cx| listener.poll_accept(cx).map(Some));
     let arrivals = arrivals.map_ok(|arrival| (Some(party_at(arrival.1.ip())), arrival));
     admit((connections, new), arrivals, |(stream, from), seat| {
@@ -188,12 +200,12 @@ impl Connection {
     }
 
     async fn respond(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
-        let Site { router, keyring, public, requests, .. } = &*self.site;
+        let Site { router, keyring, public, requests, overload, .. } = &*self.site;
         // A bad token is its handler's to refuse. Here it only says whom to charge.
         let user = bearer(request.headers(), keyring).ok().map(|it| it.user_id().0);
         let (lane, at) = (if user.is_some() { requests } else { public }, Instant::now());
         self.seat.queue_in(lane, user.unwrap_or(self.address), user).await;
-        if at.elapsed() > WAIT_MAX && rand::random_bool(REFUSED_SHARE) {
+        if overload.lock().handle_turn(at, Instant::now()) && rand::random_bool(REFUSED_SHARE) {
             request.extensions_mut().insert(Excess);
         }
         let is_read = Arc::new(AtomicBool::new(request.body().is_end_stream()));
