@@ -6,7 +6,7 @@
 
 **Cause.** A claim above a stage's median is believed for twice what the volunteer has borne. That was counted in sessions, and spent in rows, at 256 for each. So longer sessions used the belief up before it could grow.
 
-**Fix.** What a volunteer has borne is counted in the rows that were booked there.
+**Fix.** What a volunteer has borne is counted in the rows that were booked there. Counting them once was not enough: with two of three sessions on the small machine, the share still stood at three. So rows beyond 256 count twice.
 
 **Test.** `long_sessions_bear_a_large_cache_out_beside_a_small_one` in `dispatch/tests/gateway/sessions/caches.rs`.
 

@@ -121,9 +121,11 @@ impl Volunteer {
             && ((attempts - self.last_attempt) as f32) < pipelines as f32 * self.exact_lag
     }
 
-    /// How many sessions of the planned length its attempts count for.
+    /// How many sessions of the planned length its attempts bear out. Rows beyond that length count twice:
+    /// a user has only a part of the room, and that has to hold one more long session than it has shown.
     pub(crate) fn load(&self, sizes: CacheSizes) -> u32 {
-        self.in_flight.max((self.cache.booked_rows() / u64::from(sizes.planned_rows)) as u32)
+        let booked = (self.cache.booked_rows() / u64::from(sizes.planned_rows)) as u32;
+        self.in_flight + 2 * booked.saturating_sub(self.in_flight)
     }
 
     /// A token has taken so long on a route through it.
