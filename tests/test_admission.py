@@ -140,3 +140,40 @@ def test_revoke_from_an_older_folder_confirms_nothing_for_a_gateway_that_it_lack
     revoked = hearthmesh("revoke", "token", "ada", cwd=older)
     assert "No gateway will take it again" not in revoked.stdout
     assert "A gateway has not confirmed it" in revoked.stderr and host in revoked.stderr
+
+
+def test_after_a_new_issuer_a_machine_returns_without_its_folder_and_the_link_admits_no_other(pool: Pool) -> None:
+    link = pool.command("invite", "--uses", 9)
+    member = start(pool, "member", link)
+    name = member.says(JOINED)
+    member.stop()
+    shutil.rmtree(member.folder / "volunteer-data")
+    pool.command("rotate", "issuer")
+    eventually(lambda: pool.gateways[0].call("GET", "/v1/tainted").status_code == 401, "the gateway follows")
+    start(pool, "stranger", link).says("its issuer's key was replaced")
+    member.start()
+    assert member.says(JOINED) == name
+
+
+@pytest.mark.parametrize("since", ["closed", "used up"])
+def test_a_links_machine_comes_back_by_its_own_binding_under_its_name(pool: Pool, since: str) -> None:
+    link = pool.command("invite", "--uses", 2, "--name", "forum")
+    member, name = join_and_switch_off(pool, "member", link)
+    restore(pool, "gateway:0", "auditor:0")
+    if since == "closed":
+        pool.command("revoke", "invitation", "forum")
+    else:
+        for stranger in "first", "second":
+            assert start(pool, stranger, link).says(JOINED) != name
+    member.start()
+    assert member.says(JOINED).split("-")[1] == name.split("-")[1], "a move changes only the stage"
+    assert name in pool.command("list")
+
+
+def test_the_verifiers_signature_alone_admits_nobody(pool: Pool) -> None:
+    """Their key's thief can sign any binding, and no invitation."""
+    word = pool.invite(1)
+    join_and_switch_off(pool, "thief", word)
+    restore(pool, "gateway:0", "auditor:0")
+    unsigned = word[:-128] + "0" * 128
+    assert start(pool, "thief", unsigned).says("Joined|not from this pool") == "not from this pool"

@@ -9,4 +9,4 @@ Checking signatures alone was rejected: it costs each start 50 µs for each line
 
 **Cost.** 16 more characters for each line.
 
-**Test.** `no_flipped_bit_revokes_anybody_in_a_file_of_any_format` in `crates/host/src/revocations.rs` flips every bit in turn.
+**Test.** `neither_a_flipped_bit_nor_another_pools_file_revokes_anybody` in `crates/host/src/revocations.rs` flips every bit in turn.

@@ -4,7 +4,7 @@
 
 **Cause.** A lost binding gave a `readmitted` verdict only if the restored ledger still awaited that name's return.
 
-**Fix.** The signed binding shows that the return was allowed, so it always gives the verdict, once. Trusted nodes [give it back at once](bug-k28-a-restore-gave-a-used-invitation-to-another-key.md), which uses up the return before a second invitation can.
+**Fix.** The signed binding shows that the return was allowed, so it always gives the verdict, once. Trusted nodes [give it back at once](bug-k28-a-restore-gave-a-used-invitation-to-another-key.md), which uses up the return before a second invitation can. The holder of that one is now told why, where it was told of another key.
 
 **Cost.** A restored ledger can link a name whose own verdict it has lost.
 

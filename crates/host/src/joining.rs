@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Invitation, Pass, message::Refusal};
+use hearthmesh_protocol::{Binding, Invitation, Pass, message::Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -30,6 +30,9 @@ pub struct Means {
     /// Whether it holds the weights and the caches twice.
     pub is_guarded: bool,
 }
+
+/// What a machine sends: its offer, and its latest binding, for a ledger that has lost it in a restore.
+pub type Application = (Offer, Option<Binding>);
 
 /// The reply to an [`Offer`]: an invitation to the stage that the machine is to serve.
 pub type Placed = Result<Invitation, Unplaced>;

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - It only grows, though the ledger may be restored to before a revocation.
 //! - A trusted node writes each to its disk at once, and confirms none to the operator before that.
-//! - A damaged line revokes nobody. What it held comes again from the ledger and the outbox.
+//! - A line that is damaged, or another pool's, revokes nobody. What it held comes again from the ledger and the outbox.
 
 use std::{
     fs,
@@ -14,7 +14,9 @@ use std::{
     time::Duration,
 };
 
-use hearthmesh_protocol::{Notice, Pool, Register, Revoked, Serial, Signature, Terms, decode};
+use hearthmesh_protocol::{
+    Notice, Pool, PublicKey, Register, Revoked, Serial, Signature, Terms, decode,
+};
 use parking_lot::RwLock;
 use tokio::{sync::watch, time::timeout};
 
@@ -49,17 +51,17 @@ impl Revocations {
         let lines = Vec::from_iter(lines.map(|line| read_line(line, pool)));
         if lines.contains(&None) {
             tracing::warn!(
-                "{} is damaged; the ledger has the revocations that it lacks",
+                "some lines of {} are damaged or another pool's, and are passed over",
                 path.display()
             );
         }
         let found: Signed = lines.into_iter().flatten().collect();
         let ((wake, woken), (synced, shown)) = (mpsc::sync_channel(1), watch::channel(found.len()));
         let all = Arc::new(RwLock::new(found));
-        let shared = all.clone();
+        let (shared, root) = (all.clone(), pool.root);
         let write = move || {
             let all = shared.read().clone();
-            let text: String = all.iter().map(|it| hex::encode(pack(&it)) + "\n").collect();
+            let text: String = all.iter().map(|it| hex::encode(pack(&(root, it))) + "\n").collect();
             disk::replace(&path, &[text.as_bytes()]).map(|()| synced.send_replace(all.len()))
         };
         thread::Builder::new().name("revocations".into()).spawn(move || {
@@ -114,10 +116,11 @@ impl Revocations {
     }
 }
 
-/// None if it is damaged.
+/// None if it is damaged, or not of this `pool`.
 fn read_line(line: &[u8], pool: &Pool) -> Option<(Serial, Signature)> {
     let bytes = hex::decode(line).ok()?;
-    unpack(&bytes).or_else(|| {
+    let own = unpack::<(PublicKey, _)>(&bytes).filter(|(root, _)| *root == pool.root);
+    own.map(|(_, revocation)| revocation).or_else(|| {
         // Lines of formats 1 and 2 have no checksum, so the signature has to stand for one.
         let (serial, signature) = decode(&bytes).ok()?;
         let mut keys = [&pool.issuer].into_iter().chain(&pool.former_keys);
@@ -133,7 +136,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn no_flipped_bit_revokes_anybody_in_a_file_of_any_format() {
+    async fn neither_a_flipped_bit_nor_another_pools_file_revokes_anybody() {
         let (issuer, dir) = (Identity::generate(), tempfile::tempdir().unwrap());
         let pool = Pool { former_keys: vec![issuer.public_key()], ..Pool::default() };
         let path = dir.path().join("revoked");
@@ -150,6 +153,8 @@ mod tests {
         for whole in [fs::read(&path).unwrap(), of_format_2.into_bytes()] {
             fs::write(&path, &whole).unwrap();
             assert_eq!(open().all(), signed);
+            let other = Pool { root: PublicKey([1; 32]), ..Pool::default() };
+            assert_eq!(Revocations::open(path.clone(), &other).unwrap().count(), 0);
             for bit in 0..8 * whole.len() {
                 let mut damaged = whole.clone();
                 damaged[bit / 8] ^= 1 << (bit % 8);

@@ -1,6 +1,8 @@
 //! Who may use an invitation: at a gateway, an auditor, the relay, a download and the ledger alike.
 
-use crate::{Invitation, Pool, PublicKey, Register, Serial, Terms, message::Refusal};
+use crate::{
+    Binding, Invitation, Pool, PublicKey, Register, Rules, Serial, Terms, message::Refusal,
+};
 
 impl Register {
     /// Whether the holder of `key` may use `invitation` at this date.
@@ -15,7 +17,7 @@ impl Register {
         let is_own = binding.is_some_and(|it| (it.terms, Some(it.key)) == (terms, key));
         if binding.is_some_and(|it| it.terms == terms && it.is_contested()) {
             Err(Refusal::Contested)
-        } else if !is_own && !invitation.is_from(pool) {
+        } else if !is_own && !invitation.is_from(pool) && !self.is_move(pool, invitation) {
             Err(Refusal::ForeignInvitation)
         } else if self.revoked.contains_key(&Serial::Invitation(terms.serial)) {
             Err(Refusal::Revoked)
@@ -26,5 +28,25 @@ impl Register {
             let is_in_time = is_own || is_use_bound || date_ms / 1000 < invitation.expires_s;
             is_in_time.then_some(terms).ok_or(Refusal::Expired)
         }
+    }
+
+    /// Whether `invitation` is to another stage for a machine that has joined by its link.
+    fn is_move(&self, pool: &Pool, invitation: &Invitation) -> bool {
+        let Some(own) = invitation.terms.link_use() else { return false };
+        self.rules == Rules::V3
+            && self.uses_of(own.link).any(|(it, _)| it == own)
+            && invitation.was_issued_in(pool)
+    }
+
+    /// Whether a stranger's `binding` is one that a restore has lost. The verifiers' shared key cannot be replaced,
+    /// so the issuer's `invitation` has to come with it.
+    pub fn has_lost(&self, pool: &Pool, invitation: &Invitation, binding: &Binding) -> bool {
+        // A shared link may be public, so it gives nobody the right to contest a member's binding.
+        let is_taken = binding.terms.is_shared() && self.bound.contains_key(&binding.terms.serial);
+        self.lacks(binding)
+            && !is_taken
+            && binding.terms == invitation.terms
+            && binding.is_from(pool.evidence)
+            && invitation.was_issued_in(pool)
     }
 }

@@ -103,6 +103,13 @@ impl Invitation {
         self.root == pool.root && pool.issuer.verify(&self.digest(), &self.signature).is_ok()
     }
 
+    /// Whether any issuer of `pool` did, though its key may have been replaced since.
+    pub fn was_issued_in(&self, pool: &Pool) -> bool {
+        let digest = self.digest();
+        self.root == pool.root
+            && pool.issuers_ever().any(|it| it.verify(&digest, &self.signature).is_ok())
+    }
+
     fn digest(&self) -> [u8; 32] {
         digest_of("hearthmesh invitation", &(self.root, self.terms.as_signed(), self.expires_s))
     }

@@ -121,7 +121,7 @@ pub enum ToGateway {
     /// A call from any trusted node.
     Outbox(ToOutbox),
     /// A call from one that the relay does not let in, as after a restore that has lost its binding. The reply is empty.
-    Binding(Box<Binding>),
+    Binding(Box<(Invitation, Binding)>),
     /// A call from another gateway, about conversations whose caches one of the two has.
     Turns(Bytes),
 }
@@ -182,8 +182,7 @@ pub enum Refusal {
         "the invitation is not from this pool, or its issuer's key was replaced; ask its operator for one"
     )]
     ForeignInvitation,
-    /// The invitation is bound to another key, or this key to another invitation; or it invites back
-    /// somebody who cannot be.
+    /// The invitation is bound to another key, or this key to another invitation.
     #[error("the invitation was used with another key; restore that key, or ask for a new one")]
     SpentInvitation,
     /// The operator withdrew the invitation.
@@ -216,6 +215,11 @@ pub enum Refusal {
     /// The invitation is to this cell, and the gateway is in another.
     #[error("the invitation is to cell {0}; join through one of that cell's gateways")]
     OtherCell(crate::Cell),
+    /// It invites back somebody who cannot be.
+    #[error(
+        "the invitation is for the return of a volunteer that is back already, or that the ledger has not flagged on drift alone; ask the operator for a new one"
+    )]
+    NoReturn,
 }
 
 /// A step that has come back.

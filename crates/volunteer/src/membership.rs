@@ -349,7 +349,8 @@ async fn show_binding(node: &Node, index: usize) -> ! {
     loop {
         if let Some(binding) = node.membership.binding.get() {
             let link = dial(node, (Role::Gateway, index), &mut retry).await;
-            _ = link.call(encode(&ToGateway::Binding(Box::new(*binding))), HELLO_TIMEOUT).await;
+            let shown = Box::new((node.config.invitation, *binding));
+            _ = link.call(encode(&ToGateway::Binding(shown)), HELLO_TIMEOUT).await;
             link.close();
         }
         sleep(HELLO_TIMEOUT / 2).await;
@@ -374,7 +375,10 @@ async fn keep_auditor(node: Arc<Node>, index: usize) {
                 match refusal {
                     // Once a gateway has welcomed it, the auditor will soon hear of its binding.
                     // Until it is let in there, it would seem to withhold its hops.
-                    Refusal::ForeignInvitation | Refusal::Expired => {
+                    Refusal::ForeignInvitation
+                    | Refusal::Expired
+                    | Refusal::SpentInvitation
+                    | Refusal::Revoked => {
                         let welcomed = node.membership.answer(Result::is_ok);
                         _ = timeout(RETRY_AFTER_REFUSAL, welcomed).await;
                     }

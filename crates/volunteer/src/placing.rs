@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use hearthmesh_host::{
     disk,
     http::{is_forbidden, is_unavailable, put},
-    joining::{Offer, Placed, Unplaced},
+    joining::{Application, Offer, Placed, Unplaced},
 };
 use hearthmesh_protocol::{Invitation, decode, encode, message::Refusal};
 use tokio::task::spawn_blocking;
@@ -102,9 +102,11 @@ impl Placing {
 
     /// The word of the first gateway that can tell.
     fn ask(&self) -> Result<Placed> {
+        let binding = fs::read(&self.binding_file).ok().and_then(|it| decode(&it).ok());
+        let application: Application = (self.offer, binding);
         let mut failures = Vec::new();
         for url in &self.urls {
-            let reply = put(&format!("{url}/v1/join/place"), &encode(&self.offer));
+            let reply = put(&format!("{url}/v1/join/place"), &encode(&application));
             let failure = match reply.and_then(|mut it| Ok(decode(&it.read_to_vec()?)?)) {
                 Ok(Err(Unplaced::Refused(Refusal::NotYet))) => anyhow!(WAITING),
                 Ok(placed) => return Ok(placed),

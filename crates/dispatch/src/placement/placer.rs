@@ -132,13 +132,13 @@ impl Placer {
     /// The use that is bound to this machine, or else a free one: for choice, one that no other has been promised.
     fn number(&self, roster: &Roster, claim: LinkUse) -> Result<LinkUse, Refusal> {
         let machine = claim.numbered(0);
-        let mut taken = BTreeSet::new();
-        for (bound, _) in roster.register.uses_of(claim.link) {
-            if bound.numbered(0) == machine {
-                return Ok(bound);
-            }
-            taken.insert(bound.number);
+        let bound = Vec::from_iter(roster.register.uses_of(claim.link).map(|(it, _)| it));
+        // A restore can have given it a second.
+        let own = bound.iter().filter(|it| it.numbered(0) == machine);
+        if let Some(own) = own.min_by_key(|it| **it != claim) {
+            return Ok(*own);
         }
+        let taken = BTreeSet::from_iter(bound.iter().map(|it| it.number));
         let others =
             self.machines.iter().filter(|(it, _)| it.link == claim.link && **it != machine);
         let promised_ms = BTreeMap::from_iter(others.map(|(_, it)| (it.number, it.asked_ms)));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hearthmesh_dispatch::placement::{Applicant, View};
 use hearthmesh_host::{
     http::Problem,
-    joining::{Offer, Placed, Told, Unplaced},
+    joining::{Application, Offer, Placed, Told, Unplaced},
 };
 use hearthmesh_protocol::{decode, encode, message::Refusal, placed::LinkUse};
 
@@ -21,7 +21,14 @@ const BODY_BYTES_MAX: usize = 1_024;
 pub fn routes() -> Router<Arc<Api>> {
     let place = async |api: Shared, body: Bytes| -> Result<Bytes, Problem> {
         let garbled = "this is not an offer of this pool's version; update the program";
-        let offer: Offer = decode(&body).map_err(|_| Problem::bad_request(garbled))?;
+        let (offer, binding): Application =
+            decode(&body).map_err(|_| Problem::bad_request(garbled))?;
+        // A ledger that has lost its name would refuse it, or give it another.
+        if let Some(binding) = binding
+            && !api.core.recover(&offer.invitation.with_terms(binding.terms), binding).await
+        {
+            return Ok(encode(&Placed::Err(Refusal::NotYet.into())));
+        }
         Ok(encode(&match place(&api, offer) {
             // It may have become a member since this gateway last heard from the ledger.
             Err(Unplaced::Refused(Refusal::Expired)) if !api.core.has_lease() => {
@@ -39,8 +46,19 @@ pub fn routes() -> Router<Arc<Api>> {
 fn place(api: &Api, Offer { invitation, stages, means }: Offer) -> Placed {
     let (Offers { placer, started, .. }, keyring) = (&api.offers, &api.node.keyring);
     let (claim, roster) = (invitation.terms.link_use(), api.core.roster());
-    let claim = claim.filter(|_| invitation.is_from(&keyring.pool()));
-    let claim = claim.ok_or(Refusal::ForeignInvitation)?;
+    let pool = keyring.pool();
+    let claim = claim.filter(|_| invitation.root == pool.root).ok_or(Refusal::ForeignInvitation)?;
+    if !invitation.is_from(&pool) {
+        let uses = roster.register.uses_of(claim.link);
+        let own = uses.filter(|(it, _)| it.numbered(0) == claim.numbered(0)).map(|(_, it)| it);
+        match own.max_by_key(|it| (it.terms == invitation.terms, it.member)) {
+            None if api.core.has_lease() => return Err(Refusal::ForeignInvitation.into()),
+            None => return Err(Refusal::NotYet.into()),
+            Some(_) if invitation.was_issued_in(&pool) => {}
+            // An issuer that format 2 replaced as stolen is on no list, so its machines cannot move.
+            Some(last) => return Ok(invitation.with_terms(last.terms)),
+        }
+    }
     if claim.link.cell != api.node.cell() {
         return Err(Refusal::OtherCell(claim.link.cell).into());
     }

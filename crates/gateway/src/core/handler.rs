@@ -3,19 +3,18 @@
 //! Invariant: a stranger can say hello and goodbye and nothing else, and costs the ledger nothing
 //! unless it holds an invitation. Nobody is welcomed before the gateway has caught up.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hearthmesh_host::{courier, operator::Role};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Binding, Enrolment, PublicKey, Report, Terms, decode, encode,
+    Binding, Enrolment, PublicKey, Report, decode, encode,
     message::{Hello, Refusal, Return, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{
     ledger::Ledger,
@@ -30,8 +29,6 @@ const HELLO_BYTES_MAX: usize = 1_024;
 const VOLUNTEER_QUEUE_BYTES: usize = 1 << 30;
 /// A link carries replies too, and one may be a whole roster. A parked turn's tensor comes on top.
 const QUESTION_BYTES_MAX: usize = 16 << 20;
-/// Each enrolment is a write to the ledger, so an invitation gets one at most this often.
-const ENROL_EVERY: Duration = Duration::from_secs(2);
 /// So long a hello waits for a gateway that has just started. With an enrolment, less than its volunteer waits.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
 /// How long a leaver waits for its audits without a majority, when none can finish.
@@ -45,8 +42,6 @@ pub(super) struct GatewayHandler {
     ledger: Arc<Ledger>,
     moves: Arc<Moves>,
     replier: Replier,
-    /// When each invitation may next enrol. Grows only with the invitations that were issued.
-    next_enrolment: Mutex<HashMap<u64, Instant>>,
 }
 
 impl Handler for GatewayHandler {
@@ -89,9 +84,10 @@ impl Handler for GatewayHandler {
                 let gateway = self.core.node.keyring.seat(Role::Gateway, link.peer());
                 self.ledger.courier.answer(gateway, call, reply);
             }
-            (Ok(ToGateway::Binding(binding)), Some(reply)) if link.is_stranger() => {
-                if binding.key == link.peer() && is_lost(&self.core, &binding) {
-                    self.give_back(*binding);
+            (Ok(ToGateway::Binding(shown)), Some(reply)) if link.is_stranger() => {
+                let (invitation, binding) = *shown;
+                if binding.key == link.peer() && self.core.is_lost(&invitation, &binding) {
+                    self.core.give_back(binding);
                 }
                 reply.send(Bytes::new());
             }
@@ -114,7 +110,7 @@ impl GatewayHandler {
         moves: Arc<Moves>,
         replier: Replier,
     ) -> Self {
-        Self { core, ledger, moves, replier, next_enrolment: Mutex::default() }
+        Self { core, ledger, moves, replier }
     }
 
     fn is_gateway(&self, key: PublicKey) -> bool {
@@ -169,8 +165,6 @@ impl GatewayHandler {
             if !ledger.is_believed_within(CATCH_UP_WAIT).await {
                 return reply.send(encode(&Err::<Welcome, _>(Refusal::NotYet)));
             }
-            // Catching up may have shown it to be a member.
-            let is_new = is_new && is_newcomer(&core.lock(), &enrolment);
             // That goes first, so that it has its old name back.
             if is_new
                 && let Some(lost) = lost_binding(&core, &link, &hello)
@@ -178,6 +172,8 @@ impl GatewayHandler {
             {
                 return reply.send(encode(&Err::<Welcome, _>(Refusal::NotYet)));
             }
+            // Catching up may have shown it to be a member.
+            let is_new = is_new && is_newcomer(&core.lock(), &enrolment);
             let is_saved = is_new && ledger.submit(Report::Enrol(enrolment.clone())).await.is_ok();
             let is_turned_down = is_saved && core.lock().presences.id_of(&enrolment.key).is_none();
             if is_turned_down {
@@ -193,7 +189,9 @@ impl GatewayHandler {
                 Ok(_) if is_revoked => Err(Refusal::Revoked),
                 Err(Refusal::NotYet) if is_turned_down => {
                     let why = core.node.keyring.admit(&enrolment.invitation, Some(enrolment.key));
-                    why.and(Err(Refusal::SpentInvitation))
+                    why.and(Err(terms
+                        .formerly
+                        .map_or(Refusal::SpentInvitation, |_| Refusal::NoReturn)))
                 }
                 answer => answer,
             };
@@ -219,10 +217,8 @@ impl GatewayHandler {
         let has_lease = self.core.lock().dispatcher.has_lease(self.core.now_ms());
         let lost = lost_binding(&self.core, link, hello);
         let terms = match self.core.node.keyring.admit(&invitation, Some(link.peer())) {
-            Err(Refusal::Expired | Refusal::ForeignInvitation | Refusal::SpentInvitation)
-                if let Some(lost) = lost =>
-            {
-                self.give_back(lost);
+            Err(_) if let Some(lost) = lost => {
+                self.core.give_back(lost);
                 Err(Refusal::NotYet)
             }
             // It may be bound to this key by now, and a refusal is final.
@@ -245,31 +241,11 @@ impl GatewayHandler {
         }
         let enrolment =
             Enrolment { invitation, key: link.peer(), class, address: hello.address.clone() };
-        let is_new = is_newcomer(&self.core.lock(), &enrolment);
-        if is_new && !self.may_write(terms) {
+        let is_new = lost.is_some() || is_newcomer(&self.core.lock(), &enrolment);
+        if is_new && !self.core.lock().presences.may_write(terms) {
             return Err(Refusal::NotYet);
         }
         Ok((enrolment, is_new))
-    }
-
-    /// Whether the holder of an invitation on these `terms` may cost the ledger a write now.
-    fn may_write(&self, terms: Terms) -> bool {
-        let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
-        let next = next_enrolment.entry(terms.ration()).or_insert(now);
-        let is_due = *next <= now;
-        if is_due {
-            *next = now + ENROL_EVERY;
-        }
-        is_due
-    }
-
-    /// Tells the ledger of a binding that it has `lost`.
-    fn give_back(&self, lost: Binding) {
-        self.core.decide(|State { dispatcher, .. }, now_ms| {
-            if dispatcher.has_lease(now_ms) && self.may_write(lost.terms) {
-                dispatcher.report(now_ms, Report::Bindings(vec![lost]));
-            }
-        });
     }
 
     /// Replies at once, so that a leaver can tell a gateway that needs it from one that hangs.
@@ -320,10 +296,6 @@ fn is_newcomer(state: &State, enrolment: &Enrolment) -> bool {
 
 /// The binding that a volunteer carries in its `hello`, if that is its own and the ledger has lost it in a restore.
 fn lost_binding(core: &Core, link: &Link, hello: &Hello) -> Option<Binding> {
-    let is_own = |it: &Binding| (it.key, it.terms) == (link.peer(), hello.invitation.terms);
-    hello.binding.as_deref().copied().filter(|it| is_own(it) && is_lost(core, it))
-}
-
-fn is_lost(core: &Core, binding: &Binding) -> bool {
-    core.node.keyring.register().lacks(binding) && binding.is_from(core.node.pool.evidence)
+    let own = hello.binding.as_deref().filter(|it| it.key == link.peer());
+    own.filter(|it| core.is_lost(&hello.invitation, it)).copied()
 }

@@ -19,6 +19,7 @@ mod held;
 mod leader;
 mod ledger;
 mod liveness;
+mod lost_bindings;
 mod lost_rechecks;
 mod moved_taints;
 mod moves;

@@ -12,7 +12,7 @@ use hearthmesh_host::revocations::Revocations;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Enrolment, MacKey, Orders, PublicKey, Report, Roster, RosterUpdate, Serial, Settled, Signer,
-    Standing, VolunteerId, Waypoint, encode,
+    Standing, Terms, VolunteerId, Waypoint, encode,
     message::{Hello, Line, Refusal, ToVolunteer, Welcome},
 };
 use hearthmesh_transport::Link;
@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep};
 const DISMISS_AFTER: Duration = Duration::from_secs(2);
 /// Time for a newcomer to be enrolled, or for the loss of a majority to be noticed.
 const STAY_MS: u64 = 2_000;
+/// Each enrolment is a write to the ledger, so an invitation gets one at most this often.
+const ENROL_EVERY: Duration = Duration::from_secs(2);
 
 /// What it takes to send a volunteer work and to check what comes back.
 #[derive(Clone)]
@@ -85,12 +87,31 @@ pub(super) struct Presences {
     choices: Arc<()>,
     /// When all were last pinged together.
     pub(super) swept: Option<Instant>,
+    /// When each invitation may next enrol. Grows only with the invitations that were issued.
+    next_enrolment: HashMap<u64, Instant>,
 }
 
 impl Presences {
     pub(super) fn new(roster: &Roster) -> Self {
         let ids = roster.members.iter().map(|(id, member)| (member.key, *id)).collect();
-        Self { present: HashMap::new(), ids, choices: Arc::default(), swept: None }
+        Self {
+            present: HashMap::new(),
+            ids,
+            choices: Arc::default(),
+            swept: None,
+            next_enrolment: HashMap::new(),
+        }
+    }
+
+    /// Whether the holder of an invitation on these `terms` may cost the ledger a write now.
+    pub(super) fn may_write(&mut self, terms: Terms) -> bool {
+        let now = Instant::now();
+        let next = self.next_enrolment.entry(terms.ration()).or_insert(now);
+        let is_due = *next <= now;
+        if is_due {
+            *next = now + ENROL_EVERY;
+        }
+        is_due
     }
 
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {

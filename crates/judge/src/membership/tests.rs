@@ -122,7 +122,11 @@ fn two_invitations_for_one_name_keep_their_identities_in_a_restore() {
             restored.enrol(&enrolment, &[0; 32]);
         }
         BTreeSet::from_iter(
-            restored.roster.members.values().map(|it| (it.holder().identity(), it.key)),
+            restored
+                .roster
+                .members
+                .values()
+                .map(|it| (it.holder_by_invitation().identity(), it.key)),
         )
     };
     assert_eq!(identities([2, 3]), identities([3, 2]));

@@ -8,6 +8,7 @@
 //! 5. A test of direction catches colluders, but whoever chooses the inputs can frame others by it.
 //! 6. A cheater says that it lost the record, as an honest volunteer with a bad disk does.
 
+mod admission;
 mod bench;
 mod choices;
 mod direction;

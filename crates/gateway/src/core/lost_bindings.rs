@@ -1,0 +1,47 @@
+//! Gives a restored ledger the bindings that only their volunteers still have.
+
+use std::{sync::Arc, time::Duration};
+
+use hearthmesh_protocol::{Binding, Invitation, Report};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    Gateway,
+    state::{Core, State},
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Less than its volunteer waits for an answer.
+const RECOVER_WAIT: Duration = Duration::from_secs(3);
+
+impl Core {
+    /// Whether the ledger has lost the `binding` that a stranger shows with its `invitation`. Until that is back, a
+    /// refusal may be wrong. One whose own name is revoked has nothing to wait for.
+    pub(super) fn is_lost(&self, invitation: &Invitation, binding: &Binding) -> bool {
+        let (keyring, register) = (&self.node.keyring, self.node.keyring.register());
+        register.has_lost(&keyring.pool(), invitation, binding)
+            && !keyring.revocations.put_out(&register, binding.terms)
+    }
+
+    /// Tells the ledger of a binding that it has `lost`.
+    pub(super) fn give_back(self: &Arc<Self>, lost: Binding) {
+        self.decide(|State { dispatcher, presences, .. }, now_ms| {
+            if dispatcher.has_lease(now_ms) && presences.may_write(lost.terms) {
+                dispatcher.report(now_ms, Report::Bindings(vec![lost]));
+            }
+        });
+    }
+}
+
+impl Gateway {
+    /// Gives `binding` back if the ledger [has lost it](Core::is_lost). False if it is not back in time.
+    pub(crate) async fn recover(&self, invitation: &Invitation, binding: Binding) -> bool {
+        let recovered = async {
+            while self.core.is_lost(invitation, &binding) {
+                self.core.give_back(binding);
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        timeout(RECOVER_WAIT, recovered).await.is_ok()
+    }
+}

@@ -1,0 +1,66 @@
+//! What the invitations of a replaced key are still good for.
+
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{
+    Binding, BindingState, Invitation, Name, Pool, PublicKey, Register, Stage, Terms, VolunteerId,
+    message::Refusal,
+};
+
+use crate::{
+    links::machine,
+    vetting::{GATEWAY, ISSUER, VERIFIER, key},
+};
+
+const FORMER_ISSUER: u8 = 30;
+
+/// Its first issuer's key and a gateway's have been replaced as stolen.
+fn pool() -> Pool {
+    let [issuer, evidence, former, gateway] =
+        [ISSUER, VERIFIER, FORMER_ISSUER, GATEWAY].map(|it| key(it).public_key());
+    let (former_keys, former_issuers) = (vec![former, gateway], vec![former]);
+    Pool { issuer, evidence, former_keys, former_issuers, ..Pool::default() }
+}
+
+fn invitation(signer: u8, terms: Terms) -> Invitation {
+    Invitation::issue(&key(signer), pool().root, terms, u64::MAX)
+}
+
+fn binding(terms: Terms, holder: u8) -> Binding {
+    let unsigned = Binding {
+        terms,
+        key: PublicKey([holder; 32]),
+        member: VolunteerId(0),
+        name: Name { stage: terms.stage, index: 0 },
+        class: Class::Exact,
+        state: BindingState::Unsigned,
+    };
+    unsigned.signed(&key(VERIFIER))
+}
+
+fn register_with(terms: Terms) -> Register {
+    Register { bound: [(terms.serial, binding(terms, 1))].into(), ..Register::default() }
+}
+
+#[test]
+fn a_former_issuers_link_moves_its_machines_and_admits_no_other() {
+    let (register, second) = (register_with(machine(1).terms(Stage::FIRST)), Stage::at(1).unwrap());
+    let admit = |signer, number| {
+        let invitation = invitation(signer, machine(number).terms(second));
+        register.admit(&pool(), (&invitation, Some(PublicKey([2; 32]))), 0).map(drop)
+    };
+    assert_eq!(admit(FORMER_ISSUER, 1), Ok(()));
+    assert_eq!([admit(FORMER_ISSUER, 2), admit(GATEWAY, 1)], [Err(Refusal::ForeignInvitation); 2]);
+}
+
+#[test]
+fn a_strangers_binding_counts_only_with_an_issuers_invitation() {
+    let member = machine(1).terms(Stage::FIRST);
+    let (register, lost) = (register_with(member), machine(2).terms(Stage::FIRST));
+    let counts = |signer, shown, bound| {
+        register.has_lost(&pool(), &invitation(signer, shown), &binding(bound, 2))
+    };
+    let signers = [ISSUER, FORMER_ISSUER, VERIFIER, GATEWAY];
+    assert_eq!(signers.map(|it| counts(it, lost, lost)), [true, true, false, false]);
+    assert!(!counts(ISSUER, member, lost), "that is another invitation");
+    assert!(!counts(ISSUER, member, member), "anybody may have a shared link");
+}
