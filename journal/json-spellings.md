@@ -29,12 +29,13 @@ Under an open schema the model now indents, and in the cut answers that were rea
 ## Wrong guesses
 
 - **An integer may be written `5.0` or `1.5e3`.** The model wrote `5.0` for most ratings, which typed clients refuse, and a price of `1.99` had to be finished as `1.99E12`. Integers now have no point, and such a number ends where its point would be.
-- **A few unlisted keys may come before the required ones.** The model began with keys of its own, and three answers in four never ended. That is now allowed only where a schema has `additionalProperties`, and not as false, or a pattern for keys that begins with `^`.
+- **A few unlisted keys may come before the required ones.** The model began with keys of its own, and three answers in four never ended. That is now allowed only where a schema has `additionalProperties`, and not as false, or a pattern for keys that begins with `^`; or where the prompt has an example with the required keys, since `{"id": 7, "age": 31}` would otherwise give the age 7.
 - **Bounds and steps can be intersected over the whole number.** The lexer ran out of fuel on `1.5e3`. Each range of exponents now has a form of its own.
 
 ## What it costs
 
-- Under a maximum of 1, a model that wants 30 may write `3`, since `3e-1` fits, and then ends with some tiny number: 2 answers of 8.
+- Under a maximum of 1, a model that wants 30 may write `3`, since `3e-1` fits, and is then led to just that ([bug 2260](bugs/bug-2260-steered-to-any-exponent.md)).
+- A tool with no arguments that is declared as `{"type": "object"}` got invented ones from SmolLM2 in 6 calls of 6.
 - An enum of 10,000 strings takes 0.4 s to compile, of the 2 s that a grammar has.
 
 ## Still banned, though valid

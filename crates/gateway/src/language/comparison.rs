@@ -74,7 +74,7 @@ impl Completion {
                 Vec::from_iter(runs.iter().map(|it| it.slice(first..first + tokens.len())));
             for token in tokens {
                 let logprob = given.logprobs.as_ref().map(|it| it[self.tokens.len()]);
-                steps.push((*token, logprob, self.steering().await));
+                steps.push((*token, logprob, self.steering_to(*token).await));
                 self.tokens.push(*token);
             }
             let compared = self.shared.aside(move |model| {

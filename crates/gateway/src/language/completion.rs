@@ -109,6 +109,8 @@ pub struct Completion {
     pub grammar: Option<Grammar>,
     /// Every token picked, released or not.
     pub(super) tokens: Vec<u32>,
+    /// Whether each of them was [steered to](Pick::is_steered).
+    steered: Vec<bool>,
     /// If the gateway guesses.
     guesser: Option<Guesser>,
     reader: UnboundedSender<Piece>,
@@ -165,6 +167,7 @@ impl Completion {
             prompt_outputs: Vec::new(),
             grammar: None,
             tokens: Vec::new(),
+            steered: Vec::new(),
             guesser: None,
             reader,
             receipt: Arc::default(),
@@ -191,19 +194,39 @@ impl Completion {
 
     /// What bears on the next pick. A grammar that has failed allows only an end.
     pub(super) async fn steering(&mut self) -> Steering {
+        let (mut steering, least_exponent) = self.steering_and_least_exponent().await;
+        let text = &self.shared.model.text;
+        let has_letter = |token: &u32| text.shown(*token).iter().any(u8::is_ascii_alphabetic);
+        if least_exponent.is_some()
+            && self.tokens.iter().rposition(has_letter).and_then(|it| self.steered.get(it))
+                == Some(&true)
+        {
+            steering.mask = least_exponent;
+        }
+        steering
+    }
+
+    /// The same for a given next `token`, where it is not known which earlier ones were steered to.
+    pub(super) async fn steering_to(&mut self, token: u32) -> Steering {
+        let (steering, least_exponent) = self.steering_and_least_exponent().await;
+        let narrowed = least_exponent.map(|it| Steering { mask: Some(it), ..steering.clone() });
+        narrowed.filter(|it| it.allows(token)).unwrap_or(steering)
+    }
+
+    async fn steering_and_least_exponent(&mut self) -> (Steering, Option<Vec<u8>>) {
         let (mut steering, text) = (self.free_steering(), &self.shared.model.text);
         if let Some(grammar) = &mut self.grammar {
             // After a rewind, the question under way is the wrong one.
             grammar.ask(&self.tokens).await;
-            if let Ok(Masks { allowed, unusual }) = grammar.reply().await {
+            if let Ok(Masks { allowed, unusual, least_exponent }) = grammar.reply().await {
                 (steering.mask, steering.unusual) = (Some(allowed.into()), unusual.into());
-            } else {
-                let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);
-                mask[end as usize / 8] = 1 << (end % 8);
-                steering.mask = Some(mask);
+                return (steering, least_exponent.map(Vec::from));
             }
+            let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);
+            mask[end as usize / 8] = 1 << (end % 8);
+            steering.mask = Some(mask);
         }
-        steering
+        (steering, None)
     }
 
     /// How many tokens it has, released or not.
@@ -291,6 +314,7 @@ impl Completion {
 
     fn push(&mut self, piece: Piece, decoder: Decoder) {
         self.tokens.push(piece.pick.token);
+        self.steered.push(piece.pick.is_steered);
         self.guesser.iter_mut().for_each(|it| it.push(piece.pick.token));
         self.unreleased.push_back((piece, decoder));
     }
@@ -335,6 +359,7 @@ impl Generator for Completion {
         self.unreleased.truncate(count - self.released);
         self.guesser.iter_mut().for_each(|it| it.forget(self.tokens.len() - count));
         self.tokens.truncate(count);
+        self.steered.truncate(count);
     }
 
     fn restart(&mut self) {

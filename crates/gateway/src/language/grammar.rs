@@ -66,8 +66,9 @@ const TOKENS_A_SECOND: u64 = 50;
 const FIRST_BYTES: u64 = 512 << 20;
 /// What it may add from then on.
 const GROWTH_BYTES: u64 = 48 << 20;
-/// Five times llguidance's own, since each value has several spellings.
-const LEXER_FUEL_A_MASK: u64 = 1_000_000;
+/// On llguidance's own limits, since each value has several spellings, and any member may come first.
+/// The kernel's limits still hold.
+const LIMITS_FACTOR: usize = 10;
 /// No text has this byte, and llguidance marks a control token with it.
 const SPECIAL: u8 = TokTrie::SPECIAL_TOKEN_MARKER;
 const NICENESS: i32 = 5;
@@ -84,6 +85,9 @@ pub struct Masks {
     pub(super) allowed: Bytes,
     /// Those of them that are [`Unusual`].
     pub(super) unusual: Bytes,
+    /// Inside an exponent, those that keep it as small as can be. A model that wrote `3` under a maximum
+    /// of 1 is steered to the `e`, and would go on to any number at all.
+    pub(super) least_exponent: Option<Bytes>,
 }
 
 /// What is worked out once for a vocabulary.
@@ -355,8 +359,13 @@ impl Tokens {
         let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, ends[0]), &words);
         let tokens: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(&ends)));
         let mut factory = ParserFactory::new_simple(&tokens)?;
-        factory.quiet().limits_mut().verbose_errors = false;
-        factory.limits_mut().step_lexer_fuel = LEXER_FUEL_A_MASK;
+        let limits = factory.quiet().limits_mut();
+        limits.verbose_errors = false;
+        limits.initial_lexer_fuel *= LIMITS_FACTOR as u64;
+        limits.step_lexer_fuel *= LIMITS_FACTOR as u64;
+        limits.max_grammar_size *= LIMITS_FACTOR;
+        limits.max_items_in_row *= LIMITS_FACTOR;
+        limits.step_max_items *= LIMITS_FACTOR;
         Ok(Self { factory, unusual: Unusual::new(&trie) })
     }
 }
@@ -364,7 +373,7 @@ impl Tokens {
 /// Replies to one [`Grammar`] until it is dropped. `allow` gives the time for an answer of so many tokens,
 /// and `confine` limits the memory once the first mask is made.
 fn follow(
-    Tokens { factory, unusual }: &Tokens,
+    Tokens { factory, unusual: kinds }: &Tokens,
     mut socket: UnixStream,
     allow: fn(usize) -> Result<()>,
     confine: impl FnOnce() -> Result<usize>,
@@ -382,10 +391,10 @@ fn follow(
             let validation = validation.as_ref().map_err(|why| anyhow!("{why}"))?;
             validate(validation, trie, &said, &mut mask)?;
             ensure!(!mask.is_zero(), "nothing fits it");
-            let unusual = unusual.among(&mask, &mut matcher, &said)?;
-            let [allowed, unusual] = [mask, unusual]
-                .map(|it| it.as_slice().iter().flat_map(|bits| bits.to_le_bytes()).collect());
-            Ok(Masks { allowed, unusual })
+            let unusual = kinds.among(&mask, &mut matcher, &said)?;
+            let least_exponent =
+                kinds.toward_least_exponent(&mask, &mut matcher, &said)?.map(bytes_of);
+            Ok(Masks { allowed: bytes_of(mask), unusual: bytes_of(unusual), least_exponent })
         });
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
         let bytes = confine.take().map_or(Ok(0), |confine| confine())?;
@@ -401,6 +410,10 @@ fn follow(
         said.extend(answer[kept..].iter().flat_map(|token| trie.token(*token)));
         consumed = matcher.consume_tokens(&answer[kept..]);
     }
+}
+
+fn bytes_of(tokens: SimpleVob) -> Bytes {
+    tokens.as_slice().iter().flat_map(|bits| bits.to_le_bytes()).collect()
 }
 
 /// The parser of what is `allowed`, in which a tool that is not strict is loosened if need be.
@@ -555,6 +568,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_number_that_was_begun_out_of_bounds_gets_the_least_exponent_that_mends_it() {
+        let shared = shared();
+        let three = shared.model.text.encode("3").unwrap()[0];
+        for (schema, low, high) in [
+            (json!({ "type": "number", "maximum": 1 }), 0.3, 0.4),
+            (json!({ "type": "number", "maximum": 1e-5 }), 3e-6, 4e-6),
+        ] {
+            let allowed = Allowed { schema: Some(schema), ..Allowed::default() };
+            let settings = Settings {
+                sampling: Sampling { temperature: 0.0, ..Sampling::default() },
+                max_tokens: 50,
+                biases: vec![(three, 100.0)],
+                allowed: allowed.clone(),
+                ..Settings::default()
+            };
+            let (mut answer, mut reader) = Completion::new(shared.clone(), settings);
+            answer.grammar = Some(grammar(&shared.model.text, &allowed));
+            while answer.pick(shared.model.embed(&[5])).await.is_some() {}
+            answer.release(answer.picked(), None);
+            let text: String =
+                std::iter::from_fn(|| reader.pieces.try_recv().ok()).map(|it| it.text).collect();
+            assert!((low..high).contains(&text.trim().parse::<f64>().unwrap()), "{text}");
+        }
+    }
+
+    #[tokio::test]
     async fn a_model_that_may_call_is_free_until_it_begins_to() {
         let (shared, schema) =
             (shared(), json!({ "properties": { "to": { "type": "string" } }, "type": "object" }));
@@ -562,6 +601,7 @@ mod tests {
         let call = |name, to: Value| call(name, &json!({ "to": to }).to_string());
         let (one, other) = (call("go", json!("}\\\"{")), call("go_on", json!("é")));
         for (said, parallel, wanted) in [
+            ("<tool_call>{body}".to_owned(), true, Some("<tool_call>{body}")),
             ("a <tool> <tool_c".to_owned(), true, Some("a <tool> <tool_c")),
             (format!("<<{one}\n{other}"), true, Some(r#"<<|go{"to":"}\\\"{"}|go_on{"to":"é"}"#)),
             (format!("{one}\n{other}"), false, None),

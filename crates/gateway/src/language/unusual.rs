@@ -10,6 +10,9 @@ use llguidance::{
     toktrie::{SimpleVob, TokTrie},
 };
 
+/// No double needs a larger one.
+const EXPONENT_MAX: u32 = 324;
+
 /// The tokens of each kind.
 pub(super) struct Unusual {
     with_backslash: SimpleVob,
@@ -44,7 +47,7 @@ impl Unusual {
         }
     }
 
-    /// Those among the `allowed`, after what was `said`. They are never all of them.
+    /// Those among the `allowed`, after what was `said`.
     pub(super) fn among(
         &self,
         allowed: &SimpleVob,
@@ -79,10 +82,42 @@ impl Unusual {
             }
         }
         unusual.and(allowed);
-        if unusual == *allowed {
-            unusual.set_all(false);
-        }
         Ok(unusual)
+    }
+
+    /// If what was `said` ends in a number's exponent: those among the `allowed` that lead to the least
+    /// one that fits, and then end the number.
+    pub(super) fn toward_least_exponent(
+        &self,
+        allowed: &SimpleVob,
+        matcher: &mut Matcher,
+        said: &[u8],
+    ) -> Result<Option<SimpleVob>> {
+        let length = said.iter().rev().take_while(|it| b"+-0123456789".contains(it)).count();
+        let ([before @ .., b'e' | b'E'], so_far) = said.split_at(said.len() - length) else {
+            return Ok(None);
+        };
+        if number_at_end(before).is_none() {
+            return Ok(None);
+        }
+        let tokens = matcher.tok_env()?;
+        for exponent in
+            (0..=EXPONENT_MAX).flat_map(|it| ["", "+", "-"].map(|sign| format!("{sign}{it}")))
+        {
+            let Some(rest) = exponent.as_bytes().strip_prefix(so_far) else { continue };
+            let rest = tokens.tok_trie().greedy_tokenize(rest);
+            let ended = [&rest[..], &self.line_break].concat();
+            if matcher.validate_tokens(&ended)? < ended.len() {
+                continue;
+            }
+            if let Some(next) = rest.first() {
+                return Ok(Some(tokens.tok_trie().singleton_token_set(*next)));
+            }
+            let mut endings = allowed.clone();
+            endings.sub(&self.digits);
+            return Ok(Some(endings));
+        }
+        Ok(None)
     }
 }
 

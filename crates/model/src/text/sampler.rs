@@ -79,7 +79,8 @@ pub struct Steering {
     pub biases: Vec<(u32, f32)>,
     /// A bit for each token, set if it may be picked.
     pub mask: Option<Vec<u8>>,
-    /// The same for some of those, which are picked only if they would be with no mask. It may be empty.
+    /// The same for some of those, which are picked only if they would be with no mask, or if there
+    /// is no other. It may be empty.
     pub unusual: Vec<u8>,
 }
 
@@ -104,6 +105,8 @@ pub struct Pick {
     pub logprob: Option<f32>,
     /// The likeliest tokens, best first.
     pub likeliest: Vec<(u32, f32)>,
+    /// It takes the place of the model's own pick, which a mask banned.
+    pub is_steered: bool,
 }
 
 impl Sampling {
@@ -118,9 +121,9 @@ impl Sampling {
         logits.iter_mut().for_each(|it| *it = if it.abs() < LOGIT_MAX { *it } else { -LOGIT_MAX });
         let own = self.logprobs.map(|count| (logits.to_vec(), count));
         self.steer(logits, steering);
-        let token = self.choose_allowed(logits, steering);
+        let (token, is_steered) = self.choose_allowed(logits, steering);
         let Some((own, count)) = own else {
-            return Pick { token: token as u32, ..Pick::default() };
+            return Pick { token: token as u32, is_steered, ..Pick::default() };
         };
         let log_total = log_sum_exp(&own);
         let logprob = |logit: f32| (logit - log_total).min(0.0);
@@ -129,6 +132,7 @@ impl Sampling {
             token: token as u32,
             logprob: Some(logprob(own[token])),
             likeliest: likeliest.collect(),
+            is_steered,
         }
     }
 
@@ -158,26 +162,20 @@ impl Sampling {
         }
     }
 
-    fn choose_allowed(&self, logits: &mut [f32], steering: &Steering) -> usize {
-        let (place, unusual) = (steering.answer.len(), &steering.unusual);
-        let Some(mask) = &steering.mask else { return self.choose(logits, place) };
-        let among = |open: &[u8]| {
-            let or_banned = |(token, logit): (_, &f32)| {
-                if has(open, token) { *logit } else { f32::NEG_INFINITY }
-            };
-            self.choose(&mut Vec::from_iter(logits.iter().enumerate().map(or_banned)), place)
-        };
-        let token = among(mask);
-        if !has(unusual, token) {
-            return token;
-        }
+    /// With whether it was steered to.
+    fn choose_allowed(&self, logits: &mut [f32], steering: &Steering) -> (usize, bool) {
+        let place = steering.answer.len();
+        let Some(mask) = &steering.mask else { return (self.choose(logits, place), false) };
         let own = self.choose(&mut logits.to_vec(), place);
         if has(mask, own) {
-            return own;
+            return (own, false);
         }
-        among(&Vec::from_iter(
-            mask.iter().zip(unusual).map(|(allowed, unusual)| allowed & !unusual),
-        ))
+        let usual = mask.iter().zip(&steering.unusual).map(|(allowed, unusual)| allowed & !unusual);
+        let usual = Vec::from_iter(usual);
+        let open = if usual.iter().any(|it| *it != 0) { &usual } else { mask };
+        let banned = logits.iter_mut().enumerate().filter(|(token, _)| !has(open, *token));
+        banned.for_each(|(_, logit)| *logit = f32::NEG_INFINITY);
+        (self.choose(logits, place), true)
     }
 
     fn choose(&self, logits: &mut [f32], place: usize) -> usize {

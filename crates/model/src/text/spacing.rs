@@ -15,7 +15,7 @@ const JOINT_RULE: &str = r"/[ \t\r\n]{0,12}/";
 #[derive(Clone, Debug)]
 pub(super) struct Opening {
     mark: Arc<str>,
-    /// Any blanks and a brace follow it.
+    /// A brace and a quote follow it, each after any blanks.
     has_brace: bool,
 }
 
@@ -32,7 +32,7 @@ impl Opening {
     /// That of calls which begin with `open`, and the rest of `open`. Only a mark of the call's own
     /// tells it from other JSON before the rest has come.
     pub(super) fn of(open: &str, is_bare: bool) -> (Self, &str) {
-        match open.split_once('{').filter(|_| !is_bare) {
+        match open.split_once("{\"").filter(|_| !is_bare) {
             Some((mark, rest)) => (Self { mark: mark.trim_end().into(), has_brace: true }, rest),
             None => (Self { mark: open.into(), has_brace: false }, ""),
         }
@@ -43,17 +43,27 @@ impl Opening {
     }
 
     pub(super) fn at_start_of(&self, text: &str) -> Found {
-        match text.strip_prefix(self.mark()).map(|rest| rest.trim_start_matches(BLANKS)) {
-            Some(rest) if !self.has_brace || rest.starts_with('{') => Found::All,
-            Some("") => Found::Some,
-            None if self.mark.starts_with(text) => Found::Some,
-            _ => Found::None,
+        let Some(mut rest) = text.strip_prefix(self.mark()) else {
+            return if self.mark.starts_with(text) { Found::Some } else { Found::None };
+        };
+        for wanted in ['{', '"'].into_iter().filter(|_| self.has_brace) {
+            rest = rest.trim_start_matches(BLANKS);
+            match rest.strip_prefix(wanted) {
+                Some(after) => rest = after,
+                None if rest.is_empty() => return Found::Some,
+                None => return Found::None,
+            }
         }
+        Found::All
     }
 
     /// In llguidance's Lark.
     pub(super) fn rule(&self) -> String {
-        let brace = if self.has_brace { format!("{BLANKS_RULE} \"{{\"") } else { String::new() };
+        let brace = if self.has_brace {
+            format!(r#"{BLANKS_RULE} "{{" {BLANKS_RULE} "\"""#)
+        } else {
+            String::new()
+        };
         format!("{} {brace}", Value::from(self.mark()))
     }
 }

@@ -15,6 +15,7 @@ mod conversation;
 mod delivery;
 mod dialects;
 mod endpoint;
+mod examples;
 mod extent;
 mod fields;
 mod form;

@@ -7,7 +7,8 @@ use hearthmesh_model::text::{Allowed, Text, Thinking};
 use serde::Deserialize;
 
 use super::{
-    Endpoint, conversation::Conversation, fields::Fields, form::Form, plain::Plain, wishes::Wishes,
+    Endpoint, conversation::Conversation, examples, fields::Fields, form::Form, plain::Plain,
+    wishes::Wishes,
 };
 use crate::{
     language::{Given, Settings, common_start},
@@ -176,6 +177,10 @@ impl Request {
         };
         let (prompts, thinking) = prompts.render(text, time_s, endpoint)?;
         settings.allowed.thinking = thinking;
+        if let (Some(schema), [Plain::Text(prompt)]) = (&mut settings.allowed.schema, &prompts[..])
+        {
+            examples::invite_unlisted_keys(schema, prompt);
+        }
         let prompts = tokenize(text, prompts, endpoint, context)?;
         manner.declared = opening.and_then(|opening| {
             let (opening, _) = Prompts::Chat(opening.into()).render(text, time_s, endpoint).ok()?;

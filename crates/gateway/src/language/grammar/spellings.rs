@@ -320,6 +320,7 @@ fn large_schemas_and_long_answers_are_within_the_parsers_limits() {
     let names = |count: u64| (0..count).map(|it| format!("{:x}", it * 2_654_435_761));
     let each = |count, value: Value| Value::from_iter(names(count).map(|it| (it, value.clone())));
     let (word, long) = (json!({ "type": "string" }), "long ".repeat(1000));
+    let kinds = (0..50).map(|kind| json!({ "const": each(25, kind.into()) }));
     let email =
         json!({ "type": "string", "format": "email", "maxLength": 254, "pattern": r"\.org$" });
     for (schema, value) in [
@@ -329,6 +330,8 @@ fn large_schemas_and_long_answers_are_within_the_parsers_limits() {
         (json!({ "properties": each(300, word.clone()) }), each(300, "a".into())),
         (json!({ "required": names(300).collect_vec() }), each(300, 1.into())),
         (json!({ "additionalProperties": word }), each(3000, "a".into())),
+        (json!({ "anyOf": [email, { "maxLength": 0 }] }), json!("")),
+        (json!({ "anyOf": kinds.collect_vec() }), each(25, 7.into())),
         (email, json!("ada@example.org")),
         (
             json!({ "format": "uri", "minLength": 1, "maxLength": 2083 }),

@@ -45,7 +45,8 @@ pub(super) fn within(lark: &mut Lark, case: &Case) -> Result<String> {
     }
     let (least, most) = case.counts("minLength", "maxLength");
     if conditions.is_empty() || (least, most) != (0, None) {
-        let letters = any_letter(lark) + &times(least, most);
+        let letters =
+            if most == Some(0) { String::new() } else { any_letter(lark) + &times(least, most) };
         conditions.push(format!("{QUOTE} {letters} {QUOTE}"));
     }
     Ok(lark.terminal(conditions.join(" & ")))
