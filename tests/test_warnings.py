@@ -1,18 +1,31 @@
 """What look-ups, lists and streams of taints say while other nodes are away, and once an answer is old."""
 
+import contextlib
 import json
 import shutil
 import signal
+import socket
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
 import requests
-from common import eventually
-from pool import Pool
+from common import eventually, normal
+from pool import Pool, ailments
 from pool.wrong_answer import undrawn_wrong_answer
 from test_date_steps import pool_with_a_date
-from test_gateway_disks import OWNER, PEER, POOL, come_back, first_word, look_up, outbox_of, taint_in_an_outage
+from test_gateway_disks import (
+    OWNER,
+    PEER,
+    POOL,
+    come_back,
+    first_word,
+    look_up,
+    outbox_of,
+    settled_answers,
+    taint_in_an_outage,
+)
 from test_hung_disks import hang_on
 
 SMALL = "pool = { stages = 2, pipelines = 1, spares = 0, gateways = 2, auditors = 1, verifiers = 1 }"
@@ -36,6 +49,23 @@ def test_no_gateway_says_audited_while_all_who_hold_a_taint_are_away(tmp_path: P
         eventually(names_the_cause, "the look-up is refused", 60)
         pool.start("auditor:0")
         eventually(lambda: first_word(pool.gateways[1], spoilt)["status"] == "tainted", "its holder delivers it")
+
+
+def test_nor_does_one_that_has_hung_meanwhile(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        _, answer = settled_answers(pool)
+        # Time for it to settle, and for the others to say that they hold no taint.
+        time.sleep(3)
+        pool.signal(PEER, signal.SIGSTOP)
+        pool.kill(OWNER, "auditor:0")
+        time.sleep(3)
+        pool.signal(PEER, signal.SIGCONT)
+
+        def is_not_vouched_for() -> bool:
+            reply = look_up(pool.gateways[1], answer)
+            return "any auditor" in reply.text or reply.json().get("status") in ("unverified", "checked")
+
+        eventually(is_not_vouched_for, "the look-up is refused")
 
 
 def test_a_list_is_not_complete_without_the_answers_of_a_retired_gateway(tmp_path: Path) -> None:
@@ -99,13 +129,15 @@ def test_a_gateway_that_starts_in_an_outage_takes_the_date_from_its_peer(tmp_pat
 def test_an_auditor_whose_disk_hangs_says_so_before_any_gateway_has_to_guess(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL + 'model = "tiny"\nstages = 2\npipelines = 1') as pool:
         gateway, auditor = pool.gateways[0], pool.nodes["auditor:0"]
-        pool.kill("auditor:0")
+        # The gateways too, so that no earlier answer is audited before the disk hangs.
+        pool.kill("auditor:0", OWNER, PEER)
         own_model = shutil.copytree(pool.files / "model", tmp_path / "model")
         auditor["command"] += ["--model", own_model]
         pool.restart("auditor:0")
         # It reads each again for its first coarse audit.
         for file in own_model.glob("stage-*"):
             hang_on(file)
+        come_back(pool, "same")
 
         def complete() -> str:
             reply = gateway.call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 2})
@@ -119,6 +151,36 @@ def test_an_auditor_whose_disk_hangs_says_so_before_any_gateway_has_to_guess(tmp
         eventually(lambda: complete() == "unverified", "the gateway hears of it")
         assert "ends no audit" not in pool.log(OWNER).read_text()
         pool.kill("auditor:0")
+
+
+class NarrowLine(ailments.Line):
+    """As a path that drops large packets: once it is narrow, a connection stalls at the first."""
+
+    is_narrow = False
+
+    def carry(self, source: socket.socket, sink: socket.socket, _is_reply: bool) -> None:
+        is_stalled = False
+        with contextlib.suppress(OSError):
+            while piece := source.recv(8192):
+                is_stalled |= self.is_narrow and len(piece) > 1_400
+                if not is_stalled:
+                    sink.sendall(piece)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def test_an_auditor_that_gets_pings_and_no_jobs_does_not_count(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, SMALL) as pool:
+        [auditor] = tomllib.loads((pool.files / "pool.toml").read_text())["auditors"]
+        host, port = auditor["address"].rsplit(":", 1)
+        line = pool.enter_context(NarrowLine((host, int(port))))
+        ailments.restart_with(pool, OWNER, ailments.detours({auditor["address"]: line.port}))
+        eventually(lambda: (it := pool.get("/v1/status"))["auditing"] and it["reachable"] == [1, 1], "it audits")
+        line.is_narrow = True
+        eventually(lambda: pool.infer(normal(16)) and not pool.get("/v1/status")["auditors"], "a job stalls", 60)
+        until = time.monotonic() + 8
+        while time.monotonic() < until:
+            assert not pool.get("/v1/status")["auditors"]
+            time.sleep(0.1)
 
 
 @pytest.mark.xfail(strict=False, reason="K9: only its own gateway's disk says which answers are a user's")

@@ -1,4 +1,4 @@
-# Bug K5: after a restore, a pair might never be published as stopped (partly fixed)
+# Bug K5: after a restore, a pair might never be published as stopped (open)
 
 **Found by** the record of promises (seed 5008).
 
@@ -6,9 +6,9 @@
 
 **Cause.** The backup had the recheck but not its outcome. Its run lived on and had done with it, so nobody took it over.
 
-**Fix.** A restore frees every recheck for any gateway. The fix is from e2203554, without its change of format.
+**Fix.** A restore frees every recheck for any gateway. The fix is from e2203554, without its change of format. That stopped honest pairs (bug 2244), so such a recheck can now only undo a term. A pair that hid its tensor still serves its term unpublished.
 
-**Tests.** `a_restore_frees_the_rechecks_of_a_run_that_lives_on` in `crates/trust/tests/outbox/lost_rechecks.rs`. It was not shown on real processes.
+**Tests.** `a_restore_frees_the_rechecks_of_a_run_that_lives_on_…` in `crates/trust/tests/outbox/lost_rechecks.rs`. It was not shown on real processes.
 
 **Cost.** A recheck may be made twice.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the first run knew which answer stood on the attempt. And the heir had no count of hops to report a hit with.
 
-**Fix.** An audit's job names its answers, so both the log's rechecks and the auditors' kept draws do. The heir taints them on a hit, and on a withheld tensor where the first run would have. It reports a recheck's hit with no count. The ledger has the first run's totals from the recheck's own record, and so counts the hit among those hops, from when it first heard that run.
+**Fix.** An audit's job names its answers, so both the log's rechecks and the auditors' kept draws do. The heir taints them on a hit, and never on a missing tensor (bug 2242). It reports a recheck's hit with no count. The ledger has the first run's totals from the recheck's own record, and so counts the hit among those hops, from when it first heard that run.
 
 **Tests.** `test_a_recheck_that_finds_a_hit_after_a_restart_…` in `tests/test_inherited_duties.py`; `the_hits_that_an_heir_finds_…` in `crates/trust/tests/outbox/lost_rechecks.rs`.
 

@@ -113,11 +113,6 @@ impl AuditOrder {
             .then(|| Self::recheck_of(self.serial, hops, answer, recheck))
     }
 
-    /// Whether a hop that its recheck finds withheld taints the answer.
-    pub fn taints_if_withheld(&self) -> bool {
-        Recheck::new(StageSet::NONE, self.cause).taints()
-    }
-
     /// Enters its `findings`, if an auditor made it, into the record of its `attempt`.
     pub(crate) fn conclude(&self, attempt: &mut Ended, findings: Option<&Findings>) -> Conclusion {
         let (kind, audits) = (self.kind(), &mut attempt.audits);

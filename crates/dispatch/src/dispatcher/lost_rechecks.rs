@@ -2,7 +2,8 @@
 //! term for silence is undone or published just as it would have been.
 
 use hearthmesh_protocol::{
-    Findings, LostRecheck, Recheck, Report, RequestId, VolunteerId, encode, message::AuditJob,
+    Findings, LostRecheck, Recheck, Report, RequestId, StageSet, VolunteerId, encode,
+    message::AuditJob,
 };
 use rustc_hash::FxHashMap;
 
@@ -74,20 +75,19 @@ impl Dispatcher {
         true
     }
 
-    /// Reports what has come of it, with no `findings` if no auditor could make it. Gives whether a tensor
-    /// was withheld.
+    /// Reports what has come of it, with no `findings` if no auditor could make it.
     pub fn end_lost_recheck(
         &mut self,
         now_ms: u64,
         lost: &LostRecheck,
         findings: Option<Findings>,
-    ) -> bool {
+    ) {
         let LostRecheck { route, unshown, recheck } = lost;
         let Some((findings, &Try { began_ms, returns })) =
             findings.zip(self.lost_rechecks.0.get(&recheck.request))
         else {
             self.lost_rechecks.0.remove(&recheck.request);
-            return false;
+            return;
         };
         let (cleared, hits) = (findings.cleared(), findings.hits());
         let shown = if recheck.hops.without(cleared).is_empty() { *unshown } else { cleared };
@@ -102,11 +102,13 @@ impl Dispatcher {
             returns <= RETURNS_MAX && (!it.reachable || it.changed_ms >= began_ms)
         });
         let away = was_away.intersection(*unshown).without(cleared);
-        let excused = away.union(neighbours(away, route.len()));
+        // The other holder of an end's outer tensor was the gateway that has gone.
+        let ends = StageSet::at(0..1).union(StageSet::at(route.len() - 1..route.len()));
+        let lack_only_that = ends.intersection(neighbours(findings.recomputed(), route.len()));
+        let excused = away.union(neighbours(away, route.len())).union(lack_only_that);
         let withheld = recheck.hops.without(findings.recomputed()).without(excused);
         for stage in withheld.intersection(*unshown).iter().filter(|_| recheck.stops) {
             self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
         }
-        !withheld.is_empty()
     }
 }

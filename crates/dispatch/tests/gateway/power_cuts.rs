@@ -294,3 +294,23 @@ fn the_heir_of_a_recheck_waits_for_both_holders_and_then_clears_or_stops_them() 
         assert_eq!([street.inherit(), street.inherit()], [Some(expected.into()), None]);
     }
 }
+
+#[test]
+fn an_heir_stops_no_first_stage_for_a_tensor_whose_other_holder_was_the_gateway() {
+    let mut street = Street::new(1);
+    street.pool.sync_all();
+    let (hops, route) = (StageSet::at(0..2), (1..=8).map(|it| seat(it, 0)).collect());
+    let request = RequestId([7; 16]);
+    let recheck = Recheck { request, hops, stops: true, job: Default::default() };
+    let (lost, gateway) =
+        (LostRecheck { route, unshown: hops, recheck }, &mut street.pool.gateways[0]);
+    assert!(gateway.begin_lost_recheck(&lost));
+    let outcomes = [Outcome::Unseen, Outcome::Within(Default::default())];
+    let hops =
+        hops.iter().zip(outcomes).map(|(stage, outcome)| Finding { stage, outcome }).collect();
+    gateway.end_lost_recheck(0, &lost, Some(Findings { hops, ..Findings::default() }));
+    assert_eq!(
+        gateway.poll_batch(u64::MAX, 0).unwrap().reports,
+        [Report::Shown(seat(2, 0), request)]
+    );
+}

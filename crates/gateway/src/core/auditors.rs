@@ -185,6 +185,7 @@ impl Auditors {
         let watch_one = async |index: usize| {
             let (client, ready) = &self.all[index];
             let (mut failed, mut probed) = (ready.subscribe(), Instant::now());
+            let mut was_ever_ready = false;
             loop {
                 let has_hung = matches!(self.latest.lock()[index], Latest::Hung(at) if at > probed);
                 if has_hung && !failed.has_changed().is_ok_and(|it| it) {
@@ -194,10 +195,19 @@ impl Auditors {
                     }
                     probed = Instant::now();
                 }
+                // On a path that drops large packets, pings pass and jobs do not.
+                let is_returning = was_ever_ready
+                    && ready.borrow().is_empty()
+                    && !failed.has_changed().is_ok_and(|it| it);
+                if is_returning && client.call(large_call(), PING_TIMEOUT).await.is_none() {
+                    sleep(PING_EVERY).await;
+                    continue;
+                }
                 let sent = Instant::now();
                 let pong = client.call(encode(&ToAuditor::Ping), PING_TIMEOUT).await;
                 let pong = pong.and_then(|pong| decode::<AuditorState>(&pong).ok());
                 let held = pong.map_or(StageSet::NONE, |it| it.ready);
+                was_ever_ready |= !held.is_empty();
                 let is_stopping = pong.is_some_and(|it| it.is_stopping);
                 let was_stopping = self.is_stopping[index].swap(is_stopping, Relaxed);
                 let is_resized = pong.is_some_and(|AuditorState { spare_bytes: bytes, .. }| {
@@ -456,6 +466,11 @@ fn conversation(job: &AuditJob) -> Option<usize> {
     let own = Tensor::join(std::slice::from_ref(input), shared..shared + CONVERSATION_ROWS)?;
     let digest = digest_of("hearthmesh conversation", &(job.scope.owner, own.bytes()));
     Some(u32::from_le_bytes(*digest.first_chunk()?) as usize)
+}
+
+/// A call that fills more than any one packet, and gives an auditor no work.
+fn large_call() -> Bytes {
+    encode(&ToAuditor::Passed(vec![RequestId::default(); 640]))
 }
 
 /// A call that needs one of an auditor's threads, and gives it no work.

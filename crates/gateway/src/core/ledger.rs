@@ -247,6 +247,10 @@ impl Ledger {
             // Such an answer is no ground to ask for a lease, which would hold the other gateways up.
             let slow = settled.take_if(|_| is_behind && began.elapsed() > PROGRESS_TIMEOUT);
             failures = if settled.is_some() { 0 } else { failures + 1 };
+            // A gateway that has hung renews a lapsed lease with no round in which it lacks one.
+            if settled.is_some() && !core.lock().dispatcher.has_lease(core.now_ms()) {
+                self.courier.change(|outbox, _| outbox.handle_outage_end());
+            }
             let (next_ms, has_lease) =
                 core.decide(|State { dispatcher, presences, has_ledgers_roster, .. }, now_ms| {
                     let had = (!is_ledgers).then(|| dispatcher.roster().clone());
@@ -275,7 +279,6 @@ impl Ledger {
             core.reported.notify_waiters();
             match (std::mem::replace(&mut had_lease, has_lease), has_lease) {
                 (false, true) => {
-                    self.courier.change(|outbox, _| outbox.handle_outage_end());
                     self.was_heard.send_replace(true);
                     tracing::info!("a majority of verifiers is reachable");
                 }

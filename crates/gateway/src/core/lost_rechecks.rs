@@ -50,20 +50,17 @@ impl Ledger {
         let stakes = Stakes::of(&job);
         let turn = lost.recheck.request.0[0].into();
         let findings = confirm::audit(&core.node, &core.auditors, turn, job).await;
-        let has_hit = findings.as_ref().is_some_and(|it| !it.hits().is_empty());
-        if let Some(findings) = findings.as_ref().filter(|_| has_hit) {
+        // A missing tensor taints nothing here. This gateway lacks the attempt's two ends, and cannot know what was
+        // shown to the first.
+        if let Some(findings) = findings.as_ref().filter(|it| !it.hits().is_empty()) {
+            stakes.answers.into_iter().for_each(|answer| core.book.taint(answer));
             // Ahead of the reports that end the recheck, by which the ledger knows that the hit's hops are counted.
             let (mut reporter, pool) = (self.reporter.lock(), core.node.keyring.pool());
             self.courier.change(|outbox, _| {
                 reporter.handle_inherited_hits(date_ms(), findings, &pool, outbox)
             });
         }
-        core.decide(|state, now_ms| {
-            let is_withheld = state.dispatcher.end_lost_recheck(now_ms, lost, findings);
-            if has_hit || is_withheld && stakes.taints_if_withheld {
-                stakes.answers.into_iter().for_each(|answer| core.book.taint(answer));
-            }
-        });
+        core.decide(|state, now_ms| state.dispatcher.end_lost_recheck(now_ms, lost, findings));
     }
 }
 

@@ -57,8 +57,6 @@ struct Record {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Stakes {
     pub(super) answers: Vec<AnswerId>,
-    /// Whether a withheld tensor taints them, as a hit does.
-    pub(super) taints_if_withheld: bool,
 }
 
 impl Stakes {
@@ -147,8 +145,7 @@ impl Records {
     pub(super) fn job(&self, order: &AuditOrder) -> Option<Job> {
         let scope = Scope { witness: order.cause == Cause::Quarantine, ..order.scope };
         let Record { transcript, tokens, answer, .. } = self.log.get(order.serial)?;
-        let stakes =
-            encode(&Stakes { answers: Vec::from_iter(*answer), taints_if_withheld: false });
+        let stakes = encode(&Stakes { answers: Vec::from_iter(*answer) });
         Some(Job { job: AuditJob { stakes, ..transcript.job(scope)? }, tokens: tokens.clone() })
     }
 
@@ -158,7 +155,7 @@ impl Records {
         let turns =
             self.log.since(order.serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
         let answers = turns.filter_map(|(_, it)| it.answer).chain(taint.heirs()).collect();
-        let stakes = encode(&Stakes { answers, taints_if_withheld: order.taints_if_withheld() });
+        let stakes = encode(&Stakes { answers });
         Some(AuditJob { stakes, ..self.job(order)?.job })
     }
 

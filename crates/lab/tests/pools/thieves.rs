@@ -92,6 +92,7 @@ impl Handler for Impostor {
                 loot.replies.lock().get(&question[0]).cloned().unwrap_or_default()
             }
             (Role::Auditor, _, Ok(ToAuditor::Hello(_))) => encode(&Ok::<_, Refusal>(())),
+            (Role::Auditor, _, Ok(ToAuditor::Passed(_))) => encode(&Vouchers::default()),
             (Role::Auditor, _, Ok(ToAuditor::Ping)) => {
                 encode(&(StageSet::first(2), u64::MAX, false))
             }

@@ -79,6 +79,7 @@ impl Intake {
     pub fn handle_loss(&mut self) {
         self.draws = LoggedDraws::default();
         self.rechecks.handle_loss();
+        self.deadlines = Deadlines::default();
     }
 
     /// The ledger's time has come to `horizon_ms`. Doubts the past of those who have stayed away from a recheck too long.

@@ -36,9 +36,12 @@ impl Rechecks {
     }
 
     /// The ledger was restored from a backup. A run that lives on may have reported its rechecks since that was taken,
-    /// and will not do so again. So any gateway is to make them.
+    /// and will not do so again. So any gateway is to make them. Their hops may have been shown and rightly
+    /// dropped since, so they can undo a term, and stop nobody.
     pub fn handle_loss(&mut self) {
-        self.0.values_mut().flatten().for_each(|kept| kept.run = NO_RUN);
+        for kept in self.0.values_mut().flatten() {
+            (kept.run, kept.recheck.stops) = (NO_RUN, false);
+        }
     }
 
     /// The hops that stop their volunteers unless they are shown.

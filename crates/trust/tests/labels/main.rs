@@ -1,6 +1,7 @@
 //! Labels, from a gateway's book through the ledger's table to a look-up.
 
 mod expiry;
+mod known_issues;
 mod ledger;
 mod looking_up;
 mod receipts;

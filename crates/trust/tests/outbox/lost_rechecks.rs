@@ -43,9 +43,10 @@ fn a_volunteer_that_shows_all_its_hops_in_time_is_not_doubted_however_many_they_
 }
 
 #[test]
-fn a_restore_frees_the_rechecks_of_a_run_that_lives_on() {
+fn a_restore_frees_the_rechecks_of_a_run_that_lives_on_and_they_stop_nobody() {
     let Ledger { intake, judge, .. } = with_rechecks(1, 1).0.restored();
-    assert_eq!(intake.lost_rechecks(&judge, (&[FIRST], None), |_, run| run != 7).len(), 1);
+    let lost = intake.lost_rechecks(&judge, (&[FIRST], None), |_, run| run != 7);
+    assert_eq!(Vec::from_iter(lost.iter().map(|it| it.recheck.stops)), [false]);
 }
 
 #[test]
