@@ -177,3 +177,15 @@ fn no_schedule_lets_a_volunteer_run_ahead_of_an_unfinished_attempt() {
     }
     assert_eq!(most_ahead, UNSETTLED_MAX, "the schedules never reached the bound");
 }
+
+#[test]
+#[should_panic(expected = "it is written off")]
+fn known_issue_a_change_of_leader_costs_unsettled_answers_their_label() {
+    let mut pool = Pool::new(1, 1, 1);
+    let attempt = pool.attempt(0, REAL).unwrap();
+    pool.clear_audits(0);
+    assert!(pool.gateways[0].is_audited(pool.now_ms, attempt.serial));
+    pool.now_ms += hearthmesh_dispatch::LEASE_MS + 500;
+    pool.sync_all();
+    assert!(pool.gateways[0].is_audited(pool.now_ms, attempt.serial), "it is written off");
+}
