@@ -6,6 +6,6 @@
 
 **Fix.** A machine whose use is bound is placed and moved as before, if any issuer signed its link. `rotate issuer` lists the old key in `former_issuers` for that. Newcomers still need the present issuer.
 
-**Cost.** The pool file has one more field. Format 2 kept no such list, so the machines of an issuer that it replaced as stolen come back only in a stage that they had.
+**Cost.** The pool file has one more field. Format 2 kept no such list, so the machines of an issuer that it replaced come back only in a stage that they had.
 
 **Tests.** `test_after_a_new_issuer_a_machine_returns_without_its_folder_and_the_link_admits_no_other` in `tests/test_admission.py`, and `a_former_issuers_link_moves_its_machines_and_admits_no_other` in `crates/judge/tests/judge/admission.rs`.

@@ -43,10 +43,12 @@ impl Register {
     pub fn has_lost(&self, pool: &Pool, invitation: &Invitation, binding: &Binding) -> bool {
         // A shared link may be public, so it gives nobody the right to contest a member's binding.
         let is_taken = binding.terms.is_shared() && self.bound.contains_key(&binding.terms.serial);
+        // Files of format 2 do not say which former keys were the issuer's, but no routine one counts as stolen.
+        let is_of_format_2 = || pool.routine_keys.iter().any(|key| invitation.is_signed_by(*key));
         self.lacks(binding)
             && !is_taken
             && binding.terms == invitation.terms
             && binding.is_from(pool.evidence)
-            && invitation.was_issued_in(pool)
+            && (invitation.was_issued_in(pool) || is_of_format_2())
     }
 }

@@ -100,14 +100,16 @@ impl Invitation {
 
     /// Whether the present issuer of `pool` signed it.
     pub fn is_from(&self, pool: &Pool) -> bool {
-        self.root == pool.root && pool.issuer.verify(&self.digest(), &self.signature).is_ok()
+        self.root == pool.root && self.is_signed_by(pool.issuer)
     }
 
     /// Whether any issuer of `pool` did, though its key may have been replaced since.
     pub fn was_issued_in(&self, pool: &Pool) -> bool {
-        let digest = self.digest();
-        self.root == pool.root
-            && pool.issuers_ever().any(|it| it.verify(&digest, &self.signature).is_ok())
+        self.root == pool.root && pool.issuers_ever().any(|key| self.is_signed_by(key))
+    }
+
+    pub(crate) fn is_signed_by(&self, key: PublicKey) -> bool {
+        key.verify(&self.digest(), &self.signature).is_ok()
     }
 
     fn digest(&self) -> [u8; 32] {

@@ -237,10 +237,9 @@ impl Pool {
         self.replaced().any(|it| *it == key)
     }
 
-    /// The issuer's key, and those that may have been. Files of format 2 do not say which former keys were
-    /// the issuer's, but no thief has one that was replaced as routine.
+    /// The issuer's key, and those that it is known to have had.
     pub fn issuers_ever(&self) -> impl Iterator<Item = PublicKey> {
-        [&self.issuer].into_iter().chain(&self.former_issuers).chain(&self.routine_keys).copied()
+        [&self.issuer].into_iter().chain(&self.former_issuers).copied()
     }
 
     /// Whether `key` has been replaced, and not as routine. What it vouched for is then in doubt.

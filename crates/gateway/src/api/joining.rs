@@ -55,7 +55,7 @@ fn place(api: &Api, Offer { invitation, stages, means }: Offer) -> Placed {
             None if api.core.has_lease() => return Err(Refusal::ForeignInvitation.into()),
             None => return Err(Refusal::NotYet.into()),
             Some(_) if invitation.was_issued_in(&pool) => {}
-            // An issuer that format 2 replaced as stolen is on no list, so its machines cannot move.
+            // An issuer that format 2 replaced is on no list, so its machines cannot move.
             Some(last) => return Ok(invitation.with_terms(last.terms)),
         }
     }

@@ -2,8 +2,8 @@
 
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Binding, BindingState, Invitation, Name, Pool, PublicKey, Register, Stage, Terms, VolunteerId,
-    message::Refusal,
+    Ban, Binding, BindingState, Invitation, Name, Notice, Pool, PublicKey, Register, Serial, Stage,
+    Terms, VolunteerId, message::Refusal,
 };
 
 use crate::{
@@ -63,4 +63,14 @@ fn a_strangers_binding_counts_only_with_an_issuers_invitation() {
     assert_eq!(signers.map(|it| counts(it, lost, lost)), [true, true, false, false]);
     assert!(!counts(ISSUER, member, lost), "that is another invitation");
     assert!(!counts(ISSUER, member, member), "anybody may have a shared link");
+}
+
+#[test]
+fn only_an_issuers_key_revokes() {
+    let pool = Pool { routine_keys: vec![key(GATEWAY).public_key()], ..pool() };
+    let counts = |signer| match Notice::revoke(Serial::Token(1), &key(signer)) {
+        Notice::Revoke(serial, signature) => Ban::Revocation(serial, signature).is_from(&pool),
+        Notice::Pool(_) => unreachable!(),
+    };
+    assert_eq!([ISSUER, FORMER_ISSUER, GATEWAY].map(counts), [true, true, false]);
 }
