@@ -42,6 +42,13 @@ def test_a_link_says_before_any_download_that_the_cache_is_too_small(pool: Pool)
     by_link(pool, "cache-enough", link, "--cache-mib", mib).says(JOINED)
 
 
+def test_the_memory_that_a_link_names_is_enough_for_several_guarded_stages(tmp_path: Path) -> None:
+    with tiny_pool(tmp_path, stages=3) as pool:
+        link, options = pool.command("invite", "--uses", 3), ["--stages", 3, "--guard", "on"]
+        mib = int(by_link(pool, "tiny", link, *options, "--memory-mib", 3).says(r"needs over (\d+) MiB"))
+        by_link(pool, "enough", link, *options, "--memory-mib", mib + 1).says(JOINED)
+
+
 @pytest.mark.no_canaries("they would only slow the filling of its caches")
 def test_the_guards_second_copy_of_the_caches_is_within_the_cap(tmp_path: Path) -> None:
     cap_mib = 220

@@ -24,6 +24,8 @@ struct Pool {
     roster: Roster,
     online: HashSet<VolunteerId>,
     machines: Vec<Machine>,
+    /// How many stages each machine serves. It is listed once for each.
+    run: usize,
     has_majority: bool,
     now_ms: u64,
 }
@@ -31,13 +33,20 @@ struct Pool {
 impl Pool {
     /// Equal machines, of which number `n` is in the stage at `n % stages`.
     fn new(stages: usize, machines: usize) -> Self {
+        Self::of_runs(stages, machines, 1)
+    }
+
+    /// The same, where each `run` numbers in a row are one machine's stages.
+    fn of_runs(stages: usize, machines: usize, run: usize) -> Self {
         let link = LinkTerms::new(7, 100);
-        let machine = |seed| Machine { claim: link.claim([seed as u8; 32]), last: None };
+        let machine =
+            |n| Machine { claim: link.claim([(n / run) as u8; 32]).at_offset(n % run), last: None };
         let mut pool = Self {
             placer: Placer::new(vec![DEMAND; stages]),
             roster: Roster::default(),
             online: HashSet::new(),
             machines: (0..machines).map(machine).collect(),
+            run,
             has_majority: true,
             now_ms: 0,
         };
@@ -56,7 +65,7 @@ impl Pool {
             has_majority: self.has_majority,
             now_ms: self.now_ms,
         };
-        let applicant = Applicant { claim, last, size: Size::of(400), stages: 1 };
+        let applicant = Applicant { claim, last, size: Size::of(400), stages: self.run };
         self.placer.handle_offer(view, applicant, |_, _| Ok(())).unwrap().unwrap()
     }
 
@@ -176,4 +185,18 @@ fn a_pool_whose_machines_all_rest_overnight_comes_back_as_it_was() {
     assert_eq!([0, 2].map(|machine| pool.join(machine)), [0, 0]);
     assert_eq!(pool.wait(3, &[0, 2]), [0, 0]);
     assert_eq!([1, 3].map(|machine| pool.join(machine)), [1, 1]);
+}
+
+/// Four machines of two stages rest, and come back in this `order`. Gives each one's positions.
+fn return_of_runs(order: [usize; 4]) -> [[usize; 2]; 4] {
+    let mut pool = Pool::of_runs(4, 8, 2);
+    (0..8).for_each(|stage| pool.leave(stage));
+    pool.wait(30_000, &[]);
+    order.map(|machine| [0, 1].map(|offset| pool.join(2 * machine + offset)))
+}
+
+#[test]
+fn machines_with_several_stages_get_their_old_ones_only_if_that_keeps_the_pool_even() {
+    assert_eq!(return_of_runs([1, 0, 3, 2]), [[2, 3], [0, 1], [2, 3], [0, 1]]);
+    assert_eq!(return_of_runs([0, 2, 1, 3]), [[0, 1], [2, 3], [2, 3], [0, 1]]);
 }

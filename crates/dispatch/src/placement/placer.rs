@@ -185,18 +185,23 @@ impl Placer {
         let newest = served.filter_map(|stage| Some((member_id(view, own, stage)?, stage))).max();
         let stage = applicant.last.or(newest.map(|(_, stage)| stage))?;
         let first = stage.position().checked_sub(own.offset())?;
-        let run = first..first + applicant.stages;
-        if !run.clone().all(|position| self.fits(position, applicant.size)) {
+        if !(first..first + applicant.stages).all(|position| self.fits(position, applicant.size)) {
             return None;
         }
         if applicant.stages == 1 {
             return Some(stage);
         }
-        // A machine with several stages cannot be moved later, so it fills a gap now.
+        // A machine with several stages cannot be moved later, so it must even the pool out now.
         let (layout, _) = self.layout(view, &(view.online)());
-        let is_empty = |position: &usize| layout.machines.iter().all(|it| it.stage != *position);
-        let gaps = Vec::from_iter((0..self.demands.len()).filter(is_empty));
-        (gaps.is_empty() || gaps.iter().any(|gap| run.contains(gap))).then_some(stage)
+        let heads_from = |first: usize| {
+            let heads_at =
+                |position| layout.machines.iter().filter(|it| it.stage == position).count();
+            let mut heads = Vec::from_iter((first..first + applicant.stages).map(heads_at));
+            heads.sort_unstable();
+            heads
+        };
+        let needed = layout.place(applicant.size, applicant.stages)?;
+        (heads_from(first) <= heads_from(needed)).then_some(stage)
     }
 
     fn fits(&self, position: usize, size: Size) -> bool {

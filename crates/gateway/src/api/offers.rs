@@ -59,20 +59,28 @@ impl Offers {
         }
     }
 
-    /// What a machine with these `means` lacks for the smallest run of so many adjacent `stages`.
+    /// What a machine with these `means` lacks to be given so many adjacent `stages`.
     pub fn lack_of(&self, means: Means, stages: usize) -> Unplaced {
-        let plain_mib = |it: &&Footprint| it.least_memory_mib(Setup::PLAIN);
-        let runs = self.footprints.windows(stages);
-        let largest_of_each = runs.filter_map(|run| run.iter().max_by_key(plain_mib));
-        match largest_of_each.min_by_key(plain_mib) {
-            None => Unplaced::TooManyStages(self.footprints.len()),
-            Some(it) if lacks_cache(it, means) => {
-                Unplaced::CacheTooSmall { mib: it.least_cache_mib(setup_of(means)) as u64 }
-            }
-            Some(it) => Unplaced::TooSmall {
-                mib: (stages * it.least_memory_mib(setup_of(means)) - 1) as u64,
-            },
+        let (all, setup) = (self.footprints.iter(), setup_of(means));
+        let memories_mib = all.clone().map(|it| it.least_memory_mib(setup) as u64);
+        let with_memory = |mib: u64| Means { memory_bytes: mib << 20, ..means };
+        if let Some(mib) = memories_mib.filter(|it| self.has_run(with_memory(*it), stages)).min() {
+            return Unplaced::TooSmall { mib: stages as u64 * mib - 1 };
         }
+        let caches_mib = all.map(|it| it.least_cache_mib(setup) as u64);
+        let with_cache =
+            |mib: u64| Means { memory_bytes: u64::MAX, cache_bytes: Some(mib << 20), ..means };
+        match caches_mib.filter(|it| self.has_run(with_cache(*it), stages)).min() {
+            Some(mib) => Unplaced::CacheTooSmall { mib },
+            None => Unplaced::TooManyStages(self.footprints.len()),
+        }
+    }
+
+    /// Whether the placer would find so many adjacent `stages` for these `means`.
+    fn has_run(&self, means: Means, stages: usize) -> bool {
+        let memory_bytes = self.size_of(means).memory_bytes;
+        let fits = |it: &Footprint| memory_bytes > too_little_bytes(it, Setup::PLAIN);
+        self.footprints.windows(stages).any(|run| run.iter().all(fits))
     }
 }
 
