@@ -8,6 +8,7 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
+import pytest
 from common import BINARY, eventually, fetch, get, hearthmesh, normal
 from pool import Pool, lay_out, own_loopback_address, small
 from pool.gateway import INFER, Gateway, request_for
@@ -93,6 +94,22 @@ def test_a_freed_seat_gives_no_cell_the_auditor_of_another(tmp_path: Path) -> No
         for _ in range(25):
             assert not pool.get("/v1/status").get("auditors")
             time.sleep(0.2)
+
+
+def test_nor_does_a_gateway_in_such_a_seat_turn_the_old_cells_volunteers_away(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        desk, host = desk_of(pool), own_loopback_address()
+        volunteers = [pool.volunteer(f"stage-{it}", pool.invite(it), "--class", "exact") for it in (1, 2)]
+        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "both have joined", 60)
+        pool.kill("gateway:1")
+        (desk / "pool.toml").write_text(without_gateway((desk / "pool.toml").read_text(), 1))
+        hearthmesh("publish", cwd=desk)
+        hearthmesh("add-cell", "--gateways", host, "--auditors", host, cwd=desk)
+        pool.run("desk", BINARY, "gateway", "--key=keys/gateway-1.key", "--model", pool.model, "--data-dir=data")
+        for volunteer in volunteers:
+            volunteer.says(r"(?s)Joined as.*Joined as", 120)
+            assert "the invitation is to cell 0" not in volunteer.log.read_text()
+        assert "edition=1" not in pool.log("verifier:0").read_text(), "replaying its log brings no old keys back"
 
 
 def test_a_running_gateway_asks_those_of_an_added_cell(tmp_path: Path) -> None:
@@ -222,3 +239,13 @@ def test_no_node_saves_its_pool_file_over_an_edit_that_is_half_written(tmp_path:
             edited = (desk / "pool.toml").read_text() + "# edited\n"
             editor.write(edited)
         assert shared.read_text() == edited
+
+
+@pytest.mark.xfail(reason="an edition does not name the one that it was made from", strict=False)
+def test_an_old_copy_undoes_no_edit_of_an_address(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path) as pool:
+        old_copy = desk_of(pool)
+        edit_and_publish(pool.files, ":8200", ":8211")
+        for _ in range(2):
+            hearthmesh("rotate", "issuer", "--offline", cwd=old_copy)
+        hearthmesh("publish", cwd=old_copy, expect=2)

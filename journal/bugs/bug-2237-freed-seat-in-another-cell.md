@@ -8,6 +8,8 @@
 
 **Fix.** It checks the holder's cell at each call. Every node and volunteer also starts afresh once a seat that it knew is in another cell.
 
-**Tests.** `test_a_freed_seat_gives_no_cell_the_auditor_of_another` in `tests/test_editions.py`.
+Those restarts showed two more of the kind. Volunteers dialled the new cell's gateway in the freed seat, and exited at its refusal; they now skip such a seat. And a verifier that replayed its log went back to the first edition for a moment, since the order of editions took in their cells; it no longer does.
+
+**Tests.** `test_a_freed_seat_gives_no_cell_the_auditor_of_another` and the next in `tests/test_editions.py`.
 
 **Cost.** A round of restarts in that case.

@@ -396,6 +396,11 @@ async fn dial(node: &Node, (role, seat): (Role, usize), retry: &mut Retry) -> Li
     let mut warned = false;
     loop {
         let peer = node.keyring.seated(role, seat).await;
+        if peer.cell != node.cell() {
+            // The seat was freed, and has gone to a node that would turn this volunteer away.
+            node.keyring.unseated(role, seat, &peer).await;
+            continue;
+        }
         match dial_once(node, (role, seat), peer.clone()).await {
             Ok(link) => return link,
             Err(DialError::Outdated) if role == Role::Gateway => {

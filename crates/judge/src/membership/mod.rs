@@ -224,7 +224,13 @@ impl Membership {
         match notice {
             Notice::Revoke(serial, signature) => self.revoke(*serial, *signature),
             Notice::Pool(next) => {
-                if self.roster.register.pool.as_ref().is_none_or(|pool| next.is_later_than(pool)) {
+                if self
+                    .roster
+                    .register
+                    .pool
+                    .as_ref()
+                    .is_none_or(|pool| next.is_later_than(pool) && next.keeps_cells_of(pool))
+                {
                     self.change(Change::Pool(next.clone()));
                 }
             }

@@ -48,7 +48,7 @@ impl Pool {
     }
 
     /// Whether it comes after `other`, and could bring back no key that `other` has replaced. That is all that
-    /// the log asks of an edition, and all that is known of two which it has saved.
+    /// is known of any two that the ledger has saved.
     pub fn is_later_than(&self, other: &Self) -> bool {
         self.check_order(other).is_ok()
     }
@@ -56,6 +56,9 @@ impl Pool {
     /// Fails unless it may follow `earlier`.
     pub fn check_succession(&self, earlier: &Self) -> Result<(), BadEdition> {
         self.check_order(earlier)?;
+        if !self.keeps_cells_of(earlier) {
+            return Err(BadEdition::Cell);
+        }
         if self.evidence != earlier.evidence {
             return Err(BadEdition::Fixed("evidence"));
         }
@@ -102,7 +105,7 @@ impl Pool {
         if self.edition <= earlier.edition || !earlier.replaced().all(|it| self.is_replaced(*it)) {
             return Err(BadEdition::Outdated);
         }
-        if self.keeps_cells_of(earlier) { Ok(()) } else { Err(BadEdition::Cell) }
+        Ok(())
     }
 
     fn check_models(&self, earlier: &Self) -> Result<(), BadEdition> {
@@ -202,6 +205,13 @@ mod tests {
             let second = edited(&first, edit);
             assert!(second.succeeds(&first) && !old_copy.succeeds(&second));
         }
+    }
+
+    #[test]
+    fn an_edition_is_later_than_all_before_it_though_a_freed_seat_is_in_another_cell() {
+        let first = first();
+        let third = edited(&first, |it| it.gateways[1].cell = crate::Cell::in_turn(1, 2));
+        assert!(third.is_later_than(&first) && !third.succeeds(&first));
     }
 
     #[test]
