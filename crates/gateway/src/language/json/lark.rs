@@ -11,6 +11,8 @@ pub struct Lark {
     terminals: HashMap<String, String>,
     /// The names of those that spell one character, which long lists of constants ask for very often.
     pub(super) letters: HashMap<char, String>,
+    /// What stands for the scalars of a type within some limits, which many fields of many tools share.
+    pub(super) scalars: HashMap<String, Option<String>>,
 }
 
 impl Lark {

@@ -19,7 +19,7 @@ mod strings;
 use std::collections::HashMap;
 
 use anyhow::{Context, Result};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use self::cases::Case;
 pub(super) use self::lark::Lark;
@@ -79,11 +79,8 @@ impl Compiler<'_> {
             }
             let words = [&Value::Null, &Value::Bool(false), &Value::Bool(true)];
             constants.extend(words.into_iter().filter(|it| case.has_type_of(it)));
-            if case.has_type("integer") && screening::has_any(case, case.number_type()) {
-                options.extend(numbers::within(self.lark, case));
-            }
-            if case.has_type("string") && screening::has_any(case, "string") {
-                options.push(strings::within(self.lark, case)?);
+            for kind in [case.number_type(), "string"].into_iter().filter(|it| case.has_type(it)) {
+                options.extend(self.scalars(case, kind)?);
             }
             if case.has_type("array") {
                 options.extend(self.array(case)?);
@@ -103,6 +100,22 @@ impl Compiler<'_> {
             options.push(self.lark.any_sequence(spellings));
         }
         Ok(options)
+    }
+
+    /// The numbers or the strings, as `kind` says, that fit `case`.
+    fn scalars(&mut self, case: &Case, kind: &str) -> Result<Option<String>> {
+        let limited = screening::limited(case, json!({ "type": kind }));
+        let key = limited.map_or(kind.to_owned(), |it| it.to_string());
+        if let Some(known) = self.lark.scalars.get(&key) {
+            return Ok(known.clone());
+        }
+        let made = match kind {
+            _ if !screening::has_any(case, kind) => None,
+            "string" => Some(strings::within(self.lark, case)?),
+            _ => numbers::within(self.lark, case),
+        };
+        self.lark.scalars.insert(key, made.clone());
+        Ok(made)
     }
 
     /// The terminal for a `regex`, in which each space stands for any blanks.
