@@ -33,6 +33,8 @@ The other ways were weighed on paper, unless they say otherwise.
 
 With `Ended` kept and `Doubted` dropped, a row that expires before its receipt's time would read `audited`. That happens to receipts of format 1 if the window is lengthened. So the table reads such a row as doubted.
 
+The same trap was missed in the gateway's book, and seed 9688 found it. A row expired there before its commit, and its end then reached the ledger with no doubt. The book now lets no row expire that the ledger has yet to hear of.
+
 ## What is left
 
 Beyond 131,072 later volunteers of expired answers, the oldest routes are given up. Those through a flagged volunteer stay `tainted`, and the others read `unverified`, also after a later verdict.

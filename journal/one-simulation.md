@@ -37,9 +37,9 @@ Two more were seen in reading the code in order to drive it: the state machine n
 
 It also showed that only the leader's own pool file goes into a restored ledger by itself. If that is old, gateways go on refusing a new auditor's key. The simulated operator therefore publishes again after each restore.
 
-## The 100,000: one seed still fails
+## The 100,000: one seed failed
 
-**Of seeds 0 to 99,999, all hold but 85654,** which breaks `saved_taints_are_shown`. It is a real fault, and is open.
+**Of seeds 0 to 99,999, all hold but 85654,** which breaks `saved_taints_are_shown`. It was a real fault, and has [since been fixed](bad-news-for-good.md) in another way than below.
 
 A gateway's key was replaced, and it signed its kept taint anew. The ledger was then restored, with a pool file that did not list the new key yet. The table passes over such a record, but the leader's reply never refuses a record of answers. So each outbox took the taint for delivered, and did not send it again once the key was listed. There the answer ended as `unverified`. From the code, the same can happen without a restore, and the answer could then stay `audited`. No schedule has shown that.
 

@@ -205,7 +205,12 @@ impl Book {
             // A restored ledger gives the roster's versions out again.
             (self.stops, self.roster_version) = (Stops::default(), 0);
         }
-        if let Some(oldest) = self.open.min() {
+        // An end that the ledger has yet to hear of must not arrive without its doubt.
+        if let Some(oldest) = [&self.open, &self.changed, &self.sent]
+            .iter()
+            .filter_map(|it| RoaringTreemap::min(it))
+            .min()
+        {
             self.own.keep(oldest, time.horizon_ms.saturating_add(self.options.retention_ms));
         }
         expire_all(self.heard.values_mut().chain([&mut self.own]), time.horizon_ms, &self.flags);

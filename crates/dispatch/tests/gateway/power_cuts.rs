@@ -314,3 +314,13 @@ fn an_heir_stops_no_first_stage_for_a_tensor_whose_other_holder_was_the_gateway(
         [Report::Shown(seat(2, 0), request)]
     );
 }
+
+#[test]
+#[should_panic(expected = "their past is doubted")]
+fn known_issue_2248_the_auditors_absence_is_counted_as_the_pairs() {
+    let (mut street, _) = cut_off_pair();
+    street.pool.gateways[0].handle_auditors(street.pool.now_ms, false);
+    street.set_away(StageSet::NONE);
+    (0..2).for_each(|_| street.wait(ABSENCE_MAX_MS));
+    assert_eq!(street.absent(), [], "their past is doubted");
+}

@@ -83,3 +83,16 @@ fn a_receipt_that_outlasts_its_row_is_not_vouched_for() {
     ledger.pass(PAST_THE_WINDOW_MS);
     assert_eq!(ledger.label(&receipt), Label::Unverified);
 }
+
+#[test]
+fn an_end_that_is_committed_after_the_gateways_window_has_passed_keeps_its_doubt() {
+    let mut ledger = Ledger::new();
+    let mut run = ledger.start(0, 1);
+    let receipt = ledger.open(&mut run);
+    run.book.hand_over(0, &receipt, false);
+    // The leader tells its time, and the table's has not followed yet.
+    ledger.pass(PAST_THE_WINDOW_MS);
+    ledger.renew(&mut run);
+    ledger.commit(&mut run);
+    assert_eq!(ledger.label(&receipt), Label::Unverified);
+}
