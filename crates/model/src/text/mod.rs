@@ -31,7 +31,11 @@ use self::{
     tokenizer::Tokenizer,
     vocabulary::{Kind, Scheme, Space, Vocabulary},
 };
-use crate::language::{Ends, Metadata};
+use crate::{
+    Seal,
+    language::{Ends, Metadata},
+    sealed::stop_unless,
+};
 
 /// A model with no template was not trained to chat, and does best with a plain transcript.
 const TRANSCRIPT: &str = "{{ bos_token }}{% for message in messages %}\
@@ -43,6 +47,10 @@ const FURTHER_TOKENS: [(&str, &str); 2] = [
     ("pad_token", "tokenizer.ggml.padding_token_id"),
     ("unk_token", "tokenizer.ggml.unknown_token_id"),
 ];
+
+/// Whether a token adds to an answer's text. No flipped bit makes one of the other.
+const SHOWN: u8 = u8::MAX;
+const HIDDEN: u8 = 0;
 
 /// Why text and tokens cannot be turned into each other.
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -73,12 +81,15 @@ pub enum TextError {
 /// All that a gateway knows of a model's text.
 pub struct Text {
     tokenizer: Tokenizer,
-    kinds: Vec<Kind>,
+    /// For each token, [`SHOWN`] or [`HIDDEN`].
+    visibility: Vec<u8>,
     adds_space: bool,
     /// The token that starts each prompt, if the model wants one.
     start: Option<u32>,
     ends: Vec<u32>,
     suppressed: Vec<u32>,
+    /// Of those three.
+    seal: Seal,
     sampling: Sampling,
     template: Template,
     /// Some files have another for conversations with tools.
@@ -125,12 +136,14 @@ impl Text {
         let marks = Marks::of(template.source());
         let is_mark = |token| marks.is_some_and(|it| it.uses(token));
         // A control token that marks a call or thinking has to be seen, to be read.
-        let kinds = vocabulary.entries().map(|(token, kind)| match kind {
-            Kind::Control if calls.uses(token) || is_mark(token) => Kind::Added,
-            kind => kind,
+        let visibility = vocabulary.entries().map(|(token, kind)| match kind {
+            Kind::Control if calls.uses(token) || is_mark(token) => SHOWN,
+            Kind::Normal | Kind::Added | Kind::Byte => SHOWN,
+            Kind::Control | Kind::Unknown | Kind::Unused => HIDDEN,
         });
         let mut text = Self {
-            kinds: kinds.collect(),
+            visibility: visibility.collect(),
+            seal: Seal::default(),
             tokenizer: Tokenizer::new(&vocabulary)?,
             adds_space: matches!(
                 vocabulary.scheme,
@@ -156,7 +169,7 @@ impl Text {
 
     /// How many tokens there are.
     pub fn vocabulary(&self) -> usize {
-        self.kinds.len()
+        self.visibility.len()
     }
 
     /// The tokens of `text`. As in other servers, a control token may be spelt out.
@@ -168,6 +181,7 @@ impl Text {
     pub fn prompt(&self, text: &str) -> Result<Vec<u32>, TextError> {
         let mut tokens = self.tokenizer.encode(text)?;
         tokens.splice(..0, self.start.filter(|start| tokens.first() != Some(start)));
+        self.assert_intact();
         Ok(tokens)
     }
 
@@ -213,11 +227,13 @@ impl Text {
 
     /// The tokens that end an answer.
     pub fn ends(&self) -> &[u32] {
+        self.assert_intact();
         &self.ends
     }
 
     /// The tokens that the model's file bans from every answer.
     pub fn suppressed(&self) -> &[u32] {
+        self.assert_intact();
         &self.suppressed
     }
 
@@ -228,13 +244,41 @@ impl Text {
 
     /// A token's bytes, which may be part of a character. A control token's are its name.
     pub fn spelling(&self, token: u32) -> &[u8] {
-        self.kinds.get(token as usize).map_or(&[], |_| self.tokenizer.spelling(token))
+        self.visibility.get(token as usize).map_or(&[], |_| self.tokenizer.spelling(token))
     }
 
     /// What a token adds to an answer's text. A control token adds nothing.
     pub fn shown(&self, token: u32) -> &[u8] {
-        let is_shown = |kind: &Kind| matches!(kind, Kind::Normal | Kind::Added | Kind::Byte);
-        let is_shown = self.kinds.get(token as usize).is_some_and(is_shown);
-        if is_shown && !self.ends.contains(&token) { self.spelling(token) } else { &[] }
+        let visibility = self.visibility.get(token as usize).copied().unwrap_or(HIDDEN);
+        stop_unless(visibility == SHOWN || visibility == HIDDEN);
+        if visibility == SHOWN && !self.ends().contains(&token) {
+            self.spelling(token)
+        } else {
+            &[]
+        }
+    }
+
+    /// Panics if the special tokens have changed since the first prompt, which [`Self::new`] makes.
+    fn assert_intact(&self) {
+        let special = [self.start.as_slice(), &self.ends, &self.suppressed];
+        self.seal.assert_holds(special.map(bytemuck::cast_slice));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+
+    #[test]
+    fn a_flipped_bit_that_would_hide_a_token_or_move_an_end_is_noticed() {
+        let flips: [fn(&mut Text); 2] = [|it| it.visibility[50] ^= 1, |it| it.ends[0] ^= 16];
+        for flip in flips {
+            let mut text = Text::new(&crate::language::tiny().metadata).unwrap();
+            assert!(!text.shown(50).is_empty());
+            flip(&mut text);
+            assert!(catch_unwind(AssertUnwindSafe(|| text.shown(50).len())).is_err());
+        }
     }
 }
