@@ -37,6 +37,8 @@ pub const CALL_BYTES_MAX: usize = 4 << 20;
 const FILE: &str = "outbox.redb";
 /// Less than the caller waits, which would take silence for a stalled link.
 const WRITE_WAIT: Duration = Duration::from_millis(1_400);
+/// For a thread to check the signatures of an offer. It is less than the giver waits.
+const CHECK_WAIT: Duration = Duration::from_secs(1);
 /// No honest call has more, so a thief's costs only so many checks of signatures.
 const RECORDS_PER_CALL_MAX: usize = 2_048;
 /// Each other node makes one call at a time. Further ones are declined.
@@ -200,8 +202,12 @@ impl Courier {
         let pool = self.node.keyring.pool();
         let is_only_a_question = records.is_empty();
         let check = move || records.into_iter().partition(|it| is_worth_carrying(it, &pool));
-        let (records, declined): (Vec<_>, _) =
-            if is_only_a_question { check() } else { spawn_blocking(check).await.ok()? };
+        // If threads hang, it still has to reply. Silence would have the giver close their link, which would
+        // start a gateway's watch for that very hang anew.
+        let (records, declined): (Vec<_>, _) = match is_only_a_question {
+            true => check(),
+            false => timeout(CHECK_WAIT, spawn_blocking(check)).await.ok()?.ok()?,
+        };
         records.iter().for_each(|it| self.heed(it));
         let ids = match self.change(|outbox, now_ms| outbox.handle_offer(now_ms, giver, records))? {
             Offered::Lacks(hashes) => return Some(Offered::Lacks(hashes)),
