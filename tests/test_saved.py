@@ -220,7 +220,10 @@ def test_a_clone_of_the_operators_disk_issues_the_same_invitation_and_its_two_ho
         honest = pool.volunteer("honest", invitations["honest"], "--class", "exact")
         name = honest.says(r"Joined as (s2-\d+)")
         answers = dict(honest=served())
-        pool.volunteer("second", invitations["cheater"], "--class", "exact").says("the invitation was used with another key")
+        second = pool.volunteer("second", invitations["cheater"], "--class", "exact")
+        second.says("the invitation was used with another key")
+        # Until it gives up, it could take the invitation after the restore.
+        assert second.child.wait(60) != 0
         honest.stop(signal.SIGTERM)
 
         # Nothing is left to show that the invitation was used.
