@@ -63,11 +63,11 @@ impl Marks {
         }
     }
 
-    /// Ends `prompt` with the answer's first `words`, which are thinking only if they open it themselves.
+    /// Ends `prompt` with the answer's first `words`, which are thinking only if they open or close it themselves.
     pub(super) fn prefill(self, prompt: &mut String, words: &str) -> Thinking {
         let is_open = self.after(prompt) == Thinking::Begun(self);
         let Some(thought) = words.trim_start_matches(BLANKS).strip_prefix(self.open()) else {
-            if is_open {
+            if is_open && !words.contains(self.close()) {
                 prompt.extend(["\n", self.close(), "\n\n"]);
             } else if prompt.ends_with(channels::NEXT) && !words.starts_with("<|channel|>") {
                 *prompt += channels::FINAL;
@@ -236,5 +236,17 @@ impl Splitter {
             spans.push(Span { kind, text: self.held.drain(..length).collect() });
             self.has_given = true;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefill_that_closes_the_open_thinking_gets_no_second_mark() {
+        let mut prompt = "<think>\n".to_owned();
+        Marks::of(&prompt).unwrap().prefill(&mut prompt, "I know.\n</think>\n\nIt is");
+        assert_eq!(prompt, "<think>\nI know.\n</think>\n\nIt is");
     }
 }
