@@ -241,4 +241,17 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 ## Bugs
 
-Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its test. [the-refused-work](the-refused-work.md) says what became of the last large change before them.
+Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its test. [the-refused-work](the-refused-work.md) says what became of the last large change before them. [The table there](bugs/README.md) says which of those known since 20ced15e are open.
+
+| file | what it decided, or found |
+| --- | --- |
+| [bad-news-for-good](bad-news-for-good.md) | Whatever lowers a label is kept and offered until the ledger shows it. |
+| [blame-follows-keys](blame-follows-keys.md) | Flags, stops and revocations go by keys, and names are only shown. |
+| [editions](editions.md) | Each field of the pool file is fixed, read live, or restarts its node. |
+| [booking-caches](booking-caches.md) | Caches are booked at each volunteer, and a stream waits for room. |
+| [json-spellings](json-spellings.md) | Which spellings of JSON a grammar allows, and what allowing more cost. |
+| [a-folders-settings](a-folders-settings.md) | Each setting of a model's folder is followed or refused. |
+| [one-loop-for-joining](one-loop-for-joining.md) | A volunteer exits only on a final refusal. |
+| [recording-format-2](recording-format-2.md) | The samples of the second release. |
+| [the-second-refusal](the-second-refusal.md) | What became of the work on speed that CI refused. |
+| [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md) | Their causes, two of them the product's. |

@@ -15,6 +15,8 @@ CI refused a submission for four tests, in a run that took 2,251 s where 1,000 a
 | K105 | `test_a_leaver_is_done_though_a_gateway_dies_…` | Both, by reading. A gateway runs on for a moment after SIGSTOP, and a leaver said nothing of one that was gone before it looked. | The test waits until it has stopped, and the leaver says so. |
 | K106 | the fuzzer's samples | A valid briefing had to be found by chance. | One is written out. |
 
+One more began to fail with the fixes, once in ten runs. In `test_a_clone_of_the_operators_disk_…` a refused volunteer now tries once more before it exits, and so could join after the restore. The test waits for its exit.
+
 ## Wrong guesses
 
 An independent check of the changed tests rejected two of the first mends.

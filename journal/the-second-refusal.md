@@ -12,14 +12,14 @@ Each was treated as a new fix.
 | Taints under a new key, later volunteers, and rechecks that a restore lost | the entries of K1, K3 and K5 in [bugs/](bugs) |
 | The attack `one-value` | [bug 2001](bugs/bug-2001-an-attack-that-was-rounded-away.md) |
 | A node that saved its pool file over an edit | K104 |
-| Fixes of streams, stops and canaries | bugs from 2380 on |
+| Fixes of streams, stops and canaries | bugs 2380 to 2382 |
 | Tests that were wrong: K98, K103, K105, the fuzzer's sample, and three checks of the record | [their causes](tests-that-failed-now-and-then.md) |
 | The recorder's runs with two cells, and `campaign.py`, which had not started its nodes again | `tests/promises` |
 
 ## Left out
 
 Mending pipelines, priority for short prompts, lower floors for crowds and for a lone session, streams' own turns, unbatched signatures on narrow lines, faster attention, and the scripts that measured those.
-Also its weaker test of floods, and its narrower wording of A13 and R3.
+Also its weaker test of floods, its mend of an overload that only its own floors caused, and its narrower wording of A13 and R3.
 
 ## Bugs that only its notes knew of
 

@@ -188,3 +188,23 @@ And for the last fixes. The ranges overlap in every row.
 | volunteers' CPU, s | 404 to 436 | 397 to 425 |
 | first token, p99, s | 6.7 to 9.7 | 6.5 to 7.8 |
 | gap between tokens, p99, ms | 845 to 1,041 | 823 to 1,049 |
+
+## Since 20ced15e
+
+`tests/manual/pool_speed.py` with SmolLM2-135M in W8, on 32 idle cores of an AMD EPYC. The two commits ran in turn, three times each: the median, and the range. 69a43a59 has most of the fixes, but not the new grammars, which this does not use.
+
+| | 20ced15e | 69a43a59 |
+| --- | --- | --- |
+| one stream, tokens a second | 92 (92 to 95) | 91 (81 to 97) |
+| 32 streams | 823 (778 to 824) | 797 (776 to 856) |
+| first token after 2,000, in seconds | 4.3 (4.1 to 4.3) | 4.1 (3.7 to 4.2) |
+
+No difference shows. Each bug's file has its own cost, and these are the largest. Only the last row was measured.
+
+| fix | cost |
+| --- | --- |
+| [Bad news is kept for good](bad-news-for-good.md) | The format is version 3. Each gateway calls each trusted node once a second. Taints stay on every trusted disk. After an outage, look-ups can be refused for longer. |
+| [Blame follows keys](blame-follows-keys.md) | A receipt is about 10 characters longer for each stage. Each outbox holds some 200 bytes for each volunteer. |
+| [Caches are booked at each volunteer](booking-caches.md) | A stream can pause, and new requests wait or are refused. |
+| [2025](bugs/bug-2025-a-damaged-vocabulary.md), [K20](bugs/bug-k20-an-auditors-gpu-had-no-guard.md) | A prompt is tokenised twice. An auditor's GPU has half its speed. |
+| [A model's own spelling of JSON](json-spellings.md) | On SmolLM2, 11% more tokens under closed schemas. Under open ones, 20 of 64 answers run to `max_tokens`, where 10 did. |

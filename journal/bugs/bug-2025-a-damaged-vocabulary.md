@@ -7,7 +7,7 @@
 **Cause.** [Bug 11](bug-11-damaged-head.md) sealed the weights, and not the tokenizer. A check compares only ids.
 
 **Fix.** Each token's spelling has a checksum, which is tested at each use. The tables that turn text into ids are a library's, whose bytes cannot be reached, so there are two copies, which must agree. A failed check ends the process, as for weights.
-An independent test of that then flipped a bit in the table of which tokens are shown, and "142" became "12". That table, and the lists of special tokens, are now checked too.
+An independent test of that then flipped a bit in the table of which tokens are shown, and "142" became "12". That table, and the lists of special tokens, are now checked too. That script looks for the old table, so only the unit test shows this part.
 
 **Cost.** A prompt is tokenised twice, and those tables take twice the memory.
 
