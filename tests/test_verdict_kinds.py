@@ -45,7 +45,7 @@ def test_a_verdict_names_its_grounds_and_its_evidence_holds(pool, name, grounds,
 
 
 def test_only_one_flagged_on_drift_comes_back_and_only_in_exact(pool):
-    come_back(pool, "s2-0", "--class", "exact").says("ask for a new one")
+    come_back(pool, "s2-0", "--class", "exact").says("is back already, or that the ledger has not flagged on drift alone")
     come_back(pool, "s1-0", "--class", "fp32").says("does not take that class")
     name = come_back(pool, "s1-0", "--class", "exact").says(r"Joined as (s1-\d+)")
     verdict = verdicts(pool)[name]

@@ -13,7 +13,7 @@ K1 to K116 had been written down before, mostly as limits. 2001 to 2083 were fou
 | commands and pages | 2060 to 2072, 2074 to 2082, K67, 2206, 2217, 2238, 2241, 2246, 2247, 2360 | 2073, 2083, K73, K89 (x), 2224, 2232 | K88 (x), K96 (x), 2270 |
 | the list itself | | K85 | K97 |
 
-The cases of 2017, 2018, 2025, 2037, 2039, 2044, 2073, K2, K3, K7, K16 and K17 hold. Their files say which narrower cases are left.
+The cases of 2017, 2018, 2025, 2037, 2039, 2044, 2073, K2, K3, K7, K16 and K17 hold. Their files say which narrower cases are left. Those of K36 and K65 now prove nothing: the twin is refused before the first can begin, and the second also wants a verdict while the disk hangs.
 
 ## Open bugs with no file
 
