@@ -4,14 +4,18 @@ import shutil
 import signal
 import struct
 import subprocess
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from common import BINARY, ROOT, Process, eventually, hearthmesh
 from pool import Pool, own_loopback_address
+from test_editions import without_gateway
 
 JOINED = r"Joined as (s\d-\d+)"
+REFUSED = "turned this volunteer away"
+JOINED_OR_REFUSED = f"Joined as|{REFUSED}"
 
 
 @pytest.fixture
@@ -176,4 +180,65 @@ def test_the_verifiers_signature_alone_admits_nobody(pool: Pool) -> None:
     join_and_switch_off(pool, "thief", word)
     restore(pool, "gateway:0", "auditor:0")
     unsigned = word[:-128] + "0" * 128
-    assert start(pool, "thief", unsigned).says("Joined|not from this pool") == "not from this pool"
+    thief = start(pool, "thief", unsigned)
+    assert thief.says(JOINED_OR_REFUSED) == REFUSED
+
+
+def test_a_restore_keeps_the_volunteers_of_an_issuer_that_the_file_does_not_name(pool: Pool) -> None:
+    """Format 2 noted a stolen issuer's key only among the former keys of all roles."""
+    pool.command("publish")
+    pool.command("backup", pool.folder / "backup")
+    member, name = join_and_switch_off(pool, "member", pool.invite(1))
+    file = Path(pool.cluster["pool"])
+    old = tomllib.loads(file.read_text())["issuer"]
+    file.write_text(file.read_text().replace(f'issuer = "{old}"', f'issuer = "{"7" * 64}"\nformer_keys = ["{old}"]'))
+    pool.command("publish")
+    restore(pool, "gateway:0", "auditor:0")
+    member.start()
+    assert member.says(JOINED_OR_REFUSED) != REFUSED
+    assert member.says(JOINED) == name
+
+
+def test_a_restore_revives_no_issuer_though_a_freed_seat_has_gone_to_another_cell(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        pool.command("publish")
+        pool.command("backup", tmp_path / "backup")
+        file, host = Path(pool.cluster["pool"]), own_loopback_address()
+        pool.kill("gateway:1")
+        del pool.nodes["gateway:1"]
+        file.write_text(without_gateway(file.read_text(), 1))
+        pool.command("publish")
+        pool.command("add-cell", "--gateways", host, "--auditors", host)
+        pool.command("rotate", "issuer")
+        restore(pool)
+        pool.command("publish")
+        assert pool.gateways[0].call("GET", "/v1/tainted").status_code == 401
+
+
+def test_in_an_outage_a_restarted_relay_knows_the_volunteers_of_a_former_issuer(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, relay=True, options=["--stages", 2]) as pool:
+        member, unused = start(pool, "member", pool.invite(1)), pool.invite(2)
+        name = member.says(JOINED)
+        pool.command("rotate", "issuer")
+        eventually(lambda: "new edition" in pool.log("relay").read_text(), "the relay follows")
+        thief = pool.run("thief", BINARY, "volunteer", "--pool", pool.cluster["pool"], "--invitation", unused)
+        thief.says("refuses this invitation")
+        pool.kill(*pool.named("verifier", "relay"))
+        member.stop()
+        pool.start("relay")
+        member.start()
+        assert member.says(JOINED) == name
+        thief.stop()
+        thief.start()
+        thief.says("refuses this invitation")
+
+
+def test_after_a_restore_the_relay_keeps_out_no_volunteer_of_a_former_issuer(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, relay=True, options=["--stages", 2]) as pool:
+        pool.command("backup", tmp_path / "backup")
+        member, name = join_and_switch_off(pool, "member", pool.invite(1))
+        pool.command("rotate", "issuer")
+        (pool.files / "keys/relay.members").unlink(missing_ok=True)
+        restore(pool, "gateway:0", "auditor:0")
+        member.start()
+        assert member.says(JOINED) == name

@@ -8,7 +8,6 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-import pytest
 from common import BINARY, eventually, fetch, get, hearthmesh, normal
 from pool import Pool, lay_out, own_loopback_address, small
 from pool.gateway import INFER, Gateway, request_for
@@ -241,11 +240,10 @@ def test_no_node_saves_its_pool_file_over_an_edit_that_is_half_written(tmp_path:
         assert shared.read_text() == edited
 
 
-@pytest.mark.xfail(reason="an edition does not name the one that it was made from", strict=False)
 def test_an_old_copy_undoes_no_edit_of_an_address(tmp_path: Path) -> None:
     with Pool.by_hand(tmp_path) as pool:
         old_copy = desk_of(pool)
         edit_and_publish(pool.files, ":8200", ":8211")
         for _ in range(2):
             hearthmesh("rotate", "issuer", "--offline", cwd=old_copy)
-        hearthmesh("publish", cwd=old_copy, expect=2)
+        assert "the pool has a later file" in hearthmesh("publish", cwd=old_copy, expect=2).stderr

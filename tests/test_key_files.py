@@ -32,13 +32,17 @@ def test_a_flipped_bit_in_a_secret_is_noticed(tmp_path: Path, role: str, line: i
         assert_refuses(pool.start(f"{role}:0"), "is damaged")
 
 
-def test_so_is_one_in_a_file_from_before_there_were_checksums(tmp_path: Path) -> None:
+@pytest.mark.parametrize("lost", ["the data folder", "the note beside the key"])
+def test_so_is_one_in_a_file_from_before_there_were_checksums(tmp_path: Path, lost: str) -> None:
     with stopped_pool(tmp_path) as pool:
         key_file = pool.files / "keys/gateway-0.key"
         key_file.write_text("\n".join(key_file.read_text().splitlines()[:3]))
         pool.start("gateway:0")
         eventually(lambda: fetch(pool.url + "/healthz") is not None, "it starts from such a file")
         pool.kill("gateway:0")
-        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        if lost == "the data folder":
+            shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        else:
+            next(key_file.parent.glob("of-key-*")).unlink()
         flip_a_bit(key_file, 1)
         assert_refuses(pool.start("gateway:0"), "has changed")

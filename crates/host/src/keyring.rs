@@ -9,11 +9,13 @@
 //!   has it start afresh. But a new auditor is known at once, since silence towards one is a fault.
 //!   So is a new cell, which shares no limit with the others.
 
+mod members;
+
 use std::{
     collections::HashSet,
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -51,6 +53,7 @@ pub struct Keyring {
     file: Option<Arc<Mutex<PathBuf>>>,
     pool: watch::Sender<Arc<Pool>>,
     register: RwLock<Arc<Register>>,
+    earlier_members: OnceLock<members::Members>,
     /// The revocations that this node has heard of.
     pub revocations: Revocations,
     /// The tokens whose signatures held. Each would otherwise cost 30 µs on every request.
@@ -77,6 +80,7 @@ impl Keyring {
             file: file.map(|path| Arc::new(Mutex::new(path))),
             pool: watch::Sender::new(pool),
             register,
+            earlier_members: OnceLock::new(),
             revocations,
             tokens,
             ledgers_date: Mutex::default(),
@@ -297,7 +301,10 @@ impl Keyring {
             Ok(_) | Err(Refusal::Expired) if is_revoked => Err(Refusal::Revoked),
             // Until it has heard from the ledger, it cannot tell a member's old invitation from a bad one.
             Err(Refusal::Expired) if register.version == 0 => Ok(invitation.terms),
-            Err(_) if register.version == 0 && pool.edition > 1 => Err(Refusal::NotYet),
+            Err(_) if register.version == 0 && pool.edition > 1 => {
+                let is_member = key.is_some_and(|key| self.knew_member(invitation.terms, key));
+                is_member.then_some(invitation.terms).ok_or(Refusal::NotYet)
+            }
             terms => terms,
         }
     }

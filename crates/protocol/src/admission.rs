@@ -35,7 +35,14 @@ impl Register {
         let Some(own) = invitation.terms.link_use() else { return false };
         self.rules == Rules::V3
             && self.uses_of(own.link).any(|(it, _)| it == own)
-            && invitation.was_issued_in(pool)
+            && self.was_issued(pool, invitation)
+    }
+
+    /// Whether any issuer of `pool` signed `invitation`, though its key may have been replaced since.
+    pub fn was_issued(&self, pool: &Pool, invitation: &Invitation) -> bool {
+        let saved = self.pool.iter().map(|it| it.issuer);
+        let mut issuers = pool.issuers_ever().chain(saved).chain(self.unnamed_issuers.clone());
+        invitation.root == pool.root && issuers.any(|key| invitation.is_signed_by(key))
     }
 
     /// Whether a stranger's `binding` is one that a restore has lost. The verifiers' shared key cannot be replaced,
@@ -43,12 +50,15 @@ impl Register {
     pub fn has_lost(&self, pool: &Pool, invitation: &Invitation, binding: &Binding) -> bool {
         // A shared link may be public, so it gives nobody the right to contest a member's binding.
         let is_taken = binding.terms.is_shared() && self.bound.contains_key(&binding.terms.serial);
-        // Files of format 2 do not say which former keys were the issuer's, but no routine one counts as stolen.
-        let is_of_format_2 = || pool.routine_keys.iter().any(|key| invitation.is_signed_by(*key));
+        // Format 2 may have replaced an issuer that this ledger never saw. No routine one counts as stolen.
+        let is_of_format_2 = || {
+            pool.last_edition_before_format_3() > 0
+                && pool.routine_keys.iter().any(|key| invitation.is_signed_by(*key))
+        };
         self.lacks(binding)
             && !is_taken
             && binding.terms == invitation.terms
             && binding.is_from(pool.evidence)
-            && (invitation.was_issued_in(pool) || is_of_format_2())
+            && (self.was_issued(pool, invitation) || is_of_format_2())
     }
 }

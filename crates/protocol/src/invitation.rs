@@ -103,11 +103,6 @@ impl Invitation {
         self.root == pool.root && self.is_signed_by(pool.issuer)
     }
 
-    /// Whether any issuer of `pool` did, though its key may have been replaced since.
-    pub fn was_issued_in(&self, pool: &Pool) -> bool {
-        self.root == pool.root && pool.issuers_ever().any(|key| self.is_signed_by(key))
-    }
-
     pub(crate) fn is_signed_by(&self, key: PublicKey) -> bool {
         key.verify(&self.digest(), &self.signature).is_ok()
     }

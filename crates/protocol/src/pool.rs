@@ -2,6 +2,7 @@
 //! whatever else is signed counts only if the file lists its signer for that purpose.
 
 mod cells;
+mod lineage;
 mod models;
 mod succession;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use hearthmesh_model::{KnownAnswers, Model, STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use serde::{Deserialize, Serialize};
 
+use self::lineage::Lineage;
 pub use self::models::PoolModel;
 use crate::{Address, Cell, Identity, PublicKey, STEP_ROWS_MAX, Signature, digest_of};
 
@@ -27,6 +29,9 @@ pub struct Pool {
     pub root: PublicKey,
     /// Grows each time that the file is signed. A node takes a later edition, and never an earlier.
     pub edition: u64,
+    /// The editions before it.
+    #[serde(default, skip_serializing_if = "Lineage::is_empty")]
+    pub lineage: Lineage,
     /// Signs invitations, tokens and their revocations. No node holds it.
     pub issuer: PublicKey,
     /// Signs evidence files. The verifiers share it, so that all write the same bytes.
@@ -215,7 +220,7 @@ impl Pool {
 
     /// Its next edition.
     pub fn sign(&self, root: &Identity) -> Result<SignedPool, PoolError> {
-        let next = Self { edition: self.edition + 1, ..self.clone() };
+        let next = Self { edition: self.edition + 1, lineage: self.next_lineage(), ..self.clone() };
         let body = toml::to_string(&next).expect("a pool is plain TOML");
         let signature = root.sign(&digest_of(Self::CONTEXT, &body));
         format!("signature = \"{}\"\n{body}", hex::encode(signature.0.as_flattened())).try_into()

@@ -1,6 +1,8 @@
 //! Whose keys, invitations and tokens are good now. The ledger keeps it, as part of the roster. It
 //! shows no case, so auditors and the relay follow it too.
 
+mod stored;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_model::Class;
@@ -14,6 +16,7 @@ const CONTEXT: &str = "hearthmesh revocation";
 
 /// It only grows, with the invitations that are used and with revocations.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "stored::Stored", into = "stored::Stored")]
 pub struct Register {
     /// How many entries it has had.
     pub version: u64,
@@ -21,12 +24,13 @@ pub struct Register {
     pub pool: Option<SignedPool>,
     /// Those of every edition so far.
     pub auditors_ever: BTreeSet<PublicKey>,
+    /// Those that an earlier edition had, and that the latest does not name as such, since format 2 replaced them.
+    pub unnamed_issuers: Vec<PublicKey>,
     /// The invitations that were used, by serial.
     pub bound: BTreeMap<u64, Binding>,
     /// What the operator has withdrawn.
     pub revoked: Revoked,
     /// The latest, unless a verifier is replaying an old log.
-    #[serde(skip)]
     pub rules: Rules,
 }
 

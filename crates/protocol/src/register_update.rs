@@ -41,6 +41,9 @@ impl Register {
                 self.auditors_ever.extend(pool.auditors.iter().map(|it| it.key));
                 // The ledger may have missed an edition.
                 self.auditors_ever.extend(&pool.former_auditors);
+                let issuer = self.pool.as_ref().map(|it| it.issuer);
+                let is_unnamed = |key: &_| pool.issuers_ever().all(|it| it != *key);
+                self.unnamed_issuers.extend(issuer.filter(is_unnamed));
                 self.pool = Some(pool);
             }
             _ => return,

@@ -54,8 +54,8 @@ fn place(api: &Api, Offer { invitation, stages, means }: Offer) -> Placed {
         match own.max_by_key(|it| (it.terms == invitation.terms, it.member)) {
             None if api.core.has_lease() => return Err(Refusal::ForeignInvitation.into()),
             None => return Err(Refusal::NotYet.into()),
-            Some(_) if invitation.was_issued_in(&pool) => {}
-            // An issuer that format 2 replaced is on no list, so its machines cannot move.
+            Some(_) if roster.register.was_issued(&pool, &invitation) => {}
+            // An issuer that format 2 replaced may be on no list, and its machines then cannot move.
             Some(last) => return Ok(invitation.with_terms(last.terms)),
         }
     }

@@ -5,9 +5,9 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result};
 use hearthmesh_host::{
     disk::replace,
-    operator::{Addresses, Role, write_secret},
+    operator::{Addresses, Role, read_secret, write_secret},
 };
-use hearthmesh_protocol::{Cell, Peer, Pool, SignedPool};
+use hearthmesh_protocol::{Cell, Identity, Peer, Pool, SignedPool};
 
 use super::{Outcome, init, keys};
 
@@ -59,6 +59,11 @@ pub fn run(Args { gateways, auditors, signing }: Args) -> Result<Outcome> {
     fs::create_dir_all(dir.0.join("keys"))?;
     for (role, index, peer, secrets) in added {
         let path = dir.key_file(role, index);
+        // That of a node which was taken out of this seat.
+        if read_secret(&path).is_ok_and(|it| next.is_replaced(Identity::from_seed(it).public_key()))
+        {
+            fs::remove_file(&path)?;
+        }
         write_secret(&path, &secrets).context("if an earlier try left that file, delete it")?;
         init::show_node(&dir, role, index, &peer);
     }

@@ -61,6 +61,7 @@ pub fn run(args: Args) -> Result<Outcome> {
             }
         };
         tokio::select! {
+            never = keyring.keep_members(path.with_extension("members")) => never,
             never = report => never,
             never = keyring.follow_verifiers(&endpoint, || server.review()) => never,
         }

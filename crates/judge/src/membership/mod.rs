@@ -25,8 +25,8 @@ use std::{
 use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
     Address, Binding, BindingState, Change, Enrolment, Flag, Holder, Identity, Member, Name,
-    Notice, Orders, PublicKey, Roster, RosterUpdate, Rules, Serial, Signature, Standing, Terms,
-    VolunteerId, message::Refusal,
+    Notice, Orders, PublicKey, Roster, RosterUpdate, Rules, Serial, Signature, SignedPool,
+    Standing, Terms, VolunteerId, message::Refusal,
 };
 use serde::{Deserialize, Serialize};
 
@@ -224,13 +224,11 @@ impl Membership {
         match notice {
             Notice::Revoke(serial, signature) => self.revoke(*serial, *signature),
             Notice::Pool(next) => {
-                if self
-                    .roster
-                    .register
-                    .pool
-                    .as_ref()
-                    .is_none_or(|pool| next.is_later_than(pool) && next.keeps_cells_of(pool))
-                {
+                let follows = |pool: &SignedPool| match self.rules() {
+                    Rules::V2 => next.is_later_than(pool) && next.keeps_cells_of(pool),
+                    Rules::V3 => next.succeeds(pool),
+                };
+                if self.roster.register.pool.as_ref().is_none_or(follows) {
                     self.change(Change::Pool(next.clone()));
                 }
             }

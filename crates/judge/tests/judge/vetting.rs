@@ -53,6 +53,18 @@ fn founded(edit: impl FnOnce(&mut Pool)) -> Bench {
     bench
 }
 
+fn publish(bench: &mut Bench, edit: impl FnOnce(&mut Pool)) {
+    let mut next = Pool::clone(bench.judge.roster().register.pool.as_ref().unwrap());
+    edit(&mut next);
+    let next = next.sign(&key(ROOT)).unwrap();
+    bench.submit(vec![Report::Notice(Notice::Pool(next.clone()))]);
+    assert_eq!(bench.judge.roster().register.pool, Some(next));
+}
+
+fn replace_first_auditor(pool: &mut Pool) {
+    pool.former_auditors.push(std::mem::replace(&mut pool.auditors[0].key, key(20).public_key()));
+}
+
 fn vetted(bench: &Bench, report: Report) -> Option<Report> {
     let mut batch = Batch { reports: vec![report], time_ms: 5_000, ..bench.batch.clone() };
     vet(key(ROOT).public_key(), bench.judge.roster(), &mut batch);
@@ -105,9 +117,7 @@ fn a_hit_of_a_replaced_auditor_never_counts_and_waits_until_its_gateway_knows_th
     let mut bench = founded(|_| {});
     let hit = bench.hit();
     let audit = signed(&mut bench, hit, &AUDITORS[..1]);
-    bench.submit(vec![pool(ROOT, |it| {
-        (it.edition, it.auditors[0].key) = (1, key(20).public_key())
-    })]);
+    publish(&mut bench, replace_first_auditor);
     assert!(!counts(&bench, &audit));
     let edition = bench.judge.roster().register.pool.as_ref().unwrap().edition;
     let waits = |edition| {
@@ -209,9 +219,7 @@ fn a_withholders_stop_is_published_once_in_each_term_and_only_on_an_auditors_wor
 fn a_silence_whose_auditor_was_replaced_while_it_waited_still_publishes_its_stop() {
     let mut bench = founded(|_| {});
     let audit = silence(&mut bench, THIRD);
-    bench.submit(vec![pool(ROOT, |it| {
-        (it.edition, it.auditors[0].key) = (1, key(20).public_key())
-    })]);
+    publish(&mut bench, replace_first_auditor);
     let stops = witness(&mut bench, audit, AUDITORS[0], &[Report::Withheld(THIRD)]);
     assert!(bench.orders(THIRD).quarantined);
     assert_eq!(stops, 1, "the stop is not published");
@@ -222,9 +230,7 @@ fn so_does_one_whose_auditor_came_and_went_in_an_edition_that_the_ledger_never_h
     let mut bench = founded(|_| {});
     let (audit, withheld) = (silence(&mut bench, THIRD), [Report::Withheld(THIRD)]);
     assert_eq!(witness(&mut bench, audit.clone(), 20, &withheld), 0);
-    bench.submit(vec![pool(ROOT, |it| {
-        (it.edition, it.former_auditors) = (2, vec![key(20).public_key()])
-    })]);
+    publish(&mut bench, |it| it.former_auditors.push(key(20).public_key()));
     assert_eq!(witness(&mut bench, audit, 20, &withheld), 1);
 }
 

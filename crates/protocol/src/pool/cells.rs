@@ -40,7 +40,7 @@ impl Pool {
             .map_or(Ok(()), |cell| Err(PoolError::ShortCell { cell, auditors }))
     }
 
-    /// Whether each gateway and auditor that both list is in the same cell as in `other`.
+    /// Whether each seat that both have is in the same cell as in `other`. One that was freed may have gone to another.
     pub fn keeps_cells_of(&self, other: &Self) -> bool {
         let gateways = self.gateways.iter().zip(&other.gateways);
         let auditors = self.auditors.iter().zip(&other.auditors);

@@ -1,15 +1,18 @@
 //! Which edition of the pool file may follow which.
 //!
-//! Invariant: a file that was made from an older copy never undoes a key's replacement, an added node or a change
-//! of model. And a key keeps its seat for good, since receipts, records and tickets name a gateway by that.
+//! Invariants:
+//! - A file that was made from an older copy follows no later one, so it undoes nothing.
+//! - An edition follows all that came before it, so a ledger that is restored to any of them takes it.
+//! - A key keeps its role and its cell for good. A gateway's keeps its seat too, by which receipts, records and tickets
+//!   name it.
 
 use super::{Peer, Pool};
-use crate::PublicKey;
+use crate::{Cell, PublicKey};
 
 /// Why a pool file cannot follow the one that a pool has.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum BadEdition {
-    /// Its number is no higher, or it lacks a replaced key or a model.
+    /// It was not made from that one.
     #[error("the pool has a later file")]
     Outdated,
     /// None of them could start from it.
@@ -28,8 +31,8 @@ pub enum BadEdition {
         "{0}-{1} must keep its place in the list; only the last gateway can be taken out, as the runbook says"
     )]
     Seat(&'static str, usize),
-    /// A seat is in another cell.
-    #[error("no node can move to another cell")]
+    /// A key is in another cell, or has another role.
+    #[error("no node can move to another cell or role")]
     Cell,
     /// A key has gone with no trace.
     #[error(
@@ -56,7 +59,14 @@ impl Pool {
     /// Fails unless it may follow `earlier`.
     pub fn check_succession(&self, earlier: &Self) -> Result<(), BadEdition> {
         self.check_order(earlier)?;
-        if !self.keeps_cells_of(earlier) {
+        // Some of the editions between them were held to no more than that.
+        if earlier.lineage.is_empty() && earlier.edition < self.last_edition_before_format_3() {
+            return Ok(());
+        }
+        if !self.descends_from(earlier) {
+            return Err(BadEdition::Outdated);
+        }
+        if earlier.keys().any(|it| self.lists(it) && self.duty_of(it) != earlier.duty_of(it)) {
             return Err(BadEdition::Cell);
         }
         if self.evidence != earlier.evidence {
@@ -71,7 +81,9 @@ impl Pool {
         if let Some(key) = earlier.keys().find(|it| self.has_dropped(*it)) {
             return Err(BadEdition::Dropped(key));
         }
-        let is_revived = |key: &PublicKey| self.is_replaced(*key) && !earlier.lists(*key);
+        // A file of format 2 may list a key that it also calls replaced.
+        let was_both = |key| earlier.lists(key) && earlier.is_replaced(key);
+        let is_revived = |key: &PublicKey| self.is_replaced(*key) && !was_both(*key);
         self.keys().find(is_revived).map_or(Ok(()), |key| Err(BadEdition::Revived(key)))
     }
 
@@ -127,6 +139,12 @@ impl Pool {
         nodes.map(|it| it.key).chain(self.relay.iter().map(|it| it.key)).chain([self.issuer])
     }
 
+    /// Its cell as a gateway, as an auditor and as a verifier.
+    fn duty_of(&self, key: PublicKey) -> [Option<Cell>; 3] {
+        [&self.gateways, &self.auditors, &self.verifiers]
+            .map(|nodes| nodes.iter().find(|it| it.key == key).map(|it| it.cell))
+    }
+
     fn lists(&self, key: PublicKey) -> bool {
         self.keys().any(|it| it == key)
     }
@@ -147,6 +165,8 @@ fn check_seats(role: &'static str, earlier: &[Peer], next: &[Peer]) -> Result<()
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+
     use super::*;
     use crate::{Identity, PoolModel};
 
@@ -165,11 +185,12 @@ mod tests {
 
     fn first() -> Pool {
         let [gateways, auditors, verifiers] = [(); 3].map(|()| vec![peer(), peer()]);
-        Pool { gateways, auditors, verifiers, ..Pool::default() }
+        edited(&Pool { gateways, auditors, verifiers, ..Pool::default() }, |_| {})
     }
 
     fn edited(pool: &Pool, edit: impl FnOnce(&mut Pool)) -> Pool {
-        let mut next = Pool { edition: pool.edition + 1, ..pool.clone() };
+        let mut next =
+            Pool { edition: pool.edition + 1, lineage: pool.next_lineage(), ..pool.clone() };
         edit(&mut next);
         next
     }
@@ -208,10 +229,55 @@ mod tests {
     }
 
     #[test]
-    fn an_edition_is_later_than_all_before_it_though_a_freed_seat_is_in_another_cell() {
-        let first = first();
-        let third = edited(&first, |it| it.gateways[1].cell = crate::Cell::in_turn(1, 2));
-        assert!(third.is_later_than(&first) && !third.succeeds(&first));
+    fn what_format_2_allowed_between_two_editions_is_no_reason_to_refuse_a_later_one() {
+        let first = Pool { lineage: Default::default(), ..first() };
+        let second =
+            Pool { edition: 2, gateways: vec![first.gateways[1].clone()], ..first.clone() };
+        assert!(edited(&second, |_| {}).succeeds(&first));
+        assert!(!edited(&second, |it| it.stages += 1).succeeds(&second));
+    }
+
+    /// Anything that an operator may try, allowed or not.
+    fn edit_at_random(pool: &mut Pool, rng: &mut StdRng) {
+        let earlier = pool.clone();
+        let known = Vec::from_iter(earlier.keys().chain(earlier.replaced().copied()));
+        let known = known[rng.random_range(0..known.len())];
+        let key = if rng.random_bool(0.7) { PublicKey(rng.random()) } else { known };
+        let cell = Cell::in_turn(rng.random_range(0..2), 2);
+        let (nodes, others) = match rng.random() {
+            true => (&mut pool.gateways, &mut pool.auditors),
+            false => (&mut pool.auditors, &mut pool.gateways),
+        };
+        let (seat, is_new) = (rng.random_range(0..nodes.len()), !earlier.lists(key));
+        match rng.random_range(0..8) {
+            0 if is_new => nodes.push(Peer { key, cell, ..nodes[0].clone() }),
+            1 if is_new => nodes[seat].key = key,
+            2 if nodes.len() > 1 => _ = nodes.remove(seat),
+            3 if nodes.len() > 1 => others.push(nodes.remove(seat)),
+            4 => nodes[seat].cell = cell,
+            5 => nodes.swap(0, seat),
+            6 => pool.former_keys.push(known),
+            _ => change_model(pool),
+        }
+        pool.retire_dropped_nodes(&earlier);
+    }
+
+    #[test]
+    fn an_edition_succeeds_all_that_came_before_it() {
+        for seed in 0..300 {
+            let (mut rng, mut editions) = (StdRng::seed_from_u64(seed), vec![first()]);
+            for _ in 0..30 {
+                let latest = editions.last().unwrap();
+                let next = edited(latest, |it| edit_at_random(it, &mut rng));
+                if next.succeeds(latest) {
+                    for earlier in &editions {
+                        assert_eq!(next.check_succession(earlier), Ok(()), "seed {seed}");
+                    }
+                    editions.push(next);
+                }
+            }
+            assert!(editions.len() > 8, "seed {seed}");
+        }
     }
 
     #[test]
