@@ -182,7 +182,33 @@ def have_the_auditor_read_its_files(pool):
     assert from_volunteers(lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["hearthmesh"])["integrity"] == "checked"
 
 
-def test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false(one_auditor):
+def has_bad_file(pool: Pool, node: str) -> bool:
+    reply = requests.get(pool.nodes[node]["url"] + "/readyz", timeout=30)
+    return reply.status_code == 503 and "damaged or unreadable" in reply.text
+
+
+@pytest.mark.parametrize("is_lost", [False, True], ids=["flipped", "lost"])
+def test_an_auditor_whose_file_is_bad_at_its_first_coarse_audit_is_unready_until_that_is_mended(one_auditor: Pool, tmp_path: Path, is_lost: bool) -> None:
+    pool, asked = one_auditor, dict(prompt="Hello", max_tokens=2, hearthmesh=dict(check=True, exact=False))
+    file = shutil.copytree(pool.files / "model", tmp_path / "own") / "stage-2.int.gguf"
+    pool.kill("auditor:0")
+    pool.nodes["auditor:0"]["command"] += ["--model", file.parent]
+    pool.restart("auditor:0")
+    file.unlink() if is_lost else flip(file, file.stat().st_size // 2)
+    join(pool, [(1, "q8", None), (2, "q8", None)])
+
+    def label() -> str:
+        return from_volunteers(lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["hearthmesh"])["integrity"]
+
+    eventually(lambda: label() == "unverified" and has_bad_file(pool, "auditor:0"), "the auditor is not ready", 60)
+    assert file.name in pool.log("auditor:0").read_text()
+    shutil.copy(pool.files / "model" / file.name, file)
+    eventually(lambda: label() == "checked", "it audits again", 60)
+    assert not pool.has_ended("auditor:0") and not pool.ledger()
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["runs on", "restarts"])
+def test_a_gateway_that_cannot_read_a_stage_is_unready_sooner_than_call_a_hit_false(one_auditor, restarts):
     pool, stage, gain = one_auditor, Llama(one_auditor, 2), 1
     _, cheater = join(pool, [(1, "q8", None), (2, "fp32", lambda x, notes: gain * stage(x))])
     have_the_auditor_read_its_files(pool)
@@ -191,18 +217,21 @@ def test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false(o
     # Only now, or a canary's hit could have made the gateway read the file while it was sound.
     gain = 1.5
 
-    def has_stopped():
-        with contextlib.suppress(requests.RequestException):
-            pool.gateways[0].call("POST", "/v1/completions", json=dict(prompt="Hello", max_tokens=2, hearthmesh=dict(check=True, exact=False)))
+    def is_unready():
+        assert pool.gateways[0].call("POST", "/v1/completions", json=dict(prompt="Hello", max_tokens=2, hearthmesh=dict(check=True, exact=False))).ok
         assert "hit is false" not in pool.log("gateway:0").read_text()
-        return pool.has_ended("gateway:0", within_s=1)
+        return has_bad_file(pool, "gateway:0")
 
-    eventually(has_stopped, "the gateway stops", 60)
+    eventually(is_unready, "the gateway is not ready", 60)
     assert "stage-2.int.gguf is not the file" in pool.log("gateway:0").read_text()
-    refuses_to_start(pool, "gateway:0", "stage-2.int.gguf is not the file")
+    assert not pool.get("/v1/status")["auditing"]
+    if restarts:
+        pool.kill("gateway:0")
+        refuses_to_start(pool, "gateway:0", "stage-2.int.gguf is not the file")
     flip(file, file.stat().st_size // 2)
-    pool.start("gateway:0")
-    eventually(lambda: pool.get("/v1/status").get("majority"), "the gateway is back", 60)
+    if restarts:
+        pool.start("gateway:0")
+    eventually(lambda: pool.get("/v1/status").get("auditing"), "the gateway is back", 60)
 
     def blamed():
         complete(pool, "Hello")
@@ -211,7 +240,7 @@ def test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false(o
     assert eventually(blamed, "the cheater is flagged", 120) == {cheater}
 
 
-def test_a_gateway_whose_stage_is_there_but_never_readable_stops_and_says_so(one_auditor):
+def test_a_gateway_whose_stage_is_there_but_never_readable_is_unready_and_says_so(one_auditor):
     pool, stage, gain = one_auditor, Llama(one_auditor, 2), 1
     join(pool, [(1, "q8", None), (2, "fp32", lambda x, notes: gain * stage(x))])
     have_the_auditor_read_its_files(pool)
@@ -221,12 +250,11 @@ def test_a_gateway_whose_stage_is_there_but_never_readable_stops_and_says_so(one
     file.symlink_to(file.name)
     gain = 1.5
 
-    def has_stopped():
-        with contextlib.suppress(requests.RequestException):
-            pool.gateways[0].call("POST", "/v1/completions", json=dict(prompt="Hello", max_tokens=2))
-        return pool.has_ended("gateway:0", within_s=1)
+    def is_unready():
+        pool.gateways[0].call("POST", "/v1/completions", json=dict(prompt="Hello", max_tokens=2))
+        return has_bad_file(pool, "gateway:0")
 
-    eventually(has_stopped, "the gateway stops", 90)
+    eventually(is_unready, "the gateway is not ready", 90)
     log = pool.log("gateway:0").read_text()
     assert "hit is false" not in log and "stage-2.int.gguf: Too many levels" in log.rpartition("a hit waits")[2].partition("\n")[2]
 

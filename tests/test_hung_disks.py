@@ -1,4 +1,4 @@
-"""A gateway whose disk hangs says so, and leaves no request without a reply."""
+"""A node whose disk hangs says so, and leaves no request without a reply."""
 
 import os
 import shutil
@@ -18,23 +18,28 @@ def hang_on(file: Path) -> None:
     os.mkfifo(file)
 
 
-def readiness(pool: Pool) -> str:
+def readiness(pool: Pool, node: str = "gateway:0") -> str:
     try:
-        return requests.get(pool.url + "/readyz", timeout=30).text
+        return requests.get(pool.nodes[node]["url"] + "/readyz", timeout=30).text
     except requests.ConnectionError:
         return ""
 
 
-def test_a_gateway_that_starts_on_a_hung_disk_refuses_until_that_answers(tmp_path: Path) -> None:
+@pytest.mark.parametrize("node", ["gateway:0", "auditor:0", "verifier:0"])
+def test_a_node_that_starts_on_a_hung_disk_refuses_until_that_answers(tmp_path: Path, node: str) -> None:
     with Pool.up(tmp_path, TINY) as pool:
-        pool.kill("gateway:0")
-        file = Path(pool.nodes["gateway:0"]["data_dir"]) / "revoked"
+        pool.kill(node)
+        file = (
+            pool.files / "keys/verifier-0.revoked"
+            if node == "verifier:0"
+            else Path(pool.nodes[node]["data_dir"]) / "revoked"
+        )
         hang_on(file)
-        pool.start("gateway:0")
-        assert "still reading its disk" in eventually(lambda: readiness(pool), "it replies")
+        pool.start(node)
+        assert "still reading its disk" in eventually(lambda: readiness(pool, node), "it replies")
         with file.open("w"):
             file.unlink()
-        eventually(lambda: fetch(pool.url + "/readyz"), "it serves")
+        eventually(lambda: fetch(pool.nodes[node]["url"] + "/readyz"), "it serves")
 
 
 @pytest.mark.no_canaries("the cheater has to compute the answer")

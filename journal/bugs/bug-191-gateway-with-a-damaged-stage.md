@@ -8,7 +8,7 @@ and told the operator to replace the auditor's key. A false hit blames no volunt
 **Fix.** A gateway checks every stage's file when it starts. If it later cannot read the one that it needs, it stops and names the file, as with [damaged memory](bug-11-damaged-head.md).
 Keeping all stages in memory would spare it that stop, but a gateway would then need room for the whole model.
 
-**Test.** `test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false` in `tests/test_damaged_weights.py`.
+**Test.** `test_a_gateway_that_cannot_read_a_stage_is_unready_sooner_than_call_a_hit_false` in `tests/test_damaged_weights.py`.
 
 **Cost.** A gateway reads the whole model once as it starts, and stays down until a damaged file is replaced. The hit that it could not confirm is lost.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The port comes first. If the start takes over 8 s, every request gets a 503 that says why, until the gateway serves.
 
-**Tests.** `test_a_gateway_that_starts_on_a_hung_disk_refuses_until_that_answers` in `tests/test_hung_disks.py`.
+**Tests.** `test_a_node_that_starts_on_a_hung_disk_refuses_until_that_answers` in `tests/test_hung_disks.py`.
 
-**Cost.** A user no longer waits out a slow start. Auditors and verifiers still refuse connections meanwhile.
+**Cost.** A user no longer waits out a slow start.
+
+**The same elsewhere.** Auditors and verifiers had the fault too. Now no trusted node can be loaded without its port, and the test takes each role.

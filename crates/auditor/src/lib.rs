@@ -35,8 +35,9 @@ use hearthmesh_audit::{Calibrated, Expected, Reader};
 use hearthmesh_dispatch::Passes;
 use hearthmesh_host::{
     Courier, Trusted, courier,
-    http::{self, Monitored, Registry},
+    http::{self, Monitored, Registry, ReservedPort},
     operator::Role,
+    stage_files,
 };
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
@@ -72,14 +73,19 @@ const WARM_UP: Duration = Duration::from_secs(1);
 const UNKNOWN_MEMORY_BYTES: usize = 8 << 30;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// Runs an auditor of some `stages` until it cannot listen. Its audits share the memory that is spare.
-pub async fn run(node: Trusted, stages: StageSet) -> Result<()> {
+/// Runs an auditor of some `stages`, on the HTTP `port` that was reserved for it. Its audits share the memory that is spare.
+pub async fn run(node: Trusted, port: ReservedPort, stages: StageSet) -> Result<()> {
     let spare_bytes = hearthmesh_system::spare_memory_bytes().unwrap_or(UNKNOWN_MEMORY_BYTES);
-    run_in(node, stages, spare_bytes).await
+    run_in(node, port, stages, spare_bytes).await
 }
 
 /// The same, with so much memory.
-pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Result<()> {
+pub async fn run_in(
+    node: Trusted,
+    port: ReservedPort,
+    stages: StageSet,
+    spare_bytes: usize,
+) -> Result<()> {
     let queue_bytes = node.links().queue_bytes.max(2 * node.pool.max_findings_bytes());
     let links =
         Config { queue_bytes, frame_limit_bytes: node.pool.max_message_bytes(2), ..node.links() };
@@ -130,7 +136,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
     let router = http::monitoring(&node.keyring, auditor.clone())
         .merge(http::taking_editions(&node.keyring));
     tokio::select! {
-        ended = http::serve(node, router) => ended,
+        ended = http::serve(port, node, router) => ended,
         never = node.keyring.follow_verifiers(endpoint, review) => never,
         () = node.keyring.keep_telling(|| volunteers.any(usize::MAX)) => Ok(()),
         never = auditor.courier.keep_through_any_verifier() => never,
@@ -194,6 +200,11 @@ impl Auditor {
             (gather::gather(&self.volunteers, &job, self.node.wire.as_deref()).await, self.clone());
         self.is_cut_off.fetch_or(gathered.is_none(), Relaxed);
         let gathered = gathered?;
+        if let Some(coarse) = ticket.route.iter().find(|it| it.class != Class::Exact) {
+            for position in own.clone() {
+                stage_files::load(model, position, coarse.class).await?;
+            }
+        }
         let examine = move || {
             let (findings, baton) = this.examine(&job, gathered)?;
             Some((this.attest(&job, findings), baton))
@@ -238,6 +249,8 @@ impl Auditor {
             && self.stages.contains(row_proof.hop.stage)
         {
             let (first, rows) = (row_proof.hop.stage.position(), row_proof.hop.rows as usize);
+            let model = self.node.model.or_former(row_proof.hop.model);
+            stage_files::load(model, first, row_proof.hop.class).await?;
             let bytes = arithmetic_bytes(&self.node.model, (first, 1), rows);
             _room = self.memory.arithmetic.book(Lane::Due, bytes).await;
         }
@@ -256,10 +269,13 @@ impl Auditor {
         self.holds(&stages).then_some(())?;
         let (work, model) = (self.work(stages.len(), input.rows()), self.node.model.clone());
         let bytes = arithmetic_bytes(&model, (stages.start, 1), input.rows());
+        let class =
+            if input.element() == model.exact_element() { Class::Exact } else { Class::Fp32 };
+        for position in stages.clone() {
+            stage_files::load(&model, position, class).await?;
+        }
         let _room = self.memory.arithmetic.book(Lane::Of(user), bytes).await?;
         let output = move || {
-            let class =
-                if input.element() == model.exact_element() { Class::Exact } else { Class::Fp32 };
             let mut run =
                 Expected::resume(&model, stages.start, input.unpack()).for_classes([class]);
             let element =
@@ -297,7 +313,8 @@ impl Auditor {
         if hearthmesh_model::disk_stall() > DISK_HANGS_AFTER {
             return Some("the disk with this auditor's model hangs");
         }
-        self.lacks_volunteers().then_some("volunteers have yet to dial this auditor")
+        stage_files::trouble()
+            .or(self.lacks_volunteers().then_some("volunteers have yet to dial this auditor"))
     }
 
     fn lacks_volunteers(&self) -> bool {

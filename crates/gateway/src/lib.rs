@@ -83,9 +83,8 @@ pub async fn run(
         book.index.save_before_exit();
     });
 
-    let port = port.into_listener()?;
     tokio::select! {
-        ended = http::serve_on(port, &node, api::router(api.clone(), completions)) => ended,
+        ended = http::serve(port, &node, api::router(api.clone(), completions)) => ended,
         () = api.drained() => Ok(()),
     }
 }

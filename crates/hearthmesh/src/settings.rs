@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_audit::Form;
 use hearthmesh_host::{
     Keyring, Revocations, Trusted, disk,
-    http::Certificate,
+    http::{Certificate, ReservedPort},
     operator::{CopySecrets, Issuer, PoolDir, Role, check_unchanged, has_manifest, read_secrets},
 };
 use hearthmesh_model::{Language, Model, language::Part};
@@ -163,29 +163,21 @@ pub struct TrustedArgs {
 }
 
 impl TrustedArgs {
-    pub fn load(&self, role: Role) -> Result<Trusted> {
-        Ok(self.load_after(role, |_, _| Ok(()))?.0)
-    }
-
-    /// The same, but `first` is told how to serve HTTP before the folder is opened and the weights are read.
-    pub fn load_after<T>(
-        &self,
-        role: Role,
-        first: impl FnOnce(SocketAddr, Option<Certificate>) -> Result<T>,
-    ) -> Result<(Trusted, T)> {
+    /// The node, and its HTTP port. That is taken before the folder is opened and the weights are read.
+    pub fn load(&self, role: Role) -> Result<(Trusted, ReservedPort)> {
         let pool = self.public.load()?;
         let [seed, secret] = read_secrets(&self.key).context("give --key this node's key file")?;
         let identity = Identity::from_seed(seed);
         let peer = self.entry_of(&pool, role, &identity)?;
         let (listen, http) = self.sockets(peer)?;
         let certificate = self.certificate(&peer.url)?;
-        let first = first(http, certificate.clone());
+        let port = ReservedPort::take(http, certificate.clone());
         disk::claim(&self.data_dir)?;
         disk::check_pool(&self.data_dir, pool.root)?;
         check_unchanged(&self.key, identity.public_key(), &self.data_dir)?;
         disk::make_private(&self.data_dir);
         // A second node on this folder has no use for advice about ports.
-        let first = first?;
+        let port = port?;
         // A restore replaces a verifier's folder.
         let revoked = match role {
             Role::Verifier => self.key.with_extension("revoked"),
@@ -216,7 +208,7 @@ impl TrustedArgs {
             stop: hearthmesh_host::Stop::new(std::time::Duration::from_secs(self.drain_s.into())),
             wire: self.wire.clone(),
         };
-        Ok((node, first))
+        Ok((node, port))
     }
 
     /// Where the node takes links and serves HTTP, if the pool file lists it as `peer`.

@@ -13,6 +13,7 @@ mod missed_editions;
 pub mod operator;
 pub mod revocations;
 mod setup;
+pub mod stage_files;
 mod stop;
 
 pub use client::Client;

@@ -25,7 +25,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use answers::Taints;
 use anyhow::{Context, Result, ensure};
-use hearthmesh_host::{Courier, Trusted, date_ms, operator::Role};
+use hearthmesh_host::{Courier, Trusted, date_ms, http::ReservedPort, operator::Role};
 use hearthmesh_judge::Budget;
 use hearthmesh_ledger::{Directory, Ledger, Settings};
 use hearthmesh_protocol::Peer;
@@ -48,8 +48,9 @@ use self::{
 /// Short, so that a healed partition is noticed well within promise 4's 5 s.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Runs a verifier. Ends only if it is asked to, or cannot listen: on a fault of its disk it keeps trying.
-pub async fn run(node: Trusted) -> Result<()> {
+/// Runs a verifier, on the HTTP `port` that was reserved for it. Ends only if it is asked to, or cannot listen:
+/// on a fault of its disk it keeps trying.
+pub async fn run(node: Trusted, port: ReservedPort) -> Result<()> {
     let verifiers = &node.pool.verifiers;
     let seat = Peer::index_in(verifiers, node.identity.public_key())
         .context("the pool file does not list this key among its verifiers")?;
@@ -99,6 +100,6 @@ pub async fn run(node: Trusted) -> Result<()> {
             courier.flush();
             Ok(())
         }
-        ended = hearthmesh_host::http::serve(&node, router) => ended,
+        ended = hearthmesh_host::http::serve(port, &node, router) => ended,
     }
 }

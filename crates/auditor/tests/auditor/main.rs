@@ -96,6 +96,7 @@ impl Rig {
         };
         tokio::spawn(hearthmesh_auditor::run_in(
             node.clone(),
+            hearthmesh_host::http::ReservedPort::take(http, None).unwrap(),
             StageSet::first(STAGES_DEFAULT),
             spare_bytes,
         ));

@@ -22,7 +22,6 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::state::{Api, Shared};
-use crate::core::stage_files;
 
 /// Anybody may ask for the list, so it is made no more often than this while the roster stands still.
 const LIST_LASTS: Duration = Duration::from_secs(1);
@@ -44,7 +43,7 @@ pub fn routes() -> Router<Arc<Api>> {
 
 async fn status(api: Shared) -> Json<Value> {
     let (health, pool) = (api.core.health(), &api.node.pool);
-    let auditors_needed = stage_files::auditors_needed(&api.node.keyring.pool());
+    let auditors_needed = hearthmesh_host::stage_files::auditors_needed(&api.node.keyring.pool());
     Json(json!({
         "auditing": pool.verification && health.lease && health.auditors >= auditors_needed && !health.is_held_up,
         "verification": pool.verification,

@@ -30,11 +30,7 @@ use super::{
     places::Places,
     witness::Witness,
 };
-use crate::{
-    answers::AnswerBook,
-    core::{Gateway, stage_files},
-    served::Served,
-};
+use crate::{answers::AnswerBook, core::Gateway, served::Served};
 
 /// An answer's receipt is in this header too, for clients that drop fields they do not know.
 pub const RECEIPT: HeaderName = HeaderName::from_static("hearthmesh-receipt");
@@ -176,8 +172,8 @@ impl Monitored for Api {
         if self.is_disk_failing() {
             return Some("its disk is full or hangs, so it answers but saves nothing");
         }
-        if stage_files::is_disk_hung() {
-            return Some("the disk with its model hangs, so it answers but can confirm no hit");
+        if let Some(trouble) = hearthmesh_host::stage_files::trouble() {
+            return Some(trouble);
         }
         self.core.health().reachable.contains(&0).then_some("some stage has no volunteer")
     }

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use hearthmesh_host::{Client, Keyring, Trusted, operator::Role};
+use hearthmesh_host::{Client, Keyring, Trusted, operator::Role, stage_files};
 use hearthmesh_model::{STAGES_MAX, Tensor, Tokens};
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
@@ -119,7 +119,7 @@ impl Auditors {
 
     /// Whether as many are ready as have to sign a hit.
     pub(super) fn suffice(&self) -> bool {
-        self.ready() >= super::stage_files::auditors_needed(&self.keyring.pool())
+        self.ready() >= stage_files::auditors_needed(&self.keyring.pool())
     }
 
     /// How many are ready for the stage that has the fewest.

@@ -10,17 +10,14 @@
 use std::time::Duration;
 
 use hearthmesh_audit::is_hit;
-use hearthmesh_host::Trusted;
+use hearthmesh_host::{Trusted, stage_files};
 use hearthmesh_protocol::{
     Attestation, Finding, Findings, Outcome, Pool,
     message::{AuditJob, Part, Scope, Shown, ToAuditor},
 };
 use tokio::{sync::Semaphore, task::spawn_blocking, time::Instant};
 
-use super::{
-    auditors::{Among, Auditors},
-    stage_files,
-};
+use super::auditors::{Among, Auditors};
 
 /// A gateway's cores are for its users.
 static THREADS: Semaphore = Semaphore::const_new(2);
@@ -161,12 +158,12 @@ pub(super) async fn sign_again(
     Some(signed.into_iter().map(|(_, signature)| signature).collect())
 }
 
-/// What is left of a `hit` once it has been recomputed here. None if the disk hangs.
+/// What is left of a `hit` once it has been recomputed here. None if its stage cannot be read.
 pub(super) async fn recheck(node: &Trusted, hit: Outcome) -> Option<Outcome> {
     let (model, _thread) = (node.model.clone(), THREADS.acquire().await);
     if let Outcome::Beyond { row_proof, .. } = &hit {
-        stage_files::load(model.or_former(row_proof.hop.model), row_proof.hop.stage.position())
-            .await?;
+        let hop = row_proof.hop;
+        stage_files::load(model.or_former(hop.model), hop.stage.position(), hop.class).await?;
     }
     let recheck = move || {
         let Outcome::Beyond { drift, row_proof } = &hit else { return Outcome::Unseen };

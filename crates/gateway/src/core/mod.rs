@@ -28,7 +28,6 @@ mod prefixes;
 mod presence;
 mod records;
 mod reporting;
-pub(crate) mod stage_files;
 mod state;
 mod stopping;
 mod turns;

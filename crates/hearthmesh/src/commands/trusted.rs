@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::Guard;
-use hearthmesh_host::{Trusted, disk, draft_model, http::ReservedPort, operator::Role};
+use hearthmesh_host::{Trusted, disk, draft_model, operator::Role};
 use hearthmesh_model::text::Template;
 use hearthmesh_protocol::{Stage, StageSet};
 
@@ -66,7 +66,7 @@ pub struct GatewayArgs {
 
 pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     ensure!((0.0..=1.0).contains(&args.canary_share), "--canary-share must be from 0 to 1");
-    let (node, port) = args.node.load_after(Role::Gateway, ReservedPort::take)?;
+    let (node, port) = args.node.load(Role::Gateway)?;
     if !has_left_integers(&node) {
         args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
     }
@@ -129,7 +129,7 @@ pub struct AuditorArgs {
 
 /// One thread serves the links; the arithmetic takes as many more as it needs.
 pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
-    let node = args.node.load(Role::Auditor)?;
+    let (node, port) = args.node.load(Role::Auditor)?;
     // It computes the answers that canaries displace, which nobody checks.
     if !has_left_integers(&node) {
         args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
@@ -140,7 +140,7 @@ pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     let known = stages.iter().try_for_each(|it| node.pool.reference.check(model, it.position()));
     known.context("an auditor needs the file of each of its --stages, and its known answer")?;
     let watch = EditionWatch { role: Role::Auditor, node: node.clone(), args: args.node };
-    run_trusted(1, watch, hearthmesh_auditor::run(node, stages))
+    run_trusted(1, watch, hearthmesh_auditor::run(node, port, stages))
 }
 
 /// Whether its pool has changed to a model that was not converted. A node starts afresh on that with its old options,
@@ -171,7 +171,7 @@ fn mark_once_joined(node: &Trusted) {
 
 /// One thread: the log is applied in order anyway, and handing tasks between threads costs CPU.
 pub fn verifier(args: TrustedArgs) -> Result<Outcome> {
-    let node = args.load(Role::Verifier)?;
+    let (node, port) = args.load(Role::Verifier)?;
     let watch = EditionWatch { role: Role::Verifier, node: node.clone(), args };
-    run_trusted(1, watch, hearthmesh_verifier::run(node))
+    run_trusted(1, watch, hearthmesh_verifier::run(node, port))
 }

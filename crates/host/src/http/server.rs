@@ -88,19 +88,13 @@ struct Connection {
     address: Party,
 }
 
-/// Serves `router` at the node's HTTP address. Ends only if it cannot listen there.
-pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
-    serve_on(bind(node.http)?, node, router).await
-}
-
 pub(super) fn bind(address: SocketAddr) -> Result<TcpListener> {
     listen(address).with_context(|| {
         format!("cannot serve HTTP at {address}; free that port, or give --http another")
     })
 }
 
-/// As [`serve`], on a port that is already taken.
-pub async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> Result<()> {
+pub(super) async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> Result<()> {
     let (tls, connections) = (node.certificate.is_some(), connections_max());
     tracing::info!(address = %node.http, tls, connections, "serving HTTP");
     serve_site(listener, router, node.certificate.clone(), node.keyring.clone(), connections).await;

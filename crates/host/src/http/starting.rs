@@ -1,4 +1,4 @@
-//! A gateway's HTTP port while it reads its disk, which may hang.
+//! A trusted node's HTTP port while it reads its disk, which may hang.
 
 use std::{net::SocketAddr, sync::Arc, thread, time::Duration};
 
@@ -8,20 +8,20 @@ use tokio::{net::TcpListener, runtime::Builder, sync::oneshot, time::sleep};
 
 use super::{
     Certificate, Problem,
-    server::{bind, serve_site},
+    server::{bind, serve_on, serve_site},
 };
-use crate::Keyring;
+use crate::{Keyring, Trusted};
 
-/// So long connections wait for the gateway itself.
+/// So long connections wait for the node itself.
 const START_WAIT: Duration = Duration::from_secs(8);
 const CONNECTIONS_MAX: usize = 256;
-const STARTING: &str = "this gateway is still reading its disk; try another, or again shortly";
+const STARTING: &str = "this node is still reading its disk; try another, or again shortly";
 
 /// A port that is taken before there is anything to serve. If that lasts, each request gets a 503.
 pub struct ReservedPort {
     listener: std::net::TcpListener,
     /// Dropping it ends those refusals.
-    _refusing: oneshot::Sender<()>,
+    refusing: oneshot::Sender<()>,
 }
 
 impl ReservedPort {
@@ -47,11 +47,12 @@ impl ReservedPort {
         thread::Builder::new()
             .name("starting".into())
             .spawn(move || runtime.block_on(until_over))?;
-        Ok(Self { listener, _refusing: refusing })
+        Ok(Self { listener, refusing })
     }
+}
 
-    /// For the gateway, which is now ready to serve.
-    pub fn into_listener(self) -> Result<TcpListener> {
-        Ok(TcpListener::from_std(self.listener)?)
-    }
+/// Serves `router` on the node's HTTP `port`, for ever.
+pub async fn serve(port: ReservedPort, node: &Trusted, router: Router) -> Result<()> {
+    drop(port.refusing);
+    serve_on(TcpListener::from_std(port.listener)?, node, router).await
 }

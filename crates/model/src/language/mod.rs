@@ -50,7 +50,9 @@ use self::{
     convert::{Options, Quality},
     integers::IntegerEnds,
 };
-use crate::{Embedding, Matrix, ModelError, Tensor, Tokens, progress::Progress, sealed, stalls};
+use crate::{
+    Class, Embedding, Matrix, ModelError, Tensor, Tokens, progress::Progress, sealed, stalls,
+};
 
 /// A split language model.
 ///
@@ -255,6 +257,16 @@ impl Language {
     pub fn layers(&self, position: usize) -> Result<&Arc<Layers>, ModelError> {
         let file = || self.float_file(&self.manifest.stages[position]);
         load(&self.stages[position], || Layers::new(&file()?).map(Arc::new))
+    }
+
+    /// Whether a hop in `class` of the stage at `position` can be computed with no further read of its file.
+    pub fn has_loaded(&self, position: usize, class: Class) -> bool {
+        match class {
+            Class::Exact if self.manifest.weights.is_some() => {
+                self.integer_stages[position].get().is_some()
+            }
+            _ => self.stages[position].get().is_some(),
+        }
     }
 
     /// See [`Ends::embed`].
