@@ -55,6 +55,13 @@ export function say(...nodes) {
 export const reveal = (node) => node.scrollIntoView({ block: "nearest" });
 export const newReply = (title) => new Reply({ title }, clearing.signal);
 export const question = (text) => h("p", { class: "question" }, text);
+export const scene = (words) => h("p", { class: "scene" }, words);
+
+// Begins a turn that the caller draws and answers. It may be given an `epilogue`.
+export function newTurn(asked, prologue) {
+  turns.push({ asked, prologue, replies: [], first: turns.at(-1)?.first ?? 0 });
+  return turns.at(-1);
+}
 
 // Keeps a growing answer in view, unless the reader has scrolled away from its end.
 export function follow(node) {
@@ -76,7 +83,8 @@ function restore() {
   words.value = saved.draft;
   turns = saved.turns.map((turn) => ({ ...turn, replies: turn.replies.map((reply) => new Reply(reply, clearing.signal)) }));
   for (const turn of turns) {
-    thread.append(question(turn.asked), ...turn.replies.map((reply) => reply.node));
+    const [before, after] = [turn.prologue, turn.epilogue].map((it) => (it ? [scene(it)] : []));
+    thread.append(...before, question(turn.asked), ...turn.replies.map((reply) => reply.node), ...after);
     turn.replies.forEach((reply) => equip(reply, turn));
   }
   // The browser is about to hang up, which would else look like the gateway's failure.
@@ -139,8 +147,7 @@ async function answer(turn, isExact, signal) {
 
 function ask(asked) {
   return exclusively((signal) => {
-    const turn = { asked, replies: [], first: turns.at(-1)?.first ?? 0 };
-    turns.push(turn);
+    const turn = newTurn(asked);
     say(question(asked));
     return answer(turn, false, signal);
   });

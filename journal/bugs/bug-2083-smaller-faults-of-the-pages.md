@@ -9,5 +9,4 @@
 | `checked:RECEIPT` was refused. | The label was taken for part of it. | The page takes it off. | `test_a_receipt_is_looked_up_with_its_label_in_front` |
 | A tab kept an earlier pool's verdicts. | It only ever appended. | See [bug 2080](bug-2080-six-tabs.md). | none |
 | Four sentences were untrue. | | They are reworded. | none |
-
-**Still open:** a reload drops the demo's scenes.
+| A reload dropped the demo's scenes, and the model was not shown them. | They were drawn outside the chat's turns. | Each is a turn. | `test_an_answer_outlives_a_volunteer_…` in `tests/test_demo.py` |

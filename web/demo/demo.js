@@ -1,5 +1,5 @@
 // The demo's additions to the dashboard. Only the demo's own process serves this, and what it calls.
-import { exclusively, follow, newReply, question, reveal, say, setup } from "/web/chat.js";
+import { exclusively, follow, newReply, newTurn, question, reveal, say, scene, setup } from "/web/chat.js";
 import { card, count, h, note, p, powerOfTen, trouble } from "/web/dom.js";
 import { call, pause, pool, stageOf, verdictOn, watch } from "/web/gateway.js";
 import { lookUp } from "/web/receipt.js";
@@ -35,7 +35,7 @@ async function* onRoute(suits, asked, signal) {
 
 const isHonest = (name) => demo.roles[name] === "honest";
 const control = (path, options) => call(`demo/${path}`, { method: "POST", ...options }).then(refresh);
-const scene = (words) => h("p", { class: "scene" }, words);
+const conclude = (turn, words) => say(scene((turn.epilogue = words)));
 
 // The case against a cheater, as the judge has it, until the verdict.
 async function watchCase(name, node) {
@@ -74,14 +74,17 @@ async function watchCase(name, node) {
 async function cheat(name, signal) {
   const [right, wrong] = [newReply("Before the cheating"), newReply(`Through ${name}, your cheater`)];
   const pair = h("div", { class: "pair" }, right.node);
-  say(scene(`You make ${name} cheat: it skips its part of the work, and signs as if it had done it.`), question(CHEAT.text), pair);
+  const turn = newTurn(CHEAT.text, `You make ${name} cheat: it skips its part of the work, and signs as if it had done it.`);
+  turn.replies.push(right);
+  say(scene(turn.prologue), question(turn.asked), pair);
   await control("hush");
   try {
     const avoids = (route) => !route.includes(name) && route.every(isHonest);
     if (!(await right.play(onRoute(avoids, CHEAT, signal), () => follow(pair)))) {
-      return say(scene(`It did not come to that, so ${name} is still honest.`));
+      return conclude(turn, `It did not come to that, so ${name} is still honest.`);
     }
     wrong.labels[name] = "cheating";
+    turn.replies.push(wrong);
     pair.append(wrong.node);
     reveal(wrong.node);
     await control(`cheat/${name}`);
@@ -89,7 +92,7 @@ async function cheat(name, signal) {
     const isWhole = await wrong.play(onRoute((route) => route.includes(name) || isFoundOut(), CHEAT, signal), () => follow(wrong.node));
     if (isWhole && wrong.text === right.text) {
       wrong.show({ title: `While ${name} was cheating` });
-      say(scene(`The pool was quicker than you: it was already on to ${name}, and kept its work from you. Try another.`));
+      conclude(turn, `The pool was quicker than you: it was already on to ${name}, and kept its work from you. Try another.`);
     }
   } finally {
     await control("hush", { method: "DELETE" });
@@ -103,7 +106,9 @@ async function cheat(name, signal) {
 
 async function kill(name, signal) {
   const reply = newReply();
-  say(scene(`You pull the plug on ${name}, in the middle of an answer that it is working on.`), question(KILL.text), reply.node);
+  const turn = newTurn(KILL.text, `You pull the plug on ${name}, in the middle of an answer that it is working on.`);
+  turn.replies.push(reply);
+  say(scene(turn.prologue), question(turn.asked), reply.node);
   const onToken = async (tokens) => {
     follow(reply.node);
     if (tokens !== KILL.afterTokens) return;
@@ -113,7 +118,7 @@ async function kill(name, signal) {
   };
   const isWhole = await reply.play(chunks(chat(KILL), signal, `demo/kill/${name}`), onToken);
   if (isWhole && reply.route.length > new Set(reply.route.map(stageOf)).size) {
-    say(scene("Its work was taken over, and the answer went on from the same word. Crashing is not cheating, so nobody is blamed."));
+    conclude(turn, "Its work was taken over, and the answer went on from the same word. Crashing is not cheating, so nobody is blamed.");
   }
 }
 
