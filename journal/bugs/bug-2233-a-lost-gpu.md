@@ -6,8 +6,6 @@
 
 **Cause.** The fence was taken for proof, and a loss for a passing failure.
 
-**Fix.** Each submission ends by setting a word that the host has cleared. If that is still clear, or the driver reports an error that lasts, the error is `Lost`, and the node stops and says why, as for damaged weights.
+**Fix.** Each submission ends by setting a word that the host has cleared. If that is still clear, or the driver reports an error that lasts, the error is `Lost`, and the node says why and starts afresh, at most once in 10 s, unless it was told to stop.
 
-**Still open.** It takes a supervisor, or its owner, to start it again.
-
-**Tests.** `a_device_that_signals_its_fence_and_does_no_work_is_lost` in `crates/exact-vulkan/src/tests.rs`, and `a_lost_device_stops_the_node` in `crates/batching/tests/engine.rs`.
+**Tests.** `a_device_that_signals_its_fence_and_does_no_work_is_lost` in `crates/exact-vulkan/src/tests.rs`, and `a_lost_device_stops_the_node` in `crates/batching/tests/engine.rs`. On a real process: `test_a_volunteer_whose_card_is_reset_serves_again_unaided`.

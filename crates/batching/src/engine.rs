@@ -38,12 +38,12 @@ struct State {
 impl Engine {
     /// Loads a [checked](Stage::check) stage, with a KV cache of so many `pages`.
     pub fn new(device: &dyn Device, stage: &Stage, pages: usize) -> Result<Self, DeviceError> {
-        let (width, kernel) = (stage.shape.width, Some(device.load_stage(stage, pages)?));
+        let (width, kernel) = (stage.shape.width, device.load_stage(stage, pages)?);
         Ok(Self {
             state: Mutex::new(State {
-                scheduler: Scheduler::new(width, pages),
+                scheduler: Scheduler::new(width, pages).with_positions_max(kernel.positions_max()),
                 advancing: Vec::new(),
-                kernel,
+                kernel: Some(kernel),
             }),
             batch_ended: Condvar::new(),
             next_session: FIRST_OWN_SESSION.into(),

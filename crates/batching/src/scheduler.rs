@@ -74,7 +74,7 @@ pub enum StepError {
     /// There are too few pages for it. Its session is as it was.
     #[error("the KV cache is full")]
     Full,
-    /// Its batch failed. Its session is closed.
+    /// Its batch failed, or would. Its session is closed.
     #[error("{0}")]
     Device(String),
 }
@@ -100,6 +100,7 @@ struct Part {
 /// The sessions of one stage. One batch at most may be under way.
 pub struct Scheduler {
     width: usize,
+    positions_max: usize,
     pages: Pages,
     sessions: FxHashMap<u64, Session>,
     /// Steps that lack pages, the oldest first.
@@ -146,6 +147,7 @@ impl Scheduler {
     pub fn new(width: usize, pages: usize) -> Self {
         Self {
             width,
+            positions_max: usize::MAX,
             pages: Pages::new(pages),
             sessions: FxHashMap::default(),
             waiting: VecDeque::new(),
@@ -153,6 +155,11 @@ impl Scheduler {
             results: FxHashMap::default(),
             latest: StepId(0),
         }
+    }
+
+    /// The same, for a kernel that fails a whole batch if one session has more positions than this.
+    pub fn with_positions_max(self, positions_max: usize) -> Self {
+        Self { positions_max, ..self }
     }
 
     /// The pages that no session has.
@@ -302,6 +309,12 @@ impl Scheduler {
                 || self.sessions.get(&step.session).is_some_and(|it| it.is_running)
             {
                 self.results.insert(id, Err(StepError::MissingRows));
+                continue;
+            }
+            if step.position + step.input.count() > self.positions_max {
+                let why = format!("a session here has at most {} positions", self.positions_max);
+                self.handle_close(step.session);
+                self.results.insert(id, Err(StepError::Device(why)));
                 continue;
             }
             let lacking = self.lacking(&step);

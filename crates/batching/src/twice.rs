@@ -62,6 +62,10 @@ impl StageKernel for Pair<Box<dyn StageKernel>> {
         let reads_cache = chunks.iter().any(|chunk| chunk.position > 0);
         self.agree(reads_cache, |kernel| kernel.run(chunks, input))
     }
+
+    fn positions_max(&self) -> usize {
+        self.0[0].positions_max()
+    }
 }
 
 impl HeadKernel for Pair<Box<dyn HeadKernel>> {

@@ -391,3 +391,45 @@ fn a_lost_device_stops_the_node() {
     let mut transcript = Transcript::new(Engine::new(&Reset, &stage, 1).unwrap().into());
     _ = transcript.forward(0, samples.plain_rows(stage.shape.width, 1));
 }
+
+/// Changes no row, and fails a batch in which any session passes one page.
+struct Short;
+
+impl Device for Short {
+    fn name(&self) -> String {
+        "short".into()
+    }
+
+    fn load_stage(&self, _: &Stage, _: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        Ok(Box::new(Self))
+    }
+
+    fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+        cpu().load_head(head)
+    }
+}
+
+impl StageKernel for Short {
+    fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
+        let fits = chunks.iter().all(|it| it.position + it.rows <= self.positions_max());
+        fits.then(|| input.clone()).ok_or(DeviceError::Failed("too long".into()))
+    }
+
+    fn positions_max(&self) -> usize {
+        PAGE_ROWS
+    }
+}
+
+#[test]
+fn a_session_that_is_too_long_for_the_device_fails_alone() {
+    let mut samples = Samples::new(4);
+    let stage = small_stage(&mut samples);
+    let engine = Engine::new(&Twice(Arc::new(Short)), &stage, 4).unwrap();
+    let mut step = |session, position, rows| Step {
+        input: samples.plain_rows(stage.shape.width, rows),
+        ..firm(session, position, rows)
+    };
+    assert!(engine.run(vec![step(0, 0, PAGE_ROWS)])[0].is_ok());
+    let both = engine.run(vec![step(0, PAGE_ROWS, 1), step(1, 0, 1)]);
+    assert!(matches!(both[..], [Err(StepError::Device(_)), Ok(_)]), "{both:?}");
+}

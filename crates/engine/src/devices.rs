@@ -20,6 +20,8 @@ use hearthmesh_exact::{
 use hearthmesh_exact_cuda::Cuda;
 use hearthmesh_exact_vulkan::Vulkan;
 
+use crate::ranked::Ranked;
+
 /// Every kind of device. This is the only list of them.
 pub const DEVICES: &[DeviceKind] = &[
     DeviceKind { name: "cpu", is_gpu: false, open: open_cpu },
@@ -55,7 +57,7 @@ pub enum Guard {
 /// What is asked of the device.
 #[derive(Clone, Copy)]
 pub struct DeviceChoice {
-    /// With `None`, the fastest that passes the self-test.
+    /// With `None`, the fastest that passes the self-test and has room.
     pub kind: Option<DeviceKind>,
     /// The most threads that the processor may use.
     pub threads: usize,
@@ -109,7 +111,9 @@ impl DeviceChoice {
         if passed.len() > 1 {
             passed.sort_by_cached_key(|it| time(&*it.device).unwrap_or(Duration::MAX));
         }
-        Ok(passed.remove(0))
+        let OpenDevice { device: first, is_guarded } = passed.remove(0);
+        let others = passed.into_iter().map(|it| it.device).collect();
+        Ok(OpenDevice { device: Arc::new(Ranked { first, others }), is_guarded })
     }
 
     fn open_and_test(self, kind: &DeviceKind) -> Result<OpenDevice, Mismatch> {
@@ -167,7 +171,7 @@ impl fmt::Debug for DeviceKind {
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_exact::{Head, HeadKernel, Stage, StageKernel};
+    use hearthmesh_exact::{Head, HeadKernel, Rows, Stage, StageKernel};
 
     use super::*;
 
@@ -191,6 +195,50 @@ mod tests {
         fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
             open_cpu(1)?.load_head(head)
         }
+    }
+
+    /// The processor, with room for few pages. It is timed on one, and then does no work.
+    struct SmallAndFast;
+
+    impl Device for SmallAndFast {
+        fn name(&self) -> String {
+            "small".into()
+        }
+
+        fn load_stage(
+            &self,
+            stage: &Stage,
+            pages: usize,
+        ) -> Result<Box<dyn StageKernel>, DeviceError> {
+            match (pages, stage.shape.width) {
+                (1, 1024) => Ok(Box::new(Self)),
+                (..100, _) => open_cpu(1)?.load_stage(stage, pages),
+                _ => Err(DeviceError::OutOfMemory("it is small".into())),
+            }
+        }
+
+        fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+            open_cpu(1)?.load_head(head)
+        }
+    }
+
+    impl StageKernel for SmallAndFast {
+        fn run(&mut self, _: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
+            Ok(input.clone())
+        }
+    }
+
+    #[test]
+    fn a_stage_that_does_not_fit_on_the_fastest_device_goes_to_the_next() {
+        let small = DeviceKind { open: |_| Ok(Arc::new(SmallAndFast)), ..DEVICES[0] };
+        let choice = DeviceChoice { kind: None, threads: 1, guard: Guard::OnGpus };
+        let mut samples = Samples::new(0);
+        let shape = samples.shape();
+        let stage = samples.varied_stage(shape, 1);
+        let both = choice.open_among(&[DEVICES[0], small]).unwrap().device;
+        assert_eq!(both.name(), "small");
+        assert!(both.load_stage(&stage, 100).is_ok());
+        assert!(choice.open_among(&[small]).unwrap().device.load_stage(&stage, 100).is_err());
     }
 
     #[test]

@@ -95,6 +95,10 @@ impl Nvidia {
             slice_rows: if memory >= LARGE_MEMORY { 2048 } else { 512 },
             has_warp_groups: generation == Generation::Hopper,
         };
+        // By default a thread that waits for the card spins, and so takes a core from its owner.
+        let flags = sys::CUctx_flags::CU_CTX_SCHED_BLOCKING_SYNC as u32;
+        // SAFETY: As above.
+        unsafe { sys::cuDevicePrimaryCtxSetFlags_v2(device, flags) }.result().map_err(failure)?;
         // SAFETY: As above. `drop` releases it.
         let context = unsafe { result::primary_ctx::retain(device) }.map_err(failure)?;
         let mut nvidia =
@@ -211,6 +215,7 @@ fn failure(DriverError(code): DriverError) -> DeviceError {
         CUresult::CUDA_ERROR_OUT_OF_MEMORY => DeviceError::OutOfMemory("the card is full".into()),
         // After any of these, CUDA fails every call until the process ends.
         CUresult::CUDA_ERROR_ECC_UNCORRECTABLE
+        | CUresult::CUDA_ERROR_CONTAINED
         | CUresult::CUDA_ERROR_ILLEGAL_ADDRESS
         | CUresult::CUDA_ERROR_LAUNCH_TIMEOUT
         | CUresult::CUDA_ERROR_CONTEXT_IS_DESTROYED

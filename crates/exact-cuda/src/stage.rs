@@ -204,6 +204,10 @@ impl CudaStage {
 }
 
 impl StageKernel for CudaStage {
+    fn positions_max(&self) -> usize {
+        POSITIONS_MAX
+    }
+
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
         let mut output = Rows::new(self.shape.width);
         for slice in plan::slices(chunks, self.limits)? {

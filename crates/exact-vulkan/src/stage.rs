@@ -20,6 +20,8 @@ use crate::{
 /// The most rows in one submission. That bounds the room for their floats, and the time for which the GPU
 /// is held: a system resets one that is busy for seconds. A longer batch is cut, which changes no bit.
 const ROWS_MAX: usize = 512;
+/// The most positions that those attend to, together.
+const ATTENDED_MAX: usize = 1 << 22;
 
 pub struct VulkanStage {
     layers: Layers,
@@ -84,8 +86,12 @@ impl StageKernel for VulkanStage {
         let all = layers.attention.places(chunks);
         assert_eq!((input.width, input.count()), (width, all.rows.len()), "rows of other chunks");
         let mut output = Rows::new(width);
-        for (values, own) in input.decode().chunks(ROWS_MAX * width).zip(all.rows.chunks(ROWS_MAX))
-        {
+        let decoded = input.decode();
+        while let rest @ [_, ..] = &all.rows[output.count()..] {
+            let own = &rest[..rows_at_once(rest)];
+            let values = &decoded[output.count() * width..][..own.len() * width];
+            let attended: usize = own.iter().map(attended).sum();
+            let layers_at_once = (ROWS_MAX / own.len()).min(ATTENDED_MAX / attended).max(1);
             let turns = layers.attention.turns(own);
             let inputs =
                 [cast_slice(values), cast_slice(own), cast_slice(&all.pages), cast_slice(&turns)];
@@ -94,7 +100,7 @@ impl StageKernel for VulkanStage {
                 layers.record(
                     recorder,
                     &mut self.routing,
-                    stream,
+                    (stream, layers_at_once),
                     AttentionBatch { rows: own.len(), places, pages, turns, projected },
                 )
             })?;
@@ -104,13 +110,27 @@ impl StageKernel for VulkanStage {
     }
 }
 
+fn attended([position, _]: &[u32; 2]) -> usize {
+    *position as usize + 1
+}
+
+/// How many of the first of `rows` one submission takes through one layer.
+fn rows_at_once(rows: &[[u32; 2]]) -> usize {
+    let mut so_far = 0;
+    let fits = |row: &&[u32; 2]| {
+        so_far += attended(row);
+        so_far <= ATTENDED_MAX
+    };
+    rows.iter().take(ROWS_MAX).take_while(fits).count().max(1)
+}
+
 impl Layers {
-    /// Runs all of them on the residual `stream`, in place.
+    /// Runs all of them on the residual `stream`, in place, so many `at_once`.
     fn record(
         &self,
         recorder: &Recorder<'_>,
         routing: &mut Routing,
-        stream: Address,
+        (stream, at_once): (Address, usize),
         batch: AttentionBatch,
     ) -> Result<(), DeviceError> {
         let Shape { width, epsilon, activation, .. } = self.shape;
@@ -132,6 +152,9 @@ impl Layers {
         };
         let normalised = Source::Normalised { rows: stream, epsilon };
         for (index, layer) in self.weights.iter().enumerate() {
+            if index > 0 && index % at_once == 0 {
+                recorder.wait()?;
+            }
             project(&layer.query_key_value, normalised, Target::Replace(projected))?;
             self.attention.record(recorder, index, batch)?;
             add_branch(&layer.attention_output, Source::Plain(projected))?;

@@ -4,11 +4,17 @@ use std::{
     collections::HashMap,
     fs,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use ash::vk;
-use hearthmesh_exact::DeviceError;
+use hearthmesh_exact::{
+    Chunk, Device, DeviceError, Shape,
+    samples::{Samples, Storage},
+};
 use sha2::{Digest, Sha256};
 
 use crate::{
@@ -177,10 +183,56 @@ fn a_fused_multiply_in_any_kernel_but_a_product_has_the_device_refused() {
     }
 }
 
+/// The driver's own.
+static SUBMIT: OnceLock<vk::PFN_vkQueueSubmit> = OnceLock::new();
+
+fn submitting_with(queue_submit: vk::PFN_vkQueueSubmit) -> Arc<Gpu> {
+    let mut gpu = Arc::into_inner(untested_lavapipe().0).unwrap();
+    let real = gpu.device.clone();
+    SUBMIT.get_or_init(|| real.fp_v1_0().queue_submit);
+    gpu.device = ash::Device::from_parts_1_3(
+        real.handle(),
+        ash::DeviceFnV1_0 { queue_submit, ..real.fp_v1_0().clone() },
+        real.fp_v1_1().clone(),
+        real.fp_v1_2().clone(),
+        real.fp_v1_3().clone(),
+    );
+    gpu.into()
+}
+
+/// A system resets a card that one submission holds for seconds.
+#[test]
+fn a_prompt_is_submitted_layer_by_layer_and_in_fewer_rows_late_in_its_session() {
+    static SUBMISSIONS: AtomicUsize = AtomicUsize::new(0);
+    unsafe extern "system" fn count(
+        queue: vk::Queue,
+        count: u32,
+        work: *const vk::SubmitInfo<'_>,
+        fence: vk::Fence,
+    ) -> vk::Result {
+        SUBMISSIONS.fetch_add(1, Relaxed);
+        // SAFETY: the caller's arguments are good for the real function.
+        unsafe { SUBMIT.get().unwrap()(queue, count, work, fence) }
+    }
+    let mut samples = Samples::new(0);
+    let shape = Shape { heads: 1, kv_heads: 1, head_size: 64, ..samples.shape() };
+    let (width, pages) = (shape.width, Vec::from_iter(0..160));
+    let stage = samples.plain_stage(shape, 2, Storage::W8);
+    let mut kernel = Vulkan(submitting_with(count)).load_stage(&stage, pages.len()).unwrap();
+    let submissions = [(0, 1), (0, 512), (9_000, 512)].map(|(position, rows)| {
+        SUBMISSIONS.store(0, Relaxed);
+        kernel
+            .run(&[Chunk { pages: &pages, position, rows }], &samples.plain_rows(width, rows))
+            .unwrap();
+        SUBMISSIONS.load(Relaxed)
+    });
+    // The few rows that are left over late in the session take both layers at once.
+    assert_eq!(submissions, [1, 2, 3]);
+}
+
 /// Vulkan allows a lost device to say that it has finished.
 #[test]
 fn a_device_that_signals_its_fence_and_does_no_work_is_lost() {
-    static SUBMIT: OnceLock<vk::PFN_vkQueueSubmit> = OnceLock::new();
     unsafe extern "system" fn submit_nothing(
         queue: vk::Queue,
         _: u32,
@@ -190,17 +242,7 @@ fn a_device_that_signals_its_fence_and_does_no_work_is_lost() {
         // SAFETY: the caller's arguments are good for the real function, and none of `work` is read.
         unsafe { SUBMIT.get().unwrap()(queue, 0, work, fence) }
     }
-    let mut gpu = Arc::into_inner(untested_lavapipe().0).unwrap();
-    let real = gpu.device.clone();
-    SUBMIT.get_or_init(|| real.fp_v1_0().queue_submit);
-    gpu.device = ash::Device::from_parts_1_3(
-        real.handle(),
-        ash::DeviceFnV1_0 { queue_submit: submit_nothing, ..real.fp_v1_0().clone() },
-        real.fp_v1_1().clone(),
-        real.fp_v1_2().clone(),
-        real.fp_v1_3().clone(),
-    );
-    let mut exchange = Exchange::new(&Arc::new(gpu), 1024).unwrap();
+    let mut exchange = Exchange::new(&submitting_with(submit_nothing), 1024).unwrap();
     let results = exchange.run([&[1; 4]], 1, |_, _| Ok(()));
     assert!(matches!(results, Err(DeviceError::Lost(_))), "{results:?}");
 }

@@ -31,6 +31,11 @@ pub trait StageKernel: Send {
     /// values to the cache. No chunk writes to a page that another of the batch has.
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError>;
 
+    /// The most positions that a session may have.
+    fn positions_max(&self) -> usize {
+        usize::MAX
+    }
+
     /// Whether two full pages are known to hold different keys or values. A GPU does not look, since either
     /// its memory corrects errors or a second copy of it computes every step too.
     fn pages_differ(&self, _pages: [u32; 2]) -> bool {
@@ -69,9 +74,14 @@ pub enum DeviceError {
     #[error("this machine's memory is faulty: {0} changed after being stored")]
     Damaged(String),
     /// It was reset, or has gone, and its driver takes no more work from this process.
-    #[error("the device is lost: {0}; start this program again")]
+    #[error("{lost}: {0}", lost = Self::LOST)]
     Lost(String),
     /// Its driver reported something else.
     #[error("the device failed: {0}")]
     Failed(String),
+}
+
+impl DeviceError {
+    /// A process whose panic begins so can serve again if it starts afresh.
+    pub const LOST: &str = "the device is lost";
 }

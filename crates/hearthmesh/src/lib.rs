@@ -27,7 +27,11 @@ use std::{
     backtrace::{Backtrace, BacktraceStatus},
     panic,
     process::ExitCode,
+    thread,
+    time::{Duration, Instant},
 };
+
+use hearthmesh_engine::DeviceError;
 
 use crate::output::Output;
 pub use crate::{
@@ -36,6 +40,9 @@ pub use crate::{
     logs::Args as LogArgs,
     settings::PoolArgs,
 };
+
+/// For a device that is lost again and again.
+const RESTART_GAP_MIN: Duration = Duration::from_secs(10);
 
 /// Ends each program's help.
 pub const EXIT_CODES: &str = "Exit codes: 0 fine, 1 a promise or a check failed, 2 bad input.";
@@ -51,13 +58,21 @@ pub fn run(logs: LogArgs, command: impl FnOnce() -> anyhow::Result<Outcome>) -> 
     unsafe {
         libc::signal(libc::SIGXFSZ, libc::SIG_IGN)
     };
+    let began = Instant::now();
     // The usual hook waits for the output, and the process would then neither work nor end.
-    panic::set_hook(Box::new(|what| {
+    panic::set_hook(Box::new(move |what| {
         let trace =
             Some(Backtrace::capture()).filter(|it| it.status() == BacktraceStatus::Captured);
         let trace = trace.map(|it| it.to_string()).unwrap_or_default();
         Output::Error.print(format!("a thread {what}\n{trace}").as_bytes());
         Output::finish();
+        let is_lost = what.payload_as_str().is_some_and(|it| it.starts_with(DeviceError::LOST));
+        if is_lost {
+            thread::sleep(RESTART_GAP_MIN.saturating_sub(began.elapsed()));
+            if !commands::has_had_stop_signal() {
+                _ = hearthmesh_system::start_afresh();
+            }
+        }
     }));
     let code = match command() {
         Ok(Outcome::Fine) => ExitCode::SUCCESS,

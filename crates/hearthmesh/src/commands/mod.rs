@@ -31,11 +31,14 @@ mod usage;
 mod verdicts;
 mod volunteer;
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use anyhow::Result;
 #[cfg(target_os = "linux")]
-use hearthmesh_gateway::language::{serve_grammars, serve_templates};
+use hearthmesh_gateway::language::{run_template, serve_grammars, serve_templates};
 use hearthmesh_transport::Wire;
 
 use self::node::run_node;
@@ -149,6 +152,10 @@ impl Command {
 
     /// Runs it to its end.
     pub fn run(self) -> Result<Outcome> {
+        #[cfg(target_os = "linux")]
+        if matches!(self, Self::Init(_) | Self::ChangeModel(_)) {
+            hearthmesh_model::text::Template::run_all_with(run_template);
+        }
         match self {
             Self::Verdicts(args) => verdicts::run(args),
             Self::Evidence(args) => evidence::run(args),
@@ -193,7 +200,15 @@ impl Command {
     }
 }
 
+static HAS_HAD_STOP_SIGNAL: AtomicBool = AtomicBool::new(false);
+
 /// Waits until the process is asked to stop.
 pub async fn stop_signal() -> Result<()> {
-    Ok(hearthmesh_system::stop_signal().await?)
+    hearthmesh_system::stop_signal().await?;
+    HAS_HAD_STOP_SIGNAL.store(true, Relaxed);
+    Ok(())
+}
+
+pub(crate) fn has_had_stop_signal() -> bool {
+    HAS_HAD_STOP_SIGNAL.load(Relaxed)
 }
