@@ -6,14 +6,13 @@ import os
 import signal
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 import requests
 from openai.types.responses import Response, ResponseStreamEvent
 from pool import Pool
 from pydantic import TypeAdapter
-from test_hostile_template import runs_templates
+from test_hostile_template import children_of, runs_templates
 from test_openai import ENDLESS, HELLO, TINY
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -175,10 +174,11 @@ def test_an_echo_comes_first_whole_or_streamed_and_its_offsets_point_at_its_toke
 def test_a_stream_that_waits_is_not_silent_and_is_told_of_a_late_refusal(pool: Pool) -> None:
     """The first request waits for the paused process that runs templates, and the others for their turn behind it."""
     post(pool, "/v1/messages/count_tokens", {"messages": HELLO})
-    tasks = Path(f"/proc/{pool.nodes['gateway:0']['pid']}/task").iterdir()
-    [runner] = (it for task in tasks for it in map(int, (task / "children").read_text().split()) if runs_templates(it))
+    runners = list(filter(runs_templates, children_of(pool.nodes["gateway:0"]["pid"])))
+    assert runners
     with concurrent.futures.ThreadPoolExecutor(7) as threads:
-        os.kill(runner, signal.SIGSTOP)
+        for runner in runners:
+            os.kill(runner, signal.SIGSTOP)
         try:
             waiting = [threads.submit(open_stream, pool, *it) for it in CALLS.items()]
             whole = threads.submit(post, pool, "/v1/responses", CALLS["/v1/responses"])
@@ -187,7 +187,8 @@ def test_a_stream_that_waits_is_not_silent_and_is_told_of_a_late_refusal(pool: P
             waiting += [threads.submit(open_stream, pool, path, body | {"wings": 2}) for path, body in CALLS.items()]
             streams = [it.result() for it in waiting]
         finally:
-            os.kill(runner, signal.SIGCONT)
+            for runner in runners:
+                os.kill(runner, signal.SIGCONT)
         lasts = [events(it)[-1] for it in streams]
         assert all(it["hearthmesh"]["receipt"] for it in [*lasts[:3], whole.result()])
         assert all(it["error"]["status"] == 400 and "wings" in it["error"]["message"] for it in lasts[3:])

@@ -3,8 +3,11 @@
 import os
 import resource
 import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from common import PROGRAMS, eventually
 from models import small
 from pool import Pool
 
@@ -13,6 +16,10 @@ BOMBS = {
     "format": '{{ "{:9000000000}".format(messages|length) }}',
     **{name: LONG_LIST + "{{ many|" + name + " }}" for name in ("join", "tojson")},
 }
+
+
+def children_of(pid: int) -> set[int]:
+    return {int(it) for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()}
 
 
 def runs_templates(pid):
@@ -30,7 +37,42 @@ def test_a_template_cannot_take_all_of_a_gateways_memory(tmp_path):
             refused = say(name)
             assert refused.status_code == 400 and "too much time or memory" in refused.text, name
             assert say("Hello").status_code == 200
-        [child] = {int(it) for file in Path(f"/proc/{gateway}/task").glob("*/children") for it in file.read_text().split()}
-        assert runs_templates(child)
-        os.kill(child, signal.SIGKILL)
+        assert 1 <= len(children_of(gateway)) <= 2
+        for child in children_of(gateway):
+            assert runs_templates(child)
+            os.kill(child, signal.SIGKILL)
         assert say("Hello").status_code == 200
+
+
+def test_a_chat_whose_template_does_not_end_holds_up_nobody_elses(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small.scenario(small.write(tmp_path / "model.gguf"))) as pool, ThreadPoolExecutor() as threads:
+        tokens = [pool.new_token(it) for it in ("eve", "bob")]
+
+        def say(user: int) -> int:
+            chat = {"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1}
+            return pool.gateways[0].call("POST", "/v1/chat/completions", json=chat, token=tokens[user]).status_code
+
+        def work_done() -> dict[int, str]:
+            assert say(0) == 200
+            return {it: Path(f"/proc/{it}/status").read_text().split("\nvoluntary")[1] for it in children_of(pool.nodes["gateway:0"]["pid"])}
+
+        def alone_at_work() -> int | None:
+            busy = dict(work_done().items() - work_done().items())
+            return min(busy) if len(busy) == 1 else None
+
+        child = eventually(alone_at_work, "one process renders the chats")
+        os.kill(child, signal.SIGSTOP)
+        try:
+            both = [threads.submit(say, user) for user in (0, 1)]
+            eventually(lambda: any(it.done() for it in both), "the other chat is answered")
+            assert [it.result() for it in both if it.done()] == [200]
+        finally:
+            os.kill(child, signal.SIGCONT)
+        assert [it.result() for it in both] == [200, 200]
+
+
+def test_nor_can_a_template_take_the_memory_of_init(tmp_path: Path) -> None:
+    model = small.write(tmp_path / "model.gguf", template=BOMBS["format"] + small.CHATML)
+    command = ["prlimit", f"--data={3 << 30}", PROGRAMS / "hearthmesh", "init", tmp_path / "pool", "--model", model, "--stages", "2"]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode == 2 and "too much time or memory" in done.stderr, done.stderr

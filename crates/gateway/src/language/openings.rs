@@ -15,17 +15,15 @@ pub fn openings(text: &Text, words: &str) -> [Vec<u32>; 2] {
         let system = json!({ "role": "system", "content": system });
         let messages = vec![system, json!({ "role": "user", "content": "?" })];
         let time_s = (date_ms() / 1_000) as i64;
-        text.conversation(messages, Vec::new(), Default::default(), time_s).ok()
+        let prompt = text.conversation(messages, Vec::new(), Default::default(), time_s);
+        text.chat_prompt(&prompt.ok()?).ok()
     };
-    [opening(text, words, chat), opening(text, words, Some)].map(Option::unwrap_or_default)
+    let plain = |prompt: String| text.prompt(&prompt).ok();
+    [opening(words, chat), opening(words, plain)].map(Option::unwrap_or_default)
 }
 
-fn opening(
-    text: &Text,
-    words: &str,
-    render: impl Fn(String) -> Option<String>,
-) -> Option<Vec<u32>> {
-    let tokenize = |sequel| text.prompt(&render([words.trim_end(), sequel].concat())?).ok();
+fn opening(words: &str, prompt: impl Fn(String) -> Option<Vec<u32>>) -> Option<Vec<u32>> {
+    let tokenize = |sequel| prompt([words.trim_end(), sequel].concat());
     let mut common = tokenize(SEQUELS[0])?;
     for sequel in &SEQUELS[1..] {
         common.truncate(common_start(&common, &tokenize(sequel)?));

@@ -16,7 +16,10 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-use super::grammar::{data_bytes, frame, limit, read_frame, spawn};
+use super::{
+    PREPARING_MAX,
+    grammar::{data_bytes, frame, limit, read_frame, spawn},
+};
 
 /// The program's command that runs [`serve_templates`].
 const COMMAND: &str = "templates";
@@ -29,21 +32,28 @@ const TEXT_BYTES_MAX: usize = 64 << 20;
 
 type Reply = Result<String, TextError>;
 
-/// Kept between jobs, since strangers' connections can use up the open files that a new one needs.
-static PROCESS: Mutex<Option<(Child, UnixStream)>> = Mutex::new(None);
-/// Another for conversations of very many messages, so that the usual ones do not wait for those.
-static PROCESS_FOR_LONG: Mutex<Option<(Child, UnixStream)>> = Mutex::new(None);
+type Process = Option<(Child, UnixStream)>;
 
-/// Has `job` done in its process, which is started if need be. Blocks.
+/// One for each prompt that is prepared at a time, so that none waits for another user's. They are kept
+/// between jobs, since strangers' connections can use up the open files that a new one needs.
+static PROCESSES: [Mutex<Process>; PREPARING_MAX] = [const { Mutex::new(None) }; PREPARING_MAX];
+
+/// Has `job` done in a process, which is started if need be. Blocks.
 pub fn run_template(job: &TemplateJob) -> Reply {
-    let process = if job.is_long() { &PROCESS_FOR_LONG } else { &PROCESS };
     let job = frame(&serde_json::to_string(job).expect("it is JSON"));
-    let mut process = process.lock();
+    let in_idle = PROCESSES.iter().find_map(Mutex::try_lock).map(|mut it| run_in(&mut it, &job));
+    match in_idle {
+        None | Some(Err(TextError::NoRunner(_))) => run_in(&mut PROCESSES[0].lock(), &job),
+        Some(reply) => reply,
+    }
+}
+
+fn run_in(process: &mut Process, job: &[u8]) -> Reply {
     // One that was there already may have been ended by something else.
     for _ in 0..=usize::from(process.is_some()) {
         let running = process.take().map_or_else(|| spawn(COMMAND), Ok);
         let (mut child, mut socket) = running.map_err(|it| TextError::NoRunner(it.to_string()))?;
-        if let Some(reply) = socket.write_all(&job).ok().and_then(|()| read_frame(&mut socket).ok())
+        if let Some(reply) = socket.write_all(job).ok().and_then(|()| read_frame(&mut socket).ok())
         {
             *process = Some((child, socket));
             return reply;

@@ -86,9 +86,11 @@ pub struct Text {
     adds_space: bool,
     /// The token that starts each prompt, if the model wants one.
     start: Option<u32>,
+    /// The same for a chat.
+    chat_start: Option<u32>,
     ends: Vec<u32>,
     suppressed: Vec<u32>,
-    /// Of those three.
+    /// Of those four.
     seal: Seal,
     sampling: Sampling,
     template: Template,
@@ -150,6 +152,7 @@ impl Text {
                 Scheme::SentencePiece { space: Space::BeforeEach, .. }
             ),
             start: bos.filter(|_| *adds_bos),
+            chat_start: bos.filter(|_| vocabulary.adds_bos_to_chats),
             ends: vocabulary.ends.clone(),
             suppressed: vocabulary.suppressed.clone(),
             sampling: defaults::sampling(metadata),
@@ -179,15 +182,24 @@ impl Text {
 
     /// Those, after the token that starts a prompt if the model has one.
     pub fn prompt(&self, text: &str) -> Result<Vec<u32>, TextError> {
+        self.encode_after(self.start, text)
+    }
+
+    /// The same for the `text` of a [conversation](Self::conversation).
+    pub fn chat_prompt(&self, text: &str) -> Result<Vec<u32>, TextError> {
+        self.encode_after(self.chat_start, text)
+    }
+
+    fn encode_after(&self, start: Option<u32>, text: &str) -> Result<Vec<u32>, TextError> {
         let mut tokens = self.tokenizer.encode(text)?;
-        tokens.splice(..0, self.start.filter(|start| tokens.first() != Some(start)));
+        tokens.splice(..0, start.filter(|start| tokens.first() != Some(start)));
         self.assert_intact();
         Ok(tokens)
     }
 
     /// The prompt for the assistant's next turn.
     pub fn chat(&self, messages: &[Message]) -> Result<Vec<u32>, TextError> {
-        self.prompt(&self.template.render(messages)?)
+        self.chat_prompt(&self.template.render(messages)?)
     }
 
     /// Whether the model may think before it answers a chat.
@@ -260,7 +272,8 @@ impl Text {
 
     /// Panics if the special tokens have changed since the first prompt, which [`Self::new`] makes.
     fn assert_intact(&self) {
-        let special = [self.start.as_slice(), &self.ends, &self.suppressed];
+        let special =
+            [self.start.as_slice(), self.chat_start.as_slice(), &self.ends, &self.suppressed];
         self.seal.assert_holds(special.map(bytemuck::cast_slice));
     }
 }

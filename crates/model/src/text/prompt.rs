@@ -40,6 +40,11 @@ impl Text {
         }
         let mut messages = results::follow_calls(messages)?;
         history::move_thinking(&mut messages, self.thinking_key);
+        for answer in messages.iter_mut().filter(|it| it["role"] == "assistant") {
+            if let (Some(marks), Value::String(words)) = (self.marks, &mut answer["content"]) {
+                marks.disguise_quoted(words);
+            }
+        }
         let of_tools = |it: &Value| it["role"] == "tool" || it["tool_calls"].is_array();
         let has_tools = !tools.is_empty() || messages.iter().any(of_tools);
         let setting = Setting { tools: &tools, variables: &variables, time_s };
@@ -47,26 +52,32 @@ impl Text {
             let messages = self.calls.spell_out(&messages, &tools);
             self.render_whole(&messages, Setting { tools: &[], ..setting })
         };
-        if has_tools && !self.calls.is_native {
-            return spelt_out();
-        }
-        match self.render_whole(&messages, setting) {
+        let native = || match self.render_whole(&messages, setting) {
             // Some templates can write only the plainest schemas and arguments.
             Err(TextError::Refused(_) | TextError::LeftOut(_)) if has_tools => spelt_out(),
             done => done,
-        }
+        };
+        let prompt = if has_tools && !self.calls.is_native { spelt_out() } else { native() }?;
+        Ok(self.marks.map(|marks| marks.reveal_quoted(&prompt)).unwrap_or(prompt))
     }
 
     /// Adds fits until the template takes `messages`, and writes all of them.
     fn render_whole(&self, messages: &[Value], setting: Setting) -> Result<String, TextError> {
         let mut fits = BTreeSet::new();
         loop {
-            let fitted = history::fit(messages.to_vec(), &fits);
+            let has_remarks =
+                fits.contains(&Fit::WordsApart) && channels::takes_remarks(self.template.source());
+            let mut messages = messages.to_vec();
+            if has_remarks {
+                messages = channels::lend_remarks(messages, self.thinking_key);
+            }
+            let fitted = history::fit(messages, &fits);
             let prompt = match self.render(&fitted, setting) {
                 Err(TextError::Refused(_)) if !self.fits.is_subset(&fits) => {
                     fits.extend(&self.fits);
                     continue;
                 }
+                done if has_remarks => channels::take_remarks_back(&done?),
                 done => done?,
             };
             let marked = Marked::new(&fitted, setting.tools);

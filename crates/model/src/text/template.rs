@@ -137,11 +137,6 @@ impl TemplateJob {
         input.as_ref().map_or(Ok(String::new()), |(all, time_s)| compiled.render(all, *time_s))
     }
 
-    /// Whether it may take far longer than most.
-    pub fn is_long(&self) -> bool {
-        self.messages() > USUAL_MESSAGES_MAX
-    }
-
     fn messages(&self) -> usize {
         let messages = self.1.as_ref().and_then(|(all, _)| all.get("messages")?.as_array());
         messages.map_or(0, Vec::len)

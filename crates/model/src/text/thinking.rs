@@ -17,6 +17,8 @@ const MARKS: [(&str, &str); 6] = [
     ("<|START_THINKING|>", "<|END_THINKING|>"),
     (channels::THINKING, channels::END),
 ];
+/// Digits, since no template escapes those.
+const DISGUISE: &str = "840917362550418273094651";
 /// Around a mark these belong to neither the thinking nor the answer.
 pub(super) const BLANKS: [char; 4] = [' ', '\t', '\r', '\n'];
 /// Any number of them, in llguidance's Lark.
@@ -52,6 +54,18 @@ impl Marks {
 
     pub(super) fn close(self) -> &'static str {
         MARKS[self.0].1
+    }
+
+    /// Hides the closing mark in an earlier `answer` that only quotes it, since templates drop all before it.
+    pub(super) fn disguise_quoted(self, answer: &mut String) {
+        if !answer.trim_start_matches(BLANKS).starts_with(self.open()) {
+            *answer = answer.replace(self.close(), DISGUISE);
+        }
+    }
+
+    /// Undoes that, in the `prompt`.
+    pub(super) fn reveal_quoted(self, prompt: &str) -> String {
+        prompt.replace(DISGUISE, self.close())
     }
 
     /// How the answer to `prompt` begins. A template that is told not to think closes the marks itself.
@@ -217,10 +231,10 @@ impl Splitter {
             Start::Unsure => return None,
             Start::Text(length) if self.is_thinking() => (SpanKind::Thought, length, self.phase),
             Start::Text(length) => (SpanKind::Answer, length, self.phase),
-            Start::Frame(frame @ channels::THINKING) => {
-                (SpanKind::Mark, frame.len(), Phase::Afterthought)
+            Start::Frame { length, opens_thinking: true } => {
+                (SpanKind::Mark, length, Phase::Afterthought)
             }
-            Start::Frame(frame) => (SpanKind::Mark, frame.len(), Phase::Answer),
+            Start::Frame { length, .. } => (SpanKind::Mark, length, Phase::Answer),
             Start::Call { length, name } => {
                 // A call is the last message, and its arguments may quote any frame.
                 self.has_channels = false;

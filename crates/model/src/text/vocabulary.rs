@@ -9,8 +9,7 @@ use tokenizers::piece_normalizers::PrependScheme;
 use crate::language::Metadata;
 
 /// The keys `tokenizer.ggml.*` that are read.
-const READ: &str =
-    "model pre tokens token_type merges scores add_space_prefix add_bos_token bos_token_id";
+const READ: &str = "model pre tokens token_type merges scores add_space_prefix add_bos_token add_bos_token_to_chats bos_token_id";
 const PREPEND: &str = "metaspace.prepend_scheme";
 const NFC: &str = "normalizer.nfc";
 const SUPPRESSED: &str = "suppress_tokens";
@@ -85,6 +84,8 @@ pub(super) struct Vocabulary<'a> {
     pub kinds: Vec<Kind>,
     pub bos: Option<u32>,
     pub adds_bos: bool,
+    /// Also where the template writes none, as llama.cpp does and `transformers` does not.
+    pub adds_bos_to_chats: bool,
     pub eos: Option<u32>,
     /// The tokens that end an answer, `eos` first.
     pub ends: Vec<u32>,
@@ -176,6 +177,7 @@ impl<'a> Vocabulary<'a> {
         };
         let (bos, eos) = (id("bos_token_id")?.or(usual(1)), id("eos_token_id")?.or(usual(2)));
         let adds_bos = flag("add_bos_token", usually_adds_bos)?;
+        let adds_bos_to_chats = adds_bos && flag("add_bos_token_to_chats", true)?;
         if adds_bos && bos.is_none() {
             return Err(missing("bos_token_id"));
         }
@@ -200,7 +202,19 @@ impl<'a> Vocabulary<'a> {
         // A grammar that allows only an end must be able to end the answer.
         suppressed.retain(|id| !ends.contains(id));
         let template = file.text("tokenizer.chat_template");
-        Ok(Self { scheme, tokens, kinds, bos, adds_bos, eos, ends, suppressed, composes, template })
+        Ok(Self {
+            scheme,
+            tokens,
+            kinds,
+            bos,
+            adds_bos,
+            adds_bos_to_chats,
+            eos,
+            ends,
+            suppressed,
+            composes,
+            template,
+        })
     }
 
     /// Each token, in the order of their ids.

@@ -320,3 +320,22 @@ fn so_is_one_whose_configuration_was_misread() {
     edit(&folder, "config.json", "text_config", config["text_config"].take());
     assert_eq!(Form::find(id, &folder, 2).unwrap().id(), id);
 }
+
+/// As `apply_chat_template` does.
+#[test]
+fn a_chat_has_the_special_tokens_that_its_template_writes_and_no_others() {
+    let folder = llama_folder();
+    let single = json!([{"SpecialToken": {"id": "<|im_start|>"}}, {"Sequence": {"id": "A"}}]);
+    edit(folder.path(), "tokenizer.json", "post_processor", json!({ "single": single }));
+    for (key, value) in [
+        ("pad_token", "<|im_end|>"),
+        ("unk_token", "<|im_start|>"),
+        ("chat_template", "{{ messages[0].content }}{{ pad_token }}{{ unk_token }}"),
+    ] {
+        edit(folder.path(), "tokenizer_config.json", key, json!(value));
+    }
+    let text = text_in(folder.path());
+    let chat = text.chat(&[hearthmesh_model::text::Message { role: "user", content: "Hi".into() }]);
+    assert_eq!(chat, text.encode("Hi<|im_end|><|im_start|>"));
+    assert_eq!(text.prompt("").unwrap(), [1]);
+}

@@ -110,6 +110,13 @@ fn every_message_of_an_answer_in_channels_is_read_for_what_it_is() {
         (vec![first.clone(), second.clone(), words.clone()], ["a STOP\n\nb STOP", "Yes "]),
         (vec![remark.clone(), first.clone(), words], ["a STOP", "Wait.Yes "]),
     ];
+    for format in ["<|constrain|>json", " <|constrain|>JSON", " json", " <|constrain|> code"] {
+        let [thought, words] = [("analysis", "b"), ("final", "{}")]
+            .map(|(channel, said)| message(&format!("<|channel|>{channel}{format}"), said));
+        cases.push((vec![thought, words], ["b", "{}"]));
+    }
+    let quoting = "Write <|channel|>final first";
+    cases.push((vec![message("<|channel|>final", quoting)], ["", quoting]));
     for header in [
         " to=functions.go<|channel|>commentary json",
         " to=functions.go<|channel|>commentary <|constrain|>json",

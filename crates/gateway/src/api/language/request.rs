@@ -135,8 +135,10 @@ impl Request {
     /// How many tokens its prompt has, whether or not they fit in the `context`.
     pub fn count(self, text: &Text, context: usize) -> Result<usize, Problem> {
         let limit = context.max(COUNTED_TOKENS_MIN);
+        let is_chat = matches!(self.prompts, Prompts::Chat(_));
         let (prompts, _) = self.prompts.render(text, Some(self.manner.created), self.endpoint)?;
-        let count = tokenize(text, prompts, self.endpoint, limit)?.iter().map(Vec::len).sum();
+        let count =
+            tokenize(text, (prompts, is_chat), self.endpoint, limit)?.iter().map(Vec::len).sum();
         if count > 2 * limit { Err(too_long(self.endpoint, context, count, 0)) } else { Ok(count) }
     }
 
@@ -181,11 +183,13 @@ impl Request {
         {
             examples::invite_unlisted_keys(schema, prompt);
         }
-        let prompts = tokenize(text, prompts, endpoint, context)?;
+        let prompts = tokenize(text, (prompts, is_chat), endpoint, context)?;
         manner.declared = opening.and_then(|opening| {
             let (opening, _) = Prompts::Chat(opening.into()).render(text, time_s, endpoint).ok()?;
-            let tokens =
-                common_start(&prompts[0], &tokenize(text, opening, endpoint, context).ok()?[0]);
+            let tokens = common_start(
+                &prompts[0],
+                &tokenize(text, (opening, true), endpoint, context).ok()?[0],
+            );
             Some(Declared { tokens, is_urgent: manner.asks_to_cache })
         });
         check_ids(text, "logit_bias", settings.biases.iter().map(|it| it.0))?;
@@ -230,7 +234,7 @@ impl Prompts {
 /// many, only enough of them to tell so.
 fn tokenize(
     text: &Text,
-    prompts: Vec<Plain>,
+    (prompts, is_chat): (Vec<Plain>, bool),
     endpoint: Endpoint,
     limit: usize,
 ) -> Result<Vec<Vec<u32>>, Problem> {
@@ -238,6 +242,7 @@ fn tokenize(
     let mut all = Vec::new();
     for prompt in prompts {
         let tokens = match prompt {
+            Plain::Text(prompt) if is_chat => text.chat_prompt(text.clip(&prompt, limit)),
             Plain::Text(prompt) => text.prompt(text.clip(&prompt, limit)),
             Plain::Tokens(tokens) => Ok(tokens),
         };

@@ -238,6 +238,38 @@ fn a_long_loop_of_calls_is_served() {
 }
 
 #[test]
+fn words_beside_calls_cost_a_running_loop_none_of_its_thinking() {
+    let mut history = History::default();
+    history.say("user");
+    (0..3).for_each(|_| history.call(&[1, 0], true, true));
+    for family in ["qwen3", "gptoss"] {
+        let text = published(family);
+        for (endpoint, body) in history.bodies() {
+            let (found, _) = prompt(&text, endpoint, &body).unwrap();
+            assert_eq!(found.matches("Hm.").count(), 3, "{found}");
+            let remark = "Hm.<|end|><|start|>assistant<|channel|>commentary<|message|>words-2.<|end|>\
+                <|start|>assistant to=functions.";
+            assert_eq!(found.contains(remark), family == "gptoss", "{found}");
+        }
+    }
+}
+
+#[test]
+fn an_earlier_answer_that_quotes_the_end_of_thinking_stays_whole() {
+    for family in ["qwen3", "qwen3_thinking_2507", "deepseek_r1_distill"] {
+        let text = published(family);
+        let after = |answer| {
+            let user = json!({ "role": "user", "content": "Hi" });
+            let messages = json!([user, { "role": "assistant", "content": answer }, user]);
+            prompt(&text, Chat, &json!({ "messages": messages })).unwrap().0
+        };
+        let quoting = "Split at `</think>`, and keep the rest.";
+        assert!(after(quoting).contains(quoting), "{family}");
+        assert!(!after("<think>Hm.</think>Yes").contains("Hm."), "{family}");
+    }
+}
+
+#[test]
 fn a_prefill_is_words_unless_it_opens_the_thinking_itself() {
     for (family, given, end, is_thinking) in [
         ("qwen3", "It is", "<think>\n\n</think>\n\nIt is", false),

@@ -131,16 +131,18 @@ impl Tokenizer {
         to.set_texts(&key("tokens"), &tokens);
         to.set_integers(&key("token_type"), &kinds);
 
-        for role in ["bos_token", "eos_token"] {
-            let spelling = settings.spelling(role);
+        for (role, name) in [("bos", "bos"), ("eos", "eos"), ("pad", "padding"), ("unk", "unknown")]
+        {
+            let spelling = settings.spelling(&format!("{role}_token"));
             if let Some(id) = tokens.iter().position(|it| Some(it.as_str()) == spelling) {
-                to.set_integer(&key(&format!("{role}_id")), id);
+                to.set_integer(&key(&format!("{name}_token_id")), id);
             }
         }
         match self.added_to_prompts()[..] {
             [] | [None] => to.set_flag(&key("add_bos_token"), false),
             [first @ Some(_), None] if first == settings.spelling("bos_token") => {
-                to.set_flag(&key("add_bos_token"), true)
+                to.set_flag(&key("add_bos_token"), true);
+                to.set_flag(&key("add_bos_token_to_chats"), false);
             }
             _ => return Err(unsupported("its tokenizer.json adds other tokens than `bos_token`")),
         }

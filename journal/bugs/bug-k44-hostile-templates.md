@@ -1,0 +1,11 @@
+# K44. A hostile template held up everybody's chats, and could take the memory of `init`
+
+**Found by** the author of the fix of bug 379.
+
+**Seen.** While one chat's template ran, no other was rendered. `init` aborted on a template that asked for 9 GB.
+
+**Cause.** A gateway prepares two prompts at a time, each user's one by one, but had one process for templates. `init` used none.
+
+**Fix.** There is a process for each prompt that is prepared, which makes the one for long conversations needless. `init` and `change-model` use one too. Two users together can still hold the others up, for 20 s with each chat.
+
+**Test.** The last two of `tests/test_hostile_template.py`. The first now kills each such process, and not the only one.
