@@ -13,7 +13,7 @@ TINY = ["--model", "tiny", "--stages", 2]
 def test_a_volunteer_whose_card_is_reset_serves_again_unaided(tmp_path: Path) -> None:
     loader = subprocess.check_output(["cc", "-print-file-name=libvulkan.so.1"], text=True).strip()
     build = ["cc", "-shared", "-fPIC", f'-DREAL_LOADER="{loader}"', "-o", tmp_path / "libvulkan.so.1"]
-    subprocess.run([*build, ROOT / "tests/promises/card.c", "-ldl"], check=True)
+    subprocess.run([*build, ROOT / "tests/card.c", "-ldl"], check=True)
     reset = tmp_path / "reset"
     with Pool.by_hand(tmp_path, options=TINY) as pool:
         join = [BINARY, "volunteer", "--join", pool.url, "--invitation"]
