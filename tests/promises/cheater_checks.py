@@ -8,7 +8,7 @@ from classifier import LEAST_CANARIES, RETRIED, TRAFFIC, classify
 from customer_checks import Findings, History, Json, Plants
 from rig import GATEWAYS
 
-from checks import check, stopped_at
+from checks import RESTARTS, check, stopped_at
 
 # Promise 2's.
 REQUESTS_MAX, BAD_HOPS_DUE = 2000, 93
@@ -32,7 +32,11 @@ def caught_at(h: History, name: str) -> float:
 def nobody_is_flagged_before_a_hop_of_its_own_is_beyond_the_bound(h: History) -> Findings:
     for name, hops in diaries(h).items():
         if at := h.flagged.get(name):
-            yield not any(it["beyond"] and it["began"] < at for it in hops) and f"{name} was flagged at {at:.1f} s"
+            has_cause = any(it["beyond"] and it["began"] < at for it in hops)
+            # A diary has only sessions that have closed.
+            kills = [it["began"] for it in h.hurt([name], 0, math.inf, RESTARTS)]
+            if has_cause or not any(h.cheats_from.get(name, math.inf) < it < at for it in kills):
+                yield not has_cause and f"{name} was flagged at {at:.1f} s"
 
 
 @check("F1 A1")

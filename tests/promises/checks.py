@@ -165,6 +165,9 @@ class History:
     def may_refuse(self, gateway, began, ended):
         """A gateway that has restarted, and may have reached neither a majority nor a serving peer since."""
         peers = [it for it in in_cell(GATEWAYS, cell_of(gateway)) if it != gateway]
+        started = max((it["undone"] for it in self.hurt([gateway], 0, ended, (*RESTARTS, "stolen"))), default=math.inf)
+        if any(it["gateway"] == gateway and started < it["began"] and it["ended"] < began for it in self.finished):
+            return False
         return self.is_unsure(gateway, began, ended) and bool(self.hurt(peers, began - 5, ended) or self.hurt([gateway], began - 5, ended, ("cut",)) or self.is_unsure(*peers, began, ended))
 
     def around(self, began, ended):
@@ -468,9 +471,9 @@ def a_receipt_names_all_who_served_or_says_that_it_may_not(h):
 
 @check("R5 H2")
 def honest_answers_are_not_tainted(h):
-    """Granted: two neighbours that both failed in the 25 s after it and have lost their hops since, and one coarse answer in 1,000."""
+    """Granted: two neighbours that both went down in the 25 s after it and have lost their hops since, and one coarse answer in 1,000."""
     def has_failed(name, it):
-        return h.hurt([name], it["began"], it["ended"] + 25) and h.hurt([name], it["began"], math.inf, LOSSES)
+        return h.hurt([name], it["began"], it["ended"] + 25, RESTARTS) and h.hurt([name], it["began"], math.inf, LOSSES)
     allowed = math.ceil(sum(not it["exact"] for it in h.answers) / 1000)
     for it in h.answers:
         if it["route_known"] and not it["route"] & set(h.cheats_from):

@@ -76,7 +76,8 @@ def a_budget_is_overdrawn_only_as_published(h: History) -> Findings:
     for token, its in calls.items():
         served = [it for it in its if it["code"] == 200]
         faults = h.hurt(GATEWAYS, its[0]["began"] - 5, served[-1]["ended"]) if served else []
-        allowed = BUDGET_REQUESTS * (1 + len(faults)) + 4
+        stops = sum(it["do"] in ("kill", "pause") for it in faults)
+        allowed = BUDGET_REQUESTS * (1 + len(faults) - stops) + 4 * (1 + stops)
         yield len(served) > allowed and f"token {token} was served {len(served)} times, of {BUDGET_REQUESTS}"
         for at, it in enumerate(its):
             if it["is_spent"]:
