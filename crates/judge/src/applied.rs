@@ -58,6 +58,13 @@ impl Applied {
         Some(self.0.get(&gateway)?.iter().find(|it| it.id == incarnation)?.heard_ms)
     }
 
+    /// How many gateway processes are known that may have run since the judge's time was `since_ms`.
+    pub fn processes_since(&self, since_ms: u64) -> u64 {
+        let gateways = self.0.iter().filter(|(gateway, _)| **gateway != BatchId::VERIFIER);
+        let new = |all: &VecDeque<Incarnation>| all.iter().filter(|it| it.heard_ms >= since_ms).count();
+        gateways.map(|(_, all)| 1 + new(all) as u64).sum()
+    }
+
     /// Takes a batch, which stands for all numbers since the one that it `follows`.
     pub fn add(&mut self, batch: &Batch, follows: u64, now_ms: u64) -> Arrival {
         let id = batch.id;

@@ -24,8 +24,12 @@ const LIFETIME_HOPS: u64 = 1 << 32;
 /// The most hops that it begins from the block of a window's first bad one until its verdict. That
 /// leaves room for thousands of failed attempts for each request.
 const SPAN_HOPS: u64 = 1 << 24;
-/// Every run is taken to be so much longer, for what gateways have yet to report.
+/// Every run is taken to be so much longer. It is all that version 2 allows for untold hops.
 const UNREPORTED_HOPS: f64 = 100.0;
+/// The most hops of one run that the ledger is not told of: over four days' worth at the target load.
+const UNTOLD_HOPS_MAX: u64 = 1 << 20;
+/// While the ledger knows of no more gateway processes in a run, it allows for twice as many.
+const FEW_PROCESSES: u64 = 32;
 /// Only an experiment's budget comes near this, and promise 2 does not hold for it.
 const HITS_NEEDED_MAX: u32 = 64;
 
@@ -100,11 +104,23 @@ impl Budget {
 
     /// So many hits within the span of promise 2 convict any volunteer, however old or late.
     pub fn hits_needed(&self) -> u32 {
-        let span = Span { block: LIFETIME_HOPS / BLOCK_HOPS, hops: SPAN_HOPS };
+        let hops = SPAN_HOPS + self.untold_hops(SPAN_HOPS, u64::MAX);
+        let span = Span { block: LIFETIME_HOPS / BLOCK_HOPS, hops };
         let threshold = self.for_hits(VolunteerId(u32::MAX));
         (HITS_MIN..HITS_NEEDED_MAX)
             .find(|hits| self.convicts(*hits, span, threshold))
             .unwrap_or(HITS_NEEDED_MAX)
+    }
+
+    /// What to add to a run of which the ledger has been `told` so many hops, by so many gateway `processes`. A hit
+    /// brings its own process's count, so no process can have hidden more hops than that which might have been in it.
+    /// The budgets of experiments, whose glitches would fill any such allowance, have none.
+    pub(crate) fn untold_hops(&self, told: u64, processes: u64) -> u64 {
+        match processes {
+            _ if self.glitch_rate > Self::LANGUAGE.glitch_rate => 0,
+            ..=FEW_PROCESSES => told.saturating_mul(2 * FEW_PROCESSES).min(UNTOLD_HOPS_MAX),
+            _ => UNTOLD_HOPS_MAX,
+        }
     }
 
     pub(crate) fn convicts(&self, hits: u32, span: Span, threshold: f64) -> bool {

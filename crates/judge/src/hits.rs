@@ -203,18 +203,30 @@ impl Hits {
         hits.retain(|hit| hit.time_ms >= date_ms || hops.ended - hit.after.ended < REQUESTS_KEPT);
     }
 
-    /// The shortest run up to now that convicts at `threshold`, if any does: of exact hits if it can.
-    pub fn proof(&self, budget: &Budget, threshold: f64) -> Option<Run> {
+    /// The shortest run up to now that convicts at `threshold`, if any does: of exact hits if it can. Its hops
+    /// include the `untold` ones, which follow from how many were told, and since when.
+    pub fn proof(
+        &self,
+        budget: &Budget,
+        threshold: f64,
+        untold: impl Fn(u64, u64) -> u64,
+    ) -> Option<Run> {
         let Run { hits, hops } = &self.latest;
+        let hops_from = |start: u64| {
+            let block_start = start - start % BLOCK_HOPS;
+            let mark = self.marks.iter().rfind(|(_, it)| it.begun <= start);
+            let more = untold(hops.begun.saturating_sub(block_start), mark.map_or(0, |it| it.0));
+            Hops { begun: hops.begun.saturating_add(more), ..*hops }
+        };
         [Grounds::Exact, Grounds::Drift].into_iter().find_map(|grounds| {
             let counted = hits.iter().filter(|hit| grounds == Grounds::Drift || hit.is_exact());
             let from = |start: u64| counted.clone().filter(move |hit| hit.after.begun >= start);
             let convicts = |start: &u64| {
-                let (hits, span) = (from(*start).count() as u32, span(from(*start), *hops));
-                budget.convicts(hits, span, threshold)
+                let span = span(from(*start), hops_from(*start));
+                budget.convicts(from(*start).count() as u32, span, threshold)
             };
             let start = counted.clone().map(|hit| hit.after.begun).filter(convicts).max()?;
-            Some(Run { hits: from(start).cloned().collect(), hops: *hops })
+            Some(Run { hits: from(start).cloned().collect(), hops: hops_from(start) })
         })
     }
 }

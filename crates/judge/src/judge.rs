@@ -346,7 +346,7 @@ impl Judge {
         (counted_ms, hit): (u64, Hit),
     ) -> Option<Verdict> {
         let id = audit.route[stage.position()];
-        let record = self.records.get_mut(id)?;
+        let (rules, record) = (self.rules(), self.records.get_mut(id)?);
         // An echo is no evidence, but the hops after it may be.
         if record.hits.has_echo(audit) {
             record.handle_hit(self.clock.now_ms);
@@ -354,7 +354,11 @@ impl Judge {
         }
         let hits = &mut record.hits;
         hits.add(counted_ms, hit).then(|| self.tally.hits += 1)?;
-        let Some(proof) = hits.proof(&self.budget, self.budget.for_hits(id)) else {
+        let untold = |told, since_ms| match rules {
+            Rules::V2 => 0,
+            Rules::V3 => self.budget.untold_hops(told, self.applied.processes_since(since_ms)),
+        };
+        let Some(proof) = hits.proof(&self.budget, self.budget.for_hits(id), untold) else {
             record.handle_hit(self.clock.now_ms);
             return None;
         };

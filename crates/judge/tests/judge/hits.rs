@@ -2,7 +2,7 @@
 
 use hearthmesh_judge::{Budget, coverage};
 use hearthmesh_model::{Class, Matrix, STAGES_DEFAULT};
-use hearthmesh_protocol::{Cause, Outcome, Report, VolunteerId};
+use hearthmesh_protocol::{Cause, Outcome, Report, Rules, VolunteerId};
 use rand::Rng;
 
 use crate::bench::{Bench, GLITCHY, THIRD, block_of};
@@ -137,6 +137,32 @@ fn hits_that_were_picked_out_of_many_hops_convict_nobody_though_no_checked_hop_i
     };
     assert_eq!(hits_until_flagged(10_000), None);
     assert!(hits_until_flagged(20).is_some_and(|hits| hits <= 7));
+}
+
+/// How many hits flag a newcomer to a language model, if the ledger is told of 1,000 hops for each, and its gateway
+/// has so many `crashes` between two.
+fn hits_until_flagged_through(crashes: u64, rules: Rules) -> Option<u32> {
+    let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Bf16, 1);
+    bench.judge.follow(rules);
+    (1..=20).find(|_| {
+        for _ in 0..crashes {
+            bench.batch.id.incarnation += 1;
+            bench.submit(Vec::new());
+        }
+        bench.begin(THIRD, 1_000);
+        let hit = bench.hit();
+        bench.report(THIRD, Cause::Quarantine, hit);
+        !bench.flagged().is_empty()
+    })
+}
+
+/// Each crash may take 1,000 untold hops with it, and whoever sees flipped bits can choose the crashes. Four hits
+/// are too few among 800,000 hops.
+#[test]
+fn hops_that_crashed_gateways_never_told_of_make_no_verdict_too_early() {
+    assert_eq!(hits_until_flagged_through(4, Rules::V3), Some(4));
+    assert_eq!(hits_until_flagged_through(200, Rules::V3), Some(5));
+    assert_eq!(hits_until_flagged_through(200, Rules::V2), Some(3));
 }
 
 /// Nor can they hold the bad ones back, and let them all end together.
