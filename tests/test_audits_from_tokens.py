@@ -1,6 +1,5 @@
 """Routes in integers are audited from their tokens. Volunteers are asked only about the hops behind a hit."""
 
-import json
 import re
 from pathlib import Path
 
@@ -59,27 +58,19 @@ def test_a_second_cheater_is_flagged_if_anybody_behind_the_first_shows_an_input(
         assert "The verdict holds" in hearthmesh("evidence", "check", "evidence", cwd=folder).stdout
 
 
-def test_one_that_hides_its_input_right_behind_a_cheater_is_stopped(tmp_path: Path) -> None:
+def test_one_that_alone_hides_its_input_right_behind_a_cheater_is_flagged(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL % 4 + CHEATER % ("s2-0", []) + CHEATER % ("s3-0", ["withhold"])) as pool:
+        eventually(lambda: pool.blamed() or ask_for_a_stream(pool), "the first is flagged", 60)
+        eventually(lambda: len(pool.verdicts()) > 1, "the second has a verdict")
+        assert pool.verdicts() == {"s2-0": "flagged", "s3-0": "flagged"}
+
+
+def test_one_that_hides_its_input_together_with_the_cheater_before_it_is_stopped(tmp_path: Path) -> None:
     with with_cheaters(tmp_path, "s3-0", ["withhold"]) as pool:
         eventually(lambda: pool.blamed() or ask_for_a_stream(pool), "the first is flagged", 60)
         eventually(lambda: len(pool.verdicts()) > 1, "the second is stopped")
         assert pool.verdicts() == {"s2-0": "flagged", "s3-0": "stopped"}
         assert cases(pool) - {"s2-0"} == {"s3-0"}
-
-
-def stored_bytes(pool: Pool, name: str) -> int:
-    hops = Path(pool.nodes[name]["data_dir"]) / "hops"
-    return sum(file.stat().st_size for folder in (hops, hops / "ram") for file in folder.glob("*.hops"))
-
-
-def test_the_first_stage_stores_nothing_and_the_others_only_their_inputs(tmp_path: Path) -> None:
-    with Pool.up(tmp_path, POOL % len(ALL)) as pool:
-        rows, width = 400, json.loads(Path(pool.model).read_text())["width"]
-        before = [stored_bytes(pool, name) for name in ALL]
-        complete(pool, 1, prompt=[5] * rows)
-        eventually(lambda: stored_bytes(pool, ALL[1]) - before[1] > rows * width, "the hop is stored")
-        assert stored_bytes(pool, ALL[0]) == 0
-        assert stored_bytes(pool, ALL[1]) - before[1] < 1.2 * rows * width
 
 
 def test_a_power_cut_of_a_whole_route_taints_nothing_and_gives_nobody_a_term(tmp_path: Path) -> None:

@@ -98,11 +98,11 @@ def test_its_cap_holds_for_the_packets_that_go_through_the_relay(home: IO[str], 
 
 
 @pytest.mark.no_canaries("its one answer must come from volunteers")
-@pytest.mark.xfail(run=False, reason="K89: openings are not paced, since a late one puts an honest pair in quarantine")
-def test_its_cap_holds_while_it_shows_tensors_to_an_auditor(home: IO[str], tmp_path: Path) -> None:
+@pytest.mark.parametrize("weights", ["w8", "original"])
+def test_its_cap_holds_while_it_shows_tensors_to_an_auditor(home: IO[str], tmp_path: Path, weights: str) -> None:
     cap_kbit = 500
     sh("nft -f -", input=COUNT_AND_BLOCK_UDP)
-    with Pool.by_hand(tmp_path, POOL_HOST, options=["--model", "tiny", "--stages", 2]) as pool:
+    with Pool.by_hand(tmp_path, POOL_HOST, options=["--model", "tiny", "--stages", 2, "--weights", weights]) as pool:
         by_word(pool, "first", 1, "--class", "q8").says(JOINED)
         with inside(home):
             by_word(pool, "machine", 2, "--class", "q8", "--upload-kbit", cap_kbit).says(JOINED)

@@ -63,6 +63,13 @@ def lose_hops(pool: Pool, *names: str) -> None:
         shutil.rmtree(hops)
 
 
+def change_class(pool: Pool, name: str, former: str, new: str) -> None:
+    """From its next start on."""
+    command = pool.nodes[name]["command"]
+    script = Path(command[command.index("--script") + 1])
+    script.write_text(script.read_text().replace(f'"{former}"', f'"{new}"'))
+
+
 def bring_back(pool: Pool, *names: str) -> None:
     for name in names:
         pool.start(name)
@@ -83,12 +90,33 @@ def stream(pool: Pool) -> Iterator[Answer]:
                 return
 
 
-def test_those_that_lose_their_hops_taint_no_earlier_answer_and_serve_their_terms_in_exact(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("coarse", "stages"), [("q8", slice(3)), ("bf16", slice(2)), ("fp16", slice(1, 3))])
+def test_neighbours_that_lose_power_compute_their_hops_again_and_lose_nothing(
+    tmp_path: Path, coarse: str, stages: slice
+) -> None:
+    with Pool.up(tmp_path, POOL.replace("pipelines = 1", "pipelines = 2") % coarse) as pool:
+        gateway, earlier = pool.gateways[0], undrawn(pool, 40)
+        with stream(pool) as broken_off:
+            cut = route(pool, broken_off)[stages]
+            pool.kill(*cut)
+            lose_hops(pool, *cut)
+            eventually(lambda: cases(pool) == set(cut), "they are in quarantine")
+            for name in cut:
+                pool.start(name)
+            eventually(lambda: pool.ledger() or not cases(pool), "their terms are undone, or published")
+        assert not pool.ledger()
+        assert gateway.status(broken_off) != "tainted"
+        assert set(map(gateway.status, earlier)) <= {"audited", "checked"}
+
+
+def test_those_that_cannot_repeat_lost_hops_taint_no_earlier_answer_and_serve_terms_in_exact(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL % "q8") as pool:
         gateway, earlier = pool.gateways[0], undrawn(pool, 40)
         with stream(pool):
             pool.kill(*ALL)
             lose_hops(pool, *ALL)
+            for name in ALL:
+                change_class(pool, name, "q8", "bf16")
             bring_back(pool, *ALL)
             eventually(lambda: cases(pool) == set(ALL), "all are in quarantine")
         eventually(lambda: set(map(gateway.status, earlier)) == {"unverified"}, "their past is looked into")

@@ -12,6 +12,7 @@ from common import eventually, normal
 from pool import Pool
 from pool.ailments import NO_WAY, restart_with
 from pool.gateway import INFER, request_for, with_routes
+from test_power_cuts import change_class
 
 POOL = "pool = { stages = 4, pipelines = %d, spares = 0, verifiers = 1, gateways = 1, auditors = %d, classes = { %s = 1 } }"
 
@@ -52,7 +53,9 @@ def test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing(tmp_path, kin
         assert checked(gateway, answers) == {"checked"}
 
 
-def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path):
+@pytest.mark.parametrize("returns_as", ["fp32", "bf16"])
+def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path, returns_as):
+    """In its former class it computes the hop again. In another it cannot."""
     with Pool.up(tmp_path, POOL % (1, 1, "fp32")) as pool:
         gateway, answers = pool.gateways[0], [pool.infer(normal(1))[1] for _ in range(20)]
         for _ in range(260):
@@ -60,9 +63,15 @@ def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path)
         pool.signal("s4-0", signal.SIGTERM)
         assert pool.has_ended("s4-0", 60)
         shutil.rmtree(pool.nodes["s4-0"]["data_dir"])
+        change_class(pool, "s4-0", "fp32", returns_as)
         pool.start("s4-0")
         eventually(lambda: gateway.get("/v1/status")["reachable"] == [1] * 4, "it is back")
         answers = [it for it in with_routes(answers) if gateway.status(it) == "audited"][:4]
+        if returns_as == "fp32":
+            checked(gateway, answers)
+            eventually(lambda: set(map(gateway.status, answers)) == {"checked"}, "their rechecks pass")
+            eventually(lambda: not gateway.get("/v1/cases", pool.operator)["cases"], "its term is undone")
+            return
         [ending] = checked(gateway, answers) - {"checked"}
         assert "has not shown" in ending and set(map(gateway.status, answers)) - {"checked"} == {"unverified"}
         eventually(lambda: [it["volunteer"] for it in gateway.get("/v1/cases", pool.operator)["cases"]] == ["s4-0"], "it serves a term")

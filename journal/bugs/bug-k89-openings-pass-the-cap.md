@@ -1,17 +1,13 @@
-# K89: a coarse volunteer exceeds `--upload-kbit` while it shows tensors (open)
+# K89: a coarse volunteer exceeded `--upload-kbit` while it showed tensors
 
 **Found by** the author of the cap.
 
-**How it shows.** A volunteer in `q8` with a cap of 500 kbit/s sent 1,410 kbit in 40 ms, when an answer of 1,000 tokens was checked.
+**How it showed.** A volunteer in `q8` with a cap of 500 kbit/s sent 1,410 kbit in 40 ms, when an answer of 1,000 tokens was checked.
 
-**Cause.** Openings go past the pacer, and later work pays for them.
+**Cause.** Openings went past the pacer, since a late one puts an honest pair in quarantine.
 
-**Why it is open.** None of these was built.
+**Fix.** Under a cap, answers to auditors go through the pacer, in pieces and in order. So that this costs no quarantine, a volunteer that is slower than the 8 Mbit/s which an audit allows asks to serve in `exact`, where nothing is shown. Any volunteer could choose that before, so a cheater gains nothing.
 
-| option | what speaks against it |
-| --- | --- |
-| Pace openings. | An audit allows 1.5 s and 1 MB/s, and cannot wait longer since it holds up settlement. Bug 2039 held openings to 5 Mbit/s with a proxy, and honest pairs went into quarantine. That trades a cap for promise 1. |
-| Let a volunteer's declared speed lengthen its time. | The audited party would choose how it is judged. |
-| Serve in `exact` whenever the cap is low, since that needs no openings. | It overrides `--class`. An owner who needs the cap at every moment can choose `exact` now, and it is the default. |
+**Tests.** `test_its_cap_holds_while_it_shows_tensors_to_an_auditor` in `tests/test_home_lines.py`, `a_long_reply_keeps_to_the_speed_is_seen_to_come_and_is_not_overtaken` in `crates/transport`, and `a_route_through_a_line_that_is_too_slow_to_show_tensors_is_in_exact` in `crates/dispatch`.
 
-**Test.** `test_its_cap_holds_while_it_shows_tensors_to_an_auditor` in `tests/test_home_lines.py`, which is expected to fail; run it with `--runxfail`.
+**Cost.** `--class` gives way on such a line. In a pool that is not converted, `exact` would spare no openings, so a capped pair there can be in quarantine until its recheck passes.

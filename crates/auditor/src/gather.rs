@@ -9,6 +9,7 @@
 //! - In a recheck, a volunteer that is still sending is not silent. It has as long as one that is away.
 
 mod calls;
+mod redo;
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use hearthmesh_dispatch::Gathering;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Digest, Stage, StageSet, Ticket, Trail,
-    message::{AuditJob, Open, Opening, Scope},
+    message::{AuditJob, OPENING_BYTES_PER_S, Open, Opening, Scope},
 };
 use hearthmesh_transport::Wire;
 use tokio::time::{Instant, timeout_at};
@@ -28,7 +29,6 @@ use super::volunteers::Volunteers;
 
 /// A volunteer has this long to open, and the time that the tensors take on a slow uplink.
 const OPEN_TIMEOUT: Duration = Duration::from_millis(1_500);
-const SLOW_UPLINK_BYTES_PER_S: f64 = 1e6;
 /// How much longer it has in a recheck.
 const RECHECK_TIMEOUT: Duration = Duration::from_secs(20);
 /// After this part of that time, its neighbours are asked as well.
@@ -85,7 +85,7 @@ pub(super) async fn gather(
         (Some(Instant::now() + hedge), None, StageSet::NONE);
     let limit = if scope.patient { limit + RECHECK_TIMEOUT } else { limit };
     let (mut asks, mut asked) = (gathering.first_asks(), FuturesUnordered::new());
-    let mut met_silence = false;
+    let mut silent = StageSet::NONE;
     while !gathering.is_complete() {
         while let Some(ask) = asks.pop() {
             let key = ticket.route[ask.stage.position()].key;
@@ -108,7 +108,9 @@ pub(super) async fn gather(
         };
         match answered {
             Ok(Some((ask, opening))) => {
-                met_silence |= opening.is_none();
+                if opening.is_none() {
+                    silent.insert(ask.stage);
+                }
                 if late_at.is_some_and(|at| Instant::now() > at) {
                     late = late.union(gathering.awaited());
                 }
@@ -128,8 +130,16 @@ pub(super) async fn gather(
             }
         }
     }
+    if scope.is_recheck() {
+        let missing = (1..=ran).filter(|at| !gathering.has_tensor(*at));
+        redo::fill_in(volunteers, job, (&mut tensors, missing.collect()), (silent, limit)).await;
+        (0..=ran).filter(|at| tensors[*at].is_some()).for_each(|at| gathering.handle_tensor(at));
+    }
     let has_consequences = scope.due || scope.patient;
-    if met_silence && has_consequences && !gathering.is_complete() && !reaches_any(volunteers).await
+    if !silent.is_empty()
+        && has_consequences
+        && !gathering.is_complete()
+        && !reaches_any(volunteers).await
     {
         return None;
     }
@@ -139,7 +149,7 @@ pub(super) async fn gather(
 
 fn time_to_open(ticket: &Ticket, padding: f64) -> Duration {
     let bytes = 2.0 * f64::from(ticket.rows) * f64::from(ticket.width) * size_of::<f32>() as f64;
-    OPEN_TIMEOUT + Duration::from_secs_f64(padding * bytes / SLOW_UPLINK_BYTES_PER_S)
+    OPEN_TIMEOUT + Duration::from_secs_f64(padding * bytes / OPENING_BYTES_PER_S)
 }
 
 /// Keeps `shown` as tensor `at`, if it is the one that was signed for.

@@ -2,7 +2,7 @@
 //!
 //! Invariant: one invitation holds a few links at most, under however many keys it is shown.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use hearthmesh_protocol::{Invitation, PublicKey};
 use hearthmesh_transport::Link;
@@ -23,6 +23,7 @@ struct Links {
     /// Each link, with its invitation.
     by_key: HashMap<PublicKey, (Link, Invitation)>,
     keys_by_invitation: HashMap<u64, usize>,
+    turns: HashMap<PublicKey, Arc<tokio::sync::Mutex<()>>>,
 }
 
 impl Volunteers {
@@ -60,6 +61,12 @@ impl Volunteers {
         links.by_key.get(&key).map(|(link, _)| link).filter(|link| !link.is_closed()).cloned()
     }
 
+    /// Calls with a tensor go one at a time, or they would leave a link's queue no room for others.
+    pub(super) fn turn_for_long_call(&self, key: PublicKey) -> Option<Arc<tokio::sync::Mutex<()>>> {
+        let Links { by_key, turns, .. } = &mut *self.links.lock();
+        by_key.contains_key(&key).then(|| turns.entry(key).or_default().clone())
+    }
+
     pub(super) async fn wait_for(&self, key: PublicKey) -> Link {
         loop {
             let arrived = self.arrived.notified();
@@ -83,6 +90,7 @@ impl Volunteers {
 impl Links {
     fn take(&mut self, key: PublicKey) -> Option<Link> {
         let (link, invitation) = self.by_key.remove(&key)?;
+        self.turns.remove(&key);
         let serial = invitation.terms.ration();
         let keys = self.keys_by_invitation.remove(&serial).unwrap_or_default();
         self.keys_by_invitation.extend((keys > 1).then(|| (serial, keys - 1)));

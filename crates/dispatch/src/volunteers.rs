@@ -65,6 +65,8 @@ pub struct Volunteer {
     pub(crate) is_leaving: bool,
     pub(crate) orders: Orders,
     declares_exact: bool,
+    /// Its line is too slow to show tensors in time, by its own word. That comes to the same.
+    pub(crate) needs_exact: bool,
     /// How much longer than in its own class it takes in `exact`, by its own word: 0 for no longer.
     pub(crate) exact_lag: f32,
     /// How many attempts it has room for at once from all gateways, if it keeps KV caches.
@@ -331,7 +333,8 @@ impl Volunteers {
     /// The stages of `route` that serve in `exact` even where a user has not asked for it. One that
     /// is only looked into for a coarse hit is not among them, or it would know to lie low.
     pub(crate) fn exact(&self, route: &Route) -> StageSet {
-        let own = self.on(route, |_, it| it.declares_exact || it.orders.is_held_in_exact());
+        let own = self
+            .on(route, |_, it| it.declares_exact || it.needs_exact || it.orders.is_held_in_exact());
         if self.keeps_classes_apart && !own.is_empty() { StageSet::first(route.len()) } else { own }
     }
 

@@ -34,24 +34,7 @@ impl Guarded {
     /// A backend for the stand-in's `layers`. Its users choose their own rows, and no other route
     /// would take those that this one declines. So the reference computes them.
     pub fn or_reference(self, layers: Arc<Layers>) -> impl Backend {
-        move |input: &Tensor| {
-            let (x, mut y) = (input.unpack(), input.unpack());
-            let (covered, others): (Vec<_>, Vec<_>) =
-                (0..x.rows()).partition(|row| self.covers(x.row(*row)));
-            let batches = covered.chunks(layers.architecture().context_length);
-            for (rows, is_covered) in batches.map(|it| (it, true)).chain([(&others[..], false)]) {
-                let values = rows.iter().flat_map(|row| x.row(*row)).copied().collect();
-                let Ok(x) = Matrix::new(x.width(), values) else { continue };
-                let output = match is_covered {
-                    true => self.run(&Tensor::round(&x, Element::F32))?.unpack(),
-                    false => self.stored(layers.reference(&self.stored(x))),
-                };
-                for (at, row) in rows.iter().enumerate() {
-                    y.row_mut(*row).copy_from_slice(output.row(at));
-                }
-            }
-            Ok(Tensor::pack(&y))
-        }
+        OrReference { guarded: self, layers }
     }
 
     /// Each row as the class stores it, unless that overflows.
@@ -104,5 +87,44 @@ impl Backend for Guarded {
 
     fn sessions_max(&self) -> u32 {
         self.backend.sessions_max()
+    }
+}
+
+/// See [`Guarded::or_reference`].
+struct OrReference {
+    guarded: Guarded,
+    layers: Arc<Layers>,
+}
+
+impl OrReference {
+    fn run_step(&self, step: &Step) -> Computed {
+        let Self { guarded, layers } = self;
+        let (x, mut y) = (step.input.unpack(), step.input.unpack());
+        let (covered, others): (Vec<_>, Vec<_>) =
+            (0..x.rows()).partition(|row| guarded.covers(x.row(*row)));
+        let batches = covered.chunks(layers.architecture().context_length).map(|it| (it, true));
+        for (number, (rows, is_covered)) in batches.chain([(&others[..], false)]).enumerate() {
+            let values = rows.iter().flat_map(|row| x.row(*row)).copied().collect();
+            let Ok(x) = Matrix::new(x.width(), values) else { continue };
+            let output = if is_covered {
+                // With the step's own seed, so that a hop which is lost can be computed again.
+                let (input, dither) =
+                    (Tensor::round(&x, Element::F32), Dither::seed_after(step.dither, number));
+                let batch = Step { session: Step::ALONE, position: 0, input, dither };
+                guarded.run_steps(&[batch]).remove(0)?.unpack()
+            } else {
+                guarded.stored(layers.reference(&guarded.stored(x)))
+            };
+            for (at, row) in rows.iter().enumerate() {
+                y.row_mut(*row).copy_from_slice(output.row(at));
+            }
+        }
+        Ok(Tensor::pack(&y))
+    }
+}
+
+impl Backend for OrReference {
+    fn run_steps(&self, steps: &[Step]) -> Vec<Computed> {
+        steps.iter().map(|step| self.run_step(step)).collect()
     }
 }

@@ -61,7 +61,8 @@ impl Applied {
     /// How many gateway processes are known that may have run since the judge's time was `since_ms`.
     pub fn processes_since(&self, since_ms: u64) -> u64 {
         let gateways = self.0.iter().filter(|(gateway, _)| **gateway != BatchId::VERIFIER);
-        let new = |all: &VecDeque<Incarnation>| all.iter().filter(|it| it.heard_ms >= since_ms).count();
+        let new =
+            |all: &VecDeque<Incarnation>| all.iter().filter(|it| it.heard_ms >= since_ms).count();
         gateways.map(|(_, all)| 1 + new(all) as u64).sum()
     }
 

@@ -11,8 +11,8 @@
 
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Attachment, Audit, Batch, BatchId, Cause, Change, Finding, Hops, Identity, Name, Orders,
-    Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Rules, Stage, VolunteerId,
+    Attachment, Audit, Batch, BatchId, Cause, Change, Finding, Hops, Identity, Name, Notice,
+    Orders, Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Rules, Stage, VolunteerId,
     placed::PROBATION_HOPS,
 };
 use serde::{Deserialize, Serialize};
@@ -151,7 +151,7 @@ impl Judge {
                     verdicts.extend(self.note_enrolled(enrolled, (lost.key, lost.class)));
                 }
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
-                Report::Notice(notice) => self.membership.take_notice(notice),
+                Report::Notice(notice) => self.take_notice(notice),
                 Report::Begun(counts) => {
                     counts.iter().for_each(|(id, hops)| self.count(*id, *hops, ended_after_ms))
                 }
@@ -291,6 +291,15 @@ impl Judge {
             Enrolled::Known(_) | Enrolled::Refused => {}
         }
         None
+    }
+
+    fn take_notice(&mut self, notice: &Notice) {
+        let model = |it: &Self| it.roster().register.pool.as_ref().map(|pool| pool.model);
+        let before = model(self);
+        self.membership.take_notice(notice);
+        if self.rules() == Rules::V3 && model(self) != before {
+            self.records.handle_new_model();
+        }
     }
 
     fn count(&mut self, id: VolunteerId, hops: Hops, ended_after_ms: u64) {

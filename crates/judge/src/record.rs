@@ -81,8 +81,16 @@ impl Records {
     }
 
     pub fn forget_hits_before(&mut self, date_ms: u64) {
-        let all = self.by_id.iter_mut().flatten().chain(self.forgotten.values_mut());
-        all.for_each(|record| record.hits.forget(date_ms));
+        self.all_mut().for_each(|record| record.hits.forget(date_ms));
+    }
+
+    /// What was learned of anybody's drift says nothing of another model. Signs stay.
+    pub fn handle_new_model(&mut self) {
+        self.all_mut().for_each(|record| record.signs.baseline.unlearn());
+    }
+
+    fn all_mut(&mut self) -> impl Iterator<Item = &mut Box<Record>> {
+        self.by_id.iter_mut().flatten().chain(self.forgotten.values_mut())
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Record> {

@@ -46,6 +46,22 @@ pub enum ToVolunteer {
     Tokens(Box<(MacTicket, Tokens)>),
     /// A call from a gateway, about a declared prefix.
     Prefix(crate::PrefixCall),
+    /// A call from an auditor; the reply is an [`Opening`] with the output alone.
+    Redo(Box<Redo>),
+}
+
+/// Asks a volunteer to compute a hop again, since both holders of its output have lost that. It signs nothing: the
+/// result counts only if it has the digest that was signed the first time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Redo {
+    /// That of the attempt's last step.
+    pub ticket: crate::Ticket,
+    /// The seed of the dither that the volunteer used.
+    pub dither: u64,
+    /// As in [`AuditJob`].
+    pub answer_from: u32,
+    /// All that it was given.
+    pub input: Tensor,
 }
 
 /// Opens an attempt with the first rows of a parked one, just as if it had computed them itself. Its
@@ -86,6 +102,9 @@ pub struct Open {
     /// Whether the output is wanted.
     pub output: bool,
 }
+
+/// An audit gives a volunteer the time that its tensors take at this speed.
+pub const OPENING_BYTES_PER_S: f64 = 1e6;
 
 /// Those of the tensors asked for that the volunteer has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -158,6 +177,8 @@ pub struct Line {
     pub row_time: Duration,
     /// Whether it has the embedding.
     pub takes_tokens: bool,
+    /// It is too slow to show tensors in an audit's time, so it asks to serve in `exact`, where none are wanted.
+    pub needs_exact: bool,
 }
 
 /// The volunteer is enrolled.
@@ -353,6 +374,11 @@ impl Scope {
     /// With the usual time to open.
     pub fn new(hops: StageSet, openers: StageSet, due: bool) -> Self {
         Self { hops, openers, due, ..Self::default() }
+    }
+
+    /// Whether it asks again for tensors that their holders had to show, and did not.
+    pub fn is_recheck(&self) -> bool {
+        self.patient && self.user.is_none()
     }
 
     /// Whether it waits behind nothing that one user can pile up.

@@ -49,6 +49,11 @@ pub trait Conduct: Send + Sync + 'static {
     fn opening(&self, _asked: &Open, kept: Opening) -> Option<Opening> {
         Some(kept)
     }
+
+    /// The same for an output that was lost, and has been computed `again`.
+    fn redone(&self, asked: &Open, again: Opening) -> Option<Opening> {
+        self.opening(asked, again)
+    }
 }
 
 /// Does all that is asked.

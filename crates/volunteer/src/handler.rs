@@ -51,7 +51,10 @@ impl Handler for LinkHandler {
                 Some(job) => self.receive(link, job, at),
                 None => link.close(),
             },
-            (Ok(ToVolunteer::Ping), Some(reply)) if self.is_trusted(peer) => {
+            (Ok(ToVolunteer::Ping), Some(reply)) if self.is_auditor(peer) => {
+                self.node.upload.answer_auditor(reply, Bytes::new());
+            }
+            (Ok(ToVolunteer::Ping), Some(reply)) if gateway().is_some() => {
                 reply.send(Bytes::new());
             }
             (Ok(ToVolunteer::Trace(request, rows)), Some(reply)) if self.is_trusted(peer) => {
@@ -88,6 +91,9 @@ impl Handler for LinkHandler {
             }
             (Ok(ToVolunteer::Open(open)), Some(reply)) if self.is_auditor(peer) => {
                 self.open(open, reply);
+            }
+            (Ok(ToVolunteer::Redo(redo)), Some(reply)) if self.is_auditor(peer) => {
+                tokio::spawn(self.node.clone().redo(*redo, link.clone(), reply));
             }
             (Ok(ToVolunteer::Pool(text)), None) if self.is_trusted(peer) => {
                 SignedPool::try_from(text).iter().for_each(|it| self.node.keyring.adopt(it));
@@ -222,26 +228,25 @@ impl LinkHandler {
         node.membership.note_begun(gateway, resume.begun);
         let begun = node.membership.begun(gateway);
         self.node.store.copy((gateway, begun), (resume.earlier, rows, bytes), move |found| {
-            let step = session.take_over(earlier.tensors(found, rows)?, digests)?;
+            let (input, output) = found?;
+            let step = session.take_over([input, output?], digests)?;
             node.config.conduct.resumed(&resume, [&step.input, step.output.as_ref()?]);
-            let (digests, kept) = (step.digests, session.set_aside(node.config.stage(), step));
-            *session.signed.lock() = Some((resume.rows, digests));
+            *session.signed.lock() = Some((resume.rows, step.digests));
             reply.send(Bytes::new());
-            kept
+            Some(step)
         })
     }
 
     fn open(&self, open: Open, reply: Reply) {
-        let conduct = self.node.config.conduct.clone();
+        let node = self.node.clone();
         self.node.store.find(open.request, open.rows, move |kept| {
             let (input, output) = kept.unzip();
             let kept = Opening {
                 input: input.filter(|_| open.input),
                 output: output.flatten().filter(|_| open.output),
             };
-            if let Some(shown) = conduct.opening(&open, kept) {
-                // An opening that is dropped for want of room would pass for withheld. On a new link it is asked for again.
-                reply.send_or_close(encode(&shown));
+            if let Some(shown) = node.config.conduct.opening(&open, kept) {
+                node.upload.answer_auditor(reply, encode(&shown));
             }
         });
     }

@@ -13,6 +13,7 @@ mod membership;
 mod placing;
 mod prefixes;
 mod ram_folder;
+mod redo;
 mod segments;
 mod sessions;
 mod setback;
@@ -60,6 +61,8 @@ use self::{
 
 /// Only the few stages before this one have a reason to dial it.
 const STRANGER_SEATS: usize = 32;
+/// Leaves room for a pool file.
+const FRAME_BYTES_MIN: usize = 1 << 20;
 const HEARD_WITHIN: Duration = Duration::from_secs(2);
 const STATUS_EVERY_S: u64 = 5;
 /// Volunteers start afresh within this time of hearing that their cell has a further gateway.
@@ -182,6 +185,12 @@ impl Config {
         if class == Class::Exact { self.exact_element } else { class.element() }
     }
 
+    /// One hash runs over all of a session's steps, so each `output` is stored alike.
+    fn stored(&self, class: Class, output: Tensor) -> Tensor {
+        let element = self.element(class);
+        if output.element() == element { output } else { Tensor::round(&output.unpack(), element) }
+    }
+
     /// None unless it serves `class`: signing as another than it computes in would get it flagged.
     fn backend(&self, class: Class) -> Option<&dyn Backend> {
         let exact = (class == Class::Exact).then_some(&*self.exact);
@@ -214,6 +223,8 @@ struct Node {
     store: Store,
     sessions: Sessions,
     lessons: lessons::Lessons,
+    /// Held while a lost hop is computed again.
+    redoing: tokio::sync::Mutex<()>,
     queue: Queue,
     hops_served: AtomicU64,
     rows_served: AtomicU64,
@@ -269,8 +280,7 @@ impl Volunteer {
         let endpoint = Endpoint::bind(hearthmesh_transport::Config {
             relay: config.pool.relay.clone().map(|relay| RelayPass { relay, invitation }),
             wire: config.wire.clone(),
-            // The least leaves room for a pool file.
-            frame_limit_bytes: config.job_bytes.max(1 << 20),
+            frame_limit_bytes: config.job_bytes.max(FRAME_BYTES_MIN),
             queue_bytes: worker::backlog_bytes(&config.pool),
             scope: config.scope,
             stranger_seats: STRANGER_SEATS,
@@ -300,6 +310,7 @@ impl Volunteer {
             )?,
             sessions: Sessions::new(config.booking),
             lessons: Default::default(),
+            redoing: Default::default(),
             queue,
             hops_served: AtomicU64::new(0),
             rows_served: AtomicU64::new(0),

@@ -361,6 +361,8 @@ async fn keep_auditor(node: Arc<Node>, index: usize) {
     let (mut retry, mut said) = (Retry::new(), None);
     loop {
         let link = dial(&node, (Role::Auditor, index), &mut retry).await;
+        // A hop that is to be computed again comes with its whole input.
+        link.accept(node.config.pool.max_message_bytes(1).max(super::FRAME_BYTES_MIN));
         let hello = || ToAuditor::Hello(node.config.invitation);
         match introduce::<(), _>(&link, hello, &node.membership).await {
             Some(Ok(())) => {

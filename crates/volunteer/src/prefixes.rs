@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use hearthmesh_engine::Step;
-use hearthmesh_model::Tensor;
+use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     Digest, MacKey, PrefixCall, PrefixHop, STEP_ROWS_MAX, encode, message::Resume,
 };
@@ -59,7 +59,7 @@ impl Node {
             return Some(());
         }
         let (rows, sessions_max) = (hop.rows, self.config.backend.sessions_max());
-        let runs = self.sessions.open_twins(rows, sessions_max, mac_key)?;
+        let runs = self.sessions.open_own(rows, sessions_max, (Class::Exact, mac_key))?;
         self.queue.free(self.sessions.make_room(sessions_max));
         let ((done, outcome), node) = (oneshot::channel(), self.clone());
         let work = move || {
@@ -126,10 +126,9 @@ impl Node {
                 return None;
             };
             node.config.conduct.resumed(&resume, [&step.input, step.output.as_ref()?]);
-            let (digests, kept) = (step.digests, session.set_aside(node.config.stage(), step));
-            *session.signed.lock() = Some((resume.rows, digests));
+            *session.signed.lock() = Some((resume.rows, step.digests));
             reply.send(encode(&true));
-            kept
+            Some(step)
         })
     }
 }

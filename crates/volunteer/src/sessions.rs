@@ -17,15 +17,15 @@ use std::{
 };
 
 use hearthmesh_engine::Booking;
-use hearthmesh_model::{Class, Element, Rewinds, Tensor};
+use hearthmesh_model::{Class, Rewinds, Tensor};
 use hearthmesh_protocol::{
-    Digest, MacKey, PrefixHop, RequestId, RunningDigest, Stage, Ticket, message::Resume,
+    Digest, MacKey, PrefixHop, RequestId, RunningDigest, Ticket, message::Resume,
 };
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
-use super::segments::{Found, KeptStep, Tensors};
+use super::segments::{KeptStep, Tensors};
 
 /// With a large model's slack, longer than any step takes.
 pub const IDLE_MAX: Duration = Duration::from_secs(60);
@@ -56,8 +56,6 @@ pub struct Session {
     pub signed: Mutex<Option<(u32, [Digest; 2])>>,
     /// That from which the next step's is restored.
     pub ticket: Mutex<Option<Ticket>>,
-    /// The input and the output that no audit needs, for a later turn to sign for again.
-    aside: Mutex<[Aside; 2]>,
     /// The latest step that had to wait for a dial. Later ones stay behind it.
     pub dialling: Mutex<Option<JoinHandle<()>>>,
     is_closed: AtomicBool,
@@ -80,7 +78,6 @@ impl Session {
             output,
             signed,
             ticket: Mutex::default(),
-            aside: Mutex::default(),
             dialling,
             is_closed,
         }
@@ -105,30 +102,6 @@ impl Session {
         Some(KeptStep { request: self.request, position: 0, digests, input, output: Some(output) })
     }
 
-    /// Gives what an audit may need of a `step` at this `stage`, and holds the rest for as long as the session lasts.
-    ///
-    /// A route in integers is audited from its tokens. Only the hops behind a cheater are asked for, and are
-    /// judged by their inputs and their signed hashes. Nobody comes before the first stage.
-    pub fn set_aside(&self, stage: Stage, mut step: KeptStep) -> Option<KeptStep> {
-        let Some(output) = step.output.take_if(|it| it.element() == Element::Int8) else {
-            return Some(step);
-        };
-        let [inputs, outputs] = &mut *self.aside.lock();
-        outputs.push(&output);
-        if stage == Stage::FIRST {
-            inputs.push(&step.input);
-            return None;
-        }
-        Some(step)
-    }
-
-    /// Its first `rows`, of what it has set aside and what was `found` in the store.
-    pub fn tensors(&self, found: Option<Found>, rows: u32) -> Option<Tensors> {
-        let [input, output] = self.aside.lock().each_ref().map(|aside| aside.first(rows as usize));
-        let (stored_input, stored_output) = found.unzip();
-        Some([input.or(stored_input)?, output.or(stored_output.flatten())?])
-    }
-
     /// None of its steps is computed from now on.
     pub fn close(&self) {
         self.is_closed.store(true, Relaxed);
@@ -136,27 +109,6 @@ impl Session {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Relaxed)
-    }
-}
-
-/// A session's rows in one buffer. A tensor for each token would take twice the memory, on a small model.
-#[derive(Default)]
-struct Aside {
-    /// The element and the width. One hash runs over all steps, so they are alike.
-    shape: Option<(Element, usize)>,
-    bytes: Vec<u8>,
-}
-
-impl Aside {
-    fn push(&mut self, step: &Tensor) {
-        self.shape = Some((step.element(), step.width()));
-        self.bytes.extend_from_slice(step.bytes());
-    }
-
-    fn first(&self, rows: usize) -> Option<Tensor> {
-        let (element, width) = self.shape?;
-        let bytes = self.bytes.get(..rows * element.row_bytes(width))?;
-        Tensor::new(element, width, bytes.to_vec().into()).ok()
     }
 }
 
@@ -168,7 +120,7 @@ pub struct Prefix {
     pub tensors: Tensors,
 }
 
-/// Stands for the gateway of the sessions in which a prefix is computed and held. Those never stand idle.
+/// Stands for the gateway of the sessions in which a prefix is computed and held, or a hop again. Those never stand idle.
 const NO_GATEWAY: u16 = u16::MAX;
 
 struct Open {
@@ -239,18 +191,18 @@ impl Sessions {
         std::iter::from_fn(evict).collect()
     }
 
-    /// Two sessions in which to compute a prefix of so many `rows`, if open ones leave room for them.
-    pub fn open_twins(
+    /// Sessions of no gateway in which to compute so many `rows`, if open ones leave room for them.
+    pub fn open_own<const N: usize>(
         &self,
         rows: u32,
         sessions_max: u32,
-        key: MacKey,
-    ) -> Option<[Arc<Session>; 2]> {
+        (class, key): (Class, MacKey),
+    ) -> Option<[Arc<Session>; N]> {
         let (mut all, room) = (self.for_change(), self.booking.cache_rows(rows as usize));
         let taken: usize = all.values().filter(|open| !open.may_go()).map(|open| open.room).sum();
-        (taken + 2 * room <= sessions_max as usize * self.booking.planned_rows()).then_some(())?;
-        Some([(); 2].map(|()| {
-            let session = Arc::new(Session::new(RequestId(rand::random()), Class::Exact, key));
+        (taken + N * room <= sessions_max as usize * self.booking.planned_rows()).then_some(())?;
+        Some([(); N].map(|()| {
+            let session = Arc::new(Session::new(RequestId(rand::random()), class, key));
             all.insert(session.request, Open::new(session.clone(), NO_GATEWAY, rows, room));
             session
         }))

@@ -354,10 +354,8 @@ impl Worker<'_> {
             }
         };
         let mut output = config.conduct.output(&task.arrival, computed)?;
-        // One hash runs over all steps, so all are stored alike.
-        let element = config.element(task.session.class);
-        if !ticket.is_only_step && output.element() != element {
-            output = Tensor::round(&output.unpack(), element);
+        if !ticket.is_only_step {
+            output = config.stored(task.session.class, output);
         }
         self.node.rows_served.fetch_add(output.rows() as u64, Relaxed);
         Some((self.keep(task, &output), output))
@@ -377,10 +375,8 @@ impl Worker<'_> {
             input: task.arrival.job.input.clone(),
             output: Some(output.clone()),
         };
-        if let Some(step) = task.session.set_aside(config.stage(), step) {
-            let times = Times { begun: membership.begun(gateway), issued_ms, needed_ms };
-            store.keep((gateway, times), step);
-        }
+        let times = Times { begun: membership.begun(gateway), issued_ms, needed_ms };
+        store.keep((gateway, times), step);
         *task.session.signed.lock() = Some((ticket.rows, [hop.input, hop.output]));
         Some(hop)
     }

@@ -8,7 +8,7 @@ use hearthmesh_protocol::{
     message::{Open, Opening, ToVolunteer},
 };
 use hearthmesh_transport::Link;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::volunteers::Volunteers;
 
@@ -87,6 +87,30 @@ pub(super) async fn open_patiently(
     None
 }
 
+/// A call that may take a volunteer long to work out. It is waited for while it answers pings within `limit`, or sends.
+pub(super) async fn call_while_there(
+    volunteers: &Volunteers,
+    key: PublicKey,
+    message: &ToVolunteer,
+    limit: Duration,
+) -> Option<Opening> {
+    let _turn = volunteers.turn_for_long_call(key)?.lock_owned().await;
+    let link = volunteers.link(key)?;
+    let is_gone = async {
+        loop {
+            sleep(limit).await;
+            if !is_heard(link.clone(), limit).await {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = link.call(encode(message), Duration::MAX) => decode(&reply.ok()?).ok(),
+        () = is_gone => None,
+    }
+}
+
 /// Returns once all has come that a volunteer has queued on `link` by now, since its answer to a ping comes behind that.
 async fn has_sent_all(link: Option<Link>) {
     let Some(link) = link else { return pending().await };
@@ -96,12 +120,13 @@ async fn has_sent_all(link: Option<Link>) {
 }
 
 pub(crate) async fn reaches_any(volunteers: &Volunteers) -> bool {
-    // The answer to a ping may wait behind a long opening.
-    let is_heard = async |link: Link| {
-        let pieces = link.pieces_received();
-        link.call(encode(&ToVolunteer::Ping), PING_TIMEOUT).await.is_ok()
-            || link.pieces_received() > pieces
-    };
-    let witnesses = volunteers.any(WITNESSES).into_iter().map(is_heard);
+    let witnesses = volunteers.any(WITNESSES).into_iter().map(|it| is_heard(it, PING_TIMEOUT));
     witnesses.collect::<FuturesUnordered<_>>().any(async |is_heard| is_heard).await
+}
+
+/// The answer to a ping may wait behind a long opening.
+async fn is_heard(link: Link, limit: Duration) -> bool {
+    let pieces = link.pieces_received();
+    let answer = link.call(encode(&ToVolunteer::Ping), limit).await;
+    answer.is_ok() || link.pieces_received() > pieces
 }

@@ -121,7 +121,7 @@ impl Queue {
                     _ => {}
                 }
                 order.choose_way(attempt);
-                if kind == Kind::FullCheck || attempt.is_long {
+                if kind == Kind::FullCheck || attempt.is_long && kind != Kind::Recheck {
                     order.scope.user = Some(attempt.departure.payload.user.unwrap_or_default());
                 }
                 self.under_way[kind as usize].push(order.serial);

@@ -1,6 +1,6 @@
 //! One recheck: why it was ordered, and what its missing hops mean.
 
-use hearthmesh_protocol::{Cause, StageSet};
+use hearthmesh_protocol::{Cause, Stage, StageSet};
 
 use crate::{attempts::Ended, volunteers::Volunteers};
 
@@ -68,11 +68,20 @@ impl Recheck {
         });
         let holders = unseen.union(neighbours(unseen, route.len()));
         let silent = self.reported.intersection(holders).without(attempt.audits.cleared);
-        // On a route in `exact` no volunteer need keep its output, so the return of a cheater would bring nothing.
+        // A cheater that has been flagged never returns.
         let is_all_exact = attempt.departure.exact == StageSet::first(route.len());
         let useless = if is_all_exact { attempt.audits.hits } else { StageSet::NONE };
         let away = silent.intersection(was_away).without(useless);
-        Missing { withheld: unseen.without(away).without(neighbours(away, route.len())), away }
+        let mut excused = away.union(neighbours(away, route.len()));
+        // A lost hop can be computed again only once the one before it has been.
+        let mut is_blocked = false;
+        for stage in Stage::all(route.len()).filter(|_| !is_all_exact) {
+            is_blocked = unseen.contains(stage) && (is_blocked || away.contains(stage));
+            if is_blocked {
+                excused.insert(stage);
+            }
+        }
+        Missing { withheld: unseen.without(excused), away }
     }
 }
 

@@ -4,7 +4,7 @@
 //! Invariants:
 //! - Nobody is asked about such a route before its first hit is saved, unless the ledger is out of reach.
 //! - A hit that turns out to be false has its sequel too, so that an auditor that errs hides no later hop.
-//! - A sequel covers every hop from the hit on, since volunteers in `exact` may keep only their inputs. So
+//! - A sequel covers every hop from the hit on, since a cheater may withhold its output. So
 //!   whoever shows its input is judged, and stands in for the next stage as the holder of its output.
 
 use hearthmesh_protocol::{Cause, Findings, StageSet, message::Scope};

@@ -67,6 +67,11 @@ impl Dispatcher {
         self.volunteers.update(&[volunteer], |_, it| it.uplink.handle_word(row_time));
     }
 
+    /// A volunteer says whether its line is too slow for the audits of a coarse class.
+    pub fn handle_need_of_exact(&mut self, volunteer: VolunteerId, needs_exact: bool) {
+        self.volunteers.update(&[volunteer], |_, it| it.needs_exact = needs_exact);
+    }
+
     /// A volunteer says that it is behind, and that each attempt keeps it busy for so long.
     pub fn handle_behind(&mut self, now_ms: u64, volunteer: VolunteerId, cost_us: u32) {
         let share = self.volunteers.share;

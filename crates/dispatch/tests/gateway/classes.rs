@@ -56,3 +56,12 @@ fn a_route_is_coarse_only_if_nobody_on_it_declares_exact_or_is_held_there() {
     }
     assert!((200..450).contains(&coarse), "{coarse}");
 }
+
+#[test]
+fn a_route_through_a_line_that_is_too_slow_to_show_tensors_is_in_exact() {
+    let mut pool = converted(1, |_| true);
+    for (is_slow, stages) in [(false, 0), (true, 8), (false, 0)] {
+        pool.gateways[0].handle_need_of_exact(seat(3, 0), is_slow);
+        assert_eq!(serve(&mut pool, &[]).exact, StageSet::first(stages));
+    }
+}

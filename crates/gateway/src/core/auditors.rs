@@ -279,6 +279,8 @@ impl Auditors {
             Some(turn) => ((turn, among.1), Choice::First),
             None => (among, Choice::LeastBusy),
         };
+        // Lost hops are computed again from the first on, whichever part needs them.
+        let may_redo = job.scope.is_recheck();
         let own_tokens = || Tokens::of(job.input.as_ref().filter(|_| from_tokens)?, true);
         let tokens = job.part.tokens.clone().or_else(own_tokens);
         while start < last_end && (!from_tokens || findings.hits().is_empty()) {
@@ -292,7 +294,10 @@ impl Auditors {
                 let shown = Shown(shown.map(|(at, it)| it.filter(|_| at >= start)).collect());
                 ToAuditor::Audit(Box::new(AuditJob {
                     scope: Scope { hops, answer, ..job.scope },
-                    input: job.input.clone().filter(|_| start == 0 && tokens.is_none()),
+                    input: job
+                        .input
+                        .clone()
+                        .filter(|_| (start == 0 || may_redo) && tokens.is_none()),
                     output: job.output.clone().filter(|_| stages.end >= ran),
                     part: Part { stages, baton: baton.clone(), shown, is_last, tokens },
                     ..job.clone()

@@ -355,6 +355,7 @@ impl Presences {
                 .handle_sessions_max(id, Some(hello.sessions_max).filter(|it| *it < u32::MAX));
             dispatcher.handle_exact_speed(id, hello.exact_speed);
             dispatcher.handle_uplink(id, contact.line.row_time);
+            dispatcher.handle_need_of_exact(id, contact.line.needs_exact);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A volunteer's usual drift.
 //!
 //! Invariant: learning only ever lowers a baseline. It rises only after a departure has been acted
-//! on, and never above its class's, so no slow ramp can teach the pool a false normal.
+//! on or the model has changed, and never above its class's, so no slow ramp can teach the pool a false normal.
 
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,11 @@ impl Baseline {
         // Levels from before the change would only drag it down again.
         (self.recent, self.next) = (Vec::new(), 0);
         latest <= EXPLAINED * self.class_level
+    }
+
+    /// Starts from its class's level again.
+    pub fn unlearn(&mut self) {
+        (self.level, self.recent, self.next) = (self.class_level, Vec::new(), 0);
     }
 
     /// The latest levels, oldest first.

@@ -3,10 +3,13 @@
 use hearthmesh_emulator::{Arithmetic, Emulate};
 use hearthmesh_judge::{Budget, Sign, Watched};
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Audit, Cause, Outcome, Reading, Report, SKETCH_LEN, VolunteerId};
+use hearthmesh_protocol::{Audit, Cause, Outcome, Reading, Report, Rules, SKETCH_LEN, VolunteerId};
 use rand::Rng;
 
-use crate::bench::{Bench, FOURTH, THIRD, block_of};
+use crate::{
+    bench::{Bench, FOURTH, THIRD, block_of},
+    vetting::{ROOT, pool},
+};
 
 pub const STEADY: Reading = Reading {
     level: 0.3,
@@ -54,6 +57,37 @@ fn on_a_language_model_the_larger_half_of_a_split_earns_term_after_term_and_an_h
         bench.judge.tally().terms.min(3)
     });
     assert_eq!(terms, [0, 3, 3]);
+}
+
+/// Honest stages have up to 0.34.
+#[test]
+fn a_noisier_model_gives_nobody_a_term() {
+    let has_terms = [Rules::V2, Rules::V3].map(|rules| {
+        let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Q8, 1);
+        bench.judge.follow(rules);
+        for (edition, level) in [(1, 0.1), (2, 0.34)] {
+            bench.submit(vec![pool(ROOT, |it| {
+                (it.edition, it.model) = (edition, [edition as u8; _])
+            })]);
+            (0..2_000).for_each(|_| report_level(&mut bench, THIRD, level));
+        }
+        bench.judge.tally().terms > 0
+    });
+    assert_eq!(has_terms, [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "the honest one serves a term")]
+fn known_issue_k27_a_popular_prompt_whose_answer_always_moves_earns_a_term() {
+    let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Q8, 1);
+    for request in 0..2_000 {
+        let clean = bench.clean();
+        let mut audit = bench.audit(THIRD, Cause::Drawn, vec![clean]);
+        audit.findings.divergence = Some(if request % 50 == 0 { 0.4 } else { 0.0 });
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    assert!(bench.flagged().is_empty());
+    assert!(!bench.orders(THIRD).exact, "the honest one serves a term");
 }
 
 #[test]

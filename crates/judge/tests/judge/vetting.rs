@@ -20,7 +20,7 @@ pub fn key(number: u8) -> Identity {
     Identity::from_seed([number; 32])
 }
 
-fn pool(root: u8, edit: impl FnOnce(&mut Pool)) -> Report {
+pub fn pool(root: u8, edit: impl FnOnce(&mut Pool)) -> Report {
     let peer = |it| Peer {
         key: key(it).public_key(),
         address: String::new(),

@@ -103,4 +103,8 @@ impl Conduct for Scripted {
         let lost = self.losses().since.as_ref().is_some_and(|it| !it.contains(&asked.request));
         self.conduct().opening(asked, if lost { Opening::default() } else { kept })
     }
+
+    fn redone(&self, asked: &Open, again: Opening) -> Option<Opening> {
+        self.conduct().redone(asked, again)
+    }
 }

@@ -1,0 +1,64 @@
+//! Has volunteers compute again the tensors that both of their holders have lost.
+//!
+//! Invariants:
+//! - A volunteer is sent only the input that it signed for, and its result counts only with the digest that it signed.
+//!   So one that altered its hop either shows a hit, or still withholds.
+//! - Nobody is waited for who has been silent already, and all together have as long as one that is away.
+
+use std::time::Duration;
+
+use hearthmesh_model::Tensor;
+use hearthmesh_protocol::{
+    ABSENCE_MAX_MS, Stage, StageSet,
+    message::{AuditJob, Open, Redo, ToVolunteer},
+};
+use tokio::time::timeout;
+
+use super::{
+    calls::{call_while_there, open_patiently},
+    keep,
+};
+use crate::volunteers::Volunteers;
+
+/// Adds what it can of the `missing` ones, in order, to `tensors`. A volunteer has `limit` to show that it is there.
+pub(super) async fn fill_in(
+    volunteers: &Volunteers,
+    job: &AuditJob,
+    (tensors, missing): (&mut [Option<Tensor>], Vec<usize>),
+    (silent, limit): (StageSet, Duration),
+) {
+    let all = async {
+        let mut spent = silent;
+        for at in missing {
+            // The audit may be of this hop alone, though those before it were lost too.
+            let known = tensors[..at].iter().rposition(Option::is_some).unwrap_or(0);
+            for stage in StageSet::at(known..at).without(spent).iter() {
+                spent.insert(stage);
+                fetch_output(volunteers, job, tensors, stage, limit).await;
+            }
+        }
+    };
+    _ = timeout(Duration::from_millis(ABSENCE_MAX_MS), all).await;
+}
+
+/// As `stage` has kept it, or else from its input.
+async fn fetch_output(
+    volunteers: &Volunteers,
+    job: &AuditJob,
+    tensors: &mut [Option<Tensor>],
+    stage: Stage,
+    limit: Duration,
+) -> Option<()> {
+    let (ticket, at) = (&job.trail.ticket, stage.position());
+    let key = ticket.route[at].key;
+    let wanted = Open { request: ticket.request, rows: ticket.rows, input: false, output: true };
+    let kept = open_patiently(volunteers, key, wanted, limit).await?.output;
+    if !keep(&job.trail, tensors, at + 1, kept) {
+        let (input, dither) = (tensors[at].clone()?, *job.dithers.get(at)?);
+        let redo = Redo { ticket: ticket.clone(), dither, answer_from: job.answer_from, input };
+        let again =
+            call_while_there(volunteers, key, &ToVolunteer::Redo(redo.into()), limit).await?;
+        keep(&job.trail, tensors, at + 1, again.output);
+    }
+    Some(())
+}

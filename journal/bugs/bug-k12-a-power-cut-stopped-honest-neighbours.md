@@ -1,0 +1,22 @@
+# K12 and K13: honest neighbours that lost their hops were stopped
+
+**Who found it.** Records of clients' requests under faults.
+
+**How it showed.** Coarse neighbours lost power together. The answers under way turned `tainted`, their past `unverified`, and both were published as `stopped`. In a small pool such terms put 21% of honest hops in quarantine.
+
+**Cause.** A tensor that both holders have lost looked like one that both withhold.
+
+**Fix.** The two can be told apart after all. An honest hop follows from its input and the seed of its dither, and the auditor has the seed. So in a recheck it sends the input back, and the volunteer computes the hop again, from the first lost one on.
+The result counts only with the hash that was signed, so a cheater shows a hit or still withholds. A lost hop behind a volunteer that is away waits for that one. The stand-in's dither now follows from its seed too.
+
+**Tests.** `test_neighbours_that_lose_power_compute_their_hops_again_and_lose_nothing` in `tests/test_power_cuts.py`, and `test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk` in `tests/test_silence.py`. The older tests of lost hops keep their demands, with volunteers that return in another class.
+
+**Cost.** A pair that withholds can drag its recheck out for ten minutes by seeming to compute, as it could by dripping bytes. It is in quarantine meanwhile.
+
+**What is left.** A pair is in quarantine from its silence until the recheck passes. It is still stopped if it cannot repeat its bits:
+
+- It returns with another class or kernel, or its kernel's bits depend on the batch, as a GPU's may.
+- Its self-check had replaced a step, and the steps were not the usual ones, as in a later turn or with guesses.
+- The gateway has restarted too, since the log keeps no conversation.
+
+A cheater that altered its hop, and pleads any of these, leaves the same record, and promise 2 demands its stop.
