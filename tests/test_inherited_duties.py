@@ -1,14 +1,18 @@
 """What a gateway has begun is seen through after it has gone, and its restart costs nobody a label."""
 
+import json
 import random
+import shutil
 import signal
+import tomllib
 from pathlib import Path
 
 import pytest
 from common import eventually
-from pool import Pool
+from pool import Pool, ailments
+from test_hung_disks import hang_on
 from test_moved_turns import cached, words
-from test_power_cuts import POOL, cases, complete, route, stream, undrawn
+from test_power_cuts import POOL, cases, complete, lose_hops, route, stream, undrawn
 
 TWO_PIPELINES = POOL.replace("pipelines = 1", "pipelines = 2")
 
@@ -81,4 +85,96 @@ def test_a_taint_reaches_a_later_turn_whose_gateway_has_restarted(tmp_path: Path
             return True
 
     # Each turn is drawn one time in five.
+    assert any(moves_before_either_is_drawn() for _ in range(20))
+
+
+def test_a_tensor_that_is_withheld_after_a_restart_taints_its_answer(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TWO_PIPELINES.replace("[1, 1]", "[5, 5]") % "q8") as pool:
+        gateway = pool.gateways[0]
+        with stream(pool) as answer:
+            pair = route(pool, answer)[:2]
+            pool.kill(*pair)
+            eventually(lambda: cases(pool) >= set(pair), "both are in quarantine", 60)
+        eventually(lambda: "findings_waiting 0" in gateway.call("GET", "/metrics", pool.operator).text, "all is saved")
+        pool.kill("gateway:0")
+        pool.restart("gateway:0")
+        lose_hops(pool, *pair)
+        for name in pair:
+            pool.start(name)
+        eventually(lambda: "stopped" in [it["kind"] for it in pool.ledger()], "they are stopped", 90)
+        eventually(lambda: gateway.status(answer) == "tainted", "the answer is tainted", 15)
+
+
+@pytest.mark.no_canaries("only draws are to find the cheater")
+def test_the_hit_of_a_draw_that_is_taken_over_counts(tmp_path: Path) -> None:
+    cheater = 'cheater = [{ volunteer = "s2-0", class = "exact", share = 1.0, attack = "skip" }]'
+    with Pool.up(tmp_path, cheater + POOL.replace("gateways = 1", "gateways = 2") % "exact") as pool:
+        pool.kill("gateway:0")
+        own_model = shutil.copytree(pool.files / "model", tmp_path / "model")
+        pool.nodes["gateway:0"]["command"] += ["--model", own_model]
+        pool.restart("gateway:0")
+        eventually(lambda: (it := pool.get("/v1/status"))["auditing"] and it["reachable"] == [1] * 3, "it audits")
+        # So it can confirm no hit, and its draws stay open. One of so many is drawn but for one time in 10,000.
+        hang_on(next(own_model.glob("stage-2*")))
+        answers = [complete(pool, 1) for _ in range(45)]
+        pool.gateways[1].status(answers[-1])
+        pool.kill("gateway:0")
+        heir = pool.gateways[1]
+
+        def has_a_hit() -> bool:
+            case = heir.call("GET", "/v1/cases/s2-0", pool.operator).json() or {}
+            return bool(case.get("hits") or heir.get("/v1/verdicts")["verdicts"])
+
+        eventually(has_a_hit, "the hit counts")
+
+
+def lines_between_gateways(pool: Pool) -> list[ailments.Line]:
+    lines = []
+    for seat, gateway in enumerate(tomllib.loads((pool.files / "pool.toml").read_text())["gateways"]):
+        host, port = gateway["address"].rsplit(":", 1)
+        lines.append(pool.enter_context(ailments.Line((host, int(port)))))
+        ailments.restart_with(pool, f"gateway:{1 - seat}", ailments.detours({gateway["address"]: lines[-1].port}))
+
+    def are_both_back() -> bool:
+        states = [it.get("/v1/status") for it in pool.gateways]
+        return all(it["auditing"] and it["reachable"] == [1] * 3 for it in states)
+
+    eventually(are_both_back, "both audit")
+    return lines
+
+
+@pytest.mark.no_canaries("a canary would catch the cheater first")
+def test_a_taint_reaches_a_later_turn_though_the_gateways_lose_their_link_during_it(tmp_path: Path) -> None:
+    cheater = 'cheater = [{ volunteer = "s2-0", class = "fp32", share = 1.0, strength = 50 }]'
+    scenario = cheater + POOL.replace("gateways = 1", "gateways = 2").replace("[1, 1]", "[5, 5]") % "fp32"
+
+    def moves_before_either_is_drawn() -> bool:
+        with Pool.up(tmp_path / str(random.random()), scenario) as pool:
+            (giver, taker), lines, prompt = pool.gateways, lines_between_gateways(pool), words(61)
+            reply = giver.call("POST", "/v1/completions", json={"prompt": prompt, "max_tokens": 8, "ignore_eos": True})
+            if not reply.ok:
+                return False
+            first = reply.json()["hearthmesh"]
+            taker.status(first)
+            asked = {"prompt": [*prompt, 30], "max_tokens": 50, "ignore_eos": True, "stream": True}
+            asked["stream_options"] = {"include_usage": True}
+            chunks = []
+            with taker.call("POST", "/v1/completions", json=asked, stream=True) as response:
+                for chunk in response.iter_lines(chunk_size=None):
+                    if chunk.startswith(b"data: {"):
+                        chunks.append(json.loads(chunk[5:]))
+                        for line in lines:
+                            line.rate = 0.01
+            if not chunks or "error" in chunks[-1] or not cached(chunks[-1]):
+                return False
+            later = {"receipt": chunks[0]["id"]}
+            pool.signal("gateway:1", signal.SIGTERM)
+            assert pool.has_ended("gateway:1", 60)
+            if cases(pool) or giver.status(later) != "audited":
+                return False
+            assert giver.call("POST", f"/v1/receipts/{first['receipt']}/check").ok
+            eventually(lambda: giver.status(later) == "tainted", "the later turn is tainted")
+            assert pool.ledger() == []
+            return True
+
     assert any(moves_before_either_is_drawn() for _ in range(20))

@@ -14,4 +14,10 @@
 
 **The other way** was to keep these links in the ledger. At 1,200 moves a second that is over 100 MB for each hour of the window.
 
-**What is left.** If the two gateways lose their link between the move and the answer's end, and one of them goes before it is mended, the giver never hears of that answer.
+## The rest: a link that is lost during the turn
+
+The giver then never heard of the answer. Now the ledger stands in, only in that case. A giver taints a made-up answer that stands for the caches, together with its own. If the run that gave them has not confirmed an answer by the time it settles, its row names those caches. The ledger taints it once it has both, in either order.
+
+**Tests.** `test_a_taint_reaches_a_later_turn_though_the_gateways_lose_their_link_…` in the same file; `crates/trust/tests/labels/moved_caches.rs`.
+
+**Cost.** Rows have one more field in format 3, of some 16 bytes for each such answer until it expires.

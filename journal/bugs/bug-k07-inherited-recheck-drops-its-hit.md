@@ -12,4 +12,12 @@
 
 **Cost.** Some 25 bytes in each job. A recheck that format 2 logged is still made, and its hit counts, but it names no answer.
 
-**What is left.** The hit of a *draw* that is taken over taints its answer, but still counts only as an erasure. The log may lack the hops around it, and counting it without them could blame an honest volunteer. Counting it among 2²⁰ hops would let a cheater dilute its other hits by killing gateways.
+## The rest
+
+**A withheld tensor.** The heir taints the answers if it stops two neighbours, both of whom the ledger still awaits, and the attempt was drawn. A hop that was shown earlier is not awaited, which was the fault in bug 2242.
+
+**The hit of a draw.** A run's counts are due once 48 attempts have passed a volunteer, and now go no later than its next draw. So the log lacks few hops before an open draw. The heir reports the hit, and the ledger adds 256 hops for it, and not 2²⁰.
+
+**Tests.** `test_a_tensor_that_is_withheld_after_a_restart_…` and `test_the_hit_of_a_draw_that_is_taken_over_counts` in `tests/test_inherited_duties.py`.
+
+**What is left.** Auditors keep the jobs only of routes in `exact`, so the draw of a coarse one is still erased. The ledger keeps a gateway's latest 1,024 rechecks.

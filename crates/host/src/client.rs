@@ -1,6 +1,12 @@
 //! A trusted node that this one calls.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use hearthmesh_protocol::{Cell, Peer, encode, message::ToAuditor};
@@ -13,6 +19,8 @@ use crate::{Keyring, Trusted, operator::Role};
 /// A link that answers nothing for this long is replaced. TCP doubles its wait with every loss, so
 /// after a partition the old one would stay silent for about as long again.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+static DIALS: AtomicU64 = AtomicU64::new(0);
 
 /// The way to whoever has one seat of the pool file.
 pub struct Client {
@@ -53,6 +61,11 @@ impl Client {
     pub fn all(endpoint: &Endpoint, node: &Trusted, role: Role) -> Vec<Self> {
         let seats = 0..role.peers(&node.pool).len();
         seats.map(|seat| Self::new(endpoint, node, role, seat)).collect()
+    }
+
+    /// How often this process has dialled a trusted node and got a link.
+    pub fn dials() -> u64 {
+        DIALS.load(Relaxed)
     }
 
     /// Who has the seat now. No volunteer of this cell dials another cell's auditor, so that is never called.
@@ -98,6 +111,7 @@ impl Client {
             None => timeout(limit, self.endpoint.connect(peer.key, &peer.link_address()))
                 .await
                 .ok()?
+                .inspect(|_| _ = DIALS.fetch_add(1, Relaxed))
                 .ok()?,
         };
         let pieces = link.pieces_received();

@@ -51,6 +51,11 @@ impl LoggedDraws {
         gone.flat_map(|(_, draws)| draws.values())
     }
 
+    /// The gateway and the run that opened the draw of this `request`, if it is open.
+    pub fn owner_of(&self, request: RequestId) -> Option<(u16, u64)> {
+        self.0.iter().find(|(_, draws)| draws.contains_key(&request)).map(|(owner, _)| *owner)
+    }
+
     /// How many are open in the whole pool.
     pub fn count(&self) -> usize {
         self.0.values().map(BTreeMap::len).sum()

@@ -9,6 +9,11 @@ use crate::{RequestId, Route, StageSet};
 /// answers keep their labels.
 pub const ABSENCE_MAX_MS: u64 = 600_000;
 
+impl Recheck {
+    /// A volunteer that is there has at least this long once there is an auditor to ask it.
+    pub const TIME_TO_ASK_MS: u64 = 120_000;
+}
+
 /// All that it takes to make one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recheck {

@@ -157,6 +157,14 @@ impl<T: Statement> FromRun<T> {
         let gateway = pool.gateways.get(usize::from(self.author.gateway));
         gateway.is_some_and(|it| it.key.verify(&digest, &self.signature).is_ok())
     }
+
+    /// Whether a key signed it that `pool` has replaced as a routine, and that was no auditor's.
+    pub fn is_from_retired(&self, pool: &Pool) -> bool {
+        let digest = digest_of(T::CONTEXT, &(self.author, &self.body));
+        let mut retired = pool.routine_keys.iter().filter(|it| !pool.former_auditors.contains(it));
+        usize::from(self.author.gateway) < pool.gateways.len()
+            && retired.any(|key| key.verify(&digest, &self.signature).is_ok())
+    }
 }
 
 impl Found {

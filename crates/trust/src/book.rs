@@ -4,8 +4,9 @@
 //! - An answer ends in the same step as its response gets its label. If that is `unverified`, it is doubted too.
 //! - A response says `checked` only once that is committed.
 //! - An answer that has changed is in every record, whole, until one that was made after the change is committed.
+//! - An answer settles only once all who had its caches before know of it, or its row names those caches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_protocol::{CheckError, Flag, Holder, LedgerTime, Roster};
 use roaring::RoaringTreemap;
@@ -13,6 +14,7 @@ use roaring::RoaringTreemap;
 use crate::{
     AnswerId, Answers, BegunIn, Check, Fact, Label, Reading, Receipt, Row, RunId, Voucher,
     flagged_among, label,
+    numbering::Numbering,
     stops::Stops,
     window::{Window, expire_all},
 };
@@ -49,7 +51,8 @@ pub enum Next {
 #[derive(Debug)]
 pub struct Book {
     options: BookOptions,
-    next_number: u64,
+    /// Of its answers.
+    pub numbering: Numbering,
     /// No answer so far expires later.
     latest_expiry_ms: u64,
     own: Window,
@@ -73,6 +76,8 @@ pub struct Book {
     /// Likewise the answers of other runs that this one has tainted.
     others_taints: Vec<Answers>,
     committed_checks: RoaringTreemap,
+    /// Its answers on caches that another gateway gave, each with those, until that gateway knows of it.
+    unknown_to_givers: BTreeSet<(u64, RunId)>,
 }
 
 // What happens to answers.
@@ -81,7 +86,7 @@ impl Book {
     pub fn new(options: BookOptions) -> Self {
         Self {
             options,
-            next_number: 0,
+            numbering: Numbering::default(),
             latest_expiry_ms: 0,
             own: Window::default(),
             open: RoaringTreemap::new(),
@@ -96,6 +101,7 @@ impl Book {
             bad_news: RoaringTreemap::new(),
             others_taints: Vec::new(),
             committed_checks: RoaringTreemap::new(),
+            unknown_to_givers: BTreeSet::new(),
         }
     }
 
@@ -107,8 +113,7 @@ impl Book {
         let ledger = self.ledger_time(now_ms);
         // The ledger's time began at the date, and has run no faster.
         let expires_ms = ledger.map_or(time_ms, |it| it.horizon_ms).saturating_add(retention_ms);
-        let id = AnswerId { run, number: self.next_number, expires_ms };
-        self.next_number += 1;
+        let id = AnswerId { run, number: self.numbering.take(), expires_ms };
         self.latest_expiry_ms = self.latest_expiry_ms.max(expires_ms);
         self.own.keep(id.number, expires_ms);
         self.open.insert(id.number);
@@ -146,6 +151,13 @@ impl Book {
         if fact == Fact::Ended {
             self.open.remove(number);
         }
+        if fact == Fact::Settled {
+            let own = (number, RunId(0))..=(number, RunId(u64::MAX));
+            for (_, caches) in self.unknown_to_givers.extract_if(own, |_| true) {
+                self.own.rows.add_caches(number, caches);
+                self.bad_news.insert(number);
+            }
+        }
         let is_urgent = match fact {
             Fact::Tainted => {
                 self.bad_news.insert(number);
@@ -155,6 +167,29 @@ impl Book {
             _ => false,
         };
         self.note_change(number, if is_urgent { now_ms } else { now_ms + LINGER_MS });
+    }
+
+    /// An answer stands on these [`caches`](RunId::of_caches), which another gateway has given away.
+    pub fn stand_on(&mut self, number: u64, caches: RunId) {
+        self.unknown_to_givers.insert((number, caches));
+    }
+
+    /// The run that gave them knows of that answer, and will taint it with them.
+    pub fn handle_giver_knows(&mut self, number: u64, caches: RunId) {
+        self.unknown_to_givers.remove(&(number, caches));
+    }
+
+    /// Each hop of an answer whose volunteer was stopped while it was open is being audited, so those stops do not
+    /// doubt it.
+    pub fn outlive_stops(&mut self, receipt: &Receipt) {
+        if self.recall(receipt).stopped_at > receipt.roster_version {
+            self.own.rows.add_outlived_stops(receipt.id.number, self.roster_version);
+        }
+    }
+
+    /// What to taint if these `caches`, which it gives away now, turn out to be spoilt.
+    pub fn id_of_caches(&self, caches: RunId) -> AnswerId {
+        AnswerId { run: caches, number: 0, expires_ms: self.latest_expiry_ms }
     }
 
     /// Taints an answer of any run.
@@ -216,6 +251,7 @@ impl Book {
         expire_all(self.heard.values_mut().chain([&mut self.own]), time.horizon_ms, &self.flags);
         self.heard.retain(|_, window| window.rows.first().is_some());
         self.committed_checks.remove_range(..self.own.start());
+        self.unknown_to_givers = self.unknown_to_givers.split_off(&(self.own.start(), RunId(0)));
     }
 
     /// A serving peer has passed its `time` on, to a gateway that starts in an outage. If that is false, this
@@ -275,7 +311,7 @@ impl Book {
         std::mem::take(&mut self.sent).len() < ROWS_IN_A_RECORD_MAX as u64
     }
 
-    /// The next record for the outbox, with what must outlive this process: new taints and later volunteers.
+    /// The next record for the outbox, with what must outlive this process: new taints, later volunteers and caches.
     pub fn poll_bad_news(&mut self) -> Option<Answers> {
         let numbers = std::mem::take(&mut self.bad_news);
         (!numbers.is_empty()).then(|| self.record_of(&numbers)).or_else(|| self.others_taints.pop())

@@ -31,6 +31,29 @@ pub struct Tick {
     pub horizon_ms: u64,
     /// These runs hold no lease, so nothing will settle what they have left unsettled.
     pub lost_runs: Vec<RunId>,
+    /// Whether some gateway has no auditor, or none is there to make a recheck.
+    pub lacks_auditors: bool,
+}
+
+/// An [`Entry`] as format 2 logged it.
+#[derive(Deserialize)]
+struct EntryV2 {
+    batches: Vec<Batch>,
+    records: Vec<Record>,
+    answers: Vec<SignedAnswers>,
+    ticks: Vec<(Epoch, u64, Vec<RunId>)>,
+}
+
+impl From<EntryV2> for Entry {
+    fn from(EntryV2 { batches, records, answers, ticks }: EntryV2) -> Self {
+        let tick = |(epoch, horizon_ms, lost_runs)| Tick {
+            epoch,
+            horizon_ms,
+            lost_runs,
+            lacks_auditors: false,
+        };
+        Self { batches, records, answers, ticks: ticks.into_iter().map(tick).collect() }
+    }
 }
 
 impl Entry {
@@ -52,6 +75,7 @@ impl Entry {
     pub fn decode(bytes: &[u8]) -> Result<(u32, Self), Box<dyn Error + Send + Sync>> {
         Ok(match split_version(bytes)? {
             (1, batches) => (1, Self { batches: decode(batches)?, ..Self::default() }),
+            (2, entry) => (2, decode::<EntryV2>(entry)?.into()),
             (version, entry) => (version, decode(entry)?),
         })
     }

@@ -42,6 +42,7 @@ pub struct Leader {
 struct Lease {
     run: RunId,
     granted_ms: u64,
+    has_auditor: bool,
 }
 
 impl Leader {
@@ -70,8 +71,13 @@ impl Leader {
         if self.leases.get(&seat).is_some_and(is_anothers) {
             return false;
         }
-        self.leases.insert(seat, Lease { run, granted_ms: now_ms });
+        self.leases.insert(seat, Lease { run, granted_ms: now_ms, has_auditor: true });
         true
+    }
+
+    /// The run that has just been given the lease of this `seat` says whether it `has_auditor`.
+    pub fn note_auditors(&mut self, seat: u16, has_auditor: bool) {
+        self.leases.entry(seat).and_modify(|it| it.has_auditor = has_auditor);
     }
 
     /// What it has to append now. It gives that again until `table` shows it.
@@ -81,7 +87,15 @@ impl Leader {
             (Vec::from_iter(lost.map(|it| it.1)), self.horizon_ms(now_ms));
         let is_behind = !table.is_empty() && horizon_ms >= table.horizon_ms() + TICK_EVERY_MS;
         let is_due = table.epoch().is_none() || !lost_runs.is_empty() || is_behind;
-        is_due.then_some(Tick { epoch: self.options.fresh_epoch, horizon_ms, lost_runs })
+        let live =
+            self.leases.values().filter(|it| now_ms < it.granted_ms + self.options.give_up_ms);
+        let lacks_auditors = live.map(|it| it.has_auditor).min() != Some(true);
+        is_due.then_some(Tick {
+            epoch: self.options.fresh_epoch,
+            horizon_ms,
+            lost_runs,
+            lacks_auditors,
+        })
     }
 
     fn is_lost(&self, now_ms: u64, seat: u16, run: RunId) -> bool {

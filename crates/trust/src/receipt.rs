@@ -6,7 +6,9 @@
 
 use aes_siv::{KeyInit, siv::Aes128Siv};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use hearthmesh_protocol::{Epoch, Holder, Mark, Name, PerStage, RoleSecret, Stage, decode, encode};
+use hearthmesh_protocol::{
+    Epoch, Holder, Mark, Name, PerStage, RequestId, RoleSecret, Stage, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 
 /// Authenticated with each id, so that no id of format 1 can be read as a later one.
@@ -16,6 +18,14 @@ const HEADERS_V1: [&[u8]; 0] = [];
 /// Names one gateway process. It is random, so an old or empty disk repeats none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId(pub u64);
+
+impl RunId {
+    /// Stands for the KV caches that left their gateway after the attempt `turn`. They are spoilt if the answer
+    /// numbered 0 of this made-up run is tainted.
+    pub fn of_caches(turn: RequestId) -> Self {
+        Self(u64::from_le_bytes(std::array::from_fn(|at| turn.0[at] ^ turn.0[at + 8])))
+    }
+}
 
 /// Names an answer to the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -3,11 +3,13 @@
 //! Invariant: knowledge only grows. Rows can be [merged](Rows::merge) in any order, any number of times, with the
 //! same result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_protocol::{CheckError, Flag, Holder, Mark, Name, Stage};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
+
+use crate::RunId;
 
 /// Something that is true of an answer, and stays true.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,6 +113,8 @@ pub struct Rows {
     later: BTreeMap<u64, Vec<PackedHolder>>,
     checks: BTreeMap<u64, Check>,
     outlived_stops: BTreeMap<u64, u64>,
+    /// Answers, each with [caches](RunId::of_caches) that it stands on and whose giver may not know of it.
+    caches: BTreeSet<(u64, RunId)>,
 }
 
 /// [`Rows`] as format 2 stores them.
@@ -123,7 +127,7 @@ pub(crate) struct RowsV2 {
 
 impl From<RowsV2> for Rows {
     fn from(RowsV2 { facts, later, checks }: RowsV2) -> Self {
-        Self { facts, later, checks, outlived_stops: BTreeMap::new() }
+        Self { facts, later, checks, ..Self::default() }
     }
 }
 
@@ -192,8 +196,18 @@ impl Rows {
         }
     }
 
+    pub(crate) fn add_caches(&mut self, number: u64, caches: RunId) {
+        self.caches.insert((number, caches));
+    }
+
+    /// The answers that are tainted if some caches are, each with those.
+    pub(crate) fn on_caches(&self) -> impl Iterator<Item = (u64, RunId)> {
+        self.caches.iter().copied()
+    }
+
     /// Adds all that `other` knows.
     pub fn merge(&mut self, other: &Self) {
+        self.caches.extend(&other.caches);
         self.facts.iter_mut().zip(&other.facts).for_each(|(own, more)| *own |= more);
         if !self.checks.is_empty() {
             let decided = other.with(Fact::Checked) | other.with(Fact::Tainted);
@@ -217,14 +231,19 @@ impl Rows {
                 .iter()
                 .filter_map(|it| Some((it, *self.outlived_stops.get(&it)?)))
                 .collect(),
+            caches: numbers
+                .iter()
+                .flat_map(|it| self.caches.range((it, RunId(0))..=(it, RunId(u64::MAX))).copied())
+                .collect(),
         }
     }
 
-    /// The part that can only lower a label: taints, doubts and later volunteers.
+    /// The part that can only lower a label: taints, doubts, later volunteers and caches.
     pub fn bad_news(&self) -> Self {
         let if_bad =
             |it: Fact| if it.is_bad() { self.with(it).clone() } else { Default::default() };
-        Self { facts: Fact::ALL.map(if_bad), later: self.later.clone(), ..Self::default() }
+        let (later, caches) = (self.later.clone(), self.caches.clone());
+        Self { facts: Fact::ALL.map(if_bad), later, caches, ..Self::default() }
     }
 
     /// Whether it has more than that.
@@ -244,12 +263,18 @@ impl Rows {
         let has_facts = self.facts.iter().zip(&other.facts).all(|(own, more)| more.is_subset(own));
         let mut with_more =
             other.later.keys().chain(other.checks.keys()).chain(other.outlived_stops.keys());
-        has_facts && with_more.all(|number| self.row(*number).covers(&other.row(*number)))
+        has_facts
+            && other.caches.is_subset(&self.caches)
+            && with_more.all(|number| self.row(*number).covers(&other.row(*number)))
     }
 
     /// The lowest number of which it knows anything.
     pub fn first(&self) -> Option<u64> {
-        let others = [self.later.keys().next().copied(), self.checks.keys().next().copied()];
+        let others = [
+            self.later.keys().next().copied(),
+            self.checks.keys().next().copied(),
+            self.caches.first().map(|it| it.0),
+        ];
         self.facts.iter().map(RoaringTreemap::min).chain(others).flatten().min()
     }
 
@@ -273,6 +298,7 @@ impl Rows {
         }
         self.checks = self.checks.split_off(&number);
         self.outlived_stops = self.outlived_stops.split_off(&number);
+        self.caches = self.caches.split_off(&(number, RunId(0)));
     }
 
     /// Keeps nothing of them, as format 2 did.

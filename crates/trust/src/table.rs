@@ -129,6 +129,27 @@ impl Table {
         } else {
             self.add_bad_news(&record);
         }
+        self.taint_those_on_spoilt_caches(&record);
+    }
+
+    /// Either half may come last, in this `record`: that caches are spoilt, or that an answer stands on them.
+    fn taint_those_on_spoilt_caches(&mut self, record: &Answers) {
+        let candidates = match record.rows.with(Fact::Tainted).contains(0) {
+            true => Vec::from_iter(self.runs.iter().map(|(id, run)| (*id, &run.window.rows))),
+            false => vec![(record.run, &record.rows)],
+        };
+        let are_spoilt = |caches: &RunId| {
+            self.runs.get(caches).is_some_and(|it| it.window.rows.with(Fact::Tainted).contains(0))
+        };
+        let mut heirs = Vec::new();
+        for (id, rows) in candidates {
+            let spoilt = rows.on_caches().filter(|(_, caches)| are_spoilt(caches));
+            heirs.extend(spoilt.map(|(number, _)| (id, number)));
+        }
+        for (id, number) in heirs {
+            let rows = &mut self.runs.entry(id).or_default().window.rows;
+            self.taint_count += u64::from(rows.add_fact(number, Fact::Tainted));
+        }
     }
 
     /// Takes what a waiting batch of format 1 has of answers.

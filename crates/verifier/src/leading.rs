@@ -40,8 +40,11 @@ impl Leading {
         self.reported.notify_one();
         self.with_leader(|leader, now_ms, table| {
             let (time, run) = (leader.time(now_ms, table)?, RunId(progress.incarnation));
-            (!progress.wants_lease || leader.grant_lease(now_ms, progress.gateway, run))
-                .then_some(time)
+            if progress.wants_lease {
+                leader.grant_lease(now_ms, progress.gateway, run).then_some(())?;
+                leader.note_auditors(progress.gateway, progress.has_auditor);
+            }
+            Some(time)
         })
     }
 

@@ -139,7 +139,7 @@ impl Machine for StateMachine {
             verdicts.extend(self.intake.take_record(&mut self.judge, record));
         }
         for tick in ticks.iter().filter(|_| self.version >= 3) {
-            verdicts.extend(self.intake.handle_tick(&mut self.judge, tick.horizon_ms));
+            verdicts.extend(self.intake.handle_tick(&mut self.judge, tick));
         }
         self.judge.sign(&verdicts, &self.signer);
         let roster = self.judge.roster();

@@ -89,6 +89,11 @@ impl AuditOrder {
         self.recheck.map_or(StageSet::NONE, |it| it.reported)
     }
 
+    /// Whether its answer is tainted if the recheck that it calls for finds a tensor withheld.
+    pub fn silence_taints(&self) -> bool {
+        Recheck::new(StageSet::NONE, self.cause).taints()
+    }
+
     pub(crate) fn kind(&self) -> Kind {
         match self.scope {
             _ if self.cause == Cause::Asked => Kind::FullCheck,

@@ -82,6 +82,19 @@ impl Postponed {
         });
     }
 
+    /// There is no auditor. That is not held against those who are back.
+    pub(crate) fn put_off(&mut self, now_ms: u64, attempts: &Log<Ended>, volunteers: &Volunteers) {
+        for Waiting { serial, recheck, awaited, .. } in &mut self.0 {
+            let Some(Ended { departure, .. }) = attempts.get(*serial) else { continue };
+            let there = volunteers.on(&departure.route, |_, it| it.reachable);
+            if let Patience::Until(ms) = &mut recheck.patience
+                && !awaited.intersection(there).is_empty()
+            {
+                *ms = (now_ms + hearthmesh_protocol::Recheck::TIME_TO_ASK_MS).max(*ms);
+            }
+        }
+    }
+
     /// The volunteers whose hops have now been waited for too long. Each recheck gives them once.
     pub(crate) fn take_overdue(
         &mut self,

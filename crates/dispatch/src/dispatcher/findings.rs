@@ -136,6 +136,8 @@ impl Dispatcher {
     pub(super) fn review_postponed(&mut self, now_ms: u64) {
         if self.has_auditor {
             self.postponed.repeat(now_ms, &mut self.queue, &mut self.attempts, &self.volunteers);
+        } else {
+            self.postponed.put_off(now_ms, &self.attempts, &self.volunteers);
         }
         for id in self.postponed.take_overdue(now_ms, &self.attempts) {
             self.outbox.push(now_ms, Report::Absent(id));

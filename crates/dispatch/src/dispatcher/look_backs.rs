@@ -20,6 +20,17 @@ impl Dispatcher {
         }
     }
 
+    /// Whether an attempt is unsettled, and each of its hops is audited whose volunteer has been stopped since it began.
+    pub fn audits_stopped_hops(&self, serial: u64) -> bool {
+        let attempt = self.attempts.get(serial).filter(|_| serial >= self.finished_below());
+        attempt.is_some_and(|it| {
+            let stopped = self.volunteers.on(&it.departure.route, |_, volunteer| {
+                volunteer.stopped_ms >= it.departure.begun_after_ms.max(1)
+            });
+            stopped.intersection(it.ran()).without(it.audits.claimed).is_empty()
+        })
+    }
+
     /// Asks for every hop of a stopped volunteer that has not passed, and that must still be held.
     fn doubt_past(&mut self, (volunteer, stage): (VolunteerId, Stage)) {
         for serial in self.attempts.serials().rev() {

@@ -75,19 +75,20 @@ impl Dispatcher {
         true
     }
 
-    /// Reports what has come of it, with no `findings` if no auditor could make it.
+    /// Reports what has come of it, with no `findings` if no auditor could make it. Says whether both holders of some
+    /// tensor have withheld it.
     pub fn end_lost_recheck(
         &mut self,
         now_ms: u64,
         lost: &LostRecheck,
         findings: Option<Findings>,
-    ) {
+    ) -> bool {
         let LostRecheck { route, unshown, recheck } = lost;
         let Some((findings, &Try { began_ms, returns })) =
             findings.zip(self.lost_rechecks.0.get(&recheck.request))
         else {
             self.lost_rechecks.0.remove(&recheck.request);
-            return;
+            return false;
         };
         let (cleared, hits) = (findings.cleared(), findings.hits());
         let shown = if recheck.hops.without(cleared).is_empty() { *unshown } else { cleared };
@@ -107,8 +108,10 @@ impl Dispatcher {
         let lack_only_that = ends.intersection(neighbours(findings.recomputed(), route.len()));
         let excused = away.union(neighbours(away, route.len())).union(lack_only_that);
         let withheld = recheck.hops.without(findings.recomputed()).without(excused);
-        for stage in withheld.intersection(*unshown).iter().filter(|_| recheck.stops) {
+        let stopped = if recheck.stops { withheld.intersection(*unshown) } else { StageSet::NONE };
+        for stage in stopped.iter() {
             self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
         }
+        stopped.iter().filter_map(|it| it.previous()).any(|it| stopped.contains(it))
     }
 }

@@ -275,8 +275,11 @@ impl Street {
             false => Outcome::Within(Default::default()),
         };
         let hops = hops.iter().map(|stage| Finding { stage, outcome: outcome.clone() }).collect();
-        gateway.end_lost_recheck(0, &lost, Some(Findings { hops, ..Findings::default() }));
-        Some(gateway.poll_batch(u64::MAX, 0).map_or(Vec::new(), |it| it.reports))
+        let taints =
+            gateway.end_lost_recheck(0, &lost, Some(Findings { hops, ..Findings::default() }));
+        let reports = gateway.poll_batch(u64::MAX, 0).map_or(Vec::new(), |it| it.reports);
+        assert_eq!(taints, matches!(reports[..], [Report::Withheld(_), Report::Withheld(_)]));
+        Some(reports)
     }
 }
 
@@ -316,8 +319,7 @@ fn an_heir_stops_no_first_stage_for_a_tensor_whose_other_holder_was_the_gateway(
 }
 
 #[test]
-#[should_panic(expected = "their past is doubted")]
-fn known_issue_2248_the_auditors_absence_is_counted_as_the_pairs() {
+fn the_auditors_absence_is_not_counted_as_the_pairs() {
     let (mut street, _) = cut_off_pair();
     street.pool.gateways[0].handle_auditors(street.pool.now_ms, false);
     street.set_away(StageSet::NONE);

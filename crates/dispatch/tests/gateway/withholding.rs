@@ -215,6 +215,23 @@ fn stopped() -> (Pool, BTreeSet<u64>) {
     (pool, undrawn)
 }
 
+#[test]
+fn an_attempt_that_is_out_during_a_stop_outlives_it_only_if_that_hop_is_audited() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..40 {
+        let (mut pool, id) = (Pool::new(1, 1, seed), seat(3, 0));
+        let departure = pool.gateways[0].start(pool.now_ms, &mut { REAL }, &[]).unwrap();
+        pool.roster.apply(Change::Stop(pool.roster.members[&id].holder(), u64::MAX));
+        pool.amend(id, |it| it.orders.look_backs += 1);
+        pool.sync_all();
+        let gateway = &mut pool.gateways[0];
+        let ending = hearthmesh_dispatch::Ending::Complete;
+        let (serial, _) = gateway.end(pool.now_ms, &departure, ending).unwrap();
+        outcomes.insert((gateway.audits_stopped_hops(serial), gateway.poll_audit().is_some()));
+    }
+    assert_eq!(outcomes, [(false, false), (true, true)].into());
+}
+
 /// Makes every audit, in which the attempts that `are_hidden` show nothing. Gives those that are then
 /// tainted, and those that are unverified.
 fn look_back(pool: &mut Pool, are_hidden: impl Fn(u64) -> bool) -> [BTreeSet<u64>; 2] {

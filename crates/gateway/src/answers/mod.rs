@@ -10,16 +10,19 @@ use std::{
     fmt,
     path::Path,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 pub(crate) use format1::OldBook;
 use hearthmesh_host::{Keyring, Trusted, date_ms, operator::UserId};
-use hearthmesh_protocol::{Flag, Holder, Identity, LedgerTime, RoleSecret, Roster, SignedAnswers};
+use hearthmesh_protocol::{
+    Flag, Holder, Identity, LedgerTime, RoleSecret, Roster, SignedAnswers, digest_of,
+};
 use hearthmesh_trust::{
     AnswerId, Answers, Book, BookOptions, Commit, Fact, Label, Receipt, ReceiptKey, RunId,
 };
 use parking_lot::Mutex;
+use rand::{TryRngCore, rngs::OsRng};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout_at},
@@ -141,7 +144,10 @@ impl AnswerBook {
     /// See [`Book::open`].
     pub fn open(self: &Arc<Self>, user: UserId, route: &[Holder]) -> Entry {
         let time_ms = self.date_ms();
-        let receipt = self.with(|book, now_ms| book.open(now_ms, time_ms, user.0, route));
+        let receipt = self.with(|book, now_ms| {
+            book.numbering.prepare(route, outside_entropy);
+            book.open(now_ms, time_ms, user.0, route)
+        });
         self.index.put(receipt, Vec::new());
         Entry { id: self.key.encrypt(&receipt), receipt, was_found_fit: false, book: self.clone() }
     }
@@ -270,6 +276,13 @@ impl AnswerBook {
         };
         self.index.keep(window).await;
     }
+}
+
+/// Differs each time a snapshot is resumed. Old kernels resume their own generator too, hence the clock.
+fn outside_entropy() -> u64 {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let digest = digest_of("hearthmesh leap", &(OsRng.try_next_u64().ok(), since_1970));
+    u64::from_le_bytes(std::array::from_fn(|at| digest[at]))
 }
 
 #[cfg(test)]

@@ -3,14 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use hearthmesh_dispatch::AuditOrder;
-use hearthmesh_protocol::{
-    Finding, Outcome, StageSet,
-    message::{Scope, Vouchers},
-};
+use hearthmesh_protocol::{Finding, Outcome};
 
 use super::{
     confirm, liveness,
-    records::{Job, Stakes},
+    records::Job,
     state::{Core, State, Work},
 };
 
@@ -18,27 +15,6 @@ use super::{
 pub(super) const ABSENT_AFTER: Duration = Duration::from_secs(10);
 
 impl Core {
-    /// Takes what an auditor knows of the draws of gateways that have gone, and sees their audits through.
-    pub(super) fn take_vouchers(self: &Arc<Self>, Vouchers { passed, jobs }: Vouchers) {
-        let dispatcher = &mut self.lock().dispatcher;
-        dispatcher.handle_passed(&passed);
-        for mut job in jobs {
-            let (core, request) = (self.clone(), job.trail.ticket.request);
-            let Some(hops) = dispatcher.begin_takeover(request) else { continue };
-            job.scope = Scope { hops, answer: false, ..job.scope };
-            tokio::spawn(async move {
-                let stakes = Stakes::of(&job);
-                let findings =
-                    confirm::audit(&core.node, &core.auditors, request.0[0].into(), job).await;
-                if findings.as_ref().is_some_and(|it| !it.hits().is_empty()) {
-                    stakes.answers.into_iter().for_each(|answer| core.book.taint(answer));
-                }
-                let passed = findings.map_or(StageSet::NONE, |it| it.cleared());
-                core.lock().dispatcher.end_takeover(request, passed);
-            });
-        }
-    }
-
     pub(super) fn audit(self: Arc<Self>, order: AuditOrder, job: Option<Job>) -> Work {
         Box::pin(async move {
             loop {

@@ -2,7 +2,8 @@
 //! gateways' answers that would reach.
 //!
 //! Invariant: a gateway that has given a turn away hears of every later answer on its caches. So it taints those
-//! together with its own, whatever has become of the gateways that gave them.
+//! together with its own, whatever has become of the gateways that gave them. If it cannot be told in time,
+//! the ledger is, and does the same.
 
 use std::sync::{
     OnceLock,
@@ -11,15 +12,18 @@ use std::sync::{
 
 use hearthmesh_dispatch::canary::TURNS_MAX;
 use hearthmesh_protocol::RequestId;
-use hearthmesh_trust::AnswerId;
+use hearthmesh_trust::{AnswerId, Book, RunId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
+
+use crate::answers::AnswerBook;
 
 /// A gateway that has given the caches on, after its attempt `turn`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Giver {
     pub(super) gateway: u16,
+    pub(super) run: RunId,
     pub(super) turn: RequestId,
 }
 
@@ -31,7 +35,7 @@ pub(super) struct CachesTaint {
     is_set: AtomicBool,
     /// Oldest first. None if the caches began here.
     givers: OnceLock<(Vec<Giver>, ToGivers)>,
-    /// The answers that were made on them after they left this gateway.
+    /// The answers that were made on them after they left this gateway, and the one that stands for the caches.
     heirs: Mutex<Vec<AnswerId>>,
 }
 
@@ -54,16 +58,24 @@ impl CachesTaint {
     }
 
     /// An `answer` of this gateway stands on the caches.
-    pub(super) fn tell_givers(&self, answer: AnswerId) {
+    pub(super) fn tell_givers(&self, book: &mut Book, answer: AnswerId) {
         if let Some((givers, to_givers)) = self.givers.get() {
-            givers.iter().for_each(|giver| _ = to_givers.send((*giver, answer)));
+            for giver in givers {
+                book.stand_on(answer.number, RunId::of_caches(giver.turn));
+                _ = to_givers.send((*giver, answer));
+            }
         }
     }
 
-    pub(super) fn add_heir(&self, answer: AnswerId) {
+    /// An `answer` has been made on the caches after they were given away.
+    pub(super) fn add_heir(&self, book: &AnswerBook, answer: AnswerId) {
         let mut heirs = self.heirs.lock();
         if heirs.len() < TURNS_MAX as usize && !heirs.contains(&answer) {
             heirs.push(answer);
+        }
+        // Under the lock: whoever sets it reads the heirs afterwards.
+        if self.is_set() {
+            book.taint(answer);
         }
     }
 

@@ -201,6 +201,10 @@ impl GatewayHandler {
                 link.confine(VOLUNTEER_QUEUE_BYTES);
                 link.accept(core.node.pool.max_message_bytes(1));
                 core.node.keyring.tell([&link]);
+                let id = presences.id_of(&enrolment.key);
+                if let Some(member) = id.and_then(|id| dispatcher.roster().members.get(&id)) {
+                    core.book.with(|book, _| book.numbering.handle_link(member.holder()));
+                }
                 // Tickets from the time of an older link are good no longer, as if it had hung up.
                 if presences.arrive(dispatcher, &link, enrolment, hello) {
                     liveness::lose(state, link.peer(), core.now_ms());

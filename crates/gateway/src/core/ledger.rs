@@ -90,7 +90,7 @@ impl Ledger {
     }
 
     /// Its standing work, for ever.
-    pub(super) async fn keep(&self) {
+    pub(super) async fn keep(self: &Arc<Self>) {
         tokio::join!(
             self.report_progress(),
             self.leader.keep(),
@@ -193,19 +193,37 @@ impl Ledger {
     }
 
     /// Asks the auditors what came of the draws of gateways that have gone.
-    async fn ask_for_vouchers(&self) {
+    async fn ask_for_vouchers(self: &Arc<Self>) {
         loop {
             sleep(VOUCH_EVERY).await;
             let requests = self.core.lock().dispatcher.unvouched();
             if !requests.is_empty() {
-                let take = |vouchers| self.core.take_vouchers(vouchers);
+                let take = |vouchers| self.take_vouchers(vouchers);
                 self.core.auditors.ask_what_passed(requests, take).await;
             }
         }
     }
 
+    /// Starts the gateway afresh if it has been resumed from a snapshot of its memory, which breaks all its links.
+    /// That was last ruled out after so many `dials`. None if the leader cannot say.
+    async fn rule_out_resumption(&self, dials: &mut u64) -> Option<()> {
+        let (dials_now, next) = (Client::dials(), self.reporter.lock().next_batch());
+        if dials_now != *dials {
+            let call = encode(&ToVerifier::HasSaved(vec![next]));
+            let saved: Option<u64> = self.leader.call(call, SUBMIT_TIMEOUT).await?;
+            if saved.is_some() && self.reporter.lock().next_batch() == next {
+                tracing::error!("this gateway was resumed from a snapshot, so it starts afresh");
+                self.flush();
+                panic!("cannot start afresh: {}", hearthmesh_system::start_afresh());
+            }
+            *dials = dials_now;
+        }
+        Some(())
+    }
+
     /// Keeps the lease, the marks and the roster fresh.
     async fn report_progress(&self) {
+        let mut dials = 0;
         let (core, mut failures, mut had_lease) = (&self.core, 0, false);
         loop {
             // The answer may hold more of the roster than a slow link carries in time. Then each
@@ -231,6 +249,9 @@ impl Ledger {
                 true if is_behind => self.leader.catch_up(progress).await,
                 true => self.leader.report(progress, PROGRESS_TIMEOUT, had_lease).await,
             };
+            if settled.is_some() && self.rule_out_resumption(&mut dials).await.is_none() {
+                settled = None;
+            }
             let epoch = settled.as_ref().and_then(|it| it.ledger).map(|it| it.epoch);
             if epoch.is_some_and(|it| self.reporter.lock().handle_epoch(it)) {
                 // The answer's changes are to another roster than this gateway has.

@@ -1,12 +1,12 @@
-//! Asks the leader for the rechecks of gateways that have gone, and has them made.
+//! Sees through what gateways that have gone had begun: their rechecks, and the audits of their draws.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use hearthmesh_host::date_ms;
 use hearthmesh_protocol::{
-    LostRecheck, StageSet, decode, encode,
-    message::{AuditJob, Scope, ToVerifier},
+    Findings, LostRecheck, StageSet, decode, encode,
+    message::{AuditJob, Scope, ToVerifier, Vouchers},
 };
 use tokio::time::sleep;
 
@@ -50,17 +50,43 @@ impl Ledger {
         let stakes = Stakes::of(&job);
         let turn = lost.recheck.request.0[0].into();
         let findings = confirm::audit(&core.node, &core.auditors, turn, job).await;
-        // A missing tensor taints nothing here. This gateway lacks the attempt's two ends, and cannot know what was
-        // shown to the first.
-        if let Some(findings) = findings.as_ref().filter(|it| !it.hits().is_empty()) {
-            stakes.answers.into_iter().for_each(|answer| core.book.taint(answer));
-            // Ahead of the reports that end the recheck, by which the ledger knows that the hit's hops are counted.
-            let (mut reporter, pool) = (self.reporter.lock(), core.node.keyring.pool());
+        findings.iter().for_each(|it| self.report_inherited_hits(it, &stakes));
+        core.decide(|state, now_ms| {
+            if state.dispatcher.end_lost_recheck(now_ms, lost, findings) && stakes.fall_with_silence
+            {
+                stakes.answers.iter().for_each(|answer| core.book.taint(*answer));
+            }
+        });
+    }
+
+    /// Takes what an auditor knows of the draws of gateways that have gone, and sees their audits through.
+    pub(super) fn take_vouchers(self: &Arc<Self>, Vouchers { passed, jobs }: Vouchers) {
+        let dispatcher = &mut self.core.lock().dispatcher;
+        dispatcher.handle_passed(&passed);
+        for mut job in jobs {
+            let (this, request) = (self.clone(), job.trail.ticket.request);
+            let Some(hops) = dispatcher.begin_takeover(request) else { continue };
+            job.scope = Scope { hops, answer: false, ..job.scope };
+            tokio::spawn(async move {
+                let (core, stakes) = (&this.core, Stakes::of(&job));
+                let findings =
+                    confirm::audit(&core.node, &core.auditors, request.0[0].into(), job).await;
+                findings.iter().for_each(|it| this.report_inherited_hits(it, &stakes));
+                let passed = findings.map_or(StageSet::NONE, |it| it.cleared());
+                core.lock().dispatcher.end_takeover(request, passed);
+            });
+        }
+    }
+
+    /// It has to come before the draw or the recheck is ended, by which the ledger knows that a hit's hops are counted.
+    fn report_inherited_hits(&self, findings: &Findings, stakes: &Stakes) {
+        if !findings.hits().is_empty() {
+            stakes.answers.iter().for_each(|answer| self.core.book.taint(*answer));
+            let (mut reporter, pool) = (self.reporter.lock(), self.core.node.keyring.pool());
             self.courier.change(|outbox, _| {
                 reporter.handle_inherited_hits(date_ms(), findings, &pool, outbox)
             });
         }
-        core.decide(|state, now_ms| state.dispatcher.end_lost_recheck(now_ms, lost, findings));
     }
 }
 

@@ -24,7 +24,7 @@ use hearthmesh_host::{Client, operator::Role};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{RequestId, decode, encode, message::ToGateway};
 use hearthmesh_transport::Endpoint;
-use hearthmesh_trust::AnswerId;
+use hearthmesh_trust::{AnswerId, RunId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -39,6 +39,7 @@ use super::{
     state::{Core, State},
     turns::{Fingerprint, Owner, Parked, fingerprint_index, rows_to_match},
 };
+use crate::answers::AnswerBook;
 
 /// Another gateway has so long to answer, and the time that a turn's tensor takes on a slow line.
 const CALL_TIMEOUT: Duration = Duration::from_millis(750);
@@ -63,7 +64,8 @@ enum Call {
     /// It wants the turn that this prompt follows, and has this share of canaries. The reply is a
     /// `Result<Given, Unmoved>`.
     Give(Owner, Vec<u32>, f64),
-    /// It has made each of these answers on the caches of that turn, which the other gave away.
+    /// It has made each of these answers on the caches of that turn, which the other gave away. The reply is the
+    /// other's [`RunId`].
     Heirs(Vec<(RequestId, AnswerId)>),
 }
 
@@ -113,7 +115,7 @@ struct Peer {
 struct Outbox {
     untold: Vec<Fingerprint>,
     /// See [`Call::Heirs`]. Oldest first.
-    heirs: Vec<(RequestId, AnswerId)>,
+    heirs: Vec<(Giver, AnswerId)>,
     /// The turns that it was given, for as long as one may yet be tainted.
     given: Vec<(RequestId, Arc<CachesTaint>)>,
     /// How often it has not answered a call for a turn.
@@ -199,7 +201,7 @@ impl Moves {
             }
             Call::Heirs(heirs) => {
                 heirs.into_iter().for_each(|(turn, heir)| self.note_heir(turn, heir));
-                Some(Bytes::new())
+                Some(encode(&self.core.book.run))
             }
         }
     }
@@ -207,20 +209,21 @@ impl Moves {
     fn note_heir(&self, turn: RequestId, heir: AnswerId) {
         let taint = self.given_taints.lock().get(&turn).and_then(Weak::upgrade);
         if let Some(taint) = taint {
-            self.core.lock().records.add_heir(&taint, heir);
+            taint.add_heir(&self.core.book, heir);
         }
     }
 
     /// Sorts the answers on moved caches by who has to hear of them, for ever.
     async fn keep_naming_heirs(&self) {
         let mut for_givers = self.for_givers.lock().await;
-        while let Some((Giver { gateway, turn }, heir)) = for_givers.recv().await {
+        while let Some((giver @ Giver { gateway, turn, .. }, heir)) = for_givers.recv().await {
             if gateway == self.core.index {
                 self.note_heir(turn, heir);
+                note_told(&self.core.book, self.core.book.run, &[(giver, heir)]);
             } else if let Some(peer) = self.peers.get(usize::from(gateway)) {
                 let heirs = &mut peer.outbox.lock().heirs;
                 heirs.truncate(UNTOLD_MAX);
-                heirs.push((turn, heir));
+                heirs.push((giver, heir));
                 peer.news_due.notify_one();
             }
         }
@@ -236,7 +239,7 @@ impl Moves {
             }
         };
         tokio::join!(
-            join_all(self.others().map(Peer::keep_telling)),
+            join_all(self.others().map(|peer| peer.keep_telling(&self.core.book))),
             self.keep_naming_heirs(),
             forget
         );
@@ -331,7 +334,10 @@ impl Moves {
         let exchange = &mut parked.exchange;
         let output = Tensor::join(exchange.outputs(), 0..rows as usize).ok_or(Unmoved::Never)?;
         let taint = exchange.transcript.taint.clone();
-        let own = Giver { gateway: self.core.index, turn: exchange.departure.request };
+        let (gateway, book) = (self.core.index, &self.core.book);
+        let own = Giver { gateway, run: book.run, turn: exchange.departure.request };
+        let caches = book.with(|book, _| book.id_of_caches(RunId::of_caches(own.turn)));
+        taint.add_heir(book, caches);
         let givers = [taint.givers(), &[own]].concat();
         self.given_taints.lock().insert(own.turn, Arc::downgrade(&taint));
         peer.outbox.lock().given.push((own.turn, taint));
@@ -348,24 +354,34 @@ impl Moves {
     }
 }
 
+/// This `run` has been told of these `heirs`. That is of use only if it gave their caches itself.
+fn note_told(book: &AnswerBook, run: RunId, heirs: &[(Giver, AnswerId)]) {
+    for (giver, heir) in heirs.iter().filter(|(giver, _)| giver.run == run) {
+        book.with(|book, _| book.handle_giver_knows(heir.number, RunId::of_caches(giver.turn)));
+    }
+}
+
 impl Peer {
     async fn call(&self, call: &Call, limit: Duration) -> Option<Bytes> {
         self.client.call(encode(&ToGateway::Turns(encode(call))), limit).await
     }
 
-    async fn tell_heirs(&self) {
+    async fn tell_heirs(&self, book: &AnswerBook) {
         let heirs = Vec::from_iter(self.outbox.lock().heirs.iter().copied().take(HEIRS_IN_A_CALL));
-        let count = heirs.len();
-        if count > 0 && self.call(&Call::Heirs(heirs), CALL_TIMEOUT).await.is_some() {
-            self.outbox.lock().heirs.drain(..count);
+        let call = Call::Heirs(heirs.iter().map(|(giver, heir)| (giver.turn, *heir)).collect());
+        if !heirs.is_empty()
+            && let Some(Ok(run)) = self.call(&call, CALL_TIMEOUT).await.map(|it| decode(&it))
+        {
+            self.outbox.lock().heirs.drain(..heirs.len());
+            note_told(book, run, &heirs);
         }
     }
 
     /// Lost fingerprints cost replays. A taint or an heir is told until it has been heard.
-    async fn keep_telling(&self) {
+    async fn keep_telling(&self, book: &AnswerBook) {
         loop {
             _ = timeout(TAINTS_EVERY, self.news_due.notified()).await;
-            self.tell_heirs().await;
+            self.tell_heirs(book).await;
             let (untold, tainted) = {
                 let Outbox { untold, given, .. } = &mut *self.outbox.lock();
                 given.retain(|(_, taint)| Arc::strong_count(taint) > 1 || taint.is_set());

@@ -57,6 +57,8 @@ struct Record {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Stakes {
     pub(super) answers: Vec<AnswerId>,
+    /// Whether a tensor that both holders withhold taints them, as a hit does.
+    pub(super) fall_with_silence: bool,
 }
 
 impl Stakes {
@@ -145,7 +147,7 @@ impl Records {
     pub(super) fn job(&self, order: &AuditOrder) -> Option<Job> {
         let scope = Scope { witness: order.cause == Cause::Quarantine, ..order.scope };
         let Record { transcript, tokens, answer, .. } = self.log.get(order.serial)?;
-        let stakes = encode(&Stakes { answers: Vec::from_iter(*answer) });
+        let stakes = encode(&Stakes { answers: Vec::from_iter(*answer), fall_with_silence: false });
         Some(Job { job: AuditJob { stakes, ..transcript.job(scope)? }, tokens: tokens.clone() })
     }
 
@@ -155,7 +157,7 @@ impl Records {
         let turns =
             self.log.since(order.serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
         let answers = turns.filter_map(|(_, it)| it.answer).chain(taint.heirs()).collect();
-        let stakes = encode(&Stakes { answers });
+        let stakes = encode(&Stakes { answers, fall_with_silence: order.silence_taints() });
         Some(AuditJob { stakes, ..self.job(order)?.job })
     }
 
@@ -191,14 +193,6 @@ impl Records {
             self.log.since(serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
         let later: Vec<_> = later.map(|(serial, _)| serial).collect();
         later.into_iter().for_each(|serial| self.mark(serial, Fact::Tainted));
-    }
-
-    /// An answer has been made on the caches that have this `taint`, after they were given away.
-    pub(super) fn add_heir(&mut self, taint: &CachesTaint, heir: AnswerId) {
-        taint.add_heir(heir);
-        if taint.is_set() {
-            self.book.taint(heir);
-        }
     }
 
     /// See [`Links::mark`].
@@ -338,7 +332,8 @@ impl<'a> Draft<'a> {
         attempts.own.push(serial);
         if let Some(record) = records.log.get_mut(serial) {
             record.answer = Some(served.entry.receipt.id);
-            record.transcript.taint.tell_givers(served.entry.receipt.id);
+            let taint = &record.transcript.taint;
+            self.book.with(|book, _| taint.tell_givers(book, served.entry.receipt.id));
         }
         let answer = served.entry.number();
         self.book.with(|book, now_ms| records.links.link(now_ms, book, serial, answer));
@@ -365,6 +360,9 @@ impl<'a> Draft<'a> {
         let (answer, forgotten_below) = (served.entry.number(), dispatcher.forgotten_below());
         if served.exact {
             self.book.mark(answer, Fact::Exact);
+        }
+        if attempts.own.iter().all(|it| dispatcher.audits_stopped_hops(*it)) {
+            self.book.with(|book, _| book.outlive_stops(&served.entry.receipt));
         }
         let still_is = |it: &u64| *it < forgotten_below || dispatcher.is_audited(now_ms, *it);
         if !(is_audited

@@ -130,6 +130,8 @@ impl Ledger {
     }
 
     fn next_submission(&self) -> Option<Submission> {
+        // Counts that are due go no later than a draw, so that an heir's hit has its hops.
+        self.gather();
         let (mut reporter, now_ms) = (self.reporter.lock(), self.core.now_ms());
         let mut state = self.core.lock();
         if state.dispatcher.next_draws_ms().is_some_and(|due_ms| due_ms <= now_ms)

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearthmesh_protocol::{ABSENCE_MAX_MS, Report, RequestId, VolunteerId};
+use hearthmesh_protocol::{ABSENCE_MAX_MS, Recheck, Report, RequestId, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 /// One volunteer's hop in one attempt.
@@ -24,6 +24,13 @@ impl Deadlines {
         self.decided.retain(|hop| owed.contains(hop));
         for hop in owed.difference(&self.decided) {
             self.due_ms.entry(*hop).or_insert(horizon_ms.saturating_add(ABSENCE_MAX_MS));
+        }
+    }
+
+    /// No auditor could ask for the hops of those for whom `is_there` holds.
+    pub fn put_off(&mut self, horizon_ms: u64, is_there: impl Fn(VolunteerId) -> bool) {
+        for (_, due_ms) in self.due_ms.iter_mut().filter(|((id, _), _)| is_there(*id)) {
+            *due_ms = horizon_ms.saturating_add(Recheck::TIME_TO_ASK_MS).max(*due_ms);
         }
     }
 

@@ -5,7 +5,7 @@
 //! - A hit falls on the key that signed its hop. Its run has the hops that its gateway had begun there, or else far
 //!   more than can have gone uncounted.
 //! - A finding is taken whole or not at all, so one that is refused can come again once it is repaired.
-//! - Nothing is taken that a replaced key has signed.
+//! - Of what a replaced key has signed, only findings without a hit are taken, and only if it was not stolen.
 //! - A batch's ids are read only by the ledger that gave them out.
 
 mod deadlines;
@@ -18,7 +18,7 @@ use hearthmesh_judge::{Judge, Verdict, must_wait, vet};
 use hearthmesh_protocol::{
     Audit, Author, Ban, Batch, BatchId, Counts, Delivered, Epoch, Found, FromRun, Hops, KeyTag,
     LedgerTime, LoggedDraws, LostRecheck, Observation, PublicKey, Record, Report, RequestId, Rules,
-    Stage, Total, VolunteerId, digest_of,
+    Stage, Standing, Total, VolunteerId, digest_of,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,10 @@ use self::{
     rechecks::Rechecks,
     runs::{Run, Runs},
 };
-use crate::Table;
+use crate::{Table, Tick};
+
+/// A run's counts are due once 48 attempts have passed one volunteer, and then go no later than its next draw.
+const HOPS_AHEAD_OF_A_DRAW_MAX: u64 = 256;
 
 /// The part of the ledger's state that stands between the log and the judge.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,9 +85,14 @@ impl Intake {
         self.deadlines = Deadlines::default();
     }
 
-    /// The ledger's time has come to `horizon_ms`. Doubts the past of those who have stayed away from a recheck too long.
-    pub fn handle_tick(&mut self, judge: &mut Judge, horizon_ms: u64) -> Vec<Verdict> {
+    /// Doubts the past of those who have stayed away from a recheck too long.
+    pub fn handle_tick(&mut self, judge: &mut Judge, tick: &Tick) -> Vec<Verdict> {
+        let (horizon_ms, members) = (tick.horizon_ms, &judge.roster().members);
         self.deadlines.set(horizon_ms, self.rechecks.owed_hops(judge));
+        if tick.lacks_auditors {
+            let is_there = |id| members.get(&id).is_some_and(|it| it.standing != Standing::Away);
+            self.deadlines.put_off(horizon_ms, is_there);
+        }
         let overdue = self.deadlines.take_overdue(horizon_ms);
         if overdue.is_empty() {
             return Vec::new();
@@ -203,7 +211,10 @@ impl Intake {
         let (author, reports) = match record {
             Record::Finding(it)
                 if it.body.edition <= pool.edition
-                    && it.is_from(&pool)
+                    && (it.is_from(&pool)
+                        || judge.rules() == Rules::V3
+                            && it.body.hits().next().is_none()
+                            && it.is_from_retired(&pool))
                     && (it.body.is_attested(&pool)
                         || judge.rules() == Rules::V3 && it.body.is_attested_by_retired(&pool)) =>
             {
@@ -258,13 +269,19 @@ impl Intake {
         Report::Begun(news)
     }
 
-    /// If `found` is a hit with no totals in an attempt whose recheck the log keeps: when that attempt's own run was first
-    /// heard. That run's totals came with the recheck, so the hit's hops are counted.
-    fn heard_ms_of_lost_recheck(&self, judge: &Judge, found: &Found) -> Option<u64> {
+    /// If `found` is a hit with no totals in an attempt whose recheck or draw the log keeps: when that attempt's own run
+    /// was first heard, and how many of its earlier hops at one volunteer the log may lack.
+    fn inheritance(&self, judge: &Judge, found: &Found) -> Option<(u64, u64)> {
         let has_totals = found.subjects.iter().flatten().any(|it| it.begun.is_some());
         let audit = found.audit().filter(|_| !has_totals && judge.rules() == Rules::V3)?;
-        let (gateway, run) = self.rechecks.owner_of(audit.request)?;
-        self.runs.heard_ms(gateway, run)
+        // A recheck comes with its run's totals.
+        let of_recheck = self.rechecks.owner_of(audit.request).zip(Some(0));
+        let of_draw = || self.draws.owner_of(audit.request).zip(Some(HOPS_AHEAD_OF_A_DRAW_MAX));
+        let ((gateway, run), uncounted) = of_recheck.or_else(of_draw)?;
+        Some((
+            self.runs.heard_ms(gateway, run).unwrap_or(judge.first_heard_ms(gateway, run)),
+            uncounted,
+        ))
     }
 
     /// Gives the reports that a new `finding` makes in this ledger's ids. Its lost volunteers are taken back.
@@ -275,7 +292,7 @@ impl Intake {
         verdicts: &mut Vec<Verdict>,
     ) -> Vec<Report> {
         let (found, run) = (&finding.body, (finding.author.gateway, finding.author.run));
-        let first_run_heard_ms = self.heard_ms_of_lost_recheck(judge, found);
+        let (first_run_heard_ms, uncounted_max) = self.inheritance(judge, found).unzip();
         let (mut ids, mut news) = (Vec::new(), BTreeMap::<_, Hops>::new());
         for (position, subject) in found.subjects.iter().enumerate() {
             let Some(stage) = Stage::at(position) else { break };
@@ -286,8 +303,10 @@ impl Intake {
             own.raise(tag, subject.begun.unwrap_or(0));
             let mut begun = own.take_owed(tag);
             if let Some(audit) = found.audit().filter(|it| it.findings.hits().contains(stage)) {
-                let is_counted = subject.begun.is_some() || first_run_heard_ms.is_some();
-                let uncounted = if is_counted { 0 } else { judge.uncounted_hops(id, audit) };
+                let uncounted = match subject.begun {
+                    Some(_) => 0,
+                    None => judge.uncounted_hops(id, audit).min(uncounted_max.unwrap_or(u64::MAX)),
+                };
                 begun = begun.saturating_add(self.runs.take_owed(subject.key) + uncounted);
             }
             news.entry(id).or_default().begun += begun;

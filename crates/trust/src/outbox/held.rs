@@ -33,7 +33,8 @@ pub(super) enum Content {
     Ban,
     /// Some answer is tainted.
     Taints,
-    /// Volunteers who joined answers half way. Those answers have all expired by this time of the ledger.
+    /// Volunteers who joined answers half way, or caches that answers stand on. Those answers have all expired by this
+    /// time of the ledger.
     LaterVolunteers {
         expires_ms: u64,
     },
@@ -120,7 +121,9 @@ impl Content {
             Record::Counts(_) => Self::Other,
             Record::Answers(signed) => match Answers::unchecked(signed) {
                 Some(it) if it.has_taint() => Self::Taints,
-                Some(it) if it.rows.moves().next().is_some() => {
+                Some(it)
+                    if it.rows.moves().next().is_some() || it.rows.on_caches().next().is_some() =>
+                {
                     Self::LaterVolunteers { expires_ms: it.expires_ms }
                 }
                 _ => Self::Other,

@@ -222,11 +222,17 @@ impl Reporter {
             }
         }
         reports.extend(epoch.map(Report::Epoch));
-        self.sequence += 1;
-        let id = BatchId { gateway: self.gateway, incarnation: self.run, sequence: self.sequence };
+        let id = self.next_batch();
+        self.sequence = id.sequence;
         let batch = Batch { id, time_ms, entropy, reports };
         self.sent = Some(Sent { batch: batch.clone(), counted, completes });
         Some(Submission { batch, is_repeat: false })
+    }
+
+    /// The batch that it will make next. If the ledger has that already, this run was resumed from a snapshot of its
+    /// memory, and has to end: its batches and findings would be taken for repeats.
+    pub fn next_batch(&self) -> BatchId {
+        BatchId { gateway: self.gateway, incarnation: self.run, sequence: self.sequence + 1 }
     }
 
     /// That batch is committed, and the roster had this version afterwards. Gives whether it had news of draws.
@@ -259,7 +265,7 @@ impl Reporter {
         self.unsaved.len() + findings.filter(|it| it.author.run != self.run).count()
     }
 
-    /// Takes the confirmed hits among the `findings` of a recheck whose own gateway has gone.
+    /// Takes the confirmed hits among the `findings` of a draw or a recheck whose own gateway has gone.
     pub fn handle_inherited_hits(
         &mut self,
         time_ms: u64,

@@ -38,12 +38,16 @@ fn an_answer_in_exact_outlives_only_the_stops_that_its_gateway_knew_of_at_its_en
 }
 
 #[test]
-#[should_panic(expected = "it is doubted")]
-fn known_issue_a_stop_costs_an_open_coarse_answer_its_label_though_sampling_is_live() {
+fn an_open_coarse_answer_outlives_a_stop_if_that_hop_is_audited_but_no_later_stop() {
     let mut ledger = Ledger::new();
     let mut run = ledger.start(0, 1);
     let open = ledger.open(&mut run);
     ledger.change(Change::Stop(holder("s2-0"), 1));
     ledger.renew(&mut run);
-    assert!(run.book.hand_over(0, &open, true) == Label::Audited, "it is doubted");
+    run.book.outlive_stops(&open);
+    assert_eq!(run.book.hand_over(0, &open, true), Label::Audited);
+    ledger.commit(&mut run);
+    assert_eq!(ledger.label(&open), Label::Audited);
+    ledger.change(Change::Stop(holder("s2-0"), 2));
+    assert_eq!(ledger.label(&open), Label::Unverified);
 }

@@ -11,16 +11,19 @@ use crate::rig::{DATE_MS, Ledger, RETENTION_MS, flag, holder};
 fn an_answer_expires_only_after_a_window_of_the_ledgers_time_and_a_flag_still_taints_it() {
     let mut ledger = Ledger::new();
     let mut run = ledger.start(0, 1);
-    let receipt = ledger.answer(&mut run);
+    let [receipt, spoilt] = [(); 2].map(|()| ledger.answer(&mut run));
+    run.book.mark(0, spoilt.id.number, Fact::Tainted);
     run.book.mark(0, receipt.id.number, Fact::Settled);
     ledger.commit(&mut run);
     // No leader, and so no time.
     ledger.now_ms += 2 * RETENTION_MS;
     ledger.elect();
     ledger.pass(RETENTION_MS);
-    assert_eq!(ledger.label(&receipt), Label::Audited);
+    assert_eq!((ledger.label(&receipt), ledger.table.taints().count()), (Label::Audited, 1));
+    assert_eq!(ledger.label(&spoilt), Label::Tainted);
     ledger.pass(15_000);
-    assert_eq!(ledger.label(&receipt), Label::Expired);
+    assert_eq!((ledger.label(&receipt), ledger.table.taints().count()), (Label::Expired, 0));
+    assert_eq!(ledger.label(&spoilt), Label::Tainted);
     ledger.change(Change::Flag(flag("s2-0")));
     assert_eq!(ledger.label(&receipt), Label::Tainted);
 }

@@ -181,19 +181,19 @@ fn a_carrier_gives_a_restored_ledger_the_taint_of_a_key_that_has_since_been_stol
 
 #[test]
 fn a_record_that_a_peer_declines_goes_to_another() {
-    let mut outbox = Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), [NodeKind::Other; 4]);
-    let (record, mut asked) = (moved(0, vec![flag_of(&Ledger::new(), PAIR[0]).holder]), Vec::new());
-    outbox.add(record.clone());
-    while let Some(Consignment { peer, parcels }) = outbox.poll_copy(0) {
-        asked.extend((!parcels.is_empty()).then_some(peer));
-        let declined = Vec::from_iter((peer == 0).then(|| record.id()));
-        outbox.handle_copied(
-            0,
-            peer,
-            Some(Carried { start: NodeStart(0), declined, is_clear: true }),
-        );
+    let later = moved(0, vec![flag_of(&Ledger::new(), PAIR[0]).holder]);
+    for (record, expected) in [(later, &[0, 1, 2][..]), (taint(GATEWAYS[0]), &[0, 1, 2, 3])] {
+        let mut outbox = Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), [NodeKind::Other; 4]);
+        let mut asked = Vec::new();
+        outbox.add(record.clone());
+        while let Some(Consignment { peer, parcels }) = outbox.poll_copy(0) {
+            asked.extend((!parcels.is_empty()).then_some(peer));
+            let declined = Vec::from_iter((peer == 0).then(|| record.id()));
+            let reply = Carried { start: NodeStart(0), declined, is_clear: true };
+            outbox.handle_copied(0, peer, Some(reply));
+        }
+        assert_eq!(asked, expected);
     }
-    assert_eq!(asked, [0, 1, 2]);
 }
 
 #[test]

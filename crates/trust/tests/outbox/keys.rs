@@ -139,14 +139,19 @@ fn a_retired_auditors_hit_counts_only_on_a_former_model_and_unless_its_key_was_s
 }
 
 #[test]
-#[should_panic(expected = "the silence is lost")]
-fn known_issue_k6_a_gateway_that_loses_disk_and_key_in_an_outage_loses_its_silences() {
-    let mut ledger = Ledger::new();
-    let mut run = Run::new(&ledger, 0, 7);
-    run.gather(vec![begun(1), silence(1)]);
-    let mut carrier = Outbox::new(NodeKind::Other, key(AUDITOR), []);
-    hand_over(0, &mut run.outbox, &mut carrier);
-    ledger.publish(|pool| pool.gateways[0] = peer(NEW_KEY));
-    ledger.serve(1_000, &mut carrier);
-    assert!(ledger.member(PAIR[0]).unwrap().orders.withheld, "the silence is lost");
+fn a_silence_outlives_its_gateways_disk_and_key_unless_that_was_stolen() {
+    for is_routine in [true, false] {
+        let mut ledger = Ledger::new();
+        let mut run = Run::new(&ledger, 0, 7);
+        run.gather(vec![begun(1), silence(1), hit(2)]);
+        let mut carrier = Outbox::new(NodeKind::Other, key(AUDITOR), []);
+        hand_over(0, &mut run.outbox, &mut carrier);
+        ledger.publish(|pool| {
+            let old = std::mem::replace(&mut pool.gateways[0], peer(NEW_KEY)).key;
+            pool.routine_keys.extend(is_routine.then_some(old));
+        });
+        ledger.serve(1_000, &mut carrier);
+        assert_eq!(ledger.member(PAIR[0]).unwrap().orders.withheld, is_routine);
+        assert_eq!(ledger.judge.tally().hits, 0, "a hit has to be recomputed first");
+    }
 }

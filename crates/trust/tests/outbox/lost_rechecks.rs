@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use hearthmesh_protocol::*;
+use hearthmesh_trust::Tick;
 
 use crate::{rig::*, silences::recheck};
 
@@ -18,7 +19,12 @@ fn with_rechecks(hops: u64, silences: u32) -> (Ledger, Run) {
 
 /// How many volunteers' past is in doubt once the ledger's time has come so far.
 fn doubted_at(ledger: &mut Ledger, horizon_ms: u64) -> usize {
-    ledger.intake.handle_tick(&mut ledger.judge, horizon_ms);
+    doubted_after_tick(ledger, horizon_ms, false)
+}
+
+fn doubted_after_tick(ledger: &mut Ledger, horizon_ms: u64, lacks_auditors: bool) -> usize {
+    let tick = Tick { epoch: ledger.epoch, horizon_ms, lost_runs: Vec::new(), lacks_auditors };
+    ledger.intake.handle_tick(&mut ledger.judge, &tick);
     BTreeSet::from_iter(ledger.judge.roster().stops.keys().map(|it| it.name)).len()
 }
 
@@ -27,6 +33,15 @@ fn the_ledger_doubts_a_pair_that_stays_away_for_ten_minutes_and_no_sooner() {
     let (mut ledger, _) = with_rechecks(1, 1);
     let doubted = [0, ABSENCE_MAX_MS - 1, ABSENCE_MAX_MS].map(|ms| doubted_at(&mut ledger, ms));
     assert_eq!(doubted, [0, 0, 2]);
+}
+
+#[test]
+fn a_pair_that_is_there_is_not_doubted_while_no_auditor_could_ask_it() {
+    let (mut ledger, _) = with_rechecks(1, 1);
+    let back_ms = 2 * ABSENCE_MAX_MS;
+    assert_eq!([0, back_ms].map(|ms| doubted_after_tick(&mut ledger, ms, true)), [0, 0]);
+    let doubted = [1, Recheck::TIME_TO_ASK_MS].map(|ms| doubted_at(&mut ledger, back_ms + ms));
+    assert_eq!(doubted, [0, 2]);
 }
 
 #[test]
@@ -62,4 +77,29 @@ fn the_hits_that_an_heir_finds_weigh_what_they_would_have_at_their_own_gateway()
     }
     inherited.serve(0, &mut heir.outbox);
     assert_eq!(inherited.blamed(), Some(ledger.blamed().unwrap()));
+}
+
+#[test]
+fn the_hits_of_inherited_draws_stand_among_few_uncounted_hops() {
+    let blamed_if = |are_open: bool| {
+        let mut ledger = Ledger::new();
+        let (mut run, mut heir) = (Run::new(&ledger, 0, 7), Run::new(&ledger, 1, 8));
+        let draw = |number| OpenDraw {
+            request: request(number),
+            ended_after: Stamp::default(),
+            route: route(),
+            hops: StageSet::first(2),
+        };
+        run.gather(vec![begun(3)]);
+        let opened = (1..=3).filter(|_| are_open).map(draw).collect();
+        run.reporter.handle_draws(DrawNews { opened, closed: Vec::new() });
+        run.submit(&mut ledger);
+        for number in 1..=3 {
+            let findings = large_hit(number, 9).findings;
+            heir.reporter.handle_inherited_hits(0, &findings, &ledger.pool(), &mut heir.outbox);
+        }
+        ledger.serve(0, &mut heir.outbox);
+        ledger.blamed().unwrap()
+    };
+    assert!(blamed_if(true).1 > blamed_if(false).1);
 }
