@@ -1,4 +1,4 @@
-# Put your own hosts here, and the output of `hearthmesh token prometheus --operator` in the file
+# Put your own hosts here, and the output of `hearthmesh token prometheus --metrics` in the file
 # `hearthmesh.token` beside this one.
 
 global:

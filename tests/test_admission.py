@@ -12,6 +12,7 @@ import pytest
 from common import BINARY, ROOT, Process, eventually, hearthmesh
 from pool import Pool, own_loopback_address
 from test_editions import without_gateway
+from test_secrecy import findings_waiting
 
 JOINED = r"Joined as (s\d-\d+)"
 REFUSED = "turned this volunteer away"
@@ -242,3 +243,80 @@ def test_after_a_restore_the_relay_keeps_out_no_volunteer_of_a_former_issuer(tmp
         restore(pool, "gateway:0", "auditor:0")
         member.start()
         assert member.says(JOINED) == name
+
+
+def test_a_machine_that_has_moved_since_the_backup_is_soon_back(pool: Pool) -> None:
+    mover = start(pool, "mover", pool.command("invite"))
+    first = mover.says(JOINED)
+    pool.command("backup", pool.folder / "backup")
+    start(pool, "stays", pool.invite(int(first[1]))).says(JOINED)
+    second = mover.says(r"(?s)Joined as.*" + JOINED, 120)
+    verifiers = pool.named("verifier")
+    pool.kill(*verifiers)
+    eventually(lambda: pool.get("/v1/status").get("majority") is False, "the gateway misses them")
+    for name in verifiers:
+        shutil.rmtree(pool.nodes[name]["data_dir"])
+        hearthmesh("restore", pool.folder / "backup", "--data-dir", pool.nodes[name]["data_dir"])
+    pool.restart(*verifiers)
+    eventually(lambda: pool.get("/v1/status").get("majority"), "the pool is back", 60)
+    # Its old seat would be freed for absence only after 45 s.
+    eventually(lambda: pool.get(f"/v1/volunteers/{second}").get("standing") == "serving", "it serves", 35)
+
+
+@pytest.mark.parametrize("node", ["gateway:0", "auditor:0"])
+def test_a_start_by_mistake_takes_no_folder_of_format_2_from_its_pool(pool: Pool, node: str) -> None:
+    pool.kill(node)
+    disk = Path(pool.nodes[node]["data_dir"])
+    (disk / "format-3").rename(disk / "format-2")
+    for mark in disk.glob("of-pool-*"):
+        mark.unlink()
+    (pool.folder / "other").mkdir()
+    with Pool.by_hand(pool.folder / "other") as other:
+        other.kill(node)
+        other.nodes[node]["command"][-1] = f"--data-dir={disk}"
+        other.start(node)
+        other.command("revoke", "token", "ada")
+        eventually((disk / "revoked").exists, "it follows the other pool's ledger")
+        other.signal(node, signal.SIGTERM)
+        assert other.has_ended(node, 60)
+    pool.start(node).says("serving HTTP")
+
+
+def test_a_flagged_volunteers_twin_stays_out_after_a_second_restore(tmp_path: Path) -> None:
+    """Its hits wait in an outage, and reach the restored ledger only once a second key has its invitation."""
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2], gateways=2) as pool:
+        verifiers, holders, other = pool.named("verifier"), ["gateway:0", "auditor:0"], pool.gateways[1].url
+        pool.volunteer("honest", pool.invite(1)).says(JOINED)
+        pool.command("backup", tmp_path / "backup")
+        word, skipping = pool.invite(2), pool.backend(lambda x, **_: x)
+        cheater = start(pool, "cheater", word, "--backend", skipping, "--class", "fp32", "--skip-self-test")
+        name = cheater.says(JOINED)
+        serving = {"auditing": True, "reachable": [1, 1]}
+        eventually(lambda: serving.items() <= pool.get("/v1/status").items(), "the first gateway audits")
+        pool.kill(*verifiers, "gateway:1")
+        prompts = (f"Question {number}" for number in range(10_000))
+
+        def ask_and_count() -> bool:
+            asked = {"prompt": next(prompts), "max_tokens": 2, "hearthmesh": {"check": True, "exact": False}}
+            pool.gateways[0].call("POST", "/v1/completions", json=asked)
+            return findings_waiting(pool, "gateway:0") >= 10
+
+        eventually(ask_and_count, "enough hits wait", 180)
+        pool.kill(*holders)
+        cheater.stop()
+        for node in [*verifiers, "gateway:1"]:
+            shutil.rmtree(pool.nodes[node]["data_dir"])
+        for node in verifiers:
+            hearthmesh("restore", tmp_path / "backup", "--data-dir", pool.nodes[node]["data_dir"])
+        for node in [*verifiers, "gateway:1"]:
+            pool.start(node)
+        twin = pool.run("twin", BINARY, "volunteer", "--join", other, "--invitation", word)
+        twin.says(JOINED, 120)
+        for node in holders:
+            pool.start(node)
+        assert eventually(pool.blamed, "the hits count", 90) == {name}
+        twin.says(REFUSED)
+        twin.stop()
+        restore(pool)
+        twin.start()
+        assert twin.says(JOINED_OR_REFUSED) == REFUSED

@@ -8,6 +8,7 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
+import pytest
 from common import BINARY, eventually, fetch, get, hearthmesh, normal
 from pool import Pool, lay_out, own_loopback_address, small
 from pool.gateway import INFER, Gateway, request_for
@@ -165,7 +166,8 @@ def test_a_further_gateway_serves_with_no_restart_by_hand(tmp_path: Path) -> Non
         eventually(lambda: serving.items() <= get(url + "/v1/status").items(), "all know of it", 90)
 
 
-def test_the_only_verifier_can_move(tmp_path: Path) -> None:
+@pytest.mark.parametrize("publishes_again", [True, False])
+def test_the_only_verifier_can_move(tmp_path: Path, publishes_again: bool) -> None:
     host, first_home, new_home = (own_loopback_address() for _ in range(3))
     lay_out(tmp_path, {"verifier": [first_home], "auditor": [host], "gateway": [host]})
     with Pool(tmp_path) as pool:
@@ -176,7 +178,8 @@ def test_the_only_verifier_can_move(tmp_path: Path) -> None:
         key = pool.files / "keys/verifier-0.key"
         pool.run("desk", BINARY, "verifier", "--key", key, "--model", pool.model, "--data-dir", "data")
         eventually(lambda: fetch(f"http://{new_home}:8300/readyz"), "it is up")
-        hearthmesh("publish", cwd=desk)
+        if publishes_again:
+            hearthmesh("publish", cwd=desk)
         eventually(lambda: pool.get("/v1/status").get("majority"), "the gateway finds it")
         eventually(lambda: "new edition" in pool.log("auditor:0").read_text(), "so does the auditor")
 

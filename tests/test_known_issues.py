@@ -19,24 +19,11 @@ def with_a_verdict(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
         yield pool
 
 
-@pytest.mark.xfail(reason="bug 2208: a verdict's public summary says which of its hits were canaries")
-def test_nothing_public_names_a_canary(with_a_verdict: Pool) -> None:
-    assert not any("is_canary" in it for it in with_a_verdict.get("/v1/verdicts/1")["steps"])
-
-
-@pytest.mark.xfail(reason="K46: verifiers' HTTP is plain by default")
-def test_a_backup_does_not_cross_the_network_in_the_clear(with_a_verdict: Pool) -> None:
-    url = with_a_verdict.nodes["verifier:0"]["url"]
-    assert fetch(url.replace("https:", "http:") + "/healthz", 10) is None
-
-
-@pytest.mark.xfail(reason="K39: the secret that a role shares is never replaced")
-def test_a_new_key_file_has_no_secret_of_the_stolen_one(tmp_path: Path) -> None:
-    with Pool.by_hand(tmp_path) as pool:
-        file = pool.files / "keys/gateway-0.key"
-        stolen = set(file.read_text().split()[:2])
-        pool.command("rotate", "gateway-0")
-        assert not stolen & set(file.read_text().split())
+@pytest.mark.xfail(strict=True, reason="the rest of bug 2208: the stand-in's evidence is public, and marks canaries")
+def test_no_public_evidence_names_a_canary(with_a_verdict: Pool) -> None:
+    pool, file = with_a_verdict, with_a_verdict.folder / "evidence"
+    file.write_bytes(fetch(pool.url + "/v1/verdicts/1/evidence", 10))
+    assert not {"canary", "user"} & set(pool.command("evidence", "check", file, "--model", pool.model).split())
 
 
 @pytest.mark.xfail(reason="K96: an idle volunteer is not pinged")

@@ -91,15 +91,15 @@ function hopsAround(summary) {
     rules: [{ y: 1, label: "the bound", tone: "warn" }],
   });
   const row = (step) => [
-    step.is_canary ? "a secret test" : "a user",
+    when(step.time_ms),
     h("div", { class: "route" }, step.route.map((hop) => badge(own(hop) ? "bad" : hop.level == null ? "plain" : "calm", hop.volunteer))),
     number(step.drift),
   ];
   return h("div", { class: "halves" },
     card("The volunteers around it", note("Each one's result is recomputed from its own input, so a fault shows at its own stage and at no later one."), picture),
     card(steps.length < summary.steps.length ? "The last requests in evidence" : "The requests in evidence",
-      table(["Sent by", "Route", "Drift"], steps.map(row)),
-      note("Grey: no figure is published for that volunteer.")),
+      table(["Found", "Route", "Drift"], steps.map(row)),
+      note("Grey: no figure is shown for that volunteer. Only operators see who else was audited.")),
   );
 }
 
@@ -111,7 +111,6 @@ function ownAddress() {
 }
 
 function recheck(index, summary) {
-  const users = summary.steps.filter((step) => !step.is_canary).length;
   const fetch = (as) => `hearthmesh evidence fetch ${index} --from ${ownAddress()}${as}`;
   const check = h("pre", {}, `hearthmesh evidence check verdict-${index}/evidence --pool verdict-${index}/pool.toml`);
   if (pool.status?.language_model) {
@@ -125,7 +124,7 @@ function recheck(index, summary) {
     p("Fetch ", h("a", { href: `v1/verdicts/${index}/evidence`, download: `verdict-${index}.evidence` }, "the evidence"), ", with the model and the pool's public keys:"),
     h("pre", {}, fetch("")), p("Then, with no network:"), check,
     note(`The file publishes ${count(summary.steps.length, "row")} of this stage's input and output, ` +
-      (users ? `${users} of them from users' requests. It names no user.` : "all from canaries and none from a user.")),
+      "which may come from users' requests. It names no user."),
   );
 }
 

@@ -11,3 +11,5 @@
 **Test.** `tests/test_missed_editions.py`.
 
 **Cost.** A few small requests while a node is cut off.
+
+**A gateway** that had missed the new keys of all verifiers was still stranded. While it has no lease it now asks a verifier or another gateway every 2 s. The test is `test_a_gateway_that_was_down_while_all_verifiers_got_new_keys_finds_them` in `tests/test_thefts.py`.

@@ -11,3 +11,5 @@
 **Tests.** `test_a_verifier_refuses_another_pools_ledger_however_it_came` in `tests/test_backups.py`.
 
 **Cost.** None.
+
+**Gateways and auditors** still marked such a folder, since nothing in theirs need show whose it is. They now leave a folder of format 1 or 2 unmarked, and heed no revocation in an outbox that their own pool did not sign. So nothing refuses a start by mistake there, as under format 2. The test is `test_a_start_by_mistake_takes_no_folder_of_format_2_from_its_pool` in `tests/test_admission.py`.

@@ -36,7 +36,7 @@ impl Auditor {
     pub(super) fn confirm(&self, hit: &Finding) -> Option<Attestation> {
         let Outcome::Beyond { drift, row_proof } = &hit.outcome else { return None };
         let (model, hop) = (&self.node.model, row_proof.hop);
-        let agrees = row_proof.seed == self.reader.seed(hop.first)
+        let agrees = self.readers.has_seeded(row_proof)
             && self.stages.contains(hop.stage)
             && is_hit(model, row_proof, *drift);
         agrees.then(|| Attestation::new(&self.node.identity, hit, hop.request, hop.volunteer))

@@ -95,8 +95,11 @@ impl Auditor {
         input.rewinds = ticket.rewinds.clone();
         ticket.fits(&input).then_some(())?;
         let block = self.node.model.block(position);
-        let (outcome, output) =
-            self.reader.examine_hash(&*block, (&hop, signed_hop.signature), &input).ok()?;
+        let (outcome, output) = self
+            .readers
+            .present()
+            .examine_hash(&*block, (&hop, signed_hop.signature), &input)
+            .ok()?;
         let Some(output) = output else { return Some(outcome) };
         gathered.infer(position, input);
         gathered.infer(position + 1, output);
@@ -142,6 +145,12 @@ impl Auditor {
         self.hops_recomputed.fetch_add(1, Relaxed);
         let block = self.node.model.block(stage.position());
         let dither = *job.dithers.get(stage.position())?;
-        Some(self.reader.examine(&*block, (&hop, signed_hop.signature), dither, tensors, before))
+        Some(self.readers.present().examine(
+            &*block,
+            (&hop, signed_hop.signature),
+            dither,
+            tensors,
+            before,
+        ))
     }
 }

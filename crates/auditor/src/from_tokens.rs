@@ -78,7 +78,12 @@ impl Auditor {
             let block = self.node.model.block(position);
             self.hops_recomputed.fetch_add(1, Relaxed);
             self.rows_computed.fetch_add(tensor.rows() as u64, Relaxed);
-            match self.reader.examine_hash(&*block, (&hop, signed_hop.signature), &tensor).ok()? {
+            match self
+                .readers
+                .present()
+                .examine_hash(&*block, (&hop, signed_hop.signature), &tensor)
+                .ok()?
+            {
                 (outcome @ Outcome::Beyond { .. }, _) => {
                     return Some(Run::Hit(Finding { stage, outcome }));
                 }

@@ -16,6 +16,7 @@ mod kept_jobs;
 mod memory;
 mod orphans;
 mod prefixes;
+mod readers;
 mod readiness;
 mod stopping;
 mod volunteers;
@@ -31,7 +32,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use hearthmesh_audit::{Calibrated, Expected, Reader};
+use hearthmesh_audit::{Calibrated, Expected};
 use hearthmesh_dispatch::Passes;
 use hearthmesh_host::{
     Courier, Trusted, courier,
@@ -99,8 +100,8 @@ pub async fn run_in(
     let auditor = Arc::new(Auditor {
         displaced: Displaced::new(&node.model, &held, node.pool.max_rows, spare_bytes),
         prefixes: Prefixes::new(&held, spare_bytes),
-        reader: Reader::new(&node.secret, &node.model),
-        baton_key: node.secret.derive("hearthmesh baton"),
+        readers: readers::Readers::new(&node),
+        baton_key: node.secrets().first().derive("hearthmesh baton"),
         stages,
         volunteers: Volunteers::default(),
         cores: Cores::new(),
@@ -137,6 +138,7 @@ pub async fn run_in(
         .merge(http::taking_editions(&node.keyring));
     tokio::select! {
         ended = http::serve(port, node, router) => ended,
+        never = node.keyring.keep_members(node.data_dir.join("members")) => never,
         never = node.keyring.follow_verifiers(endpoint, review) => never,
         () = node.keyring.keep_telling(|| volunteers.any(usize::MAX)) => Ok(()),
         never = auditor.courier.keep_through_any_verifier() => never,
@@ -151,7 +153,7 @@ pub async fn run_in(
 struct Auditor {
     node: Trusted,
     endpoint: Endpoint,
-    reader: Reader,
+    readers: readers::Readers,
     baton_key: [u8; 32],
     stages: StageSet,
     volunteers: Volunteers,

@@ -1,10 +1,12 @@
-//! Gives up a pool file that the ledger will never take. With another seat in it, a gateway would get no roster.
+//! Catches up on editions of the pool file, and gives up one that the ledger will never take. With another seat in it, a
+//! gateway would get no roster.
 
 use std::{sync::Arc, time::Duration};
 
-use hearthmesh_host::Keyring;
+use hearthmesh_host::{Keyring, ask_for_edition};
 use hearthmesh_protocol::SignedPool;
-use tokio::time::sleep;
+use rand::seq::IteratorRandom;
+use tokio::time::{sleep, timeout};
 
 use crate::core::Gateway;
 
@@ -14,6 +16,13 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 pub(crate) async fn keep_to_the_ledgers(gateway: Arc<Gateway>, keyring: Arc<Keyring>) {
     loop {
         sleep(LOOK_EVERY).await;
+        if !gateway.has_lease() {
+            // It may have been away while the verifiers got new keys or addresses.
+            let pool = keyring.pool();
+            let others = pool.verifiers.iter().chain(&pool.gateways);
+            let asked = others.map(|it| it.url.clone()).choose(&mut rand::rng());
+            _ = timeout(LOOK_EVERY, ask_for_edition(&keyring, Vec::from_iter(asked))).await;
+        }
         let own = keyring.pool();
         let will_do = |saved: &SignedPool| saved.text == own.text || own.succeeds(saved);
         if !keyring.register().pool.as_ref().is_some_and(will_do)

@@ -170,7 +170,7 @@ impl TrustedArgs {
         let identity = Identity::from_seed(seed);
         let peer = self.entry_of(&pool, role, &identity)?;
         let (listen, http) = self.sockets(peer)?;
-        let certificate = self.certificate(&peer.url)?;
+        let certificate = self.certificate(&peer.url)?.or(Some(Certificate::of_node(&identity)?));
         let port = ReservedPort::take(http, certificate.clone());
         disk::claim(&self.data_dir)?;
         disk::check_pool(&self.data_dir, pool.root)?;

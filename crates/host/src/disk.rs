@@ -62,6 +62,11 @@ pub fn check_pool(dir: &Path, root: PublicKey) -> Result<()> {
     Ok(())
 }
 
+/// Whether `dir` was used by a version that did not mark folders with their pool.
+pub fn is_older_than_pool_marks(dir: &Path) -> bool {
+    (1..=2).any(|version| dir.join(format!("{MARK}{version}")).exists())
+}
+
 /// Marks `dir` as a folder of the pool of `root`.
 pub fn mark_pool(dir: &Path, root: PublicKey) {
     write_mark(dir, &format!("{POOL_MARK}{root}"));

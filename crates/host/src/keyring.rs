@@ -10,6 +10,7 @@
 //!   So is a new cell, which shares no limit with the others.
 
 mod members;
+mod secrets;
 
 use std::{
     collections::HashSet,
@@ -27,12 +28,14 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{Endpoint, Link};
 use parking_lot::{Mutex, RwLock};
+use rand::seq::IndexedRandom;
 use tokio::{
     sync::watch,
     task::spawn_blocking,
     time::{sleep, timeout},
 };
 
+pub use self::secrets::RoleSecrets;
 use crate::{
     Revocations, date_ms, disk,
     missed_editions::fetch_editions,
@@ -250,8 +253,14 @@ impl Keyring {
                     tokio::join!(hear_date, sleep(FOLLOW_EVERY));
                 }
             }
-            // They may all have been given new keys while this node was away.
-            let urls = self.pool().verifiers.iter().map(|it| it.url.clone()).collect();
+            // They may all have been given new keys or addresses while this node was away.
+            let pool = self.pool();
+            let urls = pool
+                .verifiers
+                .iter()
+                .chain(pool.gateways.choose(&mut rand::rng()))
+                .map(|it| it.url.clone())
+                .collect();
             _ = tokio::join!(
                 timeout(FOLLOW_EVERY, ask_for_edition(self, urls)),
                 sleep(FOLLOW_EVERY)

@@ -6,7 +6,7 @@ use hearthmesh_model::Model;
 use hearthmesh_protocol::{Cell, Identity, Pool, RoleSecret};
 use hearthmesh_transport::{Config, Listen, Wire};
 
-use crate::Keyring;
+use crate::{Keyring, keyring::RoleSecrets};
 
 /// The settings of a gateway, an auditor or a verifier.
 #[derive(Clone)]
@@ -15,7 +15,7 @@ pub struct Trusted {
     pub pool: Arc<Pool>,
     /// Whose keys are good now.
     pub keyring: Arc<Keyring>,
-    /// The secret that the nodes of its role share.
+    /// The one in its key file, which may have been replaced: see [`Trusted::secrets`].
     pub secret: RoleSecret,
     /// Known to no other node.
     pub copy_secrets: crate::operator::CopySecrets,
@@ -43,6 +43,11 @@ impl Trusted {
     /// The cell that it works for.
     pub fn cell(&self) -> Cell {
         self.pool.cell_of(self.identity.public_key())
+    }
+
+    /// Those that the nodes of its role share.
+    pub fn secrets(&self) -> RoleSecrets {
+        RoleSecrets::new(self.keyring.clone(), self.identity.clone(), self.secret.clone())
     }
 
     /// The settings for its links.

@@ -28,8 +28,8 @@ impl Judge {
         if let Some((id, _)) = found {
             return Some(*id);
         }
-        let evidence = roster.register.pool.as_ref()?.evidence;
-        let binding = binding.filter(|it| it.is_from(evidence))?;
+        let pool = roster.register.pool.as_ref()?;
+        let binding = binding.filter(|it| Ban::Spent(*it).is_from(pool))?;
         let enrolled = self.membership.take_back(&binding);
         verdicts.extend(self.note_enrolled(enrolled, (key, binding.class)));
         enrolled.id()

@@ -45,20 +45,25 @@ impl Register {
         invitation.root == pool.root && issuers.any(|key| invitation.is_signed_by(key))
     }
 
-    /// Whether a stranger's `binding` is one that a restore has lost. The verifiers' shared key cannot be replaced,
-    /// so the issuer's `invitation` has to come with it.
+    /// Whether a stranger's `binding` is one that a restore has lost. The verifiers' shared key may be in a thief's
+    /// hands, so the issuer's `invitation` has to come with it.
     pub fn has_lost(&self, pool: &Pool, invitation: &Invitation, binding: &Binding) -> bool {
-        // A shared link may be public, so it gives nobody the right to contest a member's binding.
-        let is_taken = binding.terms.is_shared() && self.bound.contains_key(&binding.terms.serial);
+        let is_free = !self.bound.contains_key(&binding.terms.serial);
+        let lost_keys =
+            self.restored.and_then(|it| pool.former_evidence.get(it.evidence_keys_before..));
+        // Neither a shared link, which may be public, nor a replaced key gives the right to contest a member's binding.
+        let counts = || match binding.is_from(pool.evidence) {
+            true => is_free || !binding.terms.is_shared(),
+            false => is_free && lost_keys.unwrap_or_default().iter().any(|it| binding.is_from(*it)),
+        };
         // Format 2 may have replaced an issuer that this ledger never saw. No routine one counts as stolen.
         let is_of_format_2 = || {
             pool.last_edition_before_format_3() > 0
                 && pool.routine_keys.iter().any(|key| invitation.is_signed_by(*key))
         };
         self.lacks(binding)
-            && !is_taken
             && binding.terms == invitation.terms
-            && binding.is_from(pool.evidence)
+            && counts()
             && (self.was_issued(pool, invitation) || is_of_format_2())
     }
 }

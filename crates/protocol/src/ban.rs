@@ -16,14 +16,15 @@ pub enum Ban {
 }
 
 impl Ban {
-    /// Whether the right key of that `pool` signed it.
+    /// Whether the right key of that `pool` signed it. That may have been stolen and replaced since, so only a trusted
+    /// node's is to be taken.
     pub fn is_from(&self, pool: &Pool) -> bool {
         match *self {
-            Self::Flag(flag) => flag.is_from(pool.evidence),
+            Self::Flag(flag) => pool.evidence_keys().any(|key| flag.is_from(key)),
             Self::Revocation(serial, signature) => {
                 pool.issuers_ever().any(|key| Notice::is_revocation_by(key, serial, &signature))
             }
-            Self::Spent(binding) => binding.is_from(pool.evidence),
+            Self::Spent(binding) => pool.evidence_keys().any(|key| binding.is_from(key)),
         }
     }
 }

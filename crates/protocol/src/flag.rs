@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Holder, Identity, Mark, PublicKey, Signature, digest_of};
 
 const CONTEXT: &str = "hearthmesh flag";
+/// A flag has no field for its grounds, so its signature tells them.
+const DRIFT_CONTEXT: &str = "hearthmesh flag on drift";
 
 /// It stays true whatever becomes of the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,6 +25,11 @@ impl Flag {
         Self { holder, key, signature: evidence.sign(&digest_of(CONTEXT, &(holder, key))) }
     }
 
+    /// The same for a name that is flagged on drift alone, and so may be invited back.
+    pub fn on_drift(evidence: &Identity, holder: Holder, key: PublicKey) -> Self {
+        Self { holder, key, signature: evidence.sign(&digest_of(DRIFT_CONTEXT, &(holder, key))) }
+    }
+
     /// Whether it is about `holder`, under whatever name.
     pub fn blames(&self, holder: &Holder) -> bool {
         match holder.mark {
@@ -33,6 +40,15 @@ impl Flag {
 
     /// Whether the pool's `evidence` key signed it.
     pub fn is_from(&self, evidence: PublicKey) -> bool {
-        evidence.verify(&digest_of(CONTEXT, &(self.holder, self.key)), &self.signature).is_ok()
+        self.is_signed_as(CONTEXT, evidence) || self.is_on_drift(evidence)
+    }
+
+    /// Whether that key signed it as one [on drift](Self::on_drift).
+    pub fn is_on_drift(&self, evidence: PublicKey) -> bool {
+        self.is_signed_as(DRIFT_CONTEXT, evidence)
+    }
+
+    fn is_signed_as(&self, context: &str, evidence: PublicKey) -> bool {
+        evidence.verify(&digest_of(context, &(self.holder, self.key)), &self.signature).is_ok()
     }
 }

@@ -4,15 +4,16 @@
 mod cells;
 mod lineage;
 mod models;
+mod secrets;
 mod succession;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use hearthmesh_model::{KnownAnswers, Model, STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use serde::{Deserialize, Serialize};
 
-use self::lineage::Lineage;
-pub use self::models::PoolModel;
+use self::{lineage::Lineage, secrets::LaterSecrets};
+pub use self::{models::PoolModel, secrets::RoleSecret};
 use crate::{Address, Cell, Identity, PublicKey, STEP_ROWS_MAX, Signature, digest_of};
 
 /// Promise 2 lets a volunteer have 150 unsettled attempts in all, and each gateway needs at least one.
@@ -76,6 +77,9 @@ pub struct Pool {
     /// Those among the former keys that were replaced as routine. All others count as stolen.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub routine_keys: Vec<PublicKey>,
+    /// What `evidence` was before each theft of a verifier's key, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_evidence: Vec<PublicKey>,
     /// What its reference must compute.
     pub reference: KnownAnswers,
     /// The models that it served before, oldest first.
@@ -92,6 +96,9 @@ pub struct Pool {
     pub auditors: Vec<Peer>,
     /// The ledger's replicas.
     pub verifiers: Vec<Peer>,
+    /// By role, those that have replaced a stolen one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub secrets: BTreeMap<String, LaterSecrets>,
     /// The file as it was read. Its first line is the root's signature on the rest.
     #[serde(skip)]
     pub text: String,
@@ -189,11 +196,7 @@ impl Pool {
             return Err(PoolError::TooLong);
         }
         let pool = Self { text: text.into(), ..toml::from_str(split(text).1)? };
-        let roles = [
-            ("gateways", &pool.gateways),
-            ("auditors", &pool.auditors),
-            ("verifiers", &pool.verifiers),
-        ];
+        let roles = pool.roles();
         if let Some((role, _)) = roles.iter().find(|(_, peers)| peers.is_empty()) {
             return Err(PoolError::Missing(role));
         }
@@ -220,7 +223,9 @@ impl Pool {
 
     /// Its next edition.
     pub fn sign(&self, root: &Identity) -> Result<SignedPool, PoolError> {
-        let next = Self { edition: self.edition + 1, lineage: self.next_lineage(), ..self.clone() };
+        let mut next =
+            Self { edition: self.edition + 1, lineage: self.next_lineage(), ..self.clone() };
+        next.seal_secrets(root);
         let body = toml::to_string(&next).expect("a pool is plain TOML");
         let signature = root.sign(&digest_of(Self::CONTEXT, &body));
         format!("signature = \"{}\"\n{body}", hex::encode(signature.0.as_flattened())).try_into()
@@ -257,6 +262,10 @@ impl Pool {
         self.routine_keys.contains(&key)
             && !self.former_auditors.contains(&key)
             && !self.former_verifiers.contains(&key)
+    }
+
+    fn roles(&self) -> [(&'static str, &[Peer]); 3] {
+        [("gateways", &self.gateways), ("auditors", &self.auditors), ("verifiers", &self.verifiers)]
     }
 
     fn replaced(&self) -> impl Iterator<Item = &PublicKey> {
@@ -314,28 +323,11 @@ fn split(text: &str) -> (Option<Signature>, &str) {
     first.map_or((None, text), |(digits, body)| (signature(digits), body))
 }
 
-/// What all nodes of one role must agree on in secret: gateways the key of receipts' ids, auditors
-/// the seeds of shadows and sketches, and verifiers the key of evidence.
-#[derive(Clone, derive_more::Debug)]
-pub struct RoleSecret(#[debug(skip)] pub [u8; 32]);
-
-impl RoleSecret {
-    /// An independent key for each `purpose`.
-    pub fn derive(&self, purpose: &str) -> [u8; 32] {
-        blake3::derive_key(purpose, &self.0)
-    }
-
-    /// The verifiers' key for evidence.
-    pub fn signer(&self) -> Identity {
-        Identity::from_seed(self.derive("hearthmesh evidence"))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn signed(root: &Identity, gateways: usize) -> Result<SignedPool, PoolError> {
+    pub(super) fn signed(root: &Identity, gateways: usize) -> Result<SignedPool, PoolError> {
         let peer = || {
             let key = Identity::generate().public_key();
             Peer { key, address: String::new(), url: String::new(), cell: Default::default() }

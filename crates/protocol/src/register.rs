@@ -26,6 +26,8 @@ pub struct Register {
     pub auditors_ever: BTreeSet<PublicKey>,
     /// Those that an earlier edition had, and that the latest does not name as such, since format 2 replaced them.
     pub unnamed_issuers: Vec<PublicKey>,
+    /// From a restore until a verifier's key is next replaced as stolen.
+    pub restored: Option<Restored>,
     /// The invitations that were used, by serial.
     pub bound: BTreeMap<u64, Binding>,
     /// What the operator has withdrawn.
@@ -34,10 +36,31 @@ pub struct Register {
     pub rules: Rules,
 }
 
+/// Which of the verifiers' former keys may have signed bindings that only their volunteers still have.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restored {
+    /// So many had been replaced before the backup.
+    pub(crate) evidence_keys_before: usize,
+    /// Whether the next edition may be one from before the restore.
+    pub(crate) is_catching_up: bool,
+}
+
 /// Revoked serials, each with the issuer's signature, which it takes to say so again.
 pub type Revoked = BTreeMap<Serial, Signature>;
 
 impl Register {
+    /// Notes that it has come from a backup.
+    pub fn handle_restore(&mut self) {
+        let replaced = self.pool.as_ref().map_or(0, |it| it.former_evidence.len());
+        let evidence_keys_before = self.restored.map_or(replaced, |it| it.evidence_keys_before);
+        self.restored = Some(Restored { evidence_keys_before, is_catching_up: true });
+    }
+
+    /// Notes that the pool is back, so that any later edition is news.
+    pub(crate) fn end_catching_up(&mut self) {
+        self.restored.iter_mut().for_each(|it| it.is_catching_up = false);
+    }
+
     /// All that can be given back to a ledger that has lost them.
     pub fn signed_bindings(&self) -> impl Iterator<Item = Binding> {
         self.bound.values().filter(|it| matches!(it.state, BindingState::Signed(_))).copied()

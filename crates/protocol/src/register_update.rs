@@ -44,6 +44,9 @@ impl Register {
                 let issuer = self.pool.as_ref().map(|it| it.issuer);
                 let is_unnamed = |key: &_| pool.issuers_ever().all(|it| it != *key);
                 self.unnamed_issuers.extend(issuer.filter(is_unnamed));
+                let is_theft = self.pool.as_ref().is_some_and(|it| it.evidence != pool.evidence);
+                self.restored.take_if(|it| is_theft && !it.is_catching_up);
+                self.end_catching_up();
                 self.pool = Some(pool);
             }
             _ => return,

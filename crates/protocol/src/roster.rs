@@ -173,7 +173,12 @@ impl Roster {
     pub fn apply(&mut self, change: Change) {
         self.version += 1;
         match change {
-            Change::Member(id, member) => drop(self.members.insert(id, member)),
+            Change::Member(id, member) => {
+                self.members.insert(id, member);
+                if self.register.restored.is_some_and(|it| it.is_catching_up) {
+                    Arc::make_mut(&mut self.register).end_catching_up();
+                }
+            }
             Change::Forget(id) => drop(self.members.remove(&id)),
             Change::Seat(stage, pipeline, holder) => self.set_seat(stage, pipeline, holder),
             Change::Separate(first, second) => drop(self.separated.insert((first, second))),

@@ -64,14 +64,23 @@ impl Keys {
     }
 }
 
-/// A relay proves its key in the same way, but learns its clients' keys later.
-pub(crate) fn for_relay(identity: &Identity) -> Result<ServerConfig, Error> {
+/// For a server that proves its key in the same way, and asks for no client's: the relay, or a node's HTTP API.
+pub fn proving_key(identity: &Identity) -> Result<ServerConfig, Error> {
     let provider = provider();
     let key = own_key(identity, &provider)?;
     Ok(ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key))))
+}
+
+/// For a client of such a server, which has to hold `key`.
+pub fn demanding_key(key: PublicKey) -> Result<ClientConfig, Error> {
+    Ok(ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(only(Some(key)))
+        .with_no_client_auth())
 }
 
 /// Lets a handshake end only with the holder of `key`; with none, with nobody.

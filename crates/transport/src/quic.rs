@@ -95,7 +95,7 @@ impl Socket {
         let mut probes = NetReportConfig::minimal();
         probes.https_probes = true;
         let mut builder = iroh::Endpoint::builder(presets::Minimal)
-            .crypto_provider(screen::provider(config.scope).into())
+            .crypto_provider(screen::provider(screen::Bounds::new(config.scope, local.ip())).into())
             .secret_key(SecretKey::from_bytes(&identity.seed()))
             .alpns(names.clone())
             .transport_config(one_stream.build())

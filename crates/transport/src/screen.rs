@@ -5,10 +5,11 @@
 //! takes its ciphers from us, so we see each packet as it is decrypted.
 //!
 //! Invariant: a packet is passed on only if every frame in it is known, and then names no address for
-//! probes outside the [`Scope`].
+//! probes outside the [`Bounds`].
 
-use std::{net::IpAddr, sync::OnceLock};
+use std::{collections::BTreeMap, net::IpAddr};
 
+use parking_lot::Mutex;
 use rustls::{
     CipherSuiteCommon, Error, SupportedCipherSuite, Tls13CipherSuite,
     crypto::{
@@ -23,25 +24,53 @@ use crate::Scope;
 const PADDING: u8 = 0;
 const PING: u8 = 1;
 const PORT_BYTES: u64 = 2;
+/// Providers give a home a /56 or less, as a rule.
+const HOME_PREFIX_BYTES: usize = 7;
 const RESET_TOKEN_BYTES: u64 = 16;
 
+/// Where a volunteer's probes may go.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Bounds {
+    scope: Scope,
+    /// Under IPv6 a home's machines have public addresses, which begin like the volunteer's own.
+    home: Option<[u8; HOME_PREFIX_BYTES]>,
+}
+
+impl Bounds {
+    /// For a socket that has the address `own`.
+    pub fn new(scope: Scope, own: IpAddr) -> Self {
+        Self { scope, home: home_of(own) }
+    }
+
+    fn contains(self, ip: IpAddr) -> bool {
+        let is_at_home = self.home.is_some() && home_of(ip) == self.home;
+        Scope::of(ip) >= self.scope && !(is_at_home && self.scope == Scope::Public)
+    }
+}
+
+fn home_of(ip: IpAddr) -> Option<[u8; HOME_PREFIX_BYTES]> {
+    let IpAddr::V6(ip) = ip.to_canonical() else { return None };
+    ip.octets().first_chunk().copied()
+}
+
 /// The usual ciphers, each behind a screen.
-pub(crate) fn provider(scope: Scope) -> CryptoProvider {
-    static SUITES: [OnceLock<Vec<SupportedCipherSuite>>; 3] = [const { OnceLock::new() }; 3];
+pub(crate) fn provider(bounds: Bounds) -> CryptoProvider {
+    static SUITES: Mutex<BTreeMap<Bounds, Vec<SupportedCipherSuite>>> = Mutex::new(BTreeMap::new());
     let usual = aws_lc_rs::default_provider();
     let screened = |suite: &Tls13CipherSuite| {
-        let quic: &dyn Algorithm = Box::leak(Box::new(Screened(suite.quic?, scope)));
+        let quic: &dyn Algorithm = Box::leak(Box::new(Screened(suite.quic?, bounds)));
         let common = CipherSuiteCommon { ..suite.common };
         let suite = Tls13CipherSuite { common, quic: Some(quic), ..*suite };
         Some(SupportedCipherSuite::Tls13(Box::leak(Box::new(suite))))
     };
-    let suites = SUITES[scope as usize].get_or_init(|| {
+    let mut made = SUITES.lock();
+    let suites = made.entry(bounds).or_insert_with(|| {
         usual.cipher_suites.iter().filter_map(|it| screened(it.tls13()?)).collect()
     });
     CryptoProvider { cipher_suites: suites.clone(), ..usual }
 }
 
-struct Screened<T>(T, Scope);
+struct Screened<T>(T, Bounds);
 
 impl Algorithm for Screened<&'static dyn Algorithm> {
     fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn PacketKey> {
@@ -107,14 +136,14 @@ impl PacketKey for Screened<Box<dyn PacketKey>> {
 }
 
 /// Puts a ping, which is acknowledged as well, in the place of each frame that names an address outside
-/// `scope`. None if some frame cannot be read.
-fn screen(mut frames: &mut [u8], scope: Scope) -> Option<()> {
+/// `bounds`. None if some frame cannot be read.
+fn screen(mut frames: &mut [u8], bounds: Bounds) -> Option<()> {
     while !frames.is_empty() {
         let mut rest = Unread(frames);
         let target = rest.frame()?;
         let length = frames.len() - rest.0.len();
         let frame = frames.split_off_mut(..length)?;
-        if target.is_some_and(|ip| Scope::of(ip) < scope) {
+        if target.is_some_and(|ip| !bounds.contains(ip)) {
             frame.fill(PADDING);
             frame[0] = PING;
         }
@@ -211,7 +240,20 @@ mod tests {
 
     fn screened(packet: &[u8], scope: Scope) -> Option<Vec<u8>> {
         let mut packet = packet.to_vec();
-        screen(&mut packet, scope).and(Some(packet))
+        screen(&mut packet, Bounds::new(scope, "2001:db8:0:1200::9".parse().unwrap()))
+            .and(Some(packet))
+    }
+
+    #[test]
+    fn a_public_address_in_the_volunteers_own_home_counts_as_private() {
+        let is_kept = |ip: &str, scope| {
+            let ip = ip.parse::<Ipv6Addr>().unwrap().octets();
+            let frame = [&[0x80, 0x3d, 0x7f, 0x93, 7][..], &ip, &[0, 53]].concat();
+            screened(&frame, scope) == Some(frame)
+        };
+        let (printer, neighbour) = ("2001:db8:0:12ff::1", "2001:db8:0:1300::1");
+        assert!(!is_kept(printer, Scope::Public));
+        assert!(is_kept(printer, Scope::Private) && is_kept(neighbour, Scope::Public));
     }
 
     #[test]

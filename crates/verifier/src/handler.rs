@@ -19,8 +19,8 @@ use hearthmesh_host::{
 };
 use hearthmesh_ledger::{Ledger, Seat};
 use hearthmesh_protocol::{
-    Identity, LostRecheck, Progress, PublicKey, RegisterUpdate, RequestId, Settled, ToLeader,
-    VolunteerId, decode, encode,
+    LostRecheck, Progress, PublicKey, RegisterUpdate, RequestId, Settled, ToLeader, VolunteerId,
+    decode, encode,
     message::{Page, ToVerifier},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -34,6 +34,7 @@ use super::{
     leading::Leading,
     network::{Sender, ToPeer, Verifiers},
     proposer::Proposer,
+    signer::Signer,
 };
 
 /// Above any batch, verdict or piece of a snapshot, and within what a link will queue.
@@ -47,7 +48,7 @@ const CALLS_MAX: usize = 512;
 pub struct LinkHandler {
     keyring: Arc<Keyring>,
     seat: Seat,
-    signer: Identity,
+    signer: Signer,
     peers: Arc<Verifiers>,
     ledger: Ledger<StateMachine>,
     proposer: Proposer,
@@ -81,7 +82,7 @@ impl LinkHandler {
             proposer,
             runs,
             seat,
-            signer: node.secret.signer(),
+            signer: Signer::new(node),
             peers,
             ledger,
             router: router.with_state(()),
@@ -230,7 +231,7 @@ impl LinkHandler {
         });
         let mut settled = settled.ok().flatten()??;
         settled.ledger = Some(time);
-        settled.sign(&self.signer, version);
+        settled.sign(&self.signer.key_in(Some(&self.keyring.pool()))?, version);
         Some(settled)
     }
 }

@@ -25,7 +25,7 @@ use hearthmesh_host::{
 };
 use hearthmesh_judge::{Evidence, Profile, Watched};
 use hearthmesh_ledger::{Hash, Ledger, Phase, Record, Refusal};
-use hearthmesh_protocol::{Identity, Notice, Pool, PublicKey, encode};
+use hearthmesh_protocol::{Identity, Notice, Pool, encode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -164,7 +164,7 @@ async fn evidence(
     if from_gateway.is_some() {
         return Ok(signed.into_response());
     }
-    evidence_file(signed, api.pool.evidence, move |hash| {
+    evidence_file(signed, &api.keyring.pool(), move |hash| {
         let api = api.clone();
         async move { api.ledger.attachment(hash).await.ok() }
     })
@@ -173,10 +173,10 @@ async fn evidence(
 /// The whole evidence file whose `signed` part this is, sent as its attachments are fetched.
 pub fn evidence_file<F: Future<Output = Option<Bytes>> + Send + 'static>(
     signed: Bytes,
-    key: PublicKey,
+    pool: &Pool,
     mut fetch: impl FnMut(Hash) -> F + Send + 'static,
 ) -> Result<Response, Problem> {
-    let attachments = Evidence::open(&signed, key).map_err(Problem::unavailable)?.attachments();
+    let attachments = Evidence::open_in(&signed, pool).map_err(Problem::unavailable)?.attachments();
     let length = signed.len() + attachments.iter().map(|it| it.bytes as usize).sum::<usize>();
     let pieces = stream::iter(attachments).then(move |attachment| fetch(attachment.hash));
     let pieces = pieces.map(|piece| piece.ok_or(Refusal::LacksAttachment));

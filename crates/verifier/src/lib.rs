@@ -3,6 +3,7 @@
 //! Its links carry the ledger's own calls (`network`) and the gateways' (`handler`). Its HTTP API shows
 //! the verdicts to anyone, and a [`Reader`] checks that they never change.
 
+mod announcing;
 mod answers;
 mod appender;
 mod clocks;
@@ -17,6 +18,7 @@ mod network;
 mod proposer;
 mod published;
 mod reader;
+mod signer;
 mod state_machine;
 mod stopping;
 mod witness;
@@ -34,6 +36,7 @@ pub use http::{evidence_file, listing};
 pub use network::ToPeer;
 pub use published::{Checkpoint, Decision, Listing, News, Verdict};
 pub use reader::{Alarm, Reader};
+pub use signer::Signer;
 pub use state_machine::StateMachine;
 pub use witness::Sighting;
 
@@ -59,15 +62,17 @@ pub async fn run(node: Trusted, port: ReservedPort) -> Result<()> {
         format!("cannot take links at {}; free that port, or give --listen another", node.listen)
     })?;
 
-    let (keyring, signer, budget) =
-        (node.keyring.clone(), node.secret.signer(), Budget::of(&node.model));
-    ensure!(signer.public_key() == node.pool.evidence, "the key file's second line is wrong");
+    let (own, budget) = (node.clone(), Budget::of(&node.model));
+    ensure!(
+        Signer::new(&node).key_in(Some(&node.pool)).is_some(),
+        "the key file's second line is wrong"
+    );
     let peers = Arc::new(Verifiers::new(endpoint.clone(), &node));
     let (ledger, replica) = Ledger::new(
         Settings { date_ms: date_ms(), ..Settings::new(seat, verifiers.len(), rand::random()) },
         Arc::new(Directory::new(&node.data_dir, Some(node.key_file.with_extension("pin")))),
         peers.clone(),
-        move || StateMachine::new(keyring.clone(), signer.clone(), budget),
+        move || StateMachine::new(own.keyring.clone(), own.secret.signer(), budget),
     );
     let appender = Arc::new(Appender::new(ledger.clone()));
     let proposer =
@@ -95,6 +100,7 @@ pub async fn run(node: Trusted, port: ReservedPort) -> Result<()> {
         never = courier.keep(|call| proposer.ask_leader(call, Sender::Verifier)) => never,
         never = proposer.appender.keep() => never,
         never = leading.keep_ticking() => never,
+        never = announcing::keep_announcing(&node.keyring, &ledger, seat) => never,
         never = proposer.follow_pool_file() => never,
         () = stopping::handed_over(&node.stop, &ledger) => {
             courier.flush();

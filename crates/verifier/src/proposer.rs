@@ -51,13 +51,14 @@ impl Proposer {
         }
     }
 
-    /// Has a new ledger save its first pool file, by which a backup is known to be this pool's. Gives up one that
-    /// the ledger will never take.
+    /// Has a new ledger save its first pool file, by which a backup is known to be this pool's, and any later one.
+    /// Gives up one that the ledger will never take.
     async fn settle_pool_file(&self) {
         let own = self.keyring.pool();
         match &self.keyring.register().pool {
             None => _ = self.submit(Vec::new(), Vec::new()).await,
-            Some(saved) if saved.text == own.text || own.succeeds(saved) => {}
+            Some(saved) if saved.text == own.text => {}
+            Some(saved) if own.succeeds(saved) => _ = self.submit(Vec::new(), Vec::new()).await,
             Some(_) => _ = self.ledger.read(|_, _| self.keyring.yield_to_ledger()).await,
         }
     }

@@ -86,6 +86,9 @@ fn place(api: &Api, Offer { invitation, stages, means }: Offer) -> Placed {
     };
     let placed = placer.lock().handle_offer(view, applicant, admit)?;
     let (own, stage) = placed.ok_or_else(|| api.offers.lack_of(means, applicant.stages))?;
+    if applicant.last == Some(stage) {
+        api.core.leave_other_names(own.terms(stage));
+    }
     Ok(invitation.with_terms(own.terms(stage)))
 }
 

@@ -184,16 +184,23 @@ async fn tainted(
     .into_response())
 }
 
+/// No receipt's id is shorter.
+const ID_CHARS_MIN: usize = 40;
+
 /// Another user's receipt gets the same refusal as one that never existed.
 fn own_receipt(api: &Api, id: &str, headers: &HeaderMap) -> Result<Receipt, Problem> {
     let grant = api.caller(headers)?;
     let user = grant.user_id();
     api.admission.pace(Meter::Lookups, user, grant.requests_per_s)?;
-    let receipt = api
-        .book
-        .key
-        .decrypt(id)
-        .filter(|receipt| receipt.user == user.0 || grant.rights == Rights::Operator);
+    let receipt = api.book.key.decrypt(id);
+    if receipt.is_none() && id.len() >= ID_CHARS_MIN && !api.core.has_lease() {
+        // Another gateway may have made it with a secret that this one has yet to hear of.
+        return Err(Problem::unavailable(
+            "this receipt is unknown here, and no majority of verifiers can be reached",
+        ));
+    }
+    let receipt =
+        receipt.filter(|receipt| receipt.user == user.0 || grant.rights == Rights::Operator);
     receipt
         .ok_or_else(|| Problem::not_found("no answer of yours has this receipt; paste all of it"))
 }

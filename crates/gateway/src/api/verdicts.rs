@@ -35,6 +35,7 @@ use hearthmesh_verifier::{evidence_file, listing};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
+use serde_json::Value;
 use tokio::time::sleep;
 
 use super::{feed::Feed, files::Files, state::Api};
@@ -126,7 +127,7 @@ impl Verdicts {
     }
 
     fn summary_of(&self, signed: &[u8]) -> Result<Summary, Problem> {
-        let evidence = Evidence::open(signed, self.api.node.pool.evidence);
+        let evidence = Evidence::open_in(signed, &self.api.node.keyring.pool());
         Ok(evidence.map_err(|why| Problem::new(StatusCode::BAD_GATEWAY, why))?.summary())
     }
 
@@ -178,7 +179,7 @@ async fn evidence(this: Shared, index: Path<u64>, headers: HeaderMap) -> Result<
         let why = format_args!("you may download {DOWNLOADS_MAX} files of evidence at a time");
         return Err(Problem::too_many(why));
     }
-    let file = evidence_file(signed, this.api.node.pool.evidence, move |hash| {
+    let file = evidence_file(signed, &this.api.node.keyring.pool(), move |hash| {
         let read = this.api.feed.clone().read(format!("/v1/attachments/{}", hex::encode(hash)));
         let this = this.clone();
         async move { body_of(this.attachments.share(hash, read).await.ok()?) }
@@ -186,15 +187,35 @@ async fn evidence(this: Shared, index: Path<u64>, headers: HeaderMap) -> Result<
     Ok(hold_until_read(file?, download))
 }
 
+/// Leaves out what would tell which attempts were canaries, and whose hops were audited.
+fn for_the_public(mut summary: Summary) -> serde_json::Result<Vec<u8>> {
+    summary.steps.iter_mut().flat_map(|it| &mut it.route).for_each(|hop| hop.level = None);
+    // By way of text, which keeps each `f32` short.
+    let mut shown: Value = serde_json::from_slice(&serde_json::to_vec(&summary)?)?;
+    for step in shown["steps"].as_array_mut().into_iter().flatten().filter_map(Value::as_object_mut)
+    {
+        step.retain(|field, _| field != "request" && field != "is_canary");
+    }
+    serde_json::to_vec(&shown)
+}
+
 /// The evidence without its tensors: what a verdict's page says and plots.
-async fn summary(this: Shared, Path(index): Path<u64>) -> Result<Response, Problem> {
+async fn summary(
+    this: Shared,
+    Path(index): Path<u64>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    if this.api.caller(&headers).and_then(operator_only).is_ok() {
+        let whole = this.summary_of(&this.signed(index).await?)?;
+        return Ok(axum::Json(whole).into_response());
+    }
     let verdict = this.api.feed.verdict(index);
     let kept = verdict.and_then(|it| this.summaries.lock().get(&it.evidence_hash).cloned());
     let summary = match kept {
         Some(summary) => summary,
         None => {
             let signed = this.signed(index).await?;
-            let json = serde_json::to_vec(&this.summary_of(&signed)?);
+            let json = for_the_public(this.summary_of(&signed)?);
             let summary = Bytes::from(json.map_err(Problem::unavailable)?);
             this.summaries.lock().insert(blake3::hash(&signed).into(), summary.clone());
             summary

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use hearthmesh_protocol::{Binding, Invitation, Report};
+use hearthmesh_protocol::{Binding, Invitation, Report, Standing, Terms};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -34,6 +34,23 @@ impl Core {
 }
 
 impl Gateway {
+    /// Frees the machine that has moved to these `terms` from a name under which a restored ledger has it serving.
+    pub(crate) fn leave_other_names(&self, terms: Terms) {
+        let roster = self.roster();
+        for (id, member) in
+            roster.other_names(terms).filter(|(_, it)| it.standing == Standing::Serving)
+        {
+            let Some(former) = roster.register.bound.get(&member.invitation) else { continue };
+            self.core.decide(|State { dispatcher, presences, .. }, now_ms| {
+                let is_gone =
+                    dispatcher.has_lease(now_ms) && presences.uptime(&member.key).is_none();
+                if is_gone && presences.may_write(former.terms) {
+                    dispatcher.report(now_ms, Report::Leave(id));
+                }
+            });
+        }
+    }
+
     /// Gives `binding` back if the ledger [has lost it](Core::is_lost). False if it is not back in time.
     pub(crate) async fn recover(&self, invitation: &Invitation, binding: Binding) -> bool {
         let recovered = async {

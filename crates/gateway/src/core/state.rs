@@ -117,7 +117,7 @@ impl Core {
             turns: Turns::new(
                 hearthmesh_system::spare_memory_bytes(),
                 booking,
-                node.secret.derive("hearthmesh fingerprints"),
+                node.secrets().first().derive("hearthmesh fingerprints"),
             )
             .into(),
             node,

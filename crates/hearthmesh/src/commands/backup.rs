@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use hearthmesh_host::{disk, http::get};
+use hearthmesh_host::{disk, http::Resource};
 use hearthmesh_ledger::{CheckedBackup, Directory, check_backup};
 use hearthmesh_protocol::{Peer, Pool};
 use hearthmesh_system::files::private_file;
@@ -91,7 +91,7 @@ fn loss_between(earlier: &CheckedBackup, later: &CheckedBackup) -> Result<Option
 }
 
 fn download(verifier: &Peer, token: &str, to: &mut File) -> Result<CheckedBackup> {
-    let body = get(&register::url(verifier, "backup"), Some(token))?;
+    let body = Resource::secret_at(verifier, &register::url(verifier, "backup"), token).get()?;
     to.set_len(0)?;
     to.rewind()?;
     io::copy(&mut body.into_reader(), to)?;

@@ -121,7 +121,7 @@ fn pass_of(invitation: Invitation, seed: [u8; 32], stage: Stage, summary: &Value
 /// Adds the accused's stage of each model that `evidence` is about, and that the pool serves no longer.
 fn fetch_former_models(dir: &PoolDir, (url, word): (&str, &str), evidence: &[u8]) -> Result<()> {
     let pool = PoolArgs { pool: dir.pool_file() }.load()?;
-    let evidence = Evidence::open(evidence, pool.evidence)?;
+    let evidence = Evidence::open_in(evidence, &pool)?;
     for id in evidence.models().into_iter().filter(|id| *id != pool.model) {
         let (url, hash) =
             (format!("{url}/former/{}", hex::encode(id)), pool.while_serving(id).manifest);
@@ -141,7 +141,13 @@ fn fetch_former_models(dir: &PoolDir, (url, word): (&str, &str), evidence: &[u8]
 fn check(file: PathBuf, model: Option<PathBuf>, pool_args: &PoolArgs) -> Result<Outcome> {
     let pool = pool_args.load()?;
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let evidence = Evidence::open(&bytes, pool.evidence);
+    let evidence = Evidence::open_in(&bytes, &pool);
+    if evidence.is_ok() && Evidence::open(&bytes, pool.evidence).is_err() {
+        println!(
+            "The verifiers' key that signed this was since replaced as stolen. Take the name in it for \
+             true only if the file came from the pool itself."
+        );
+    }
     let stage =
         evidence.as_ref().map(|evidence| evidence.summary().volunteer.stage.position()).ok();
     let load = |id| {

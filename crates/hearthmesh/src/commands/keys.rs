@@ -36,7 +36,7 @@ pub struct RotateArgs {
     /// `issuer`, `relay`, or a node as its key file is named, such as gateway-0
     whose: String,
     /// The old key was not stolen, so what it vouched for stays good. Without this, answers that a
-    /// gateway gave under its old key are no longer called `checked`
+    /// gateway gave under its old key are no longer called `checked`, and its role's secret is replaced
     // Off, since a thief could have made those checks. Turn it on when a key is replaced only for
     // its age. See journal/bugs/bug-582-a-replaced-key-spoke-through-a-keeper.md.
     #[arg(long)]
@@ -56,16 +56,12 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
         ("issuer", _) => (Some(pool.issuer), dir.issuer_file()),
         ("relay", _) => (pool.relay.as_ref().map(|it| it.key), dir.relay_key_file()),
         (_, Some((role, seat))) => {
-            secrets.push(role.secret(&root).0);
             (role.peers(&pool).get(seat).map(|it| it.key), dir.key_file(role, seat))
         }
         _ => (None, PathBuf::new()),
     };
     let old =
         old.context("name `issuer`, `relay`, or one of the pool's nodes, such as gateway-0")?;
-    if node.is_some() {
-        secrets.extend(CopySecrets::after(&root, (old, new.public_key()), &path).lines());
-    }
     let edited = pool.text.replace(&old.to_string(), &new.public_key().to_string());
     let mut edited = Pool::from_toml(&edited)?;
     match node {
@@ -76,6 +72,8 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
     if let Some((role, _)) = node {
         edited.former_verifiers.extend((role == Role::Verifier).then_some(old));
         edited.routine_keys.extend(routine.then_some(old));
+        secrets.extend(edited.secret_for(&root, new.public_key()).map(|it| it.0));
+        secrets.extend(CopySecrets::after(&root, (old, new.public_key()), &path).lines());
     }
     let (pool, partial) = (signing.sign(edited, &root)?, path.with_added_extension("partial"));
     signing.check(&pool)?;

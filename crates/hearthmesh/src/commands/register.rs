@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use hearthmesh_host::{
-    http::{get, put},
+    http::{Resource, get, put},
     operator::Issuer,
 };
 use hearthmesh_protocol::{Notice, Peer, Pool, Register, SignedPool, decode, encode};
@@ -85,8 +85,10 @@ pub fn is_stopped(pool: &Pool) -> bool {
 
 pub fn read(pool: &Pool, issuer: &Issuer) -> Result<Register> {
     let token = issuer.token_for("register")?;
-    let body =
-        |it| get(&url(it, "register"), Some(&token)).ok()?.into_with_config().read_to_vec().ok();
+    let body = |it| {
+        let body = Resource::secret_at(it, &url(it, "register"), &token).get().ok()?;
+        body.into_with_config().read_to_vec().ok()
+    };
     let body = pool.verifiers.iter().find_map(body).context("no majority of verifiers answers")?;
     Ok(decode(&body)?)
 }

@@ -33,6 +33,10 @@ pub struct Args {
     // journal/keys.md says why it cannot revoke.
     #[arg(long)]
     operator: bool,
+    /// Let it read /metrics and nothing else, as a scraper's should: auditors and verifiers serve plain HTTP
+    // See journal/bugs/bug-k46-tokens-and-backups-in-the-clear.md.
+    #[arg(long, conflicts_with = "operator")]
+    metrics: bool,
     #[command(flatten)]
     pool: OperatorArgs,
 }
@@ -46,7 +50,11 @@ pub fn expiry_s(days: f64) -> Result<u64> {
 pub fn run(args: Args) -> Result<Outcome> {
     let (_, issuer) = args.pool.load()?;
     let serial = rand::random();
-    let rights = if args.operator { Rights::Operator } else { Rights::User };
+    let rights = match (args.operator, args.metrics) {
+        (true, _) => Rights::Operator,
+        (_, true) => Rights::Metrics,
+        _ => Rights::User,
+    };
     let tokens_per_min = args.tokens_per_min.unwrap_or(args.rate.saturating_mul(3000));
     let expires_s = args.days.map(expiry_s).transpose()?;
     let grant = Grant {

@@ -155,14 +155,18 @@ fn run_trusted(
     watch: EditionWatch,
     work: impl Future<Output = Result<()>>,
 ) -> Result<Outcome> {
-    let node = watch.node.clone();
-    thread::Builder::new().name("mark".into()).spawn(move || mark_once_joined(&node))?;
+    let (node, role) = (watch.node.clone(), watch.role);
+    thread::Builder::new().name("mark".into()).spawn(move || mark_once_joined(&node, role))?;
     run_node(threads, Some(watch.node.stop.clone()), work, watch.until_outdated())
 }
 
 /// Marks the node's folder as its pool's, but not before it has the ledger's pool file. A start by mistake on
 /// another pool's folder must leave that usable. Blocks.
-fn mark_once_joined(node: &Trusted) {
+fn mark_once_joined(node: &Trusted, role: Role) {
+    // Only a ledger shows whose an unmarked folder is.
+    if role != Role::Verifier && disk::is_older_than_pool_marks(&node.data_dir) {
+        return;
+    }
     while node.keyring.register().pool.is_none() {
         thread::sleep(LOOK_FOR_LEDGER_EVERY);
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use hearthmesh_gateway::api::{UsageReport, UserUsage};
-use hearthmesh_host::{date_ms, http::get};
+use hearthmesh_host::{date_ms, http::Resource};
 use hearthmesh_protocol::Peer;
 
 use super::{Outcome, register::url};
@@ -21,8 +21,8 @@ pub fn run(args: Args) -> Result<Outcome> {
     let (pool, issuer) = args.pool.load()?;
     let token = issuer.token_for("usage")?;
     let ask = |gateway: &Peer| -> Result<UsageReport> {
-        let body = get(&url(gateway, "usage"), Some(&token))?.into_with_config().read_to_vec()?;
-        Ok(serde_json::from_slice(&body)?)
+        let body = Resource::secret_at(gateway, &url(gateway, "usage"), &token).get()?;
+        Ok(serde_json::from_slice(&body.into_with_config().read_to_vec()?)?)
     };
     let answer = |it: &Peer| ask(it).inspect_err(|why| eprintln!("{}: {why:#}", it.url)).ok();
     let report = pool.gateways.iter().find_map(answer).context("no gateway answers")?;

@@ -1,12 +1,14 @@
 //! The outbox on disk: one redb table of records, by their ids. Everything here blocks.
 //!
-//! Invariant: a damaged row costs no other. A damaged file is set aside, and counts as lost.
+//! Invariants:
+//! - A damaged row costs no other. A damaged file is set aside, and counts as lost.
+//! - A finding may hold rows of a conversation, so it is sealed with a secret that is not in this folder.
 
 use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use anyhow::Result;
 use hearthmesh_ledger::database::{self, is_damage};
-use hearthmesh_protocol::RecordId;
+use hearthmesh_protocol::{RecordId, RoleSecret};
 use hearthmesh_trust::outbox::{Changes, Stored};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 
@@ -31,10 +33,11 @@ impl Table {
     }
 
     /// All that an earlier start left.
-    pub(super) fn read(&mut self) -> Result<Vec<Stored>> {
+    pub(super) fn read(&mut self, secret: &RoleSecret) -> Result<Vec<Stored>> {
         if !fs::exists(&self.path)? {
             return Ok(Vec::new());
         }
+        let read = |row: &[u8]| unpack(row).or_else(|| unpack(&secret.open(row.into())?));
         self.with_database(|database| {
             let table = match database.begin_read()?.open_table(RECORDS) {
                 Err(TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
@@ -42,7 +45,7 @@ impl Table {
             };
             let mut all = Vec::new();
             for row in table.iter()? {
-                match unpack(row?.1.value()) {
+                match read(row?.1.value()) {
                     Some(stored) => all.push(stored),
                     None => tracing::warn!("a record in the outbox is damaged, and is left out"),
                 }
@@ -65,13 +68,17 @@ impl Table {
     }
 
     /// Makes all of these `changes` or none, and syncs that.
-    pub(super) fn write(&mut self, changes: &Changes) -> Result<()> {
+    pub(super) fn write(&mut self, changes: &Changes, secret: &RoleSecret) -> Result<()> {
+        let row_of = |stored: &Stored| match stored.parcel.record.finding() {
+            Some(_) => secret.seal(pack(stored)),
+            None => pack(stored),
+        };
         self.with_database(|database| {
             let transaction = database.begin_write()?;
             let mut table = transaction.open_table(RECORDS)?;
             for (id, stored) in changes {
                 match stored {
-                    Some(stored) => table.insert(id.0, &*pack(stored))?,
+                    Some(stored) => table.insert(id.0, &*row_of(stored))?,
                     None => table.remove(id.0)?,
                 };
             }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
+use hearthmesh_protocol::{Ban, Record, RoleSecret};
 
 use super::{Courier, format_1, table::Table};
 
@@ -26,14 +27,17 @@ pub(super) enum DiskState {
 
 /// Reads `table`, and then writes to it whenever it is `woken`, for as long as there is a courier.
 pub(super) fn run(courier: &Weak<Courier>, mut table: Table, woken: &mpsc::Receiver<()>) {
-    let mut is_read = false;
+    let mut secret = None;
     while woken.recv().is_ok()
         && let Some(courier) = courier.upgrade()
     {
-        if !std::mem::replace(&mut is_read, true) {
-            courier.insist(|| courier.read(&mut table));
-        }
-        courier.insist(|| courier.write(&mut table));
+        let secret = secret.get_or_insert_with(|| {
+            // The role's first outlasts this node's key, and needs no later edition of the pool file.
+            let first = courier.node.secrets().first();
+            courier.insist(|| courier.read(&mut table, &first));
+            first
+        });
+        courier.insist(|| courier.write(&mut table, secret));
     }
 }
 
@@ -55,26 +59,30 @@ impl Courier {
         }
     }
 
-    fn read(&self, table: &mut Table) -> Result<()> {
+    fn read(&self, table: &mut Table, secret: &RoleSecret) -> Result<()> {
         let (dir, key) = (&self.node.data_dir, &self.node.identity);
-        let (all, imported) = (table.read()?, format_1::read_records(dir, key)?);
-        all.iter().map(|it| &it.parcel.record).chain(&imported).for_each(|it| self.heed(it));
+        let (all, imported) = (table.read(secret)?, format_1::read_records(dir, key)?);
+        // Another pool's node may have been started here by mistake, and its serials name other people.
+        let pool = self.node.keyring.pool();
+        let is_foreign = |it: &Record| matches!(it, Record::Ban(ban @ Ban::Revocation(..)) if !ban.is_from(&pool));
+        let records = all.iter().map(|it| &it.parcel.record).chain(&imported);
+        records.filter(|it| !is_foreign(it)).for_each(|it| self.heed(it));
         self.change(|outbox, _| {
             outbox.handle_read(all);
             imported.into_iter().for_each(|record| _ = outbox.add(record));
         });
         self.is_read.send_replace(true);
-        self.write(table)?;
+        self.write(table, secret)?;
         Ok(format_1::set_records_aside(dir)?)
     }
 
-    fn write(&self, table: &mut Table) -> Result<()> {
+    fn write(&self, table: &mut Table, secret: &RoleSecret) -> Result<()> {
         if table.is_closed() && !self.look(|outbox| outbox.is_all_written()) {
             let ids = table.ids()?;
             self.outbox.lock().handle_reopened(&ids);
         }
         let Some(changes) = self.outbox.lock().poll_write() else { return Ok(()) };
-        table.write(&changes)?;
+        table.write(&changes, secret)?;
         self.change(|outbox, _| outbox.handle_written());
         Ok(())
     }

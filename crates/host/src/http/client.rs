@@ -1,5 +1,7 @@
 //! Asking a trusted role's HTTP API, or a hub of models, from commands that can block.
 
+mod keyed;
+
 use std::{
     env, fs,
     io::{self, Read},
@@ -8,12 +10,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use hearthmesh_protocol::{Peer, PublicKey};
 use ureq::{
     Agent, Body,
     config::RedirectAuthHeaders,
     http::{HeaderMap, Method, Request, Response, StatusCode},
     tls::{PemItem, RootCerts, TlsConfig, parse_pem},
+    unversioned::{
+        resolver::DefaultResolver,
+        transport::{Connector, TcpConnector},
+    },
 };
+
+use self::keyed::KeyedConnector;
 
 /// Longer than a gateway waits for the ledger, so that its own words come through.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
@@ -62,6 +71,8 @@ pub fn put(url: &str, body: &[u8]) -> Result<Body> {
 pub enum Host {
     /// One of the pool's nodes.
     Node,
+    /// One that has no certificate, and is sent nothing until it has proved this key.
+    KeyedNode(PublicKey),
     /// A site that publishes models. It is reached through the machine's proxy, if there is one.
     Hub,
 }
@@ -78,6 +89,12 @@ pub struct Resource<'a> {
 }
 
 impl<'a> Resource<'a> {
+    /// One that only the operator may see. Neither it nor the `token` is sent in the clear, whatever the `node`'s URL.
+    pub fn secret_at(node: &Peer, url: &'a str, token: &'a str) -> Self {
+        let host = if url.starts_with("https:") { Host::Node } else { Host::KeyedNode(node.key) };
+        Self { url, bearer: Some(token), host }
+    }
+
     /// One that a node has.
     pub fn at_node(url: &'a str, bearer: Option<&'a str>) -> Self {
         Self { url, bearer, host: Host::Node }
@@ -142,12 +159,19 @@ impl<'a> Resource<'a> {
         let roots = if url.starts_with("https:") { roots()? } else { RootCerts::WebPki };
         let config = config.tls_config(TlsConfig::builder().root_certs(roots).build());
         let config = match host {
-            Host::Node => config.proxy(None),
+            Host::Node | Host::KeyedNode(_) => config.proxy(None),
             Host::Hub => config
                 .timeout_recv_response(Some(HUB_TIMEOUT))
                 .redirect_auth_headers(RedirectAuthHeaders::SameHost),
         };
-        let agent = config.http_status_as_error(false).build().new_agent();
+        let config = config.http_status_as_error(false).build();
+        let agent = match host {
+            Host::KeyedNode(key) => {
+                let connector = ().chain(TcpConnector::default()).chain(KeyedConnector(key));
+                Agent::with_parts(config, connector, DefaultResolver::default())
+            }
+            Host::Node | Host::Hub => config.new_agent(),
+        };
         let mut request = Request::builder().method(method).uri(url);
         if let Some(bearer) = bearer {
             request = request.header("Authorization", format!("Bearer {bearer}"));

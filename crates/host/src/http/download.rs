@@ -62,7 +62,7 @@ impl Resource<'_> {
             fs::remove_file(&partial)?;
             if !resumed {
                 let list = match self.host {
-                    Host::Node => "manifest",
+                    Host::Node | Host::KeyedNode(_) => "manifest",
                     Host::Hub => "listing",
                 };
                 let why = format!("the {name} that it sent does not have the {list}'s hash");

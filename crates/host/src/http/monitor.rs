@@ -19,7 +19,7 @@ use prometheus_client::{
 };
 use serde_json::json;
 
-use super::problem::{Problem, bearer, operator_only};
+use super::problem::{Problem, may_read_metrics};
 use crate::Keyring;
 
 /// A role, as its operator's monitoring sees it.
@@ -59,7 +59,7 @@ pub fn monitoring(keyring: &Arc<Keyring>, role: Arc<dyn Monitored>) -> Router {
         Some(trouble) => Err(Problem::unavailable(trouble)),
     };
     let metrics = async move |headers: HeaderMap| {
-        operator_only(bearer(&headers, &keyring)?)?;
+        may_read_metrics(&headers, &keyring)?;
         let ready = ConstGauge::new(u64::from(trouble(&*role).await.is_none()));
         let (mut registry, mut text) = (Registry::with_prefix("hearthmesh"), String::new());
         registry.register("ready", "1 if this node can do its job", ready);

@@ -132,7 +132,15 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
 
 /// What the request's token grants.
 pub fn bearer<'a>(headers: &'a HeaderMap, keyring: &Keyring) -> Result<Grant<'a>, Problem> {
-    keyring.grant(word(headers)?).map_err(unauthorized)
+    let grant = keyring.grant(word(headers)?).map_err(unauthorized)?;
+    let refusal = || Problem::new(StatusCode::FORBIDDEN, "this token is only for /metrics");
+    (grant.rights != Rights::Metrics).then_some(grant).ok_or_else(refusal)
+}
+
+/// Refuses all but an operator's token, and one for metrics.
+pub(super) fn may_read_metrics(headers: &HeaderMap, keyring: &Keyring) -> Result<(), Problem> {
+    let grant = keyring.grant(word(headers)?).map_err(unauthorized)?;
+    if grant.rights == Rights::Metrics { Ok(()) } else { operator_only(grant) }
 }
 
 /// The terms of the invitation that the request shows, as a rule in a [`Pass`].
@@ -172,6 +180,6 @@ pub fn operator_only(grant: Grant<'_>) -> Result<(), Problem> {
     let advice = "this is for operators; make a token with `hearthmesh token NAME --operator`";
     match grant.rights {
         Rights::Operator => Ok(()),
-        Rights::User => Err(Problem::new(StatusCode::FORBIDDEN, advice)),
+        Rights::User | Rights::Metrics => Err(Problem::new(StatusCode::FORBIDDEN, advice)),
     }
 }

@@ -59,6 +59,8 @@ const MAX_HEAD_BYTES: usize = 32 << 10;
 /// A client that reads nothing for so long is dropped, or it would pin its answer in memory.
 const MAX_STALL: Duration = Duration::from_secs(20);
 const MAX_LINGER: Duration = Duration::from_secs(2);
+/// The first byte of TLS, with which no request of HTTP begins.
+const TLS_HANDSHAKE: u8 = 22;
 /// Of those that have waited too long. The rest are served, or refusals could take all the time.
 const REFUSED_SHARE: f64 = 0.75;
 
@@ -95,7 +97,8 @@ pub(super) fn bind(address: SocketAddr) -> Result<TcpListener> {
 }
 
 pub(super) async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> Result<()> {
-    let (tls, connections) = (node.certificate.is_some(), connections_max());
+    let (tls, connections) =
+        (node.certificate.as_ref().is_some_and(|it| !it.is_optional), connections_max());
     tracing::info!(address = %node.http, tls, connections, "serving HTTP");
     serve_site(listener, router, node.certificate.clone(), node.keyring.clone(), connections).await;
     Ok(())
@@ -159,15 +162,24 @@ pub async fn keep_open<T>(work: impl Future<Output = T>) -> T {
 impl Connection {
     async fn greet(self, stream: TcpStream) {
         _ = stream.set_nodelay(true);
+        let deadline = std::time::Instant::now() + MAX_HEAD_WAIT;
+        let (mut certificate, mut first) = (self.site.certificate.as_ref(), [0]);
+        if certificate.is_some_and(|it| it.is_optional) {
+            tokio::select! {
+                biased;
+                _ = stream.peek(&mut first) => certificate.take_if(|_| first != [TLS_HANDSHAKE]),
+                () = wait_until(deadline) => return,
+            };
+        }
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(MAX_STALL));
         let stream = Box::pin(stream);
-        let Some(Certificate(acceptor)) = &self.site.certificate else {
+        let Some(Certificate { acceptor, .. }) = certificate else {
             return self.converse(stream).await;
         };
         let greeted = tokio::select! {
             greeted = acceptor.accept(stream) => greeted,
-            () = wait_until(std::time::Instant::now() + MAX_HEAD_WAIT) => return,
+            () = wait_until(deadline) => return,
         };
         if let Ok(stream) = greeted {
             self.converse(stream).await;

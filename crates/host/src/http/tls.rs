@@ -3,6 +3,8 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use hearthmesh_protocol::Identity;
+use hearthmesh_transport::proving_key;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
@@ -14,9 +16,18 @@ use tokio_rustls::{
 
 /// A certificate chain with its key.
 #[derive(Clone)]
-pub struct Certificate(pub(super) TlsAcceptor);
+pub struct Certificate {
+    pub(super) acceptor: TlsAcceptor,
+    /// Whether plain HTTP is served on the same port.
+    pub(super) is_optional: bool,
+}
 
 impl Certificate {
+    /// For a node that was given none: its own key, which the operator's commands find in the pool file.
+    pub fn of_node(identity: &Identity) -> Result<Self> {
+        Ok(Self { acceptor: Arc::new(proving_key(identity)?).into(), is_optional: true })
+    }
+
     /// Reads two PEM files.
     pub fn read(chain_file: &Path, key_file: &Path) -> Result<Self> {
         let (chain_shown, key_shown) = (chain_file.display(), key_file.display());
@@ -32,6 +43,6 @@ impl Certificate {
             .with_no_client_auth()
             .with_single_cert(chain, key)
             .with_context(|| format!("{key_shown} must be the key of {chain_shown}"))?;
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self { acceptor: Arc::new(config).into(), is_optional: false })
     }
 }

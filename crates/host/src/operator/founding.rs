@@ -53,9 +53,9 @@ impl Role {
         (identity.public_key(), vec![identity.seed(), self.secret(root).0, of_copies])
     }
 
-    /// What its nodes share. It follows from the `root`, which so can make a new node's key file.
+    /// What its nodes share at first. It follows from the `root`, which so can make a new node's key file.
     pub fn secret(self, root: &Identity) -> RoleSecret {
-        RoleSecret(blake3::derive_key(&format!("hearthmesh {self}s"), &root.seed()))
+        RoleSecret::first(root, &format!("{self}s"))
     }
 }
 

@@ -1,5 +1,5 @@
-//! Bearer tokens: `hm1.<rights>[-<expiry>].<user>.<serial>.<limits>.<signature>`. The rights are `user` or
-//! `operator`, and the limits are `<requests a second>[-<tokens a minute>[-<budget>]]`.
+//! Bearer tokens: `hm1.<rights>[-<expiry>].<user>.<serial>.<limits>.<signature>`. The rights are `user`,
+//! `operator` or `metrics`, and the limits are `<requests a second>[-<tokens a minute>[-<budget>]]`.
 //!
 //! A token carries all that a gateway needs, under the issuer's signature, so gateways keep no list
 //! of users and can make no token. Only revocations are shared, through the register.
@@ -18,6 +18,8 @@ pub enum Rights {
     User,
     /// That, and see open cases, metrics, evidence and backups.
     Operator,
+    /// Read metrics, and nothing else.
+    Metrics,
 }
 
 /// What a token says.
@@ -102,7 +104,11 @@ impl<'a> Grant<'a> {
         if !Self::is_name(user) {
             return Err(BadToken::Name);
         }
-        let rights = if rights == Rights::Operator { "operator" } else { "user" };
+        let rights = match rights {
+            Rights::User => "user",
+            Rights::Operator => "operator",
+            Rights::Metrics => "metrics",
+        };
         let [until, budget] =
             [expires_s, budget].map(|it| it.map(|it| format!("-{it}")).unwrap_or_default());
         let claims = format!(
@@ -139,7 +145,11 @@ impl<'a> Grant<'a> {
                 tokens_per_min: tokens_per_min.parse().ok()?,
                 budget: budget.map(str::parse).transpose().ok()?,
                 expires_s: expires_s.map(str::parse).transpose().ok()?,
-                rights: if rights == "operator" { Rights::Operator } else { Rights::User },
+                rights: match rights {
+                    "operator" => Rights::Operator,
+                    "metrics" => Rights::Metrics,
+                    _ => Rights::User,
+                },
             })
         };
         read().ok_or(BadToken::Foreign)

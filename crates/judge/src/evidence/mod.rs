@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Attachment, Identity, Name, PublicKey, Signature, VolunteerId, decode, digest_of, encode,
+    Attachment, Identity, Name, Pool, PublicKey, Signature, VolunteerId, decode, digest_of, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -106,6 +106,13 @@ impl Evidence {
         let is_whole = rest.is_empty()
             || hits.all(|hit| hit.row_proof.attach(&mut rest).is_some()) && rest.is_empty();
         is_whole.then_some(evidence).ok_or(BadEvidence::NotEvidence)
+    }
+
+    /// The same for a file that the verifiers of `pool` signed, with any key that they have had.
+    pub fn open_in(file: &[u8], pool: &Pool) -> Result<Self, BadEvidence> {
+        let mut opened = pool.evidence_keys().map(|key| Self::open(file, key));
+        let signed = opened.find(|it| !matches!(it, Err(BadEvidence::Unsigned)));
+        signed.unwrap_or(Err(BadEvidence::Unsigned))
     }
 
     /// The logarithm of the e-value that convicts.

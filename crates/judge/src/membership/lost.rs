@@ -1,5 +1,7 @@
 //! Members that the ledger lost in a restore, and that come back by their signed bindings.
 
+use std::sync::Arc;
+
 use hearthmesh_protocol::{
     Address, Binding, BindingState, Change, Flag, Name, PublicKey, Rules, Standing, VolunteerId,
 };
@@ -13,10 +15,12 @@ const IDS_SKIPPED_MAX: u32 = 1 << 16;
 const IDS_RESERVED: u32 = 1 << 12;
 
 impl Membership {
-    /// Keeps newcomers off the ids that may have been given out since a backup.
+    /// Keeps newcomers off the ids that may have been given out since a backup, whose members may come back.
     pub(crate) fn reserve_ids(&mut self) {
         self.reserved.extend((self.enrolled..self.enrolled + IDS_RESERVED).map(VolunteerId));
         self.enrolled += IDS_RESERVED;
+        // It is no step of the roster, since each follower takes the whole of a restored one.
+        Arc::make_mut(&mut self.roster.register).handle_restore();
     }
 
     /// Makes a member, which is away, of the key of a `lost` binding. The caller has seen that it is none.
@@ -47,6 +51,14 @@ impl Membership {
 
     /// Puts a lost `flag` back. Its key is out whether it is a member now or becomes one later.
     pub(crate) fn take_back_flag(&mut self, flag: Flag) {
+        let (register, name) = (&self.roster.register, flag.holder.name);
+        let is_on_drift =
+            register.pool.iter().flat_map(|it| it.evidence_keys()).any(|key| flag.is_on_drift(key));
+        let is_successor =
+            |it: &Binding| (it.terms.stage, it.terms.formerly) == (name.stage, Some(name.index));
+        if is_on_drift && !register.bound.values().any(is_successor) {
+            self.may_return.insert(name);
+        }
         self.change(Change::Flag(flag));
         if let Some((&id, _)) = self.roster.members.iter().find(|(_, it)| it.key == flag.key) {
             self.expel(id, Standing::Flagged);

@@ -281,8 +281,12 @@ impl Membership {
             others.map(|it| (Holder::by_invitation(it.name, it.terms.serial, it.key), it.key));
         let names =
             Vec::from_iter([(member.holder_by_invitation(), member.key)].into_iter().chain(others));
-        for flag in names.into_iter().map(|(holder, key)| Flag::new(evidence, holder, key)) {
-            if !self.roster.flags.contains(&flag) {
+        for (holder, key) in names {
+            let flag = match self.rules() == Rules::V3 && self.may_return.contains(&holder.name) {
+                true => Flag::on_drift(evidence, holder, key),
+                false => Flag::new(evidence, holder, key),
+            };
+            if !self.roster.flags.iter().any(|it| (it.holder, it.key) == (flag.holder, flag.key)) {
                 self.change(Change::Flag(flag));
             }
         }

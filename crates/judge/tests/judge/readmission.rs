@@ -2,7 +2,7 @@
 
 use hearthmesh_judge::VerdictKind;
 use hearthmesh_model::{Class, STAGES_DEFAULT};
-use hearthmesh_protocol::{Cause, Report, VolunteerId};
+use hearthmesh_protocol::{Ban, Cause, Report, VolunteerId};
 
 use crate::{
     bench::{Bench, THIRD},
@@ -65,4 +65,18 @@ fn a_ledger_that_has_lost_a_flag_links_its_successors_names_again_once() {
     }
     let [_, lost, again] = &bench.verdicts[..] else { panic!("{}", bench.verdicts.len()) };
     assert_eq!((again.kind, again.name, again.formerly), (lost.kind, lost.name, lost.formerly));
+}
+
+#[test]
+fn a_flag_that_comes_back_after_a_restore_keeps_its_grounds() {
+    for in_exact in [true, false] {
+        let (mut bench, mut before) = (convicted(in_exact), Bench::new(Class::Bf16));
+        before.submit(vec![founding(|it| it.evidence = key(VERIFIER).public_key())]);
+        bench.judge.sign(&bench.verdicts, &key(VERIFIER));
+        let flag = bench.judge.roster().flags[0];
+        restore(&mut bench, &before.judge);
+        bench.judge.apply_ban(Ban::Flag(flag));
+        assert_eq!(comes_back(&mut bench, 0, 0, Class::Exact), !in_exact);
+        assert!(!comes_back(&mut bench, 1, 0, Class::Exact));
+    }
 }

@@ -26,6 +26,9 @@ pub enum BadEdition {
         "only `hearthmesh change-model` can change `model`, `manifest`, `width` or `reference`"
     )]
     Model,
+    /// Its nodes could not sign or open what they have to.
+    #[error("only `hearthmesh rotate` can change `evidence`, `former_evidence` or `secrets`")]
+    Secrets,
     /// A gateway or a verifier has another place in its list.
     #[error(
         "{0}-{1} must keep its place in the list; only the last gateway can be taken out, as the runbook says"
@@ -69,8 +72,8 @@ impl Pool {
         if earlier.keys().any(|it| self.lists(it) && self.duty_of(it) != earlier.duty_of(it)) {
             return Err(BadEdition::Cell);
         }
-        if self.evidence != earlier.evidence {
-            return Err(BadEdition::Fixed("evidence"));
+        if !self.keeps_secrets_of(earlier) {
+            return Err(BadEdition::Secrets);
         }
         if self.stages != earlier.stages {
             return Err(BadEdition::Fixed("stages"));
@@ -209,7 +212,7 @@ mod tests {
             Some(BadEdition::Seat("gateway", 0))
         );
         assert_eq!(refusal(|it| it.verifiers.swap(0, 1)), Some(BadEdition::Seat("verifier", 0)));
-        assert_eq!(refusal(|it| it.evidence = new_key()), Some(BadEdition::Fixed("evidence")));
+        assert_eq!(refusal(|it| it.evidence = new_key()), Some(BadEdition::Secrets));
         assert_eq!(refusal(|it| it.stages += 1), Some(BadEdition::Fixed("stages")));
         assert_eq!(refusal(|it| it.width += 1), Some(BadEdition::Model));
         assert_eq!(refusal(|it| it.max_rows += 1), None);

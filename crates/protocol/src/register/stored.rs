@@ -1,10 +1,10 @@
-//! How a [`Register`] is stored and sent. One with no unnamed issuer has the shape of formats 1 and 2.
+//! How a [`Register`] is stored and sent. One with no unnamed issuer, and that was never restored, has the shape of formats 1 and 2.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Binding, Register, Revoked};
+use super::{Binding, Register, Restored, Revoked};
 use crate::{PublicKey, Rules, SignedPool};
 
 #[derive(Serialize, Deserialize)]
@@ -21,17 +21,24 @@ pub(super) struct Stored {
 enum Editions {
     None,
     Latest(SignedPool),
-    WithUnnamedIssuers(SignedPool, Vec<PublicKey>),
+    WithHistory(Option<SignedPool>, Vec<PublicKey>, Option<Restored>),
 }
 
 impl From<Register> for Stored {
     fn from(register: Register) -> Self {
-        let Register { version, pool, auditors_ever, unnamed_issuers, bound, revoked, .. } =
-            register;
-        let editions = match pool {
-            None => Editions::None,
-            Some(pool) if unnamed_issuers.is_empty() => Editions::Latest(pool),
-            Some(pool) => Editions::WithUnnamedIssuers(pool, unnamed_issuers),
+        let Register {
+            version,
+            pool,
+            auditors_ever,
+            unnamed_issuers,
+            restored,
+            bound,
+            revoked,
+            ..
+        } = register;
+        let editions = match unnamed_issuers.is_empty() && restored.is_none() {
+            true => pool.map_or(Editions::None, Editions::Latest),
+            false => Editions::WithHistory(pool, unnamed_issuers, restored),
         };
         Self { version, editions, auditors_ever, bound, revoked }
     }
@@ -39,12 +46,12 @@ impl From<Register> for Stored {
 
 impl From<Stored> for Register {
     fn from(Stored { version, editions, auditors_ever, bound, revoked }: Stored) -> Self {
-        let (pool, unnamed_issuers) = match editions {
-            Editions::None => (None, Vec::new()),
-            Editions::Latest(pool) => (Some(pool), Vec::new()),
-            Editions::WithUnnamedIssuers(pool, issuers) => (Some(pool), issuers),
+        let (pool, unnamed_issuers, restored) = match editions {
+            Editions::None => (None, Vec::new(), None),
+            Editions::Latest(pool) => (Some(pool), Vec::new(), None),
+            Editions::WithHistory(pool, issuers, restored) => (pool, issuers, restored),
         };
         let rules = Rules::default();
-        Self { version, pool, auditors_ever, unnamed_issuers, bound, revoked, rules }
+        Self { version, pool, auditors_ever, unnamed_issuers, restored, bound, revoked, rules }
     }
 }

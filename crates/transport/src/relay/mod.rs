@@ -112,7 +112,7 @@ struct Member {
 impl RelayServer {
     /// Listens on one port number, for both TCP and UDP.
     pub async fn start(identity: &Identity, listen: SocketAddr, door: Door) -> io::Result<Self> {
-        let tls = keys::for_relay(identity).map_err(io::Error::other)?;
+        let tls = keys::proving_key(identity).map_err(io::Error::other)?;
         let lane = Lane::new(STRANGERS_SLICE);
         let bind = || {
             let listener = tcp::listen(listen)?;
