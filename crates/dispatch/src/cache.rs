@@ -53,6 +53,7 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    const FIRST_NEWCOMER: Self = Self { is_newcomer: true, number: 0 };
     pub(crate) const LAST: Self = Self { is_newcomer: true, number: u64::MAX };
 }
 
@@ -147,8 +148,19 @@ impl Cache {
         self.booked.long + reserved == 0 || rows + reserved <= usable_rows
     }
 
-    /// Whether a long attempt that has booked `own_rows` may have `wanted_rows`.
-    pub(crate) fn lets_grow(&self, own_rows: u64, wanted_rows: u64, whole_rows: u64) -> bool {
-        self.booked.long <= own_rows || self.booked.all() - own_rows + wanted_rows <= whole_rows
+    /// Whether a long attempt that has booked `own_rows` may have `wanted_rows`. While another answer has paused,
+    /// it has to leave that one room within the `usable_rows`.
+    pub(crate) fn lets_grow(
+        &self,
+        own_rows: u64,
+        wanted_rows: u64,
+        whole_rows: u64,
+        usable_rows: u64,
+    ) -> bool {
+        let rows = self.booked.all().saturating_sub(own_rows) + wanted_rows;
+        match self.reserved_before(Place::FIRST_NEWCOMER) {
+            0 => self.booked.long <= own_rows || rows <= whole_rows,
+            paused_rows => rows + paused_rows <= usable_rows,
+        }
     }
 }

@@ -40,8 +40,12 @@ impl Dispatcher {
     /// Whether an attempt that has booked `own_rows` on `route` may have `wanted_rows`.
     pub(crate) fn may_grow(&self, route: &Route, own_rows: u64, wanted_rows: u64) -> bool {
         let all = &self.volunteers;
-        let is_full =
-            |_, it: &Volunteer| !it.cache.lets_grow(own_rows, wanted_rows, all.cache_rows(it));
+        let is_full = |id, it: &Volunteer| {
+            let usable_rows = it
+                .sessions_in(all.share, id)
+                .map_or(u64::MAX, |count| all.cache_sizes.rows_of(count));
+            !it.cache.lets_grow(own_rows, wanted_rows, all.cache_rows(it), usable_rows)
+        };
         all.on(route, is_full).is_empty()
     }
 

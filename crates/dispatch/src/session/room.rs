@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - An answer that has begun waits for room, where a new request would be refused, and goes ahead of those.
-//! - An answer that outgrows its booking takes no rows that another has booked. It pauses, and is replayed.
+//! - An answer that outgrows its booking takes no rows that another has booked, or has paused for. It pauses behind
+//!   those, and is replayed. So answers that do not fit together take turns of [`LIKELY_ANSWER_ROWS`] tokens.
 //! - A volunteer that is leaving stays for a session that has paused, and keeps one that no other could hold.
 //! - No session waits for long on rows that its own attempts hold.
 
@@ -30,7 +31,7 @@ const OVERFLOW_HOLDS_MS: [u64; 2] = [1_000, 32_000];
 const OVERFLOWS_IF_TOO_LONG: u32 = 5;
 /// After more than so many, a session rests between its attempts, or many full volunteers would soon use those up.
 const OVERFLOWS_WITHOUT_REST: u32 = 4;
-/// Longer than any answer takes that it may be waiting for.
+/// Longer than the turns of the answers that it may be waiting for.
 const PAUSE_MAX_MS: u64 = 3_600_000;
 /// A session that waits looks for a route at least so often.
 const LOOK_EVERY_MS: u64 = 1_000;
@@ -113,6 +114,8 @@ impl Session {
         let may_grow = dispatcher.may_grow(&attempt.departure.route, own, wanted);
         if may_grow {
             attempt.cache_rows = CacheRows { short: 0, long: wanted };
+        } else {
+            self.waiting.number = None;
         }
         may_grow
     }

@@ -1,7 +1,7 @@
 //! One declared prefix: first tokens that many prompts share, such as a system prompt, and that volunteers hold
 //! as they do their weights.
 //!
-//! An auditor computes it once. Each volunteer is then given its stage's input, and the digest that its
+//! Auditors compute it. Each volunteer is then given its stage's input, and the digest that its
 //! output must have.
 //!
 //! Invariant: who is taught a prefix, and when, never depends on the canaries' coin.
@@ -209,8 +209,11 @@ impl Prefix {
                     Some(self.user),
                 )
             };
-            let everybody = (rand::random::<u16>().into(), &[][..]);
-            let (output, ..) = auditors.ask::<Tensor>(everybody, position, call).await?;
+            let run = || async {
+                let everybody = (rand::random::<u16>().into(), &[][..]);
+                Some(auditors.ask::<Tensor>(everybody, position, call).await?.0)
+            };
+            let output = repeated_output(run).await?;
             let element = self.core.node.model.exact_element();
             tensors.push(language.aside(move |_| Tensor::round(&output.unpack(), element)).await);
         }
@@ -297,4 +300,34 @@ impl Prefix {
 async fn holds(link: &Link, call: PrefixCall, limit: Duration) -> bool {
     let reply = link.call(encode(&ToVolunteer::Prefix(call)), limit).await;
     reply.is_ok_and(|reply| decode(&reply).is_ok_and(|holds: bool| holds))
+}
+
+/// The output of a stage, if two runs agree. A bit that flipped in an only run would give a
+/// digest that no volunteer can meet.
+async fn repeated_output<F: Future<Output = Option<Tensor>>>(
+    mut run: impl FnMut() -> F,
+) -> Option<Tensor> {
+    let first = run().await?;
+    (run().await? == first).then_some(first)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use hearthmesh_model::Matrix;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_output_is_taken_in_which_a_bit_has_flipped() {
+        let [right, flipped] = [1.0f32.to_bits(), 1.0f32.to_bits() ^ 1]
+            .map(|bits| Tensor::from(Matrix::new(1, vec![f32::from_bits(bits)]).unwrap()));
+        for (runs, taken) in
+            [([&flipped, &right], None), ([&right, &flipped], None), ([&right; 2], Some(&right))]
+        {
+            let mut runs = runs.into_iter().cloned();
+            assert_eq!(repeated_output(|| ready(runs.next())).await.as_ref(), taken);
+        }
+    }
 }

@@ -217,6 +217,39 @@ fn answers_that_outgrow_their_bookings_pause_and_cost_a_booked_one_nothing() {
 }
 
 #[test]
+fn answers_that_do_not_fit_together_take_turns_however_long_they_are() {
+    let mut crowd = Crowd::new(&[32_768], 1);
+    (0..3).for_each(|_| crowd.ask(20, 30_000));
+    let released = |crowd: &Crowd| crowd.users.iter().map(|it| it.released).sum::<usize>();
+    let (mut paused_at, mut longest) = ([0; 3], 0);
+    while crowd.users.iter().any(|it| it.result.is_none()) {
+        crowd.round(250);
+        for (user, paused_at) in crowd.users.iter().zip(&mut paused_at) {
+            if user.result.is_some() || user.open().count() > 0 {
+                *paused_at = released(&crowd);
+            }
+            longest = longest.max(released(&crowd) - *paused_at);
+        }
+    }
+    assert_eq!(crowd.finish(250), [Ok(()); 3]);
+    // A turn for each of the others, and one more beside a replay.
+    assert!(longest <= 3 * (1_024 + 64), "others got {longest} tokens in one pause");
+}
+
+/// Gateways do not see each other's reservations, so the new requests of one can go ahead of another's stream.
+#[test]
+#[should_panic(expected = "after 43 tokens")]
+fn known_issue_2480_a_stream_breaks_off_if_other_gateways_keep_its_volunteer_full() {
+    let mut crowd = Crowd::new(&[8_192], 1);
+    crowd.ask(1_000, 500);
+    crowd.rounds(50, 10);
+    crowd.cache_rows.insert(seat(3, 0), 500);
+    crowd.rounds(3_000, 1_000);
+    crowd.cache_rows.insert(seat(3, 0), 8_192);
+    crowd.finish(100);
+}
+
+#[test]
 fn a_stream_outwaits_rows_that_its_gateway_cannot_see() {
     let mut crowd = Crowd::new(&[8_192], 1);
     crowd.ask(1_000, 500);
@@ -237,9 +270,17 @@ fn a_prompt_that_no_volunteer_can_hold_is_refused_with_that_reason() {
 
 #[test]
 fn long_sessions_bear_a_large_cache_out_beside_a_small_one() {
+    bear_a_large_cache_out(0);
+}
+
+#[test]
+fn they_do_so_too_once_both_have_been_seen_to_serve() {
+    bear_a_large_cache_out(20);
+}
+
+fn bear_a_large_cache_out(earlier_requests: usize) {
     let (mut crowd, rows) = (Crowd::new(&[200_000, 2_816], 1), 1_088);
-    // Both have been seen to serve.
-    for _ in 0..20 {
+    for _ in 0..earlier_requests {
         User::new(&mut crowd.pool, 4, 1).steps(&mut crowd.pool, 1);
     }
     for _ in 0..20 {
