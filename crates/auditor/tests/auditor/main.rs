@@ -94,9 +94,11 @@ impl Rig {
             data_dir,
             wire,
         };
+        let port =
+            std::thread::spawn(move || hearthmesh_host::http::ReservedPort::take(http, None));
         tokio::spawn(hearthmesh_auditor::run_in(
             node.clone(),
-            hearthmesh_host::http::ReservedPort::take(http, None).unwrap(),
+            port.join().unwrap().unwrap(),
             StageSet::first(STAGES_DEFAULT),
             spare_bytes,
         ));
