@@ -4,12 +4,15 @@ import json
 import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import requests
+from attacks.hostile import join
 from common import eventually
 from pool import Pool
 from pool.gateway import Gateway
+from test_editions import desk_of, edit_and_publish
 
 SCENARIO = """[pool]
 model = "tiny"
@@ -117,3 +120,18 @@ def test_a_leader_has_an_heir_before_it_exits(pool: Pool) -> None:
     pool.signal(leader, signal.SIGTERM)
     assert pool.has_ended(leader, within_s=60)
     assert "another verifier leads now" in pool.log(leader).read_text()
+
+
+@pytest.mark.no_canaries("volunteers have to compute the streams")
+def test_a_gateway_that_is_given_another_port_finishes_its_streams_first(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        join(pool, [(1, "exact", None), (2, "exact", None)])
+        [gateway] = pool.gateways
+        eventually(lambda: ask(gateway, 1).ok, "it serves")
+        streams = [ask(gateway, 4000) for _ in range(8)]
+        with ThreadPoolExecutor(len(streams)) as users:
+            ends = users.map(last_event, streams)
+            edit_and_publish(desk_of(pool), ":7100", ":7111")
+            assert [it.get("error") for it in ends] == [None] * len(streams)
+        eventually(lambda: pool.log("gateway:0").read_text().count("serving HTTP") == 2, "it starts afresh", 90)
+        eventually(lambda: ask(gateway, 1).ok, "its volunteers are back")

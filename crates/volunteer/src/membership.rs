@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use hearthmesh_host::{ask_for_edition, disk, operator::Role};
+use hearthmesh_host::{Keyring, ask_for_edition, disk, operator::Role};
 use hearthmesh_protocol::{
     Binding, MacKey, Peer, Pool, RequestId, Stage, Ticket, decode, encode,
     message::{Failure, Hello, Refusal, ToAuditor, ToGateway, Welcome},
@@ -24,6 +24,7 @@ use hearthmesh_transport::{DialError, Link, LinkError};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
+    net::TcpStream,
     sync::watch,
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -427,11 +428,32 @@ async fn dial_once(
     let (keyring, kept) = (node.keyring.clone(), link.clone());
     tokio::spawn(async move {
         tokio::select! {
-            () = keyring.unseated(role, seat, &peer) => kept.close(),
+            () = until_replaced(&keyring, (role, seat), &peer) => kept.close(),
             _ = kept.closed() => {}
         }
     });
     Ok(link)
+}
+
+/// Returns once the link to the `dialled` node has to go. One that moves first finishes its work on the old links, so
+/// they stay until it listens at its new address.
+async fn until_replaced(keyring: &Keyring, (role, seat): (Role, usize), dialled: &Peer) {
+    let is_same_node = |it: &Peer| (it.key, it.cell) == (dialled.key, dialled.cell);
+    let mut retry = Retry::new();
+    while let Some(listed) = keyring.peer(role, seat).filter(is_same_node) {
+        let has_moved = async {
+            while !matches!(
+                timeout(HELLO_TIMEOUT, TcpStream::connect(&listed.address)).await,
+                Ok(Ok(_))
+            ) {
+                retry.pause().await;
+            }
+        };
+        tokio::select! {
+            () = keyring.unseated(role, seat, &listed) => {}
+            () = has_moved, if listed.address != dialled.address => return,
+        }
+    }
 }
 
 /// Says hello until the answer is final. None if the link fails first.
