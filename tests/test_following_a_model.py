@@ -132,3 +132,13 @@ def test_a_node_follows_though_it_could_not_save_the_pool_file_at_first(tmp_path
         obstacle.rmdir()
         copy_new_model(desk, pool.files)
         await_new_model(pool.url)
+
+
+def test_guarded_volunteers_follow_to_a_model_that_is_not_converted(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=TINY) as pool:
+        volunteers = staff(pool, "--guard", "on")
+        pool.command(*TO_ORIGINAL)
+        await_new_model(pool.url)
+        for volunteer in volunteers:
+            volunteer.says("(?s)Joined.*Joined", 120)
+        checked_answer(pool)

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from common import eventually, fetch, get
-from pool import WITH_CHEATER, Pool, small
+from common import fetch
+from pool import WITH_CHEATER, Pool
 from pool.gateway import Gateway, all_from_volunteers
 
 TINY = "pool = { model = 'tiny', stages = 2, pipelines = 1, spares = 0, gateways = 2, verifiers = 1, auditors = 1 }"
@@ -24,13 +24,6 @@ def test_no_public_evidence_names_a_canary(with_a_verdict: Pool) -> None:
     pool, file = with_a_verdict, with_a_verdict.folder / "evidence"
     file.write_bytes(fetch(pool.url + "/v1/verdicts/1/evidence", 10))
     assert not {"canary", "user"} & set(pool.command("evidence", "check", file, "--model", pool.model).split())
-
-
-@pytest.mark.xfail(reason="K96: an idle volunteer is not pinged")
-def test_a_volunteer_that_hangs_while_idle_is_not_shown_online(tmp_path: Path) -> None:
-    with Pool.up(tmp_path, small(1)) as pool:
-        pool.signal("s1-0", signal.SIGSTOP)
-        eventually(lambda: not get(pool.url + "/v1/volunteers/s1-0", 10)["online"], "it is shown as away")
 
 
 @pytest.mark.xfail(reason="K47: `cached_tokens` answers a guess at a prompt that was sent with the same token")

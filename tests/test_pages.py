@@ -317,6 +317,12 @@ def test_what_only_looks_like_markdown_stays_and_the_raw_text_can_be_had(chat: C
         expect(chat.box).to_have_value(copied)
 
 
+def test_code_with_no_fence_keeps_its_indents_and_stars(chat: Chat, page: Page) -> None:
+    for text in "for it in files:\n    if it.old:\n        keep(it)\n    drop(it)", "a:\n  b: 1\nc: 2", "* * * * *":
+        assert chat.ask("Repeat", text).locator(".said").text_content() == text
+        button(page, "Clear the chat").click()
+
+
 def test_a_receipt_is_looked_up_with_its_label_in_front(page: Page, pool: Pool) -> None:
     shows(look_up(page, pool, "audited:" + complete(pool)["receipt"]), GOOD)
 

@@ -86,11 +86,13 @@ function isWhole(nodes, source) {
   return [...source.replace(FORMATTING, "")].every((letter) => shown.get(letter)?.pop());
 }
 
-// Whether it has marks of formatting that are meant as signs: ">= 18", or more bars in a row than its table has cells.
+// Whether it has marks of formatting that are meant as signs: ">= 18", cron's five stars, code's indents, or more bars in a row than its table has cells.
 function hasSigns([first], source) {
   const cells = (row) => row.trim().replace(/^\||\|$/g, "").split(/(?<!\\)\|/).length;
   const [head, ...rows] = source.split("\n").map(cells);
   if (first.tag === "table") return rows.some((count) => count > head);
+  if (first.tag === "hr") return source.trim() === "* * * * *";
+  if (first.tag === "p" && /\n(\t| {2})[ \t]*\S/.test(source)) return true;
   return first.tag !== "code" && /^[\s*+\-\d.)]*>\S/m.test(source);
 }
 

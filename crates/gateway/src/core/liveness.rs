@@ -26,6 +26,15 @@ const SLOW_AFTER: Duration = Duration::from_millis(300);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 /// A pong that took longer tells of an outage, and not of the volunteer's line.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
+/// While somebody asks who is online, each is probed so often, and has so long to answer.
+const PROBE_EVERY: Duration = Duration::from_secs(10);
+
+/// A ping that only decides how a volunteer is shown, since one with no work is otherwise never asked.
+#[derive(Clone, Copy)]
+pub(super) struct Probe {
+    sent: Instant,
+    is_answered: bool,
+}
 
 impl Gateway {
     /// Those of `ids` that have a link here and have not fallen silent on it. The roster hears that
@@ -36,9 +45,27 @@ impl Gateway {
     ) -> HashSet<VolunteerId> {
         let State { dispatcher, presences, .. } = &mut *self.core.lock();
         let is_online = |id: &VolunteerId| {
-            presences.of(dispatcher.roster(), *id).is_some_and(|it| it.ping != Ping::Overdue)
+            let Some(it) = presences.of(dispatcher.roster(), *id) else { return false };
+            match it.probe {
+                Some(probe) if probe.sent.elapsed() < PROBE_EVERY => {}
+                Some(probe) if !probe.is_answered => return false,
+                _ => {
+                    it.probe = Some(Probe { sent: Instant::now(), is_answered: false });
+                    tokio::spawn(probe(self.core.clone(), it.contact.link.clone()));
+                }
+            }
+            it.ping != Ping::Overdue
         };
         ids.into_iter().filter(is_online).collect()
+    }
+}
+
+async fn probe(core: Arc<Core>, link: Link) {
+    if link.call(encode(&ToVolunteer::Ping), SILENCE_MAX).await.is_err() {
+        return link.close();
+    }
+    if let Some(probe) = core.lock().presences.on(&link).and_then(|it| it.probe.as_mut()) {
+        probe.is_answered = true;
     }
 }
 

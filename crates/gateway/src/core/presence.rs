@@ -39,6 +39,7 @@ pub(super) struct Presence {
     pub(super) ping: Ping,
     /// What its last ping took. One that is far from a quick pool would else seem gone on every attempt.
     pub(super) round_trip: Duration,
+    pub(super) probe: Option<super::liveness::Probe>,
     enrolment: Enrolment,
     hello: Hello,
     since: Instant,
@@ -197,6 +198,7 @@ impl Presences {
             contact,
             ping,
             round_trip,
+            probe: None,
             enrolment,
             hello,
             since,

@@ -67,7 +67,7 @@ pub struct GatewayArgs {
 pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     ensure!((0.0..=1.0).contains(&args.canary_share), "--canary-share must be from 0 to 1");
     let (node, port) = args.node.load(Role::Gateway)?;
-    if !has_left_integers(&node) {
+    if !node.pool.has_left_integers(&node.model) {
         args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
     }
     // It keeps none of them until it has a hit to confirm, and stops if it then cannot read that one.
@@ -92,7 +92,8 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     };
     let corpus = args.canary_corpus.as_ref().map(read).transpose()?;
     let mut shared_prefixes: Vec<_> = args.shared_prefix.iter().map(read).collect::<Result<_>>()?;
-    if has_left_integers(&node) && !std::mem::take(&mut shared_prefixes).is_empty() {
+    if node.pool.has_left_integers(&node.model) && !std::mem::take(&mut shared_prefixes).is_empty()
+    {
         tracing::warn!("the pool's new model is not in integers, so no prefix is shared");
     }
     let can_share = node.model.is_converted() && node.pool.verification;
@@ -131,7 +132,7 @@ pub struct AuditorArgs {
 pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     let (node, port) = args.node.load(Role::Auditor)?;
     // It computes the answers that canaries displace, which nobody checks.
-    if !has_left_integers(&node) {
+    if !node.pool.has_left_integers(&node.model) {
         args.device.set_up_trusted(&node.model, node.pool.max_rows, Guard::OnGpus)?;
     }
     let (model, all) = (&node.model, StageSet::first(node.model.stages()));
@@ -141,12 +142,6 @@ pub fn auditor(args: AuditorArgs) -> Result<Outcome> {
     known.context("an auditor needs the file of each of its --stages, and its known answer")?;
     let watch = EditionWatch { role: Role::Auditor, node: node.clone(), args: args.node };
     run_trusted(1, watch, hearthmesh_auditor::run(node, port, stages))
-}
-
-/// Whether its pool has changed to a model that was not converted. A node starts afresh on that with its old options,
-/// and those for integers must not stop it.
-fn has_left_integers(node: &Trusted) -> bool {
-    !node.pool.former_models.is_empty() && !node.model.is_converted()
 }
 
 /// Runs the `work` of the node that `watch` is for.

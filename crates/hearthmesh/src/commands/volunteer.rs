@@ -206,7 +206,7 @@ fn load(args: &mut Args, place: Place, device: &mut Option<OpenDevice>) -> Resul
     if invitation.terms.is_shared() || pool.exact {
         args.compute.class.get_or_insert(Class::Exact);
     }
-    if device.is_none() {
+    if device.is_none() && !pool.has_left_integers(&model) {
         *device = args.compute.open_device(&model)?;
     }
     let is_guarded = device.as_ref().is_some_and(|it| it.is_guarded);

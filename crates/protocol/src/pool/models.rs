@@ -30,6 +30,12 @@ impl Pool {
         PoolModel { manifest, model, width, max_rows, reference }
     }
 
+    /// Whether it has changed to this `model`, which was not converted. A node starts afresh on that with its old
+    /// options, and those for integers must not stop it.
+    pub fn has_left_integers(&self, model: &hearthmesh_model::Model) -> bool {
+        !self.former_models.is_empty() && !model.is_converted()
+    }
+
     /// The id of the model that it was founded with.
     pub fn first_model(&self) -> [u8; 32] {
         self.former_models.first().map_or(self.model, |it| it.model)
