@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{
     Gateway,
-    presence::Ping,
+    presence::{Ping, Probe},
     state::{Core, State},
 };
 
@@ -28,13 +28,6 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// While somebody asks who is online, each is probed so often, and has so long to answer.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
-
-/// A ping that only decides how a volunteer is shown, since one with no work is otherwise never asked.
-#[derive(Clone, Copy)]
-pub(super) struct Probe {
-    sent: Instant,
-    is_answered: bool,
-}
 
 impl Gateway {
     /// Those of `ids` that have a link here and have not fallen silent on it. The roster hears that

@@ -39,7 +39,7 @@ pub(super) struct Presence {
     pub(super) ping: Ping,
     /// What its last ping took. One that is far from a quick pool would else seem gone on every attempt.
     pub(super) round_trip: Duration,
-    pub(super) probe: Option<super::liveness::Probe>,
+    pub(super) probe: Option<Probe>,
     enrolment: Enrolment,
     hello: Hello,
     since: Instant,
@@ -69,6 +69,13 @@ pub(super) enum Ping {
     Slow,
     /// It is taken for gone until it answers.
     Overdue,
+}
+
+/// A ping that only decides how a volunteer is shown, since one with no work is otherwise never asked.
+#[derive(Clone, Copy)]
+pub(super) struct Probe {
+    pub(super) sent: Instant,
+    pub(super) is_answered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
