@@ -32,18 +32,35 @@ Under an open schema the model now indents, and in the cut answers that were rea
 - **A few unlisted keys may come before the required ones.** The model began with keys of its own, and three answers in four never ended. That is now allowed only where a schema has `additionalProperties`, and not as false, or a pattern for keys that begins with `^`; or where the prompt has an example with the required keys, since `{"id": 7, "age": 31}` would otherwise give the age 7.
 - **Bounds and steps can be intersected over the whole number.** The lexer ran out of fuel on `1.5e3`. Each range of exponents now has a form of its own.
 
+## Trials
+
+Those grammars still had to guess at a token's time. Under a maximum of 5, `9` may become `9.5` or `9e-3`: a mask that bans it loses the second, and one that allows it must bend the first.
+
+| option | why not |
+| --- | --- |
+| Allow it, and steer to an exponent | 9.5 became 0.95 ([bug 2260](bugs/bug-2260-steered-to-any-exponent.md)). |
+| Allow it, and fail the answer | Strict schemas would fail whenever a model misses a bound. |
+| Rewind the volunteers' caches | Canaries and the reference would have to learn it too. |
+| **Hold the tokens back, and go on from before them in a new session** | Chosen: `language/completion/trials.rs` and `language/grammar/follower.rs`. To volunteers it is a later turn. |
+
+So masks are narrow again, with no exponents, and the model's own pick is judged apart from them. The grammar gets each number plainly written, and a hidden mark before an unlisted key that comes early.
+An integer that was written `5.0` or `1.5e3` is shown as `5` or `1500`.
+
+`tests/manual/schema_endings.py` gave this, on other prompts than the table above. Each figure is of 128 answers.
+
+| | closed: cut by `length` | open: cut by `length` | `invalid_schema`, closed and open |
+| --- | --- | --- | --- |
+| 20ced15e | 9 | 33 | 0 and 0 |
+| with trials | 6 | 30 | 1 and 0 |
+
 ## What it costs
 
-- Under a maximum of 1, a model that wants 30 may write `3`, since `3e-1` fits, and is then led to just that ([bug 2260](bugs/bug-2260-steered-to-any-exponent.md)).
-- A tool with no arguments that is declared as `{"type": "object"}` got invented ones from SmolLM2 in 6 calls of 6.
+- Each lost trial takes a further session, whose rows its user pays for. An answer has at most eight, and then keeps to its masks.
+- A stream pauses during a trial.
 - An enum of 10,000 strings takes 0.4 s to compile, of the 2 s that a grammar has.
 
 ## Still banned, though valid
 
-A model that begins one of these is led to a value that fits, which may not be its own.
-
-- An integer with a point, and any other spelling than the plain one in a list of integers.
-- A mantissa that has not one digit before its point and is itself out of bounds, as `25e-8` under a maximum of 1.
-- Under `multipleOf`, a mantissa with more decimals than the step. Under one whose last digits do not tell, such as 60 or 0.3, llguidance's own spellings are the only ones.
-- Unlisted keys before the required ones, as above. In an object with more than about 60 required keys, the later ones keep their order.
-- Blanks before the document, and unlisted arguments of a tool that lists its own.
+- In an object with more than about 60 required keys, the later ones keep their order.
+- Unlisted keys before the required ones, once the model has had to be led.
+- A number of over 64 characters that is not plainly within its bounds, and unlisted arguments of a tool that lists its own.

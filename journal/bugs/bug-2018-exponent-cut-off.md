@@ -6,7 +6,7 @@
 
 **Cause.** llguidance's pattern for a range has no exponent.
 
-**Fix.** The gateway [writes its own grammars](../json-spellings.md). A number is compared with its bounds by the place of its first digit and then by its digits, with or without an exponent.
+**Fix.** A number is [judged by its value](../json-spellings.md#trials): the grammar gets it plainly written.
 
 **Test.** `a_document_passes_in_any_order_and_spelling_if_and_only_if_it_fits`, a seeded property over 400 schemas and 8,000 documents. Also `numbers_keep_to_their_bounds_and_steps_however_they_are_written`.
 

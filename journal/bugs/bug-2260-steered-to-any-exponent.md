@@ -6,8 +6,8 @@
 
 **Cause.** The fix of bug 2018 lets `3` pass, since `3e-7` would fit. A model that meant no exponent was steered to the `e`, and then wrote any.
 
-**Fix.** A pick says whether it was steered to. If the `e` was, the exponent is the least that fits, as in `3e-1`. A comparison cannot know that, and takes either.
+**Fix.** A first fix gave the least exponent that fits, which turned 9.5 under a maximum of 5 into 0.95. Now a mask allows only plain numbers within bounds. Any other is [on trial](../json-spellings.md#trials), and is taken back if its value does not fit.
 
-**Test.** `a_number_that_was_begun_out_of_bounds_gets_the_least_exponent_that_mends_it`.
+**Test.** `test_what_fits_is_kept_and_what_does_not_leaves_no_trace`.
 
-**Cost.** The digits stay and their place moves, so 9.5 under a maximum of 5 becomes 0.95, where it had been about 4.5.
+**Cost.** A further session for each number that is taken back.

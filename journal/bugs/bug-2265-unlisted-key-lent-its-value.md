@@ -6,8 +6,8 @@
 
 **Cause.** Unlisted keys may come only after the required ones, so the model was led to write `age` for `id`.
 
-**Fix.** In part. Where the prompt has an example with the required keys, up to four unlisted ones may come first (`api/language/examples.rs`). Allowing that always [was tried](../json-spellings.md), and most answers never ended.
+**Fix.** The object is [on trial](../json-spellings.md#trials) until it has its required keys. A model that had to be led to its JSON gets no trial of keys: up to four unlisted ones may then come first if the prompt has an example with the required ones.
 
-**Test.** `unlisted_keys_may_come_first_where_the_model_has_seen_the_required_ones`. What is left is `known_issue_an_unlisted_key_cannot_come_before_a_required_one`.
+**Test.** `test_what_fits_is_kept_and_what_does_not_leaves_no_trace`, and `no_model_is_led_into_what_only_its_own_choice_makes_right`.
 
-**Cost.** One pass over the prompt of a request with a schema.
+**Cost.** A stream pauses while an object is on trial.

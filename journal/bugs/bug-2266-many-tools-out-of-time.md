@@ -6,8 +6,8 @@
 
 **Cause.** The new grammars take longer to write and to compile, and each field's numbers and strings were worked out anew.
 
-**Fix.** In part. Those are now worked out once for each type and set of limits. In one run the strict tools were then followed, and the loose ones still were not, so this size is on the edge of the 2 s. **Still open.**
+**Fix.** Grammars have no exponents any more, each pattern and class of letters is worked out once, and a grammar gets a second more for each 16 tools, up to 10 s.
 
-**Test.** None in the repository, since it depends on the machine's speed.
+**Test.** `test_each_of_very_many_large_tools_keeps_its_schema`, in which no two of 3,072 fields have the same limits.
 
-**Cost.** None.
+**Cost.** That request takes some seconds of a processor, where it took under one in version 2. Its user pays for them.

@@ -23,10 +23,10 @@ def put(file, key, value):
 
 
 def write(path, family="llama", keys={}, vocabulary=None, template=CHATML, layers=2, width=64, heads=4, kv_heads=2,
-                head_size=None, hidden=64, context=2048, tied=False, follows=None):
+                head_size=None, hidden=64, context=2048, tied=False, follows=None, sureness=1):
     """`keys` are the family's, unless they begin with a dot.
 
-    With `follows`, a map from token to token, the model all but surely writes each after the other."""
+    With `follows`, a map from token to token, the model all but surely writes each after the other: its logit is `sureness` times `width`."""
     rng, vocabulary = np.random.default_rng(1), vocabulary or byte_vocabulary()
     file, size, count = gguf.GGUFWriter(path, family), head_size or width // heads, len(vocabulary["tokens"])
     usual = {"block_count": layers, "context_length": context, "embedding_length": width, "feed_forward_length": hidden,
@@ -47,7 +47,7 @@ def write(path, family="llama", keys={}, vocabulary=None, template=CHATML, layer
     if not tied:
         made["output.weight"] = matrix(count, width, 0.01 if follows else 2.5)
     for before, after in (follows or {}).items():
-        made["output.weight"][after] += made["token_embd.weight"][before]
+        made["output.weight"][after] += sureness * made["token_embd.weight"][before]
     norms, gain = {"attn_norm": width, "ffn_norm": width}, 0.05 if follows else 1.5
     if family in ("qwen3", "gemma3"):
         norms |= {"attn_q_norm": size, "attn_k_norm": size}

@@ -43,7 +43,7 @@ use super::{
 };
 use crate::{
     generator::Generator,
-    language::{Completion, Completions, Displaced, Paced, Resumed, ShortPrompts},
+    language::{Completion, Completions, Displaced, Paced, ShortPrompts},
     pace::{self, Floor},
     reference::{Earlier, Reference, Seat, Stages},
 };
@@ -136,7 +136,7 @@ impl Canaries {
         answer: &mut Completion,
     ) -> Result<(), SessionError> {
         let ((owner, tokens), user) = (request.turn, request.payload.user.unwrap_or_default());
-        request.payload.answer_rows = answer.max_tokens() as u32;
+        request.payload.answer_rows = answer.tokens_left() as u32;
         // While some stage has no auditor nothing is being checked, so there is no canary to hide.
         let costs = self.reference.as_ref().and_then(|it| it.costs());
         let (Some(reference), Some(language), Some(costs)) =
@@ -211,7 +211,7 @@ impl Canaries {
         let reused;
         (request.earlier, reused) = self.take_earlier(owner, tokens);
         let caches = request.earlier.as_mut().and_then(|(it, _)| it.kept.take());
-        let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
+        let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.tokens_left());
         let (places, entered) = (reference.enter(user), Instant::now());
         // A canary's conversation begins with no prefix that was declared after it.
         earlier.into_iter().for_each(|(it, _)| request.prefixes.limit(it.prefix_rows));
@@ -274,14 +274,12 @@ impl Canaries {
         if paced.is_stranded() {
             paced.end(&Ok(())).await;
             self.core.lock().counters.late_canaries += 1;
-            let (mut rest, rows_max) =
-                (Resumed::new(answer), tokens.len() as u32 + payload.answer_rows);
             let ((tokens, prompt), (earlier, prefixes, is_hurried)) =
-                (rest.prompt(tokens), Default::default());
+                (answer.resume(), Default::default());
             let turn = (owner, &tokens[..]);
-            let payload = Payload { answer_rows: rows_max - tokens.len() as u32, ..payload };
+            let payload = Payload { answer_rows: answer.tokens_left() as u32, ..payload };
             let request = Request { payload, prompt, turn, earlier, prefixes, draft, is_hurried };
-            return carry(&self.core, request, &mut rest).await;
+            return carry(&self.core, request, answer).await;
         }
         let ended = ended.map_err(|why| paced.explain(why));
         let has_failed = ended == Err(SessionError::Overloaded) && draft.waited().is_some();

@@ -218,21 +218,10 @@ impl Gateway {
         let sessions =
             generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
                 failure.get().copied().map_or(Ok(()), Err)?;
-                let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, &tokens[..]));
                 self.moves.bring(user, tokens).await;
-                let prefixes = self.prefixes.find(user, tokens, caller.declared);
-                self.moves.announce(user, tokens, prefixes.declared());
-                let request = Request {
-                    payload,
-                    prompt,
-                    turn,
-                    earlier: None,
-                    prefixes,
-                    draft,
-                    is_hurried: true,
-                };
-                let ended = self.canaries.generate(request, generator).await;
-                self.moves.announce_answer(user, tokens, generator.tokens());
+                let prompt = (tokens.to_vec(), prompt.clone());
+                let ended = self.make_choice(caller, prompt, draft, generator).await;
+                self.moves.announce_answer(user, tokens, generator.answer());
                 ended.inspect_err(|why| {
                     if *why != SessionError::Cancelled {
                         failure.get_or_init(|| *why);
@@ -240,6 +229,27 @@ impl Gateway {
                 })
             });
         stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
+    }
+
+    /// Runs a choice's session, and another whenever that ends with tokens that are taken back.
+    async fn make_choice(
+        &self,
+        caller: Caller,
+        (mut tokens, mut prompt): (Vec<u32>, Tensor),
+        draft: &Draft<'_>,
+        generator: &mut Completion,
+    ) -> Result<(), SessionError> {
+        let (user, own) = ((caller.user.0, caller.cache_key), tokens.len());
+        loop {
+            let prefixes = self.prefixes.find(user, &tokens[..own], caller.declared);
+            self.moves.announce(user, &tokens[..own], prefixes.declared());
+            let (payload, turn) = (caller.into(), (user, &tokens[..]));
+            let request =
+                Request { payload, prompt, turn, earlier: None, prefixes, draft, is_hurried: true };
+            self.canaries.generate(request, generator).await?;
+            let Some(next) = generator.take_back() else { return Ok(()) };
+            (tokens, prompt) = next;
+        }
     }
 
     /// Whether `draft` may be handed over. Nothing is made again for a `user` who has hung up.

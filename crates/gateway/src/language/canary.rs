@@ -237,7 +237,7 @@ impl Canary {
     /// Waits for the displaced `answer`'s next token, and as long as its grammar took to allow it. False if
     /// none will come.
     async fn wait_for_token(&mut self, answer: &Completion) -> bool {
-        let (place, wanted, was_late) = (answer.picked(), Instant::now(), self.is_late);
+        let (place, wanted, was_late) = (answer.tokens().len(), Instant::now(), self.is_late);
         if place == self.written.len() {
             // It counts as late if it is cancelled meanwhile.
             self.is_late = true;
@@ -269,7 +269,7 @@ impl Generator for Paced<'_> {
     async fn wait_to_pick(&mut self) -> bool {
         let Self { answer, floor, refusal, canary } = self;
         let ready = async {
-            floor.wait_for_token(answer.picked()).await;
+            floor.wait_for_token(answer.tokens().len()).await;
             match canary {
                 Some(canary) => canary.wait_for_token(answer).await,
                 None => true,
@@ -284,7 +284,8 @@ impl Generator for Paced<'_> {
 
     async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
         self.refusal = None;
-        let (place, rows, answer) = (self.answer.picked(), self.floor.rows(), &mut *self.answer);
+        let (place, rows, answer) =
+            (self.answer.tokens().len(), self.floor.rows(), &mut *self.answer);
         let Some(canary) = &mut self.canary else { return answer.pick(output).await };
         let piece = canary.written[place].0.clone();
         let ends = answer.shared.model.text.ends().iter().filter(|_| !answer.settings.ignore_eos);
@@ -339,11 +340,11 @@ impl Generator for Paced<'_> {
 
     async fn guess(&mut self, mut trip: Trip) -> Option<Tensor> {
         // The links cost nothing to a session that keeps up with its floor.
-        if self.floor.wait_for_token(self.answer.picked()).now_or_never().is_none() {
+        if self.floor.wait_for_token(self.answer.tokens().len()).now_or_never().is_none() {
             trip.on_links = Duration::ZERO;
         }
         let Some(canary) = &self.canary else { return self.answer.guess(trip).await };
-        let (first, guessed) = (self.answer.picked(), self.answer.guess_tokens(trip).await?);
+        let (first, guessed) = (self.answer.tokens().len(), self.answer.guess_tokens(trip).await?);
         let own =
             (first..first + guessed.len()).map(|place| canary.guess(self.floor.rows(), place));
         *canary.guessed.lock() = (first, guessed);
@@ -376,7 +377,7 @@ async fn write(
     // A first call to the auditor just now would hold up the canary's prompt, which volunteers can time.
     sleep(2 * TICK).await;
     loop {
-        let (asked, last) = (Instant::now(), answer.tokens.last().copied());
+        let (asked, last) = (Instant::now(), answer.tokens().last().copied());
         let outputs = async {
             match last {
                 Some(token) => Some(vec![seat.go_on(token).await?]),
@@ -401,16 +402,19 @@ async fn write(
                 steering
             }
         };
-        let took = grammar_cpu(&answer).saturating_sub(before).max(waited);
+        let mut took = grammar_cpu(&answer).saturating_sub(before).max(waited);
         let (model, sampling) = (answer.shared.model.clone(), answer.sampling());
         let picked = spawn_blocking(move || {
             let last = output.unpack().slice(output.rows() - 1..output.rows());
             sampling.pick(model.language().logits(&last).row_mut(0), &steering)
         });
-        let piece = answer.take(picked.await.expect("a panic ends the process")).await;
+        let (pick, before) =
+            (picked.await.expect("a panic ends the process"), grammar_cpu(&answer));
+        let piece = answer.choose(pick).await;
+        took += grammar_cpu(&answer).saturating_sub(before);
         let is_last = piece.finish.is_some();
         _ = reader.send((piece, took, Instant::now()));
-        answer.release(answer.picked(), None);
+        answer.release(answer.tokens().len(), None);
         if is_last {
             break;
         }

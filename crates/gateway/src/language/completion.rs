@@ -4,6 +4,8 @@
 //! - The reader gets released tokens only, each once and in order, unless the answer is made again.
 //! - The session never waits for the reader. What piles up for a slow one is at most `max_tokens`.
 
+mod trials;
+
 use std::{
     collections::VecDeque,
     sync::{Arc, OnceLock},
@@ -17,6 +19,7 @@ use hearthmesh_model::{
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use self::trials::{Standing, Trials};
 use super::{
     Completions, Grammar, drafts::Outlook, grammar::Masks, guessing::Guesser, head::Order,
 };
@@ -55,9 +58,12 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Those that the token at `place` may complete.
-    fn stops_at(&self, place: usize) -> &[String] {
-        if place >= self.min_tokens { &self.stops } else { &[] }
+    /// Has `decoder` take the `bytes` of the token at `place`, as [`Decoder::push`] does.
+    fn decode(&self, decoder: &mut Decoder, place: usize, bytes: &[u8]) -> (String, bool) {
+        match place < self.min_tokens {
+            true => (decoder.push_without_stopping(bytes, &self.stops), false),
+            false => decoder.push(bytes, &self.stops),
+        }
     }
 }
 
@@ -83,6 +89,8 @@ pub struct Piece {
     pub text: String,
     /// On the last one.
     pub finish: Option<Finish>,
+    /// The reader gets only those that stay.
+    pub standing: Standing,
     /// On the first one, if its prompt is to be scored. They come of the same attempt as the token,
     /// so the answer's label covers them.
     pub prompt_outputs: Vec<Tensor>,
@@ -109,8 +117,11 @@ pub struct Completion {
     pub grammar: Option<Grammar>,
     /// Every token picked, released or not.
     pub(super) tokens: Vec<u32>,
-    /// Whether each of them was [steered to](Pick::is_steered).
-    steered: Vec<bool>,
+    /// How many of them earlier sessions picked. The present one has those in its prompt, and counts from there.
+    had: usize,
+    trials: Trials,
+    /// The rows of the sessions that ended with tokens taken back.
+    pub rows_taken_back: usize,
     /// If the gateway guesses.
     guesser: Option<Guesser>,
     reader: UnboundedSender<Piece>,
@@ -144,12 +155,20 @@ impl Completion {
         (each.collect(), Reader { pieces, receipt })
     }
 
-    /// The same choice from its start, with this one's grammar. Nobody reads it, and the head does not
+    /// The same choice from its session's start, with this one's grammar. Nobody reads it, and the head does not
     /// wait for it.
     pub(super) fn twin(&mut self) -> Self {
         let (shared, settings) = (self.shared.clone(), self.settings.clone());
         let twin = Self::blank(shared, settings, self.choice, unbounded_channel().0);
-        Self { grammar: self.grammar.take(), ..twin }
+        Self {
+            grammar: self.grammar.take(),
+            tokens: self.tokens.clone(),
+            had: self.had,
+            released: self.had,
+            trials: self.trials.clone(),
+            decoder: self.decoder.clone(),
+            ..twin
+        }
     }
 
     fn blank(
@@ -167,7 +186,9 @@ impl Completion {
             prompt_outputs: Vec::new(),
             grammar: None,
             tokens: Vec::new(),
-            steered: Vec::new(),
+            had: 0,
+            trials: Trials::default(),
+            rows_taken_back: 0,
             guesser: None,
             reader,
             receipt: Arc::default(),
@@ -194,39 +215,32 @@ impl Completion {
 
     /// What bears on the next pick. A grammar that has failed allows only an end.
     pub(super) async fn steering(&mut self) -> Steering {
-        let (mut steering, least_exponent) = self.steering_and_least_exponent().await;
-        let text = &self.shared.model.text;
-        let has_letter = |token: &u32| text.shown(*token).iter().any(u8::is_ascii_alphabetic);
-        if least_exponent.is_some()
-            && self.tokens.iter().rposition(has_letter).and_then(|it| self.steered.get(it))
-                == Some(&true)
-        {
-            steering.mask = least_exponent;
-        }
-        steering
-    }
-
-    /// The same for a given next `token`, where it is not known which earlier ones were steered to.
-    pub(super) async fn steering_to(&mut self, token: u32) -> Steering {
-        let (steering, least_exponent) = self.steering_and_least_exponent().await;
-        let narrowed = least_exponent.map(|it| Steering { mask: Some(it), ..steering.clone() });
-        narrowed.filter(|it| it.allows(token)).unwrap_or(steering)
-    }
-
-    async fn steering_and_least_exponent(&mut self) -> (Steering, Option<Vec<u8>>) {
         let (mut steering, text) = (self.free_steering(), &self.shared.model.text);
         if let Some(grammar) = &mut self.grammar {
             // After a rewind, the question under way is the wrong one.
             grammar.ask(&self.tokens).await;
-            if let Ok(Masks { allowed, unusual, least_exponent }) = grammar.reply().await {
+            if let Ok(Masks { allowed, unusual, .. }) = grammar.reply().await {
                 (steering.mask, steering.unusual) = (Some(allowed.into()), unusual.into());
-                return (steering, least_exponent.map(Vec::from));
+                return steering;
             }
             let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);
             mask[end as usize / 8] = 1 << (end % 8);
             steering.mask = Some(mask);
         }
-        (steering, None)
+        steering
+    }
+
+    /// The same for a given next `token`, where it is not known whether it was the model's own.
+    pub(super) async fn steering_to(&mut self, token: u32) -> Steering {
+        let steering = self.steering().await;
+        let grammar = self.grammar.as_mut().filter(|_| !steering.allows(token));
+        let Some(grammar) = grammar else { return steering };
+        if grammar.admission(token).await.is_some() { self.free_steering() } else { steering }
+    }
+
+    /// All its tokens, whichever session picked them.
+    pub fn answer(&self) -> &[u32] {
+        &self.tokens
     }
 
     /// How many tokens it has, released or not.
@@ -234,9 +248,9 @@ impl Completion {
         self.tokens.len()
     }
 
-    /// How many it may come to have.
-    pub fn max_tokens(&self) -> usize {
-        self.settings.max_tokens
+    /// How many its present session may pick in all.
+    pub fn tokens_left(&self) -> usize {
+        self.settings.max_tokens - self.had
     }
 
     /// Whether the session heard that its user had hung up.
@@ -268,19 +282,20 @@ impl Completion {
     }
 
     /// Makes `pick` its next token.
-    pub(super) async fn take(&mut self, pick: Pick) -> Piece {
-        let Settings { max_tokens, ignore_eos, .. } = *self.settings;
+    async fn take(&mut self, pick: Pick, standing: Standing) -> Piece {
+        let Settings { max_tokens, min_tokens, ignore_eos, ref stops, .. } = *self.settings;
         let (place, text) = (self.picked(), &self.shared.model.text);
         let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
-        let stops = self.settings.stops_at(place);
-        let (mut shown, stopped) = decoder.push(text.shown(pick.token), stops);
-        let mut finish = if stopped || (!ignore_eos && text.ends().contains(&pick.token)) {
+        let (mut shown, stopped) =
+            self.settings.decode(&mut decoder, place, text.shown(pick.token));
+        let is_an_end = !ignore_eos && text.ends().contains(&pick.token);
+        let mut finish = if stopped || is_an_end || standing == Standing::Refuted {
             Some(Finish::Stop)
         } else {
             (place + 1 >= max_tokens).then_some(Finish::Length)
         };
         if finish.is_some() {
-            let (rest, stopped) = decoder.finish(stops);
+            let (rest, stopped) = decoder.finish(if place < min_tokens { &[] } else { stops });
             shown += &rest;
             finish = if stopped { Some(Finish::Stop) } else { finish };
         }
@@ -290,6 +305,7 @@ impl Completion {
             pick,
             text: shown,
             finish,
+            standing,
             prompt_outputs: std::mem::take(&mut self.prompt_outputs),
         };
         self.push(piece.clone(), decoder);
@@ -304,17 +320,43 @@ impl Completion {
         self.push(piece, self.decoder.clone());
     }
 
-    /// Goes on by itself after the tokens that were released, which its own decoder has yet to see.
-    pub(super) fn leave_twin(&mut self) {
-        self.rewind(self.released);
+    /// Readies it for another session, after the tokens that were released. Gives that session's prompt, in
+    /// tokens and as the first stage takes it.
+    pub fn resume(&mut self) -> (Vec<u32>, Tensor) {
+        self.guesser = None;
+        self.forget_after(self.released);
+        self.had = self.released;
+        // It has not seen what a twin took.
+        let text = &self.shared.model.text;
+        self.decoder = text.calls().decoder(&self.settings.allowed);
         for (place, token) in self.tokens.iter().enumerate() {
-            self.decoder.push(self.shared.model.text.shown(*token), self.settings.stops_at(place));
+            self.settings.decode(&mut self.decoder, place, text.shown(*token));
         }
+        let prompt = [&self.settings.prompt[..], &self.tokens].concat();
+        let rows = self.shared.model.embed(&prompt);
+        (prompt, rows)
+    }
+
+    /// The same without the tokens of a [trial](trials), if its session has ended by losing one.
+    pub fn take_back(&mut self) -> Option<(Vec<u32>, Tensor)> {
+        self.released = self.trials.take_back(self.released)?;
+        self.rows_taken_back += self.settings.prompt.len() + self.tokens.len();
+        Some(self.resume())
+    }
+
+    /// Keeps only its first `count` tokens, which are all that were released, or more.
+    fn forget_after(&mut self, count: usize) {
+        self.unreleased.truncate(count - self.released);
+        self.guesser.iter_mut().for_each(|it| it.forget(self.tokens.len() - count));
+        self.tokens.truncate(count);
+        self.trials.led_from.take_if(|place| *place >= count);
     }
 
     fn push(&mut self, piece: Piece, decoder: Decoder) {
+        if self.leads(&piece.pick) {
+            self.trials.led_from.get_or_insert(self.tokens.len());
+        }
         self.tokens.push(piece.pick.token);
-        self.steered.push(piece.pick.is_steered);
         self.guesser.iter_mut().for_each(|it| it.push(piece.pick.token));
         self.unreleased.push_back((piece, decoder));
     }
@@ -341,31 +383,34 @@ impl Generator for Completion {
     async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
         let steering = self.steering().await;
         let (pick, next) = self.ask_head(output, self.sampling(), steering).await;
-        self.take(pick).await.finish.is_none().then_some(next)
+        let embedded = pick.token;
+        let Piece { pick: Pick { token, .. }, finish, .. } = self.choose(pick).await;
+        finish
+            .is_none()
+            .then(|| if token == embedded { next } else { self.shared.model.embed(&[token]) })
     }
 
     fn release(&mut self, count: usize, entry: Option<&Entry>) {
         if let Some(entry) = entry {
             self.receipt.get_or_init(|| entry.id.clone());
         }
-        for (piece, decoder) in self.unreleased.drain(..count.saturating_sub(self.released)) {
+        for (piece, decoder) in
+            self.unreleased.drain(..(self.had + count).saturating_sub(self.released))
+        {
             self.decoder = decoder;
             self.released += 1;
-            _ = self.reader.send(piece);
+            self.trials.release(piece).into_iter().for_each(|it| _ = self.reader.send(it));
         }
     }
 
     fn rewind(&mut self, count: usize) {
-        self.unreleased.truncate(count - self.released);
-        self.guesser.iter_mut().for_each(|it| it.forget(self.tokens.len() - count));
-        self.tokens.truncate(count);
-        self.steered.truncate(count);
+        self.forget_after(self.had + count);
     }
 
     fn restart(&mut self) {
         self.decoder = self.shared.model.text.calls().decoder(&self.settings.allowed);
-        self.released = 0;
-        self.rewind(0);
+        (self.had, self.released, self.trials, self.guesser) = Default::default();
+        self.forget_after(0);
     }
 
     async fn cancelled(&self) {
@@ -393,7 +438,7 @@ impl Generator for Completion {
     }
 
     fn tokens(&self) -> &[u32] {
-        &self.tokens
+        &self.tokens[self.had..]
     }
 }
 

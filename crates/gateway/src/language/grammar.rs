@@ -12,6 +12,8 @@
 //! - A tool that is not strict fails no answer. Its schema is followed as far as it can be: whole, in
 //!   outline, or, if even that ends the process, not at all.
 
+mod follower;
+mod numerals;
 #[cfg(test)]
 mod spellings;
 
@@ -49,9 +51,11 @@ use tokio::{
     task::spawn_blocking,
 };
 
+use self::follower::Follower;
+pub(super) use self::follower::{Admission, Respelling};
 use super::{
     Completions,
-    json::{self, Lark},
+    json::{self, Lark, Subject},
     loosening::{any_object, outline},
     unusual::Unusual,
     validation::{Validation, has_held_numbers, naming},
@@ -59,9 +63,12 @@ use super::{
 
 /// The program's command that runs [`serve_grammars`].
 const COMMAND: &str = "grammars";
-/// An answer's grammar may use so much of a processor, and a second more for so many tokens.
+/// An answer's grammar may use so much of a processor, and a second more for so many tokens, and for so many
+/// tools up to the most that clients send.
 const CPU_S: u64 = 2;
-const TOKENS_A_SECOND: u64 = 50;
+const TOKENS_A_SECOND: usize = 50;
+const TOOLS_A_SECOND: usize = 16;
+const TOOLS_COUNTED_MAX: usize = 128;
 /// What it may take until its first mask, which each user's grammars work on one at a time.
 const FIRST_BYTES: u64 = 512 << 20;
 /// What it may add from then on.
@@ -74,10 +81,17 @@ const SPECIAL: u8 = TokTrie::SPECIAL_TOKEN_MARKER;
 const NICENESS: i32 = 5;
 const FD_SPACE: usize = rustix::cmsg_space!(ScmRights(1));
 
-/// How many of the answer's tokens stand, and those that follow them.
-type Question = (usize, Vec<u32>);
-/// The processor time used so far, the memory that it may take, and the masks or why there are none.
-type Reply = (Duration, usize, Result<Masks, String>);
+/// What a process is asked.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    /// For the [`Masks`] after so many of the answer's tokens, and these that follow them.
+    Masks(usize, Vec<u32>),
+    /// For the [`Admission`] of a token that the latest masks ban, if it has one.
+    Admission(u32),
+}
+
+/// The processor time used so far, the memory that it may take, and what was asked for or why there is none.
+type Reply<T> = (Duration, usize, Result<T, String>);
 
 /// What may follow an answer so far. Each has a bit for each token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,13 +99,15 @@ pub struct Masks {
     pub(super) allowed: Bytes,
     /// Those of them that are [`Unusual`].
     pub(super) unusual: Bytes,
-    /// Inside an exponent, those that keep it as small as can be. A model that wrote `3` under a maximum
-    /// of 1 is steered to the `e`, and would go on to any number at all.
-    pub(super) least_exponent: Option<Bytes>,
+    /// The answer ends with tokens that are [on trial](follower).
+    pub(super) is_on_trial: bool,
 }
 
-/// What is worked out once for a vocabulary.
+/// What is worked out once for a vocabulary. After the model's tokens, the parser has one for each byte of
+/// text, and one for the [mark](json::MARK_RULE).
 struct Tokens {
+    /// How many the model has.
+    count: u32,
     factory: ParserFactory,
     unusual: Unusual,
 }
@@ -108,6 +124,8 @@ pub struct Rules {
     loosest: Option<Arc<str>>,
     /// The tools that may be at fault if the process ends.
     strict_tools: Arc<[String]>,
+    /// How many it has in all.
+    tools: usize,
 }
 
 /// One answer's process. It ends when this is dropped.
@@ -125,14 +143,16 @@ pub struct Grammar {
     /// The processor time of the one whose place it took.
     earlier_cpu: Duration,
     strict_tools: Arc<[String]>,
+    /// How many it has in all.
+    tools: usize,
 }
 
 impl Completions {
     /// Starts to follow the [`Grammar::rules`], for one answer.
     pub async fn grammar(self: Arc<Self>, rules: Rules) -> Result<Grammar> {
-        let Rules { asked, loosest, strict_tools } = rules;
+        let Rules { asked, loosest, strict_tools, tools } = rules;
         let spare = loosest.map(|it| (self.clone(), it));
-        Ok(Grammar { spare, strict_tools, ..self.fork(asked).await? })
+        Ok(Grammar { spare, strict_tools, tools, ..self.fork(asked).await? })
     }
 
     async fn fork(self: Arc<Self>, rules: Arc<str>) -> Result<Grammar> {
@@ -219,6 +239,7 @@ impl Grammar {
         let strict = allowed.tools.iter().filter(|it| it.is_strict);
         Some(Rules {
             asked: write(allowed),
+            tools: allowed.tools.len(),
             loosest: allowed.tools.iter().any(|it| !it.is_strict).then(loosest),
             strict_tools: strict.map(|it| format!("`{}`", it.name)).collect(),
         })
@@ -236,6 +257,7 @@ impl Grammar {
             spare: None,
             earlier_cpu: Duration::ZERO,
             strict_tools: Arc::default(),
+            tools: 0,
         })
     }
 
@@ -251,7 +273,14 @@ impl Grammar {
         let kept = answer.iter().zip(&self.asked).take_while(|(a, b)| a == b).count();
         (self.asked, self.reply) = (answer.to_vec(), None);
         // If the process has ended, reading will tell.
-        _ = self.socket.write_all(&frame(&(kept, &answer[kept..]))).await;
+        _ = self.socket.write_all(&frame(&Question::Masks(kept, answer[kept..].into()))).await;
+    }
+
+    /// What would come of a `token` that the latest masks ban. None if no answer that fits goes on so.
+    pub(super) async fn admission(&mut self, token: u32) -> Option<Admission> {
+        self.reply().await.ok()?;
+        _ = self.socket.write_all(&frame(&Question::Admission(token))).await;
+        self.receive().await.ok()?
     }
 
     /// What may follow the answer last asked about, at first an empty one.
@@ -265,7 +294,7 @@ impl Grammar {
         self.spare = None;
         let Ok(next) = next else { return reply };
         let (earlier_cpu, bytes, strict_tools) = (self.cpu, self.bytes, self.strict_tools.clone());
-        let mut next = Self { earlier_cpu, bytes, strict_tools, ..next };
+        let mut next = Self { earlier_cpu, bytes, strict_tools, tools: self.tools, ..next };
         if next.read().await.is_ok() && !self.asked.is_empty() {
             next.send(&self.asked).await;
         }
@@ -278,13 +307,18 @@ impl Grammar {
         if let Some(reply) = &self.reply {
             return reply.clone();
         }
+        let reply = self.receive().await;
+        self.reply.insert(reply).clone()
+    }
+
+    async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, String> {
         let read = async {
             let mut bytes = vec![0; self.socket.read_u32_le().await.ok()? as usize];
             self.socket.read_exact(&mut bytes).await.ok()?;
-            decode::<Reply>(&bytes).ok()
+            decode::<Reply<T>>(&bytes).ok()
         };
         let (cpu, bytes, reply) = read.await.unwrap_or_else(|| {
-            let all = Duration::from_secs(allowance_s(self.asked.len()));
+            let all = Duration::from_secs(allowance_s(self.tools, self.asked.len()));
             let suspects = match &self.strict_tools[..] {
                 [] => String::new(),
                 all => format!(" (the strict tools: {})", all.join(", ")),
@@ -292,12 +326,12 @@ impl Grammar {
             (all, 0, Err(format!("it takes too much time or memory to follow{suspects}")))
         });
         (self.cpu, self.bytes) = (self.earlier_cpu + cpu, self.bytes.max(bytes));
-        self.reply.insert(reply).clone()
+        reply
     }
 }
 
-fn allowance_s(tokens: usize) -> u64 {
-    CPU_S + tokens as u64 / TOKENS_A_SECOND
+fn allowance_s(tools: usize, tokens: usize) -> u64 {
+    CPU_S + (tools.min(TOOLS_COUNTED_MAX) / TOOLS_A_SECOND + tokens / TOKENS_A_SECOND) as u64
 }
 
 /// The process from which the others are forked. It ends with its gateway, and must have one thread.
@@ -327,7 +361,7 @@ pub fn serve_grammars() -> Result<()> {
             rustix::process::nice(NICENESS)?;
             // If many fill the machine's memory together, the kernel is to end these first.
             _ = std::fs::write("/proc/self/oom_score_adj", "1000");
-            let allow = |tokens| limit(Resource::Cpu, allowance_s(tokens));
+            let allow = |tools, tokens| limit(Resource::Cpu, allowance_s(tools, tokens));
             return follow(&tokens, socket.into(), allow, || confine(shared_bytes));
         }
     }
@@ -355,7 +389,10 @@ pub(super) fn limit(what: Resource, to: u64) -> Result<()> {
 }
 
 impl Tokens {
-    fn new((words, ends): (Vec<Vec<u8>>, Vec<u32>)) -> Result<Self> {
+    fn new((mut words, ends): (Vec<Vec<u8>>, Vec<u32>)) -> Result<Self> {
+        let count = words.len() as u32;
+        words.extend((0..SPECIAL).map(|byte| vec![byte]));
+        words.push([&[SPECIAL][..], b"<mark>"].concat());
         let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, ends[0]), &words);
         let tokens: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(&ends)));
         let mut factory = ParserFactory::new_simple(&tokens)?;
@@ -366,50 +403,101 @@ impl Tokens {
         limits.max_grammar_size *= LIMITS_FACTOR;
         limits.max_items_in_row *= LIMITS_FACTOR;
         limits.step_max_items *= LIMITS_FACTOR;
-        Ok(Self { factory, unusual: Unusual::new(&trie) })
+        Ok(Self { count, factory, unusual: Unusual::new(&trie) })
+    }
+
+    fn trie(&self) -> &TokTrie {
+        self.factory.tok_env().tok_trie()
+    }
+
+    fn of_byte(&self, byte: u8) -> u32 {
+        self.count + u32::from(byte)
+    }
+
+    fn mark(&self) -> u32 {
+        self.of_byte(SPECIAL)
+    }
+
+    /// Leaves only the model's own in `tokens`.
+    fn drop_the_parsers(&self, tokens: &mut SimpleVob) {
+        (self.count..=self.mark()).for_each(|it| tokens.disallow_token(it));
     }
 }
 
-/// Replies to one [`Grammar`] until it is dropped. `allow` gives the time for an answer of so many tokens,
+/// Replies to one [`Grammar`] until it is dropped. `allow` gives the time for so many tools and tokens,
 /// and `confine` limits the memory once the first mask is made.
 fn follow(
-    Tokens { factory, unusual: kinds }: &Tokens,
+    tokens: &Tokens,
     mut socket: UnixStream,
-    allow: fn(usize) -> Result<()>,
+    allow: fn(usize, usize) -> Result<()>,
     confine: impl FnOnce() -> Result<usize>,
 ) -> Result<()> {
-    allow(0)?;
+    allow(0, 0)?;
     let (format, mut allowed): (CallFormat, Allowed) =
         serde_json::from_str(&read_frame::<String>(&mut socket)?)?;
-    let fresh = Matcher::new(compile(factory, &format, &mut allowed));
+    let tools = allowed.tools.len();
+    allow(tools, 0)?;
+    let fresh = Matcher::new(compile(tokens, &format, &mut allowed));
+    let takes_first_blanks = allowed.has_no_header();
+    let begin = || Follower::new(tokens, fresh.clone(), takes_first_blanks);
     let validation = Validation::new(format, allowed).map_err(first_line);
-    let trie = factory.tok_env().tok_trie();
-    let (mut matcher, mut answer, mut said) = (fresh.clone(), Vec::new(), Vec::new());
-    let (mut consumed, mut confine) = (Ok(()), Some(confine));
+    let (mut follower, mut answer, mut questions) = (begin(), Vec::new(), 0);
+    let first = masks(tokens, &mut follower, &validation);
+    write_reply(&mut socket, confine()?, first)?;
     loop {
-        let mask = consumed.and_then(|()| matcher.compute_mask_or_eos()).and_then(|mut mask| {
-            let validation = validation.as_ref().map_err(|why| anyhow!("{why}"))?;
-            validate(validation, trie, &said, &mut mask)?;
-            ensure!(!mask.is_zero(), "nothing fits it");
-            let unusual = kinds.among(&mask, &mut matcher, &said)?;
-            let least_exponent =
-                kinds.toward_least_exponent(&mask, &mut matcher, &said)?.map(bytes_of);
-            Ok(Masks { allowed: bytes_of(mask), unusual: bytes_of(unusual), least_exponent })
-        });
-        let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
-        let bytes = confine.take().map_or(Ok(0), |confine| confine())?;
-        socket.write_all(&frame::<Reply>(&(cpu, bytes, mask.map_err(first_line))))?;
-
-        let (mut kept, more): Question = read_frame(&mut socket)?;
-        let goes_back = kept < answer.len();
-        answer.splice(kept.., more);
-        allow(answer.len())?;
-        if goes_back {
-            (matcher, kept, said) = (fresh.clone(), 0, Vec::new());
+        match read_frame(&mut socket)? {
+            Question::Admission(token) => {
+                let said = || String::from_utf8_lossy(follower.said());
+                let ends_badly = tokens.trie().eos_tokens().contains(&token)
+                    && !validation.as_ref().is_ok_and(|it| it.check(&said()).is_ok());
+                write_reply(
+                    &mut socket,
+                    0,
+                    if ends_badly { Ok(None) } else { follower.admission(token) },
+                )?;
+            }
+            Question::Masks(mut kept, more) => {
+                let goes_back = kept < answer.len();
+                answer.splice(kept.., more);
+                // Tokens that were taken back have had their time too.
+                questions += 1;
+                allow(tools, answer.len().max(questions))?;
+                if goes_back {
+                    (follower, kept) = (begin(), 0);
+                }
+                let pushed = answer[kept..].iter().try_for_each(|token| {
+                    follower.push(*token)?.then_some(()).context("a token does not fit it")
+                });
+                let next = pushed.and_then(|()| masks(tokens, &mut follower, &validation));
+                write_reply(&mut socket, 0, next)?;
+            }
         }
-        said.extend(answer[kept..].iter().flat_map(|token| trie.token(*token)));
-        consumed = matcher.consume_tokens(&answer[kept..]);
     }
+}
+
+fn write_reply<T: Serialize>(
+    socket: &mut UnixStream,
+    bytes: usize,
+    reply: Result<T>,
+) -> Result<()> {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
+    Ok(socket.write_all(&frame::<Reply<T>>(&(cpu, bytes, reply.map_err(first_line))))?)
+}
+
+fn masks(
+    tokens: &Tokens,
+    follower: &mut Follower,
+    validation: &Result<Validation, String>,
+) -> Result<Masks> {
+    let (mut mask, is_on_trial) = (follower.mask()?, follower.is_on_trial());
+    let last = follower.said().last().copied();
+    let mut unusual = tokens.unusual.among(&mask, &mut follower.matcher, last)?;
+    tokens.drop_the_parsers(&mut mask);
+    tokens.drop_the_parsers(&mut unusual);
+    let validation = validation.as_ref().map_err(|why| anyhow!("{why}"))?;
+    validate(validation, tokens.trie(), follower.said(), &mut mask)?;
+    ensure!(is_on_trial || !mask.is_zero(), "nothing fits it");
+    Ok(Masks { allowed: bytes_of(mask), unusual: bytes_of(unusual), is_on_trial })
 }
 
 fn bytes_of(tokens: SimpleVob) -> Bytes {
@@ -417,21 +505,20 @@ fn bytes_of(tokens: SimpleVob) -> Bytes {
 }
 
 /// The parser of what is `allowed`, in which a tool that is not strict is loosened if need be.
-fn compile(
-    factory: &ParserFactory,
-    format: &CallFormat,
-    allowed: &mut Allowed,
-) -> Result<TokenParser> {
+fn compile(tokens: &Tokens, format: &CallFormat, allowed: &mut Allowed) -> Result<TokenParser> {
     let parser = |allowed: &Allowed| {
         let (frame, mut schemas) =
             (format.grammar(allowed).context("it is any text")?, Lark::default());
         if let Some(schema) = allowed.schema.as_ref().filter(|_| !allowed.must_call) {
-            json::define(&mut schemas, "answer", schema, true)?;
+            json::define(&mut schemas, "answer", schema, Subject::Answer)?;
         }
         for (index, tool) in allowed.tools.iter().enumerate() {
-            json::define(&mut schemas, &format!("arguments{index}"), &tool.schema, tool.is_strict)?;
+            let subject = Subject::Arguments { is_strict: tool.is_strict };
+            json::define(&mut schemas, &format!("arguments{index}"), &tool.schema, subject)?;
         }
-        factory.create_parser(TopLevelGrammar::from_lark(frame + &schemas.into_text()))
+        let lark =
+            format!("{frame}\n{}: <[{}]>{}", json::MARK_RULE, tokens.mark(), schemas.into_text());
+        tokens.factory.create_parser(TopLevelGrammar::from_lark(lark))
     };
     for tool in allowed.tools.iter_mut().filter(|it| !it.is_strict && !has_held_numbers(&it.schema))
     {
@@ -519,7 +606,7 @@ mod tests {
     fn grammar(text: &Text, allowed: &Allowed) -> Grammar {
         let (mut ours, theirs) = UnixStream::pair().unwrap();
         let tokens = Tokens::new(vocabulary(text)).unwrap();
-        thread::spawn(move || follow(&tokens, theirs, |_| Ok(()), || Ok(0)));
+        thread::spawn(move || follow(&tokens, theirs, |_, _| Ok(()), || Ok(0)));
         ours.write_all(&frame(&&*Grammar::rules(text, allowed).unwrap().asked)).unwrap();
         Grammar::new(ours).unwrap()
     }
@@ -564,32 +651,6 @@ mod tests {
             let text: String = pieces.into_iter().map(|piece| piece.text).collect();
             let words: [String; 4] = serde_json::from_str(&text).expect(&text);
             assert!(words.iter().all(|word| (3..=9).contains(&word.len())), "{text}");
-        }
-    }
-
-    #[tokio::test]
-    async fn a_number_that_was_begun_out_of_bounds_gets_the_least_exponent_that_mends_it() {
-        let shared = shared();
-        let three = shared.model.text.encode("3").unwrap()[0];
-        for (schema, low, high) in [
-            (json!({ "type": "number", "maximum": 1 }), 0.3, 0.4),
-            (json!({ "type": "number", "maximum": 1e-5 }), 3e-6, 4e-6),
-        ] {
-            let allowed = Allowed { schema: Some(schema), ..Allowed::default() };
-            let settings = Settings {
-                sampling: Sampling { temperature: 0.0, ..Sampling::default() },
-                max_tokens: 50,
-                biases: vec![(three, 100.0)],
-                allowed: allowed.clone(),
-                ..Settings::default()
-            };
-            let (mut answer, mut reader) = Completion::new(shared.clone(), settings);
-            answer.grammar = Some(grammar(&shared.model.text, &allowed));
-            while answer.pick(shared.model.embed(&[5])).await.is_some() {}
-            answer.release(answer.picked(), None);
-            let text: String =
-                std::iter::from_fn(|| reader.pieces.try_recv().ok()).map(|it| it.text).collect();
-            assert!((low..high).contains(&text.trim().parse::<f64>().unwrap()), "{text}");
         }
     }
 
@@ -704,7 +765,10 @@ mod tests {
             (&list, "[1]", Some("[1]")),
             (&list, "[THINK]a[/THINK][1]", Some("(a)[1]")),
             (&may, "[THINK]a[/THINK]\n\n{\"name\": \"go\", \"arguments\": {}}", Some("(a)|go{}")),
-            (&may, "[THINK]a[/THINK]\n\n{\"name\": \"stay\", \"arguments\": {}}", None),
+            (&may, "[THINK]a[/THINK]\n\n{\"name\": \"go\", \"arguments\": []}", None),
+            (&may, r#"{"name":"go","arguments":{}}"#, Some("|go{}")),
+            (&may, r#"{"name": "Ada", "age": 3}"#, Some(r#"{"name": "Ada", "age": 3}"#)),
+            (&may, r#"{"name": "go", "age": 3}"#, Some(r#"{"name": "go", "age": 3}"#)),
             (&may, "[THINK]a[/THINK]b", Some("(a)b")),
         ] {
             assert_eq!(read(&text, allowed, said).await.as_deref(), wanted, "{said}");

@@ -8,7 +8,7 @@ const TYPES: [&str; 7] = ["null", "boolean", "integer", "number", "string", "arr
 
 /// The loosest: any arguments at all.
 pub(super) fn any_object() -> Value {
-    json!({ "type": "object" })
+    json!({ "type": "object", "additionalProperties": true })
 }
 
 /// What `schema` says of types, names and choices, as far as it says that in a valid way. Patterns,

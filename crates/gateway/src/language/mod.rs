@@ -15,7 +15,6 @@ mod look_up;
 mod loosening;
 mod openings;
 mod patterns;
-mod resumed;
 mod scores;
 mod short_prompts;
 mod template;
@@ -41,7 +40,6 @@ pub use self::{
     grammar::{Grammar, serve_grammars},
     guessing::Guessing,
     openings::{common_start, openings},
-    resumed::Resumed,
     short_prompts::ShortPrompts,
     template::{run_template, serve_templates},
 };

@@ -21,6 +21,8 @@ pub struct Decoder {
     splitter: Splitter,
     /// Perhaps the start of a stop string, or of a call.
     held: String,
+    /// No stop string counts that ends within so many bytes of that.
+    spared: usize,
     words: Words,
 }
 
@@ -53,6 +55,14 @@ impl Decoder {
         self.push_spans(spans, stops)
     }
 
+    /// The same for a token that may not end the answer. A stop string may still begin in it.
+    pub fn push_without_stopping(&mut self, bytes: &[u8], stops: &[String]) -> String {
+        self.spared = usize::MAX;
+        let (shown, _) = self.push(bytes, stops);
+        self.spared = self.held.len();
+        shown
+    }
+
     fn push_spans(
         &mut self,
         spans: impl IntoIterator<Item = Span>,
@@ -71,7 +81,7 @@ impl Decoder {
             if matches!((kind, &self.words), (SpanKind::Call(_), Words::Until(_))) {
                 self.words = Words::None;
             }
-            shown.extend([take(&mut self.held), text]);
+            shown.extend([self.show(self.held.len()), text]);
         }
         (shown, false)
     }
@@ -80,18 +90,27 @@ impl Decoder {
     fn push_answer(&mut self, text: &str, stops: &[String]) -> (String, bool) {
         self.held += text;
         let words = self.count_words();
-        let found = stops.iter().filter_map(|it| Some((self.held[..words].find(it)?, it.len())));
+        let found = stops.iter().filter_map(|stop| {
+            let from = self.held.ceil_char_boundary(self.spared.saturating_sub(stop.len() - 1));
+            Some((from + self.held.get(from..words)?.find(stop)?, stop.len()))
+        });
         if let Some((start, _)) = found.min_by_key(|(start, length)| (start + length, *start)) {
             self.held.truncate(start);
             return (take(self).held, true);
         }
         if matches!(self.words, Words::None) {
-            return (take(&mut self.held), false);
+            return (self.show(self.held.len()), false);
         }
         let begins_a_stop =
             |at: &usize| stops.iter().any(|it| it.starts_with(&self.held[*at..words]));
         let unsure = self.held[..words].char_indices().map(|(at, _)| at).find(begins_a_stop);
-        (self.held.drain(..unsure.unwrap_or(words)).collect(), false)
+        (self.show(unsure.unwrap_or(words)), false)
+    }
+
+    /// Gives out so many of the bytes held.
+    fn show(&mut self, bytes: usize) -> String {
+        self.spared = self.spared.saturating_sub(bytes);
+        self.held.drain(..bytes).collect()
     }
 
     /// How many of the bytes held are surely words.
@@ -118,7 +137,7 @@ impl Decoder {
     /// character is left out, and half a mark is words.
     pub fn finish(&mut self, stops: &[String]) -> (String, bool) {
         let spans = self.splitter.push("", true);
-        let mut rest = Self { held: take(self).held, ..Self::default() };
+        let mut rest = Self { spared: self.spared, held: take(self).held, ..Self::default() };
         let nothing_more = Span { kind: SpanKind::Answer, text: String::new() };
         let (shown, stopped) = rest.push_spans(spans.into_iter().chain([nothing_more]), stops);
         (shown + &rest.held, stopped)

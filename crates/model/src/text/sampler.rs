@@ -105,8 +105,8 @@ pub struct Pick {
     pub logprob: Option<f32>,
     /// The likeliest tokens, best first.
     pub likeliest: Vec<(u32, f32)>,
-    /// It takes the place of the model's own pick, which a mask banned.
-    pub is_steered: bool,
+    /// The model's own pick and its log-probability, if a mask banned that.
+    pub banned: Option<(u32, Option<f32>)>,
 }
 
 impl Sampling {
@@ -121,9 +121,10 @@ impl Sampling {
         logits.iter_mut().for_each(|it| *it = if it.abs() < LOGIT_MAX { *it } else { -LOGIT_MAX });
         let own = self.logprobs.map(|count| (logits.to_vec(), count));
         self.steer(logits, steering);
-        let (token, is_steered) = self.choose_allowed(logits, steering);
+        let (token, banned) = self.choose_allowed(logits, steering);
         let Some((own, count)) = own else {
-            return Pick { token: token as u32, is_steered, ..Pick::default() };
+            let banned = banned.map(|it| (it as u32, None));
+            return Pick { token: token as u32, banned, ..Pick::default() };
         };
         let log_total = log_sum_exp(&own);
         let logprob = |logit: f32| (logit - log_total).min(0.0);
@@ -132,7 +133,7 @@ impl Sampling {
             token: token as u32,
             logprob: Some(logprob(own[token])),
             likeliest: likeliest.collect(),
-            is_steered,
+            banned: banned.map(|it| (it as u32, Some(logprob(own[it])))),
         }
     }
 
@@ -162,20 +163,23 @@ impl Sampling {
         }
     }
 
-    /// With whether it was steered to.
-    fn choose_allowed(&self, logits: &mut [f32], steering: &Steering) -> (usize, bool) {
+    /// With the model's own pick, if that is banned. A mask that bans all leaves it.
+    fn choose_allowed(&self, logits: &mut [f32], steering: &Steering) -> (usize, Option<usize>) {
         let place = steering.answer.len();
-        let Some(mask) = &steering.mask else { return (self.choose(logits, place), false) };
+        let Some(mask) = &steering.mask else { return (self.choose(logits, place), None) };
         let own = self.choose(&mut logits.to_vec(), place);
         if has(mask, own) {
-            return (own, false);
+            return (own, None);
+        }
+        if mask.iter().all(|it| *it == 0) {
+            return (own, Some(own));
         }
         let usual = mask.iter().zip(&steering.unusual).map(|(allowed, unusual)| allowed & !unusual);
         let usual = Vec::from_iter(usual);
         let open = if usual.iter().any(|it| *it != 0) { &usual } else { mask };
         let banned = logits.iter_mut().enumerate().filter(|(token, _)| !has(open, *token));
         banned.for_each(|(_, logit)| *logit = f32::NEG_INFINITY);
-        (self.choose(logits, place), true)
+        (self.choose(logits, place), Some(own))
     }
 
     fn choose(&self, logits: &mut [f32], place: usize) -> usize {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde_json::Value;
 
 use super::thinking::{BLANKS, BLANKS_RULE};
@@ -11,69 +12,69 @@ const PUNCTUATION: [char; 4] = ['{', '}', ',', ':'];
 /// With more, a model could fill its answer with them.
 const JOINT_RULE: &str = r"/[ \t\r\n]{0,12}/";
 
-/// What shows that a call has begun.
+/// What shows that a call has begun: any one of some rows of pieces, with any blanks between those.
 #[derive(Clone, Debug)]
-pub(super) struct Opening {
-    mark: Arc<str>,
-    /// A brace and a quote follow it, each after any blanks.
-    has_brace: bool,
-}
+pub(super) struct Opening(Arc<[Vec<String>]>);
 
 /// How much of an [`Opening`] a text begins with.
-#[derive(PartialEq, Eq)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Found {
-    All,
+    None,
     /// The text ends inside it.
     Some,
-    None,
+    All,
 }
 
 impl Opening {
     /// That of calls which begin with `open`, and the rest of `open`. Only a mark of the call's own
     /// tells it from other JSON before the rest has come.
     pub(super) fn of(open: &str, is_bare: bool) -> (Self, &str) {
-        match open.split_once("{\"").filter(|_| !is_bare) {
-            Some((mark, rest)) => (Self { mark: mark.trim_end().into(), has_brace: true }, rest),
-            None => (Self { mark: open.into(), has_brace: false }, ""),
-        }
+        let (pieces, rest) = match open.split_once("{\"").filter(|_| !is_bare) {
+            Some((mark, rest)) => (vec![mark.trim_end().into(), "{".into(), "\"".into()], rest),
+            None => (vec![open.into()], ""),
+        };
+        (Self([pieces].into()), rest)
     }
 
-    pub(super) fn mark(&self) -> &str {
-        &self.mark
+    /// The whole of any of these `texts`, however it is spaced.
+    pub(super) fn any_of(texts: impl Iterator<Item = String>) -> Self {
+        Self(texts.map(|it| pieces_of(&it)).collect())
     }
 
     pub(super) fn at_start_of(&self, text: &str) -> Found {
-        let Some(mut rest) = text.strip_prefix(self.mark()) else {
-            return if self.mark.starts_with(text) { Found::Some } else { Found::None };
-        };
-        for wanted in ['{', '"'].into_iter().filter(|_| self.has_brace) {
-            rest = rest.trim_start_matches(BLANKS);
-            match rest.strip_prefix(wanted) {
-                Some(after) => rest = after,
-                None if rest.is_empty() => return Found::Some,
-                None => return Found::None,
+        let found = |pieces: &Vec<String>| {
+            let mut rest = text;
+            for piece in pieces {
+                match rest.strip_prefix(piece) {
+                    Some(after) => rest = after.trim_start_matches(BLANKS),
+                    None if piece.starts_with(rest) => return Found::Some,
+                    None => return Found::None,
+                }
             }
-        }
-        Found::All
+            Found::All
+        };
+        self.0.iter().map(found).max().unwrap_or(Found::None)
     }
 
-    /// In llguidance's Lark.
-    pub(super) fn rule(&self) -> String {
-        let brace = if self.has_brace {
-            format!(r#"{BLANKS_RULE} "{{" {BLANKS_RULE} "\"""#)
-        } else {
-            String::new()
+    /// For each row, in llguidance's Lark.
+    pub(super) fn rules(&self) -> Vec<String> {
+        let rule = |pieces: &Vec<String>| {
+            pieces.iter().map(|it| Value::from(it.as_str())).join(&format!(" {BLANKS_RULE} "))
         };
-        format!("{} {brace}", Value::from(self.mark()))
+        self.0.iter().map(rule).collect()
     }
+}
+
+/// The parts of `mark` between which blanks may stand.
+pub(super) fn pieces_of(mark: &str) -> Vec<String> {
+    let spaced =
+        PUNCTUATION.iter().fold(mark.to_owned(), |all, it| all.replace(*it, &format!(" {it} ")));
+    spaced.split(BLANKS).filter(|it| !it.is_empty()).map(String::from).collect()
 }
 
 /// The body of a terminal for `mark`, with any blanks at its ends, for its own, and around its punctuation.
 pub(super) fn loosely(mark: &str) -> String {
-    let spaced =
-        PUNCTUATION.iter().fold(mark.to_owned(), |all, it| all.replace(*it, &format!(" {it} ")));
-    let pieces = spaced.split(BLANKS).filter(|it| !it.is_empty());
-    pieces.fold(JOINT_RULE.into(), |rule, piece| {
+    pieces_of(mark).into_iter().fold(JOINT_RULE.into(), |rule, piece| {
         format!("{rule} {} {JOINT_RULE}", Value::from(piece))
     })
 }

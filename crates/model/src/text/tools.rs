@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::{
     Decoder, Template, channels,
     decoder::Words,
-    spacing::{Found, Opening, loosely, without_blanks},
+    spacing::{Found, Opening, loosely, pieces_of, without_blanks},
     thinking::{BLANKS_RULE, Span, SpanKind, Splitter, Thinking},
 };
 
@@ -50,6 +50,18 @@ pub struct Allowed {
     pub schema: Option<Value>,
     /// Whether thinking comes before all that.
     pub thinking: Thinking,
+}
+
+impl Allowed {
+    /// Whether any text will do.
+    fn is_free(&self) -> bool {
+        !self.must_call && self.schema.is_none()
+    }
+
+    /// Whether nothing stands before its words or its JSON, but for thinking.
+    pub fn has_no_header(&self) -> bool {
+        self.tools.is_empty() && !self.thinking.has_channels()
+    }
 }
 
 /// A function that a model may call.
@@ -155,13 +167,23 @@ impl CallFormat {
     pub fn may_call_in(&self, answer: &str) -> bool {
         match self.open == channels::CALL[0] {
             true => answer.contains(channels::FIRST_CALL_OPENING),
-            false => answer.contains(self.opening().0.mark()),
+            false => pieces_of(&self.open).first().is_none_or(|it| answer.contains(it)),
         }
     }
 
-    /// With what follows it before the first name.
-    fn opening(&self) -> (Opening, &str) {
-        Opening::of(&self.open, self.is_bare())
+    /// Whether only a tool's name, and the key of its arguments, tell a call from an answer in JSON.
+    fn opens_with_name(&self, allowed: &Allowed) -> bool {
+        self.is_bare() && allowed.is_free()
+    }
+
+    /// With what stands before the first name: after the opening, or in it if it has that name.
+    fn opening(&self, allowed: &Allowed) -> (Opening, &str) {
+        if !self.opens_with_name(allowed) {
+            return Opening::of(&self.open, self.is_bare());
+        }
+        let openings =
+            allowed.tools.iter().map(|it| format!("{}{}{}", self.open, it.name, self.middle));
+        (Opening::any_of(openings), &self.open)
     }
 
     /// Whether a call may follow text. If not, only an answer that begins as a call is one.
@@ -176,8 +198,8 @@ impl CallFormat {
             match allowed {
                 Allowed { must_call: true, .. } | Allowed { schema: Some(_), .. } => Words::None,
                 _ if allowed.tools.is_empty() => Words::All,
-                _ if self.follows_text(allowed) => Words::Until(self.opening().0),
-                _ => Words::Unless(self.opening().0),
+                _ if self.follows_text(allowed) => Words::Until(self.opening(allowed).0),
+                _ => Words::Unless(self.opening(allowed).0),
             },
         )
     }
@@ -189,7 +211,7 @@ impl CallFormat {
         if tools.is_empty() && schema.is_none() {
             return None;
         }
-        let is_free = !must_call && schema.is_none();
+        let is_free = allowed.is_free();
         let (gap, header) = match thinking.has_channels() {
             true => {
                 let headers = [channels::FINAL, channels::FINAL_JSON].map(quote);
@@ -208,7 +230,18 @@ impl CallFormat {
             first.push("json");
             later.push("GAP? json");
         }
-        if !tools.is_empty() {
+        if !tools.is_empty() && self.opens_with_name(allowed) {
+            rules.extend(self.call_rules(allowed, is_free));
+            for (name, lead) in [("first_call", ""), ("later_call", "BLANKS")] {
+                let openings = self.opening(allowed).0.rules().into_iter().enumerate();
+                rules.extend(openings.map(|(at, it)| format!("{name}{at}[lazy]: {lead} {it}")));
+                let calls =
+                    (0..tools.len()).map(|at| format!("{name}{at} {GAP_RULE}? arguments{at}"));
+                rules.push(format!("{name}: {}", calls.format(" | ")));
+            }
+            first.push("first_call further_calls");
+            later.push("later_call further_calls");
+        } else if !tools.is_empty() {
             rules.extend(self.call_rules(allowed, is_free));
             // What may come before the first call, with no thinking and after it.
             let (lead, later_lead) = match (self.follows_text(allowed), is_free) {
@@ -225,7 +258,7 @@ impl CallFormat {
                     format!("({})", channels::CALL_OPENINGS.map(quote).join(" | ")),
                     format!("| {}", quote(channels::FIRST_CALL_OPENING)),
                 ),
-                false if is_free => (self.opening().0.rule(), String::new()),
+                false if is_free => (self.opening(allowed).0.rules().join(" | "), String::new()),
                 false => (quote(&self.open), String::new()),
             };
             rules.push(format!("OPEN: ({lead} {open} {or_first}) {unless_thinking}"));
@@ -254,7 +287,8 @@ impl CallFormat {
         Some(format!("start: {}\n{}", starts.join(" | "), rules.join("\n")))
     }
 
-    /// The rule `calls`, for all that follows their opening. A model that `is_free` to call or not has
+    /// The rules `calls`, for all that follows their opening, and `further_calls`, for all that follows the first
+    /// one's arguments. A model that `is_free` to call or not has
     /// begun in its own way, and may go on so. Any other is led through the template's own spelling.
     fn call_rules(&self, allowed: &Allowed, is_free: bool) -> Vec<String> {
         let has_channels = allowed.thinking.has_channels();
@@ -267,7 +301,7 @@ impl CallFormat {
             rules.push(format!("{name}: {}", if is_loose { loosely(mark) } else { quote(mark) }));
             name
         };
-        let lead = terminal("LEAD", if is_free { self.opening().1 } else { "" });
+        let lead = terminal("LEAD", if is_free { self.opening(allowed).1 } else { "" });
         let middle =
             if has_channels { channels::AFTER_NAME_RULE } else { terminal("MIDDLE", &self.middle) };
         let between = self.between.as_deref().filter(|_| allowed.parallel);
@@ -277,7 +311,8 @@ impl CallFormat {
         let calls = allowed.tools.iter().enumerate();
         let calls =
             calls.map(|(index, it)| format!("{} {middle} arguments{index}", quote(&it.name)));
-        rules.push(format!("calls: {lead} call {more} {close}\ncall: {}", calls.format(" | ")));
+        rules.push(format!("calls: {lead} call further_calls\ncall: {}", calls.format(" | ")));
+        rules.push(format!("further_calls: \"\" {more} {close}"));
         rules
     }
 
@@ -335,6 +370,8 @@ fn quote(text: &str) -> String {
 pub struct CallReader {
     format: CallFormat,
     opening: Opening,
+    opens_with_name: bool,
+    before_first_name: String,
     follows_text: bool,
     splitter: Splitter,
     state: State,
@@ -386,9 +423,12 @@ impl CallReader {
         let state = if allowed.tools.is_empty() { State::Words } else { State::Before };
         let follows_text = format.follows_text(allowed);
         let splitter = Splitter::new(allowed.thinking);
+        let (opening, before_first_name) = format.opening(allowed);
         Self {
             format: format.clone(),
-            opening: format.opening().0,
+            opening,
+            opens_with_name: format.opens_with_name(allowed),
+            before_first_name: before_first_name.into(),
             follows_text,
             splitter,
             state,
@@ -468,6 +508,7 @@ impl CallReader {
     fn read_before(&mut self, parts: &mut Vec<Part>) {
         let Self { opening, held, .. } = self;
         match opening.at_start_of(held) {
+            Found::All if self.opens_with_name => self.state = State::Name { is_first: true },
             Found::All => (self.state, *held) = (State::Name { is_first: true }, String::new()),
             Found::Some => {}
             Found::None if self.follows_text => {
@@ -482,8 +523,9 @@ impl CallReader {
     /// A call's name, if all that stands around it has come, and the brace of its arguments.
     fn name_in_held(&self, is_first: bool) -> Option<String> {
         let before =
-            if is_first { self.format.opening().1 } else { self.format.between.as_ref()? };
-        let [held, before, after] = [&self.held, before, &self.format.middle].map(without_blanks);
+            if is_first { &self.before_first_name } else { self.format.between.as_ref()? };
+        let [held, before, after] =
+            [&self.held, before, &self.format.middle].map(|it| without_blanks(it));
         Some(held.strip_prefix(&before)?.strip_suffix('{')?.strip_suffix(&after)?.into())
     }
 }

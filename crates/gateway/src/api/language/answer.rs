@@ -119,7 +119,9 @@ impl Answer {
         let mut choices = Vec::new();
         for (prompt_index, asked) in settings.iter().enumerate() {
             let is_users = |stop: &&String| !model.text.chat_stops().contains(&stop.as_str());
-            let stops: Arc<[_]> = asked.stops.iter().filter(is_users).cloned().collect();
+            // None of them ends JSON, whose integers may be shown shorter than they were spelt.
+            let stops = asked.stops.iter().filter(|_| asked.allowed.schema.is_none());
+            let stops: Arc<[_]> = stops.filter(is_users).cloned().collect();
             choices.extend((0..asked.choices).map(|_| Choice {
                 prompt: asked.prompt.clone(),
                 prompt_index,

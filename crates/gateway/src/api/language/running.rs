@@ -79,6 +79,7 @@ impl Running {
             let served = api.core.generate(caller, &prompts, &mut choices, at_once).await;
             let was_cancelled = choices.iter().any(Completion::was_cancelled);
             let picked: usize = choices.iter().map(Completion::picked).sum();
+            let taken_back: usize = choices.iter().map(|it| it.rows_taken_back).sum();
             let (grammars_cost, kept) =
                 finish(choices.into_iter().filter_map(|it| it.grammar).collect()).await;
             let served = kept.and(served.map_err(Problem::from));
@@ -88,7 +89,7 @@ impl Running {
             let read = if is_read { prompts.iter().map(|it| it.1.len()).sum() } else { 0 };
             let checks = check && served.is_ok() && !was_cancelled;
             let price = if exact { EXACT_PRICE } else { 1 };
-            held.settle(prepaid, price * (read + picked) + grammars_cost);
+            held.settle(prepaid, price * (read + picked + taken_back) + grammars_cost);
             api.tally.prompt_tokens.inc_by(read as u64);
             api.tally.answer_tokens.inc_by(picked as u64);
             // A failed answer's routes are not known here, but each gave a token.

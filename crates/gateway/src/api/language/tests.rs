@@ -106,6 +106,7 @@ fn write(endpoint: Endpoint, body: &Value, text: &str, finish: Finish) -> (Value
                 pick: Pick::default(),
                 text: letter.into(),
                 finish: (at + 1 == text.len()).then_some(finish),
+                standing: Default::default(),
                 prompt_outputs: Vec::new(),
             };
             Token { piece, scores: Vec::new() }

@@ -15,7 +15,7 @@ use rand::{
 };
 use serde_json::{Map, Value, json};
 
-use super::{Tokens, compile, vocabulary};
+use super::{Follower, Tokens, compile, vocabulary};
 
 static TEXT: LazyLock<Text> = LazyLock::new(|| Text::new(&tiny().metadata).unwrap());
 static TOKENS: LazyLock<Tokens> = LazyLock::new(|| Tokens::new(vocabulary(&TEXT)).unwrap());
@@ -57,29 +57,35 @@ const FORMATTED: [(&str, &str); 13] = [
 ];
 
 fn matcher(mut allowed: Allowed) -> anyhow::Result<Matcher> {
-    Ok(Matcher::new(Ok(compile(&TOKENS.factory, TEXT.calls(), &mut allowed)?)))
+    Ok(Matcher::new(Ok(compile(&TOKENS, TEXT.calls(), &mut allowed)?)))
 }
 
 fn matcher_of(schema: &Value) -> anyhow::Result<Matcher> {
     matcher(Allowed { schema: Some(schema.clone()), ..Allowed::default() })
 }
 
-/// Whether each mask has the next token of `said`, and the last one an end.
+/// Whether a model may write `said` of its own accord, and end.
 fn passes(fresh: &Matcher, said: &str) -> bool {
-    let mut matcher = fresh.clone();
-    for token in TEXT.encode(said).unwrap() {
-        if !matcher.compute_mask_or_eos().expect(said).is_allowed(token) {
+    follows(fresh, said, true)
+}
+
+/// Whether each mask has the next token of `said`, and the last one an end. If the model `is_free`, a token
+/// may be admitted instead.
+fn follows(fresh: &Matcher, said: &str, is_free: bool) -> bool {
+    let mut follower = Follower::new(&TOKENS, fresh.clone(), true);
+    for token in TEXT.encode(said).unwrap().into_iter().chain([TEXT.ends()[0]]) {
+        let is_allowed = follower.mask().expect(said).is_allowed(token);
+        if !(is_allowed || is_free && follower.admission(token).expect(said).is_some()) {
             return false;
         }
-        matcher.consume_token(token).unwrap();
+        assert!(follower.push(token).unwrap(), "{said}");
     }
-    matcher.compute_mask_or_eos().expect(said).is_allowed(TEXT.ends()[0])
+    assert!(!follower.is_on_trial(), "{said}");
+    true
 }
 
 struct Maker {
     rng: StdRng,
-    /// Whole numbers are written with no point, since the schema may want an integer.
-    spares_points: bool,
 }
 
 impl Maker {
@@ -140,8 +146,8 @@ impl Maker {
                 let others =
                     [false.into(), true.into(), self.schema(depth + 1), json!({ "$ref": "#" })];
                 (
-                    json!({ "type": "object", "properties": properties, "required": names[..least], "additionalProperties": self.one_of(&others) }),
-                    json!({ "patternProperties": { "^a": {} } }),
+                    json!({ "type": "object", "properties": properties, "required": names[..least] }),
+                    json!({ "patternProperties": { "^a": {} }, "additionalProperties": self.one_of(&others) }),
                 )
             }
         };
@@ -199,23 +205,30 @@ impl Maker {
                 format!("[{}]", list(items.iter().map(|it| self.spell(it)).collect()))
             }
             Value::String(text) => self.quote(text),
-            Value::Number(number) if self.spares_points && !number.is_f64() => number.to_string(),
-            Value::Number(number) => {
-                let number = number.as_f64().unwrap();
-                let scientific = format!("{number:e}");
-                let (digits, exponent) = scientific.split_once('e').unwrap();
-                let padded =
-                    |it: &str| format!("{it}{}", if it.contains('.') { "0" } else { ".0" });
-                let long = format!("{}E{:+03}", padded(digits), exponent.parse::<i32>().unwrap());
-                self.one_of(&[
-                    number.to_string(),
-                    padded(&number.to_string()),
-                    scientific.clone(),
-                    long,
-                ])
-            }
+            Value::Number(number) => self.numeral(number.as_f64().unwrap()),
             word => word.to_string(),
         }
+    }
+
+    /// `number`, with its point anywhere, and any zeros behind it.
+    fn numeral(&mut self, number: f64) -> String {
+        let padded = |it: &str| format!("{it}{}", if it.contains('.') { "0" } else { ".00" });
+        let scientific = format!("{:e}", number.abs());
+        let (digits, exponent) = scientific.split_once('e').unwrap();
+        let digits = format!("000{}000", digits.replace('.', ""));
+        let point = self.rng.random_range(1..=digits.len());
+        let (whole, decimals) =
+            (digits[..point].trim_start_matches('0'), digits[point..].trim_end_matches('0'));
+        let sign = if number < 0.0 || (number == 0.0 && self.rng.random()) { "-" } else { "" };
+        let mantissa = format!("{sign}{whole:0>1}.{decimals}");
+        let (mantissa, exponent) =
+            (mantissa.trim_end_matches('.'), exponent.parse::<i32>().unwrap() + 4 - point as i32);
+        self.one_of(&[
+            number.to_string(),
+            padded(&number.to_string()),
+            format!("{mantissa}e{exponent}"),
+            format!("{}E{exponent:+03}", padded(mantissa)),
+        ])
     }
 
     fn quote(&mut self, text: &str) -> String {
@@ -237,9 +250,8 @@ impl Maker {
 fn a_document_passes_in_any_order_and_spelling_if_and_only_if_it_fits() {
     let mut fitting = 0;
     for seed in 0..400 {
-        let mut maker = Maker { rng: StdRng::seed_from_u64(seed), spares_points: false };
+        let mut maker = Maker { rng: StdRng::seed_from_u64(seed) };
         let schema = maker.schema(0);
-        maker.spares_points = ["integer", "enum"].iter().any(|it| schema.to_string().contains(it));
         let validator = jsonschema::options().should_validate_formats(true).build(&schema).unwrap();
         let matcher = match matcher_of(&schema) {
             Err(why) if why.to_string().contains("circular references") => continue,
@@ -262,7 +274,7 @@ fn numbers_keep_to_their_bounds_and_steps_however_they_are_written() {
         (json!({ "minimum": 0 }), "2.5e-07 25e-8 0.5E+3 -0.0 1e300", "-1e-9 1e999"),
         (
             json!({ "exclusiveMinimum": 0, "maximum": 1 }),
-            "0.10 1.00 1e0 9.9e-1",
+            "0.10 1.00 1e0 9.9e-1 25e-8",
             "0 0e5 1e-999 1.1e0",
         ),
         (
@@ -275,12 +287,14 @@ fn numbers_keep_to_their_bounds_and_steps_however_they_are_written() {
             "-9223372036854775808",
             "-9223372036854775809",
         ),
-        (json!({ "type": "integer" }), "5 -5 1e6 15E+02", "5.5 1e-1 1.55e1"),
+        (json!({ "type": "integer" }), "5 -5 1e6 15E+02 1.5e3 5.0 -0", "5.5 1e-1 1.55e1"),
         (json!({ "multipleOf": 0.25 }), "0 1 1.0 1.5 -0.750 3e2", "1.3 0.251"),
         (json!({ "multipleOf": 0.01 }), "19.9 19.99 20 5e-2", "19.999 5e-3"),
+        (json!({ "multipleOf": 0.3 }), "0.90 3e-1 0.0 3.0", "1 1e-1"),
+        (json!({ "enum": [1, 20] }), "1.0 2e1 200e-1", "2 1e1"),
         (json!({ "multipleOf": 2.5 }), "2.5 5 17.50 100", "1 12"),
         (json!({ "multipleOf": 500 }), "500 1000 1500.0 2e3", "50 1250"),
-        (json!({ "multipleOf": 60, "maximum": 200 }), "0 120 180.0", "61 240"),
+        (json!({ "multipleOf": 60, "maximum": 200 }), "0 120 180.0 6e1 1.2E2", "61 240"),
     ] {
         let matcher = matcher_of(&schema).unwrap();
         fitting.split(' ').for_each(|it| assert!(passes(&matcher, it), "{it} fits {schema}"));
@@ -360,20 +374,43 @@ fn a_tool_that_lists_no_properties_takes_any_object() {
 }
 
 #[test]
-#[should_panic(expected = "is banned")]
-fn known_issue_an_unlisted_key_cannot_come_before_a_required_one() {
-    let matcher = matcher_of(&json!({ "required": ["path"] })).unwrap();
-    assert!(passes(&matcher, r#"{"note": 1, "path": 2}"#), "it is banned");
+fn no_model_is_led_into_what_only_its_own_choice_makes_right() {
+    for (schema, said) in [
+        (json!({ "required": ["path"] }), r#"{"note": 1, "path": 2}"#),
+        (
+            json!({ "required": ["a", "path"] }),
+            r#"{"a": 1 , "pat": {"b": [","]}, "paths": 3, "path": 2}"#,
+        ),
+        (json!({ "maximum": 5 }), "9.5e-1"),
+        (json!({ "type": "integer" }), "5.0"),
+        (json!({ "type": "integer" }), "\n 5"),
+    ] {
+        let matcher = matcher_of(&schema).unwrap();
+        assert!(passes(&matcher, said) && !follows(&matcher, said, false), "{said}");
+    }
+    let tools = vec![Tool::new("go", &json!({ "type": "object" }), false).unwrap()];
+    let matcher = matcher(Allowed { tools, ..Allowed::default() }).unwrap();
+    let call = |arguments| {
+        format!("<tool_call>{{\"name\": \"go\", \"arguments\": {arguments}}}</tool_call>")
+    };
+    assert!(
+        follows(&matcher, &call("{}"), false) && !follows(&matcher, &call(r#"{"a": 1}"#), false)
+    );
+}
+
+#[test]
+fn digits_in_a_string_are_no_number() {
+    let matcher = matcher_of(&json!({ "pattern": "^[0-9,]+$" })).unwrap();
+    assert!(passes(&matcher, r#""1,20""#) && !passes(&matcher, r#""1,2e1""#));
 }
 
 #[test]
 #[should_panic(expected = "is banned")]
-fn known_issue_some_spellings_of_numbers_are_banned() {
-    for (schema, said) in [
-        (json!({ "type": "integer" }), "1.5e3"),
-        (json!({ "maximum": 1 }), "25e-8"),
-        (json!({ "multipleOf": 60 }), "6e2"),
-    ] {
-        assert!(passes(&matcher_of(&schema).unwrap(), said), "{said} is banned");
-    }
+fn known_issue_very_many_required_keys_keep_some_of_their_order() {
+    let names = (0..100).map(|it| format!("k{it}"));
+    let matcher = matcher_of(&json!({ "required": names.clone().collect_vec() })).unwrap();
+    assert!(
+        passes(&matcher, &Value::from_iter(names.rev().map(|it| (it, 1))).to_string()),
+        "it is banned"
+    );
 }

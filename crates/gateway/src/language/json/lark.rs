@@ -9,8 +9,10 @@ pub struct Lark {
     rules: usize,
     /// Their names, by their bodies.
     terminals: HashMap<String, String>,
-    /// The names of those that spell one character, which long lists of constants ask for very often.
-    pub(super) letters: HashMap<char, String>,
+    /// The names of those that spell a character of some ranges, and a string that has a pattern. Many fields
+    /// ask for the same, and each takes long to work out.
+    pub(super) letters: HashMap<Vec<(char, char)>, String>,
+    pub(super) patterns: HashMap<String, String>,
     /// What stands for the scalars of a type within some limits, which many fields of many tools share.
     pub(super) scalars: HashMap<String, Option<String>>,
 }

@@ -1,7 +1,7 @@
 //! The grammar of the JSON that fits a schema, in llguidance's Lark. No I/O.
 //!
 //! llguidance has such a compiler, but its grammars allow one spelling of each document: one order of
-//! keys, few escapes, no exponent under a bound. A model that has begun another spelling is then pushed
+//! keys, and few escapes. A model that has begun another spelling is then pushed
 //! to another value. So llguidance only [says](screening) whether a schema can be followed.
 //!
 //! Invariant: whatever a rule has allowed so far can be completed.
@@ -27,12 +27,33 @@ pub(super) use self::lark::Lark;
 /// Room for any usual layout. With no bound a model, or a volunteer, could fill the whole answer with it.
 const BLANKS: &str = r"[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?";
 
-/// Adds to `lark` the rule with this `name`, for the JSON that fits `schema`. Unless it `is_strict`,
-/// keywords and formats that cannot be followed are passed over.
-pub(super) fn define(lark: &mut Lark, name: &str, schema: &Value, is_strict: bool) -> Result<()> {
-    screening::check(schema, is_strict)?;
+/// The rule that stands before a member which only the model itself may choose to write. No text fits it.
+pub(super) const MARK_RULE: &str = "own_member";
+
+/// What a schema is of.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Subject {
+    Answer,
+    /// Unless the tool is strict, keywords and formats that cannot be followed are passed over.
+    Arguments {
+        is_strict: bool,
+    },
+}
+
+/// Adds to `lark` the rule with this `name`, for the JSON that fits `schema`.
+pub(super) fn define(lark: &mut Lark, name: &str, schema: &Value, subject: Subject) -> Result<()> {
+    screening::check(schema, subject != Subject::Arguments { is_strict: false })?;
     let mut compiler = Compiler { lark, root: schema, rules: HashMap::new() };
-    let mut body = compiler.rule(vec![schema.clone()])?.context("nothing fits it")?;
+    // Many tools that take no arguments are declared so.
+    let says_nothing = |keyword: &String| {
+        ["type", "title", "description", "$schema"].contains(&&**keyword)
+            || schema[keyword] == json!([])
+    };
+    let is_blank = schema.as_object().is_some_and(|it| it.keys().all(says_nothing));
+    let mut body = match subject {
+        Subject::Arguments { .. } if is_blank => compiler.object_of_own_members()?,
+        _ => compiler.rule(vec![schema.clone()])?.context("nothing fits it")?,
+    };
     // Nothing else tells where a number ends, and a model that may not end its line adds a digit.
     if schema["type"] == "number" || schema["type"] == "integer" {
         body += r" /\r?\n/?";
@@ -90,10 +111,10 @@ impl Compiler<'_> {
             }
         }
         let are_integers = !constants.iter().any(|it| it.is_f64());
-        let spellings = constants.into_iter().flat_map(|constant| match constant {
-            Value::String(text) => vec![strings::constant(self.lark, text)],
+        let spellings = constants.into_iter().map(|constant| match constant {
+            Value::String(text) => strings::constant(self.lark, text),
             Value::Number(number) => numbers::constant(number, are_integers),
-            word => vec![vec![format!("\"{word}\"")]],
+            word => vec![format!("\"{word}\"")],
         });
         let spellings = Vec::from_iter(spellings);
         if !spellings.is_empty() {

@@ -1,29 +1,15 @@
-//! Terminals for numbers within bounds, with or without an exponent and trailing zeros.
+//! Terminals for numbers within bounds, plainly written: with no exponent, and for an integer with no point.
+//! With an exponent, any digits at all could still be brought within bounds, and a bound would guide nothing.
 //!
 //! A positive number is compared by the *place* of its first digit that is not 0, and then by its digits.
-//! With an exponent, any digits at all could still be brought within bounds, and a bound would guide
-//! nothing. So what stands before an exponent has one digit before its point, or else is itself
-//! neither too large nor too small.
-//!
-//! An integer has no point. Many clients take no `5.0` for one, and a model that has been let write `1.99`
-//! could only be mended with `e2`.
 
-use std::ops::RangeInclusive;
-
-use itertools::Itertools;
 use serde_json::{Number, Value, json};
 
-use super::{cases::Case, digits, lark::Lark, screening};
+use super::{cases::Case, lark::Lark, screening};
 
 const ANY: &str = r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?";
 const PLAIN: &str = r"[1-9][0-9]*(\.[0-9]+)?|0\.0*[1-9][0-9]*";
-const EXPONENT: &str = "[eE][+-]?[0-9]{1,3}";
-/// The places that the first digit before an exponent may have.
-const SHIFTS: RangeInclusive<i32> = -4..=5;
-/// Beyond these places a double is 0 or infinite.
-const PLACES: (i32, i32) = (-323, 307);
-/// More decimals than a double has.
-const DECIMALS_MAX: i32 = 20;
+const ZERO: &str = r"0(\.0+)?";
 /// The multiples of a step are told by their last digits, if those have at most so many values.
 const ENDINGS_MAX: u64 = 1000;
 
@@ -70,37 +56,18 @@ struct Limit<'a> {
     digits: String,
 }
 
-/// The positive multiples of a step.
-struct Multiples {
-    /// The terminal for those with no exponent.
-    plain: String,
-    /// Every number with only zeros below this place is one.
-    free_from: i32,
-    /// The most decimals before an exponent, not counting trailing zeros.
-    decimals_max: i32,
-}
-
-/// The spellings of `number`, each as a sequence of terminals. One that is `among_integers` has only one.
-pub(super) fn constant(number: &Number, among_integers: bool) -> Vec<Vec<String>> {
+/// The terminals that spell `number`, one after another. It may have trailing zeros, unless it is `among_integers`.
+pub(super) fn constant(number: &Number, among_integers: bool) -> Vec<String> {
+    let letters = |text: &str| Vec::from_iter(text.chars().map(|it| format!("\"{it}\"")));
     if among_integers {
-        return vec![number.to_string().chars().map(|it| format!("\"{it}\"")).collect()];
+        return letters(&number.to_string());
     }
-    let Some(size) = Size::of(number) else { return vec![vec![format!("/{}/", zero())]] };
+    let Some(size) = Size::of(number) else { return vec![format!("/{ZERO}/")] };
     let sign = if number.as_f64() < Some(0.0) { "-" } else { "" };
-    let spell = |whole: &str, decimals: &str, exponent: &str| {
-        let (point, zeros) = if decimals.is_empty() { ("", r"(\.0+)?") } else { (".", "0*") };
-        let written = [sign, whole, point, decimals].concat();
-        let letters = written.chars().map(|it| format!("\"{it}\""));
-        letters.chain([format!("/{zeros}{exponent}/")]).collect()
-    };
-    vec![
-        spell(&size.digits_at(size.place.max(0), 0), &size.digits_at(-1, size.last_place()), ""),
-        spell(&size.digits[..1], &size.digits[1..], &exponents(size.place, size.place)),
-    ]
-}
-
-fn zero() -> String {
-    format!(r"0(\.0+)?({EXPONENT})?")
+    let (whole, decimals) =
+        (size.digits_at(size.place.max(0), 0), size.digits_at(-1, size.last_place()));
+    let (point, zeros) = if decimals.is_empty() { ("", r"/(\.0+)?/") } else { (".", "/0*/") };
+    [letters(&[sign, &whole, point, &decimals].concat()), vec![zeros.into()]].concat()
 }
 
 /// The numbers that fit `case`, as a terminal or a rule.
@@ -128,19 +95,14 @@ pub(super) fn within(lark: &mut Lark, case: &Case) -> Option<String> {
     let mut options = Vec::new();
     for (sign, direction) in [("", 1.0), ("\"-\" ", -1.0)] {
         let Some(limits) = limits(lark, &bounds, direction) else { continue };
-        let mut forms = vec![plain(&limits, &of_steps)];
-        let shifts = SHIFTS.filter(|it| *it >= 0 || of_steps.is_empty());
-        forms.extend(shifts.flat_map(|shift| with_exponent(shift, &limits, &of_steps)));
-        if is_integer {
-            forms.iter_mut().for_each(|it| *it += " & /[^.]*/");
-        }
-        options.push(format!("{sign}{}", lark.terminal(forms.join(" | "))));
+        let whole = if is_integer { " & /[^.]*/" } else { "" };
+        options.push(format!("{sign}{}", lark.terminal(plain(&limits, &of_steps) + whole)));
     }
     let allows_zero = |it: &Bound| {
         if it.size.is_none() { !it.is_exclusive } else { it.is_upper == (it.value > 0.0) }
     };
     if bounds.iter().all(allows_zero) {
-        options.push(if is_integer { "/0/".into() } else { format!("/-?{}/", zero()) });
+        options.push(if is_integer { "/0/".into() } else { format!("/{ZERO}/") });
     }
     (!options.is_empty()).then(|| lark.terminal(options.join(" | ")))
 }
@@ -196,8 +158,8 @@ fn reaching(size: &Size, beyond: bool) -> String {
     format!("[0.]*{digits}[0-9.]*")
 }
 
-/// The positive numbers with no exponent.
-fn plain(limits: &[Limit], steps: &[Multiples]) -> String {
+/// The positive numbers within `limits` that are among the multiples of all `steps`.
+fn plain(limits: &[Limit], steps: &[String]) -> String {
     let from_place = |place: i32| match place {
         0.. => format!("/[1-9][0-9]{{{place}}}[0-9.]*/"),
         _ => format!(r"/(0\.0{{0,{}}})?[1-9][0-9.]*/", -place - 1),
@@ -210,81 +172,16 @@ fn plain(limits: &[Limit], steps: &[Multiples]) -> String {
             false => format!("({higher} | ({as_high} & {digits}))"),
         });
     }
-    conditions.extend(steps.iter().map(|it| it.plain.clone()));
+    conditions.extend(steps.iter().cloned());
     conditions.join(" & ")
-}
-
-/// Those with one, in whose mantissa the first digit has the place `shift`: a form for each range of
-/// exponents that ask the same of it. The lexer could not afford conditions on the whole.
-fn with_exponent(shift: i32, limits: &[Limit], steps: &[Multiples]) -> Vec<String> {
-    let (mut lowest, mut highest) = (PLACES.0 - shift, PLACES.1 - shift);
-    let mut of_all = Vec::new();
-    for Limit { size, is_ceiling, digits } in limits {
-        let (exponent, is_approached) =
-            (size.place - shift, shift != 0 && *is_ceiling == (shift > 0));
-        if is_approached && exponent * shift < 0 {
-            return Vec::new();
-        }
-        of_all.extend((is_approached && exponent == 0).then(|| digits.clone()));
-        match is_ceiling {
-            true => highest = highest.min(exponent),
-            false => lowest = lowest.max(exponent),
-        }
-    }
-    lowest = steps.iter().fold(lowest, |lowest, it| lowest.max(it.free_from));
-
-    let asked_by = |exponent: &i32| {
-        let reached = limits.iter().filter(|it| it.size.place == shift + exponent);
-        let decimals = steps.iter().map(|it| it.decimals_max.min(exponent - it.free_from)).min();
-        (reached.map(|it| it.digits.clone()).collect_vec(), decimals)
-    };
-    let mut forms = Vec::new();
-    for ((conditions, decimals), alike) in &(lowest..=highest).chunk_by(asked_by) {
-        let shape = [format!("/{}/", mantissa(shift, decimals))];
-        let (mantissas, alike) =
-            (shape.iter().chain(&of_all).chain(&conditions).join(" & "), alike.collect_vec());
-        forms.push(format!("({mantissas}) /{}/", exponents(alike[0], alike[alike.len() - 1])));
-    }
-    forms
 }
 
 fn decimals_up_to(count: i32) -> String {
     format!(r"(\.[0-9]{{0,{count}}}0*)?")
 }
 
-/// What stands before an exponent, if its first digit has this `place`, and only zeros follow so many `decimals`.
-fn mantissa(place: i32, decimals: Option<i32>) -> String {
-    let fraction = match decimals {
-        None => format!("[0-9]{{1,{DECIMALS_MAX}}}"),
-        Some(0) => format!("0{{1,{DECIMALS_MAX}}}"),
-        Some(count) => {
-            format!("[0-9]{{1,{count}}}|[0-9]{{{count}}}0{{0,{}}}", DECIMALS_MAX - count)
-        }
-    };
-    match place {
-        0.. => format!(r"[1-9][0-9]{{{place}}}(\.({fraction}))?"),
-        _ => format!(r"0\.0{{{}}}[1-9][0-9]{{0,{DECIMALS_MAX}}}", -place - 1),
-    }
-}
-
-/// The exponents from `low` to `high`, with their letter.
-fn exponents(low: i32, high: i32) -> String {
-    let mut options = Vec::new();
-    for (sign, low, high) in [(r"\+?", low, high), ("-", -high, -low)] {
-        for width in 1..=3 {
-            let (low, high) = (low.max(0), high.min(10_i32.pow(width) - 1));
-            if low <= high {
-                options.push(
-                    sign.to_owned() + &digits::among(&[(low as u32, high as u32)], width, 10),
-                );
-            }
-        }
-    }
-    format!("[eE]({})", options.join("|"))
-}
-
-/// None if the last digits of a number do not tell whether it is a multiple of `step`.
-fn multiples(lark: &mut Lark, step: &Size) -> Option<Multiples> {
+/// The terminal for the positive multiples of `step`. None if a number's last digits do not tell whether it is one.
+fn multiples(lark: &mut Lark, step: &Size) -> Option<String> {
     let units: u64 = step.digits.parse().ok()?;
     let width = (0..10).find(|it| 10_u64.pow(*it).is_multiple_of(units))?;
     let count = Some(10_u64.pow(width) / units).filter(|it| *it <= ENDINGS_MAX)?;
@@ -303,7 +200,5 @@ fn multiples(lark: &mut Lark, step: &Size) -> Option<Multiples> {
             decimals => format!(r"{whole}\.[0-9]{{{free_decimals}}}{decimals}0*"),
         });
     }
-    // Further decimals are far more often a want of rounding than a mantissa's.
-    let decimals_max = free_decimals.min(DECIMALS_MAX);
-    Some(Multiples { plain: lark.regex(&options.join("|")), free_from: free, decimals_max })
+    Some(lark.regex(&options.join("|")))
 }

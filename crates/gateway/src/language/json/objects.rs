@@ -2,6 +2,9 @@
 //!
 //! A rule of llguidance's can carry 64 bits. Here they say which *listed* keys have been written, and
 //! count the *unlisted* ones. So no listed key comes twice, and no object ends without its required ones.
+//!
+//! A model that does not know the keys would invent its own without end. So a mask allows few unlisted
+//! ones, and any further one comes after a [mark](MARK_RULE).
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -9,7 +12,7 @@ use anyhow::Result;
 use itertools::Itertools;
 use serde_json::Value;
 
-use super::{Compiler, cases::Case, strings};
+use super::{Compiler, MARK_RULE, cases::Case, strings};
 
 /// So many unlisted keys may come while a required one is missing, if the schema asks for such keys in so
 /// many words. Otherwise none may: a model that was not shown the schema would begin by inventing its own.
@@ -81,6 +84,13 @@ impl Compiler<'_> {
         Ok(Some(self.in_any_order(&members, least.saturating_sub(required).min(COUNTED_MAX), most)))
     }
 
+    /// Any object, though a mask allows only the empty one.
+    pub(super) fn object_of_own_members(&mut self) -> Result<String> {
+        let member = self.members(&Case::default())?.unwrap_or_default().unlisted.join(" | ");
+        let [open, comma, close] = [r"\{ ", " , ", r" \}"].map(|it| self.punctuation(it));
+        Ok(format!("{open} ({MARK_RULE} {member} ({comma} {member})*)? {close}"))
+    }
+
     /// None if nothing fits a required one.
     fn members(&mut self, case: &Case) -> Result<Option<Members>> {
         let keys_of = |keyword| {
@@ -142,13 +152,19 @@ impl Compiler<'_> {
         let (mut listed_steps, mut is_whole) = required_steps(required, &mut bits, &next);
         let flags = bits.flags(optional.len());
         listed_steps.extend(optional_steps(optional, &flags, most, &next));
-        let mut unlisted_steps = Vec::new();
+        let (mut unlisted_steps, mut marked_steps) = (Vec::new(), Vec::new());
         if !unlisted.is_empty() {
             let member = self.lark.rule(&unlisted.join(" | "));
             if most.is_none() {
                 let comma = self.punctuation(" , ");
+                if !required.is_empty() {
+                    let (then, condition) = (format!("{next}::_"), all_of(&[]));
+                    marked_steps.push(Step { member: member.clone(), then, condition });
+                }
                 unlisted_steps.push(Step {
-                    member: self.lark.rule(&format!("{member} ({comma} {member})*")),
+                    member: self
+                        .lark
+                        .rule(&format!("{member} ({MARK_RULE}? {comma} {member})* {MARK_RULE}?")),
                     then: format!("{next_listed}::_"),
                     condition: all_of(
                         &[&is_whole[..], &[format!("ge({count}, {counted})")]].concat(),
@@ -173,12 +189,22 @@ impl Compiler<'_> {
             };
             steps.iter().map(write).collect()
         };
+        let or_unlisted = |separator: &str| {
+            or_any(&unlisted_steps, separator)
+                + &or_any(&marked_steps, &format!("{MARK_RULE} {separator}"))
+        };
         for (name, body) in [
-            (&first, format!("{end}{}{}", or_any(&listed_steps, ""), or_any(&unlisted_steps, ""))),
-            (&next, format!("{next_listed}::_{}", or_any(&unlisted_steps, &comma))),
+            (&first, format!("{end}{}{}", or_any(&listed_steps, ""), or_unlisted(""))),
+            (&next, format!("{next_listed}::_{}", or_unlisted(&comma))),
             (&next_listed, format!("{end}{}", or_any(&listed_steps, &comma))),
         ] {
-            self.lark.define(&format!("{name}::_"), &body);
+            // In a union, another kind of object may need a mark where this one does not.
+            let or_marked = if *name == next_listed {
+                String::new()
+            } else {
+                format!(" | {MARK_RULE} {name}::_")
+            };
+            self.lark.define(&format!("{name}::_"), &(body + &or_marked));
         }
         format!("{open} {first}::0")
     }

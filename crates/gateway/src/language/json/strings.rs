@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use llguidance::regex_to_lark;
 use regex::Regex;
-use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look};
+use regex_syntax::hir::{Class, ClassUnicode, Hir, HirKind, Look};
 use serde_json::Value;
 
 use super::{
@@ -60,9 +60,14 @@ pub(super) fn constant(lark: &mut Lark, text: &str) -> Vec<String> {
 
 /// The strings in which a schema's `pattern` is found.
 pub(super) fn matching(lark: &mut Lark, pattern: &str) -> Result<String> {
+    if let Some(name) = lark.patterns.get(pattern) {
+        return Ok(name.clone());
+    }
     let tree = regex_syntax::parse(&in_rusts_syntax(pattern))?;
     let inside = spell(lark, &tree, Open { before: true, after: true })?;
-    Ok(lark.terminal(format!("{QUOTE} {inside} {QUOTE}")))
+    let name = lark.terminal(format!("{QUOTE} {inside} {QUOTE}"));
+    lark.patterns.insert(pattern.into(), name.clone());
+    Ok(name)
 }
 
 /// What finds a schema's `pattern`.
@@ -100,10 +105,11 @@ fn spell(lark: &mut Lark, tree: &Hir, mut open: Open) -> Result<String> {
         HirKind::Literal(text) => {
             Vec::from_iter(str::from_utf8(&text.0)?.chars().map(|it| letter(lark, it))).join(" ")
         }
-        HirKind::Class(Class::Unicode(class)) => letter_of(lark, class),
-        HirKind::Class(Class::Bytes(class)) => {
-            letter_of(lark, &class.to_unicode_class().context("a pattern is not of text")?)
-        }
+        HirKind::Class(Class::Unicode(class)) => letter_of(lark, &ranges_of(class)),
+        HirKind::Class(Class::Bytes(class)) => letter_of(
+            lark,
+            &ranges_of(&class.to_unicode_class().context("a pattern is not of text")?),
+        ),
         HirKind::Repetition(repeated) => {
             let count = times(repeated.min.into(), repeated.max.map(u64::from));
             spell(lark, &repeated.sub, Open::default())? + &count
@@ -114,27 +120,32 @@ fn spell(lark: &mut Lark, tree: &Hir, mut open: Open) -> Result<String> {
     Ok(lark.terminal(format!("{before} {body} {after}")))
 }
 
-fn class_of(ranges: &[(char, char)]) -> ClassUnicode {
-    ClassUnicode::new(ranges.iter().map(|(first, last)| ClassUnicodeRange::new(*first, *last)))
+fn ranges_of(class: &ClassUnicode) -> Vec<(char, char)> {
+    class.iter().map(|it| (it.start(), it.end())).collect()
 }
 
 fn any_letter(lark: &mut Lark) -> String {
-    letter_of(lark, &class_of(&[('\0', char::MAX)]))
+    letter_of(lark, &[('\0', char::MAX)])
 }
 
 fn letter(lark: &mut Lark, letter: char) -> String {
-    if let Some(name) = lark.letters.get(&letter) {
+    letter_of(lark, &[(letter, letter)])
+}
+
+/// The terminal for one character of `class`.
+fn letter_of(lark: &mut Lark, class: &[(char, char)]) -> String {
+    if let Some(name) = lark.letters.get(class) {
         return name.clone();
     }
-    let name = letter_of(lark, &class_of(&[(letter, letter)]));
-    lark.letters.insert(letter, name.clone());
+    let name = lark.regex(&spellings_of(class));
+    lark.letters.insert(class.into(), name.clone());
     name
 }
 
-/// Every spelling of one character of `class`.
-fn letter_of(lark: &mut Lark, class: &ClassUnicode) -> String {
+/// The regex for every spelling of one character of `class`.
+fn spellings_of(class: &[(char, char)]) -> String {
     let within = |first: char, last: char| {
-        let ranges = class.iter().map(move |it| (it.start().max(first), it.end().min(last)));
+        let ranges = class.iter().map(move |it| (it.0.max(first), it.1.min(last)));
         ranges.filter(|(first, last)| first <= last)
     };
     let plain = within(' ', '!').chain(within('#', '[')).chain(within(']', char::MAX));
@@ -152,12 +163,12 @@ fn letter_of(lark: &mut Lark, class: &ClassUnicode) -> String {
         codes.push(units(0, &single));
     }
     if codes.is_empty() {
-        return lark.regex(r"[^\s\S]");
+        return r"[^\s\S]".into();
     }
     escapes.push(format!("u({})", codes.join("|")));
 
     let escaped = format!(r"\\({})", escapes.join("|"));
-    lark.regex(&if plain.is_empty() { escaped } else { format!("[{plain}]|{escaped}") })
+    if plain.is_empty() { escaped } else { format!("[{plain}]|{escaped}") }
 }
 
 /// Four digits, for some `ranges` that are counted from `start`.

@@ -1,0 +1,119 @@
+//! Lets a model write a token of its own that its mask bans, where the answer may still come to fit.
+//!
+//! Such tokens are [on trial](crate::language::grammar), and are held from the reader. If the model does not bring
+//! them to a good end by itself, they are taken back. Their session ends there, and another goes on from
+//! before them, as a later turn would, so volunteers and canaries meet nothing new.
+//!
+//! Invariant: an answer that would fit its schemas with no mask has the same tokens with one.
+
+use hearthmesh_model::text::Pick;
+
+use super::{Completion, Piece};
+use crate::language::grammar::{Admission, Respelling};
+
+/// Each costs a session. After so many, an answer keeps to its masks.
+const TAKINGS_BACK_MAX: usize = 8;
+
+/// Whether a token is sure to stay in its answer.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Standing {
+    /// It does, unless it is on trial.
+    Admitted(Admission),
+    /// It has lost the trial of the tokens before it, and ends its session.
+    Refuted,
+}
+
+impl Default for Standing {
+    fn default() -> Self {
+        Self::Admitted(Admission::default())
+    }
+}
+
+/// One answer's trials.
+#[derive(Clone, Default)]
+pub(super) struct Trials {
+    /// The released tokens that are on trial.
+    held: Vec<Piece>,
+    /// Where each lost one began.
+    lost: Vec<usize>,
+    /// The first place at which the model was led to say something else than it would have.
+    pub(super) led_from: Option<usize>,
+}
+
+impl Trials {
+    /// Takes a released `piece`, and gives those that the reader may now have.
+    pub(super) fn release(&mut self, mut piece: Piece) -> Vec<Piece> {
+        let Standing::Admitted(Admission { is_on_trial, ref respellings }) = piece.standing else {
+            self.held.push(piece);
+            return Vec::new();
+        };
+        if !respellings.is_empty() {
+            let earlier =
+                String::from_iter(self.held.iter_mut().map(|it| std::mem::take(&mut it.text)));
+            piece.text.insert_str(0, &earlier);
+            Respelling::apply(respellings, &mut piece.text);
+        }
+        self.held.push(piece);
+        if is_on_trial { Vec::new() } else { std::mem::take(&mut self.held) }
+    }
+
+    /// If the last of so many `released` tokens has lost a trial, forgets that trial's. Gives how many stay.
+    pub(super) fn take_back(&mut self, released: usize) -> Option<usize> {
+        self.held.last().filter(|it| it.standing == Standing::Refuted)?;
+        Some(*self.lost.push_mut(released - std::mem::take(&mut self.held).len()))
+    }
+}
+
+impl Completion {
+    /// Makes the model's own token its next, if that is admitted, and else the one that `pick` has.
+    pub(in crate::language) async fn choose(&mut self, mut pick: Pick) -> Piece {
+        let (place, own) = (self.picked(), pick.banned.filter(|it| self.may_try(it.0)));
+        let (mut admission, mut is_lost) = (Admission::default(), false);
+        if let Some(grammar) = &mut self.grammar {
+            admission.is_on_trial = grammar.reply().await.is_ok_and(|it| it.is_on_trial);
+            if let Some((token, logprob)) = own
+                && let Some(admitted) = grammar.admission(token).await
+            {
+                (pick, admission) = (Pick { token, logprob, banned: None, ..pick }, admitted);
+            }
+            let is_last = place + 1 >= self.settings.max_tokens;
+            is_lost = admission.is_on_trial && (pick.banned.is_some() || is_last);
+        }
+        self.take(pick, if is_lost { Standing::Refuted } else { Standing::Admitted(admission) })
+            .await
+    }
+
+    /// A model that had to be led to its JSON does not know the keys, and would invent them without end.
+    /// Its numbers are still its own.
+    fn may_try(&self, token: u32) -> bool {
+        let (Trials { lost, led_from, .. }, text) = (&self.trials, &self.shared.model.text);
+        let is_numeral = |token: u32| {
+            let shown = text.shown(token);
+            shown.iter().any(u8::is_ascii_digit)
+                || matches!(shown, [.., b'-'] | b"." | [b'e' | b'E'] | [b'e' | b'E', b'+'])
+        };
+        let is_at_a_number = is_numeral(token) || self.is_on_trial();
+        lost.len() < TAKINGS_BACK_MAX
+            && !lost.contains(&self.picked())
+            && (led_from.is_none() || is_at_a_number)
+    }
+
+    fn is_on_trial(&self) -> bool {
+        let latest = self.unreleased.back().map(|it| &it.0).or(self.trials.held.last());
+        latest.is_some_and(|it| matches!(&it.standing, Standing::Admitted(it) if it.is_on_trial))
+    }
+
+    /// Whether `pick` says something else than the model would have. Blanks say nothing, nor does the
+    /// fence that a model likes to put around its JSON.
+    pub(super) fn leads(&self, pick: &Pick) -> bool {
+        let text = &self.shared.model.text;
+        pick.banned.is_some_and(|(own, _)| {
+            let [own, taken] = [own, pick.token].map(|it| text.shown(it));
+            let is_blank = |it: &[u8]| !it.is_empty() && it.trim_ascii().is_empty();
+            !(is_blank(own)
+                || is_blank(taken)
+                || own.trim_ascii() == taken.trim_ascii()
+                || own.starts_with(b"``"))
+        })
+    }
+}

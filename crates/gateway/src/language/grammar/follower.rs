@@ -1,0 +1,352 @@
+//! Takes an answer through its grammar, byte by byte, and judges the tokens that a mask bans. No I/O.
+//!
+//! A mask allows only what leads a model straight to an answer that fits. Some beginnings that it bans may
+//! still turn out well: under a maximum of 5, `9` may become `9e-3`, and `{"note"` may go on to the required
+//! keys. Such a beginning is *on trial* until that is known.
+//!
+//! Invariant: the parser is given a text that fits its grammar if and only if the answer fits its schema.
+//! It gets each number plainly written, and a mark before each key that only the model itself may choose.
+
+use anyhow::Result;
+use llguidance::{Matcher, toktrie::SimpleVob};
+use serde::{Deserialize, Serialize};
+
+use super::{Tokens, numerals};
+
+/// Any double can be written with far fewer, and a model can add digits without end.
+const NUMBER_BYTES_MAX: usize = 64;
+/// Before an answer in JSON. With more, a model could fill the answer with them.
+const FIRST_BLANKS_MAX: usize = 8;
+/// So many tokens are refused only after a pass over the whole answer.
+const THOROUGH_REFUSALS: usize = 4;
+const BLANKS: [u8; 4] = *b" \t\r\n";
+
+/// What a token brings about that a mask bans, but that the model may write of its own accord.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Admission {
+    /// It is not yet known whether the answer can keep it.
+    pub is_on_trial: bool,
+    /// Of the integers that it ends, in order.
+    pub respellings: Vec<Respelling>,
+}
+
+/// Many clients take neither `5.0` nor `1.5e3` for an integer, so those are shown as `5` and `1500`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Respelling {
+    /// All that was said from the integer's point or exponent on, to the end of the token.
+    rest: String,
+    /// How many of those bytes are the integer's, and what stands for them.
+    length: usize,
+    plain: String,
+}
+
+impl Respelling {
+    /// Applies `all` of one token to a `text` that ends with that token.
+    pub fn apply(all: &[Self], text: &mut String) {
+        let start = |it: &Self| text.strip_suffix(&it.rest).map(str::len);
+        let found = Vec::from_iter(all.iter().filter_map(|it| Some((start(it)?, it))));
+        for (start, Self { length, plain, .. }) in found.into_iter().rev() {
+            text.replace_range(start..start + length, plain);
+        }
+    }
+}
+
+pub(super) struct Follower<'a> {
+    tokens: &'a Tokens,
+    pub(super) matcher: Matcher,
+    /// Whether blanks may come before the answer.
+    takes_first_blanks: bool,
+    /// How many tokens it has refused, and whether the present one is worth a pass over the whole answer.
+    refusals: usize,
+    may_mark_all: bool,
+    state: State,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    said: Vec<u8>,
+    /// What the parser has been given: a token for each byte, and the marks.
+    given: Vec<u32>,
+    /// Where the number on trial begins in what was said. The parser has been given none of it.
+    number: Option<usize>,
+    /// In the object on trial.
+    object: Option<Nesting>,
+    /// For the latest token: where each integer's point or exponent was, its length, and what stands for it.
+    integers: Vec<(usize, usize, String)>,
+}
+
+/// Where a text is, counted from the members of one object.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Nesting {
+    depth: usize,
+    in_string: bool,
+    is_escaped: bool,
+}
+
+impl Nesting {
+    fn read(&mut self, byte: u8) {
+        match byte {
+            _ if std::mem::take(&mut self.is_escaped) => {}
+            b'\\' => self.is_escaped = true,
+            b'"' => self.in_string ^= true,
+            b'{' | b'[' if !self.in_string => self.depth += 1,
+            b'}' | b']' if !self.in_string => self.depth -= 1,
+            _ => {}
+        }
+    }
+}
+
+impl<'a> Follower<'a> {
+    pub(super) fn new(tokens: &'a Tokens, matcher: Matcher, takes_first_blanks: bool) -> Self {
+        Self {
+            tokens,
+            matcher,
+            takes_first_blanks,
+            refusals: 0,
+            may_mark_all: true,
+            state: State::default(),
+        }
+    }
+
+    pub(super) fn said(&self) -> &[u8] {
+        &self.state.said
+    }
+
+    pub(super) fn is_on_trial(&self) -> bool {
+        self.state.number.is_some() || self.state.object.is_some()
+    }
+
+    /// The tokens that may surely follow. Inside a number on trial there are none.
+    pub(super) fn mask(&mut self) -> Result<SimpleVob> {
+        match self.state.number {
+            Some(_) => Ok(self.tokens.trie().alloc_token_set()),
+            None => self.matcher.compute_mask_or_eos(),
+        }
+    }
+
+    /// What would come of this `token`. None if no answer that fits goes on so.
+    pub(super) fn admission(&mut self, token: u32) -> Result<Option<Admission>> {
+        let before = self.state.clone();
+        self.may_mark_all = self.refusals < THOROUGH_REFUSALS;
+        let admission = self.push(token)?.then(|| {
+            let respell = |(at, length, plain): &(usize, usize, String)| Respelling {
+                rest: String::from_utf8_lossy(&self.state.said[*at..]).into(),
+                length: *length,
+                plain: plain.clone(),
+            };
+            let respellings = self.state.integers.iter().map(respell).collect();
+            Admission { is_on_trial: self.is_on_trial(), respellings }
+        });
+        let kept = before.given.iter().zip(&self.state.given).take_while(|(a, b)| a == b).count();
+        self.go_back_to(kept)?;
+        self.give(&before.given[kept..])?;
+        (self.state, self.may_mark_all) = (before, true);
+        self.refusals += usize::from(admission.is_none());
+        Ok(admission)
+    }
+
+    /// False if no answer that fits goes on so. It is then of no further use.
+    pub(super) fn push(&mut self, token: u32) -> Result<bool> {
+        let trie = self.tokens.trie();
+        self.state.integers.clear();
+        if trie.eos_tokens().contains(&token) {
+            return Ok(self.end_number()? && self.matcher.is_accepting()?);
+        }
+        for byte in trie.token(token) {
+            if !self.read(*byte)? {
+                return Ok(false);
+            }
+            self.state.object.iter_mut().for_each(|it| it.read(*byte));
+            self.state.said.push(*byte);
+        }
+        Ok(!trie.token(token).is_empty())
+    }
+
+    fn read(&mut self, byte: u8) -> Result<bool> {
+        let was_in_number = self.state.number.is_some();
+        if let Some(start) = self.state.number.filter(|_| numerals::has_place_in_one(byte)) {
+            let number = [&self.state.said[start..], &[byte]].concat();
+            return Ok(number.len() <= NUMBER_BYTES_MAX && numerals::begins_one(&number));
+        }
+        if !self.end_number()? {
+            return Ok(false);
+        }
+        let ends_a_member = self.state.object == Some(Nesting::default()) && b",}".contains(&byte);
+        if ends_a_member && self.takes(b'}')? {
+            self.state.object = None;
+        }
+        if (!was_in_number && self.end_plainly(byte)?)
+            || self.give(&[self.tokens.of_byte(byte)])?
+            || self.is_a_first_blank(byte)
+        {
+            return Ok(true);
+        }
+        if !was_in_number && self.try_number(byte)? {
+            return self.read(byte);
+        }
+        Ok(self.try_key(byte)? || (self.mark_all()? && self.read(byte)?))
+    }
+
+    fn is_a_first_blank(&self, byte: u8) -> bool {
+        let State { said, given, .. } = &self.state;
+        let has_room = given.is_empty() && said.len() < FIRST_BLANKS_MAX;
+        self.takes_first_blanks && has_room && BLANKS.contains(&byte)
+    }
+
+    /// The last bytes that were said, if they stand where a value may, and a number may have each.
+    fn numeral(&self) -> Option<&[u8]> {
+        let said = &self.state.said;
+        let length = said.iter().rev().take_while(|it| numerals::has_place_in_one(**it)).count();
+        let (before, numeral) = said.split_at(said.len() - length);
+        // The last two end thinking.
+        before
+            .last()
+            .is_none_or(|it| BLANKS.contains(it) || b":,[>]".contains(it))
+            .then_some(numeral)
+    }
+
+    /// Respells a number that `byte` ends, though the parser has taken it as it is. In a union, another
+    /// kind of value may take it only plainly.
+    fn end_plainly(&mut self, byte: u8) -> Result<bool> {
+        if !BLANKS.contains(&byte) && !b",]}".contains(&byte) {
+            return Ok(false);
+        }
+        let written = self.numeral().unwrap_or_default();
+        let (plain, length) =
+            (numerals::plainly(written).filter(|it| it.as_bytes() != written), written.len());
+        let Some(plain) = plain else { return Ok(false) };
+        if self.takes(b'\\')? {
+            return Ok(false);
+        }
+        let written = self.go_back_to(self.state.given.len() - length)?;
+        let ended = plain.bytes().chain([byte]).map(|it| self.tokens.of_byte(it));
+        let is_respelt = self.give(&Vec::from_iter(ended))?;
+        if !is_respelt {
+            self.give(&written)?;
+        }
+        Ok(is_respelt)
+    }
+
+    /// Puts the number on trial that `byte` begins, continues or ends, if there is one.
+    fn try_number(&mut self, byte: u8) -> Result<bool> {
+        let Some(so_far) = self.numeral() else { return Ok(false) };
+        let (length, start) = (so_far.len(), self.state.said.len() - so_far.len());
+        if !numerals::begins_one(if length == 0 { std::slice::from_ref(&byte) } else { so_far }) {
+            return Ok(false);
+        }
+        let digits = self.go_back_to(self.state.given.len() - length)?;
+        let mut is_due = false;
+        for first in b"-0123456789" {
+            is_due = is_due || self.takes(*first)?;
+        }
+        // Where a string takes a digit, it takes that digit's escape too.
+        if is_due && !self.takes(b'\\')? {
+            self.state.number = Some(start);
+        } else {
+            self.give(&digits)?;
+        }
+        Ok(self.state.number.is_some())
+    }
+
+    /// Gives the parser the number on trial, if there is one. False if that does not fit.
+    fn end_number(&mut self) -> Result<bool> {
+        let Some(start) = self.state.number.take() else { return Ok(true) };
+        let Some(plain) = numerals::plainly(&self.state.said[start..]) else { return Ok(false) };
+        let digits = Vec::from_iter(plain.bytes().map(|it| self.tokens.of_byte(it)));
+        if !(self.give(&digits)? || (self.mark_all()? && self.give(&digits)?)) {
+            return Ok(false);
+        }
+        if !plain.contains('.') && !self.takes(b'.')? {
+            let written = &self.state.said[start..];
+            let whole = written.iter().take_while(|it| !b".eE".contains(it)).count();
+            // The user may have been shown those digits already.
+            if whole < written.len() && plain.as_bytes().starts_with(&written[..whole]) {
+                self.state.integers.push((
+                    start + whole,
+                    written.len() - whole,
+                    plain[whole..].into(),
+                ));
+            }
+        }
+        Ok(true)
+    }
+
+    /// Marks the member whose comma or key has this `byte`, if its object may have any key. The object is
+    /// then on trial for as long as it lacks a required one.
+    fn try_key(&mut self, byte: u8) -> Result<bool> {
+        let is =
+            |token: &u32, bytes: &[u8]| bytes.iter().any(|it| *token == self.tokens.of_byte(*it));
+        let given = [&self.state.given[..], &[self.tokens.of_byte(byte)]].concat();
+        let after_text =
+            |end: usize| given[..end].iter().rposition(|it| !is(it, &BLANKS)).map(|it| it + 1);
+        let start_of_member = |at: usize| match &given[..after_text(at)?] {
+            _ if is(&given[at], b",") => after_text(at),
+            [before @ .., last] if is(last, b",") => after_text(before.len()),
+            [.., last] => is(last, b"{").then_some(at),
+            [] => None,
+        };
+        let last = given.len() - 1;
+        let opens_a_string = |at: &usize| is(&given[*at], b"\"") && !is(&given[at - 1], b"\\");
+        let beginnings = [b",\"".contains(&byte).then_some(last), (1..last).rfind(opens_a_string)];
+        let starts = Vec::from_iter(beginnings.into_iter().flatten().filter_map(start_of_member));
+        for start in starts {
+            let member = self.go_back_to(start)?;
+            let is_whole = self.takes(b'}')?;
+            if self.give(&[&[self.tokens.mark()], &given[start..]].concat())? {
+                if !is_whole && self.state.object.is_none() {
+                    let State { said, object, .. } = &mut self.state;
+                    let nesting = object.insert(Nesting::default());
+                    said[said.len() - member.len()..].iter().for_each(|it| nesting.read(*it));
+                }
+                return Ok(true);
+            }
+            self.give(&member)?;
+        }
+        Ok(false)
+    }
+
+    /// Marks every member so far. In a union of objects, that brings back the kinds which did not list a key
+    /// that another did. False if there was none to mark.
+    fn mark_all(&mut self) -> Result<bool> {
+        if !self.may_mark_all {
+            return Ok(false);
+        }
+        let given = self.go_back_to(0)?;
+        let (mark, [comma, brace, quote]) =
+            (self.tokens.mark(), b",{\"".map(|it| self.tokens.of_byte(it)));
+        let (blanks, mut before) = (BLANKS.map(|it| self.tokens.of_byte(it)), None);
+        for run in given.split_inclusive(|it| !blanks.contains(it)) {
+            let (last, gap) = run.split_last().expect("none is empty");
+            let marked = match before.replace(*last) {
+                Some(before) if *last == comma && before != mark => [&[mark], run].concat(),
+                Some(before) if *last == quote && before == brace => [gap, &[mark, quote]].concat(),
+                _ => run.to_vec(),
+            };
+            if !self.give(&marked)? {
+                self.give(run)?;
+            }
+        }
+        Ok(self.state.given.len() > given.len())
+    }
+
+    fn takes(&mut self, byte: u8) -> Result<bool> {
+        Ok(self.matcher.validate_tokens(&[self.tokens.of_byte(byte)])? == 1)
+    }
+
+    /// Gives the parser all of `tokens`, or none if it would refuse one.
+    fn give(&mut self, tokens: &[u32]) -> Result<bool> {
+        let takes_them = self.matcher.validate_tokens(tokens)? == tokens.len();
+        if takes_them && !tokens.is_empty() {
+            self.matcher.consume_tokens(tokens)?;
+            self.state.given.extend(tokens);
+        }
+        Ok(takes_them)
+    }
+
+    /// Takes back all that the parser was given after the first `count` tokens.
+    fn go_back_to(&mut self, count: usize) -> Result<Vec<u32>> {
+        self.matcher.rollback(self.state.given.len() - count)?;
+        self.matcher.invalidate_bias_cache();
+        Ok(self.state.given.split_off(count))
+    }
+}

@@ -1,0 +1,134 @@
+"""A schema leaves alone what a model would write anyway, if that fits, and takes back a beginning that comes to nothing.
+
+The model goes on from its last token: the prompt's picks one of its scripts.
+"""
+
+import json
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import Any
+
+import pytest
+from models import small
+from pool import Pool
+
+CALL = '<tool_call>\n{"name": "go", "arguments": '
+SCRIPTS = {
+    "A": ['{"a": ', "9.", "51", " }"],
+    "B": ['{"b": ', "25", "e-", "08", "  }"],
+    "C": ['{"c": [', "15", ".5e2", ", 70", ".00", "]}"],
+    "D": ['{"id"', ": 7", ', "age"', ": 31}"],
+    "E": ['{"years"', ": 31", "   }"],
+    "F": [CALL, '{"to"', ": 1}", "}\n</tool_call>"],
+    "G": ["one ", "ST", "OP two"],
+}
+WORDS = [word for script in SCRIPTS.values() for word in script]
+ID = {word: 257 + at for at, word in enumerate([*WORDS, "<|im_start|>", "<|im_end|>"])}
+# It shows only the tools' names, so that large schemas make no long prompt.
+TEMPLATE = """{% for t in tools or [] %}{{ t.function.name }} {% endfor %}{% for m in messages %}{{ m.content }}
+{%- for c in m.tool_calls or [] %}<tool_call>\n{{ c.function | tojson }}\n</tool_call>{% endfor %}{% endfor %}"""
+# What the model likes best once it is off its script.
+OTHERWISE = {ord("}"): 30, ord('"'): 25, ord("4"): 20, ord(":"): 20}
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    folder = tmp_path_factory.mktemp("own")
+    chains = ([ord(first), *(ID[it] for it in [*words, "<|im_end|>"])] for first, words in SCRIPTS.items())
+    model = small.write(
+        folder / "model.gguf",
+        vocabulary=small.byte_vocabulary(WORDS),
+        template=TEMPLATE,
+        follows=dict(pair for chain in chains for pair in pairwise(chain)),
+        width=256,
+        sureness=0.2,
+    )
+    with Pool.up(folder, small.scenario(model)) as pool:
+        yield pool
+
+
+def asking(said: str, **required: Any) -> dict[str, Any]:
+    schema = {"type": "object", "properties": required, "required": list(required)}
+    return {
+        "messages": [{"role": "user", "content": said}],
+        "temperature": 0,
+        "max_tokens": 80,
+        "logit_bias": OTHERWISE,
+        "return_token_ids": True,
+    } | (
+        {"response_format": {"type": "json_schema", "json_schema": {"name": "it", "schema": schema}}}
+        if required
+        else {}
+    )
+
+
+def chat(pool: Pool, asked: dict[str, Any]) -> Any:
+    reply = pool.gateways[0].call("POST", "/v1/chat/completions", json=asked)
+    assert reply.ok, reply.text
+    return reply
+
+
+@pytest.mark.parametrize(
+    ("script", "required", "wanted"),
+    [
+        ("A", {"a": {"type": "number", "maximum": 5}}, '{"a": 4}'),
+        ("B", {"b": {"type": "number", "maximum": 1}}, '{"b": 25e-08  }'),
+        ("C", {"c": {"type": "array", "items": {"type": "integer"}}}, '{"c": [1550, 70]}'),
+        ("D", {"age": {"type": "integer"}}, '{"id": 7, "age": 31}'),
+        ("E", {"age": {"type": "integer"}}, '{"age":4}'),
+    ],
+)
+def test_what_fits_is_kept_and_what_does_not_leaves_no_trace(
+    pool: Pool, script: str, required: dict[str, Any], wanted: str
+) -> None:
+    # Some of these sessions are canaries, and the longer ones leave their caches to the next.
+    for padding in range(0, 240, 30):
+        asked = asking(str(padding)[-2:] * padding + script, **required)
+        answer = chat(pool, asked | {"n": 2, "hearthmesh": {"check": True}}).json()
+        assert [(it["message"]["content"], it["finish_reason"]) for it in answer["choices"]] == [(wanted, "stop")] * 2
+        tokens = answer["choices"][0]["token_ids"]
+        assert (answer["hearthmesh"]["integrity"], answer["usage"]["completion_tokens"]) == ("checked", 2 * len(tokens))
+
+        lines = chat(pool, asked | {"stream": True}).text.split("\n")
+        chunks = [it for line in lines if line.startswith("data: {") for it in json.loads(line[6:])["choices"]]
+        assert "".join(it["delta"].get("content") or "" for it in chunks) == wanted
+
+    given = asked | {"answer": {"token_ids": tokens, "exact": True}}
+    assert pool.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"
+
+
+@pytest.mark.parametrize(("script", "arguments"), [("F", '{"to": 1}'), ("G", "{}")])
+def test_a_tool_that_lists_nothing_gets_arguments_only_from_a_model_that_meant_to_call(
+    pool: Pool, script: str, arguments: str
+) -> None:
+    tools = [{"type": "function", "function": {"name": "go", "parameters": {"type": "object"}}}]
+    more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord('"'): 30}}
+    [call] = chat(pool, asking(script) | more).json()["choices"][0]["message"]["tool_calls"]
+    assert json.loads(call["function"]["arguments"]) == json.loads(arguments)
+
+
+@pytest.mark.parametrize(("least", "wanted"), [(1, "one "), (2, "one "), (3, "one STOP two")])
+def test_a_stop_string_counts_if_it_ends_after_min_tokens(pool: Pool, least: int, wanted: str) -> None:
+    answer = chat(pool, asking("G") | {"stop": ["STOP", "TOP two and"], "min_tokens": least}).json()
+    assert answer["choices"][0]["message"]["content"] == wanted
+
+
+@pytest.mark.parametrize("is_strict", [False, True])
+def test_each_of_very_many_large_tools_keeps_its_schema(pool: Pool, is_strict: bool) -> None:
+    def field(at: int) -> dict[str, Any]:
+        kinds: list[dict[str, Any]] = [
+            {"type": "number", "minimum": -at / 100, "maximum": at * 1.25},
+            {"type": "integer", "minimum": at, "maximum": 1000 * at},
+            {"type": "string", "format": ["email", "uri", "date-time"][at % 3], "maxLength": 100 + at},
+            {"type": "string", "pattern": f"^[a-z]{{2,8}}-{at}$"},
+        ]
+        return kinds[at % 4]
+
+    def tool(name: str, number: int) -> dict[str, Any]:
+        fields = {f"f{at}": field(at) for at in range(24 * number, 24 * number + 24)} | {"to": {"const": 4}}
+        schema = {"type": "object", "properties": fields, "required": ["to"]}
+        return {"type": "function", "function": {"name": name, "parameters": schema, "strict": is_strict}}
+
+    tools = [tool(f"t{number}", number) for number in range(127)] + [tool("go", 127)]
+    answer = chat(pool, asking("F") | {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False}).json()
+    assert json.loads(answer["choices"][0]["message"]["tool_calls"][0]["function"]["arguments"]) == {"to": 4}
