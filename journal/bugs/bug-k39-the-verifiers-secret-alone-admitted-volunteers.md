@@ -7,7 +7,7 @@
 **Fix.** `Register::has_lost` also demands the invitation, signed by a present or former issuer. A shared link may be public, so with one of those a stranger can contest no binding.
 The pool file's `former_keys` would not do for former issuers, since it lists the stolen verifier's own key too. Hence `former_issuers`.
 
-**What is left.** The secret still cannot be replaced. Its thief can revive an invitation that it holds, though that has expired or its link is closed, and can contest a member whose own private invitation it holds.
+**What is left.** Until [the secret is replaced](bug-k39-shared-secrets-were-never-replaced.md), its thief can revive an invitation that it holds, though that has expired or its link is closed, and can contest a member whose own private invitation it holds.
 
 **Cost.** The message that shows a binding to a gateway carries the invitation too.
 

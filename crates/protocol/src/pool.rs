@@ -26,7 +26,7 @@ const FILE_BYTES_MAX: usize = 128 << 10;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Pool {
-    /// Names the pool. It signs this file and nothing else, so it can be kept offline.
+    /// Names the pool. It signs only what is in this file, so it can be kept offline.
     pub root: PublicKey,
     /// Grows each time that the file is signed. A node takes a later edition, and never an earlier.
     pub edition: u64,
@@ -80,6 +80,9 @@ pub struct Pool {
     /// What `evidence` was before each theft of a verifier's key, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_evidence: Vec<PublicKey>,
+    /// The root's signature on a later `evidence` than the first. Evidence files carry it, for readers of older editions.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub endorsement: Vec<u8>,
     /// What its reference must compute.
     pub reference: KnownAnswers,
     /// The models that it served before, oldest first.

@@ -118,6 +118,7 @@ impl Book {
         self.own.keep(id.number, expires_ms);
         self.open.insert(id.number);
         Receipt {
+            secret: 0,
             gateway,
             id,
             user,

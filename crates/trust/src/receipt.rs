@@ -51,9 +51,12 @@ pub enum BegunIn {
 
 /// What was known of an answer when its first part was released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredReceipt", into = "StoredReceipt")]
 pub struct Receipt {
     /// The seat of the gateway that gave it: its index in the pool file.
     pub gateway: u16,
+    /// Which of the gateways' secrets its id is made with, counted from the first.
+    pub secret: u16,
     /// Which answer it is.
     pub id: AnswerId,
     /// Stands for the user who asked.
@@ -67,6 +70,25 @@ pub struct Receipt {
     /// Of each [`Holder`] of its first route: the index in its name, and its mark. Empty if trusted
     /// machines computed that part.
     pub first_route: PerStage<(u32, Mark)>,
+}
+
+/// The first number has the secret's above the gateway's seat, so under the first secret this is format 2's shape.
+#[derive(Serialize, Deserialize)]
+struct StoredReceipt(u32, AnswerId, u64, u64, BegunIn, u64, PerStage<(u32, Mark)>);
+
+impl From<Receipt> for StoredReceipt {
+    fn from(it: Receipt) -> Self {
+        let giver = u32::from(it.secret) << u16::BITS | u32::from(it.gateway);
+        Self(giver, it.id, it.user, it.time_ms, it.begun_in, it.roster_version, it.first_route)
+    }
+}
+
+impl From<StoredReceipt> for Receipt {
+    fn from(stored: StoredReceipt) -> Self {
+        let StoredReceipt(giver, id, user, time_ms, begun_in, roster_version, first_route) = stored;
+        let (gateway, secret) = (giver as u16, (giver >> u16::BITS) as u16);
+        Self { gateway, secret, id, user, time_ms, begun_in, roster_version, first_route }
+    }
 }
 
 impl Receipt {
@@ -102,7 +124,7 @@ impl ReceiptV1 {
         let time_ms = Self::time_ms(serial);
         let id = AnswerId { run, number: serial, expires_ms: time_ms.saturating_add(retention_ms) };
         let begun_in = BegunIn::Format1;
-        Receipt { gateway, id, user, time_ms, begun_in, roster_version: 0, first_route }
+        Receipt { gateway, secret: 0, id, user, time_ms, begun_in, roster_version: 0, first_route }
     }
 }
 

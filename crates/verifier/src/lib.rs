@@ -72,7 +72,7 @@ pub async fn run(node: Trusted, port: ReservedPort) -> Result<()> {
         Settings { date_ms: date_ms(), ..Settings::new(seat, verifiers.len(), rand::random()) },
         Arc::new(Directory::new(&node.data_dir, Some(node.key_file.with_extension("pin")))),
         peers.clone(),
-        move || StateMachine::new(own.keyring.clone(), own.secret.signer(), budget),
+        move || StateMachine::new(own.keyring.clone(), Signer::new(&own), budget),
     );
     let appender = Arc::new(Appender::new(ledger.clone()));
     let proposer =

@@ -15,10 +15,11 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_trust::{Entry, Intake, IntakeV2, Table, TableV2};
 
-use super::Decision;
+use super::{Decision, Signer};
 
 const OTHER_POOL: &str =
     "it is another pool's; stop this verifier, and move its data directory away";
+const REPLACED: &str = "this verifier's key has been replaced; start it with its new one";
 
 /// What every verifier replicates.
 pub struct StateMachine {
@@ -38,12 +39,12 @@ pub struct StateMachine {
     attachments: BTreeSet<Hash>,
     /// Is told of each change to the register.
     keyring: Arc<Keyring>,
-    signer: Identity,
+    signer: Signer,
 }
 
 impl StateMachine {
     /// With an empty pool.
-    pub fn new(keyring: Arc<Keyring>, signer: Identity, budget: Budget) -> Self {
+    pub fn new(keyring: Arc<Keyring>, signer: impl Into<Signer>, budget: Budget) -> Self {
         let (answers, updates, attachments) = Default::default();
         let (version, judge) = (*VERSIONS.start(), Judge::new(budget));
         keyring.follow(&judge.roster().register);
@@ -56,7 +57,7 @@ impl StateMachine {
             intake: Intake::default(),
             attachments,
             keyring,
-            signer,
+            signer: signer.into(),
         }
     }
 
@@ -101,6 +102,19 @@ impl StateMachine {
         Ok(())
     }
 
+    /// Signs what is new on the roster, and gives the key for the evidence of `verdicts`. That is the one which the
+    /// ledger's own pool file names, so that all replicas change keys at one entry.
+    fn sign(&mut self, verdicts: &[Verdict]) -> Result<Identity, &'static str> {
+        let (version, saved) =
+            (self.judge.roster().version, self.judge.roster().register.pool.clone());
+        let key = self.signer.key_in(saved.as_ref().map(|it| &***it));
+        let (lacks_key, key) = (key.is_none(), key.unwrap_or_else(Identity::generate));
+        self.judge.sign(verdicts, &key);
+        // A verifier that is being replaced goes on until there is something to sign, so that it can save that edition.
+        let has_signed = !verdicts.is_empty() || self.judge.roster().version != version;
+        if lacks_key && has_signed { Err(REPLACED) } else { Ok(key) }
+    }
+
     fn keep_updates(&mut self, batch: &Batch) {
         for report in &batch.reports {
             match report {
@@ -141,7 +155,7 @@ impl Machine for StateMachine {
         for tick in ticks.iter().filter(|_| self.version >= 3) {
             verdicts.extend(self.intake.handle_tick(&mut self.judge, tick));
         }
-        self.judge.sign(&verdicts, &self.signer);
+        let signer = self.sign(&verdicts)?;
         let roster = self.judge.roster();
         if roster.version != roster_version {
             self.answers.follow(roster);
@@ -155,11 +169,14 @@ impl Machine for StateMachine {
                 3.. => self.answers.handle_tick(tick, &self.judge.roster().flags),
             }
         }
+        let saved = self.judge.roster().register.pool.as_ref();
         let draft = |Verdict { kind, name, formerly, time_ms, evidence, .. }| {
             let grounds = evidence.grounds();
             self.attachments.extend(evidence.attachments().iter().map(|it| it.hash));
             let decision = Decision { kind, volunteer: name, time_ms, grounds, formerly };
-            Draft { body: decision.body(), evidence: evidence.sign(&self.signer) }
+            let evidence =
+                saved.map_or_else(|| evidence.sign(&signer), |it| evidence.sign_in(it, &signer));
+            Draft { body: decision.body(), evidence }
         };
         let drafts = verdicts.into_iter().map(draft).collect();
         self.keyring.follow(&self.judge.roster().register);

@@ -240,14 +240,14 @@ async fn take_leave(link: &Link) -> Result<(), LinkError> {
 /// The binding that an earlier start kept. Blocks.
 pub fn saved_binding(config: &Config) -> Option<Binding> {
     let binding = decode(&fs::read(config.binding_file.as_ref()?).ok()?).ok();
-    binding.filter(|it| is_own(config, it))
+    binding.filter(|it| is_own(config, &config.pool, it))
 }
 
 /// Keeps the first true `binding` that it is given. Any of its own will do for a restored ledger.
 fn keep_binding(node: &Node, binding: Binding) {
     let kept = &node.membership.binding;
     if kept.get().is_none()
-        && is_own(&node.config, &binding)
+        && is_own(&node.config, &node.keyring.pool(), &binding)
         && kept.set(binding).is_ok()
         && let Some(path) = node.config.binding_file.clone()
     {
@@ -259,8 +259,9 @@ fn keep_binding(node: &Node, binding: Binding) {
     }
 }
 
-fn is_own(config: &Config, binding: &Binding) -> bool {
-    binding.key == config.identity.public_key() && binding.is_from(config.pool.evidence)
+fn is_own(config: &Config, pool: &Pool, binding: &Binding) -> bool {
+    binding.key == config.identity.public_key()
+        && pool.evidence_keys().any(|key| binding.is_from(key))
 }
 
 /// Starts one task for each gateway and each auditor.

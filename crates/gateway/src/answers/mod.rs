@@ -4,6 +4,7 @@
 //! Invariant: opening, marking and labelling an answer touch memory only, so no disk and no verifier holds one up.
 
 mod format1;
+mod ids;
 mod index;
 
 use std::{
@@ -14,13 +15,11 @@ use std::{
 };
 
 pub(crate) use format1::OldBook;
-use hearthmesh_host::{Keyring, Trusted, date_ms, operator::UserId};
+use hearthmesh_host::{Keyring, Trusted, date_ms, keyring::RoleSecrets, operator::UserId};
 use hearthmesh_protocol::{
     Flag, Holder, Identity, LedgerTime, RoleSecret, Roster, SignedAnswers, digest_of,
 };
-use hearthmesh_trust::{
-    AnswerId, Answers, Book, BookOptions, Commit, Fact, Label, Receipt, ReceiptKey, RunId,
-};
+use hearthmesh_trust::{AnswerId, Answers, Book, BookOptions, Commit, Fact, Label, Receipt, RunId};
 use parking_lot::Mutex;
 use rand::{TryRngCore, rngs::OsRng};
 use tokio::{
@@ -43,7 +42,7 @@ pub(crate) struct AnswerBook {
     pub run: RunId,
     /// How long an answer can be looked up.
     pub retention: Duration,
-    pub key: ReceiptKey,
+    pub key: ids::ReceiptKeys,
     pub index: Arc<Index>,
     /// Whether the ledger has what format 1 left on this gateway's disk.
     pub is_imported: watch::Sender<bool>,
@@ -110,11 +109,13 @@ impl AnswerBook {
     fn with_keys(node: Keys, data_dir: &Path, gateway: u16, retention: Duration) -> Arc<Self> {
         let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
         let run = RunId(rand::random());
+        let secrets =
+            RoleSecrets::new(node.keyring.clone(), node.identity.clone(), node.secret.clone());
         Arc::new(Self {
             gateway,
             run,
             retention,
-            key: ReceiptKey::new(node.secret, retention_ms),
+            key: ids::ReceiptKeys { secrets, retention_ms },
             index: Index::new(&data_dir.join("answers")),
             is_imported: watch::Sender::new(false),
             book: Book::new(BookOptions { gateway, run, retention_ms }).into(),
@@ -148,6 +149,7 @@ impl AnswerBook {
             book.numbering.prepare(route, outside_entropy);
             book.open(now_ms, time_ms, user.0, route)
         });
+        let receipt = Receipt { secret: self.key.secrets.present() as u16, ..receipt };
         self.index.put(receipt, Vec::new());
         Entry { id: self.key.encrypt(&receipt), receipt, was_found_fit: false, book: self.clone() }
     }

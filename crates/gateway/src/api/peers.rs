@@ -134,9 +134,10 @@ impl Peers {
 
     /// Takes another gateway's `flags`, unless the verifiers did not sign them all.
     pub(super) fn heed(&self, flags: &[Flag]) -> bool {
-        let (mut known, evidence) =
-            (HashSet::<_>::from_iter(self.book.flags()), self.keyring.pool().evidence);
-        let are_signed = flags.iter().all(|it| !known.insert(*it) || it.is_from(evidence));
+        let (mut known, pool) = (HashSet::<_>::from_iter(self.book.flags()), self.keyring.pool());
+        let are_signed = flags
+            .iter()
+            .all(|it| !known.insert(*it) || pool.evidence_keys().any(|key| it.is_from(key)));
         if are_signed {
             self.book.add_flags(flags);
         }

@@ -142,7 +142,7 @@ fn check(file: PathBuf, model: Option<PathBuf>, pool_args: &PoolArgs) -> Result<
     let pool = pool_args.load()?;
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let evidence = Evidence::open_in(&bytes, &pool);
-    if evidence.is_ok() && Evidence::open(&bytes, pool.evidence).is_err() {
+    if pool.former_evidence.iter().any(|key| Evidence::open(&bytes, *key).is_ok()) {
         println!(
             "The verifiers' key that signed this was since replaced as stolen. Take the name in it for \
              true only if the file came from the pool itself."

@@ -71,7 +71,10 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
     edited.former_issuers.extend((old == pool.issuer).then_some(old));
     if let Some((role, _)) = node {
         edited.former_verifiers.extend((role == Role::Verifier).then_some(old));
-        edited.routine_keys.extend(routine.then_some(old));
+        match routine {
+            true => edited.routine_keys.push(old),
+            false => edited.replace_secret(&root, new.public_key(), old),
+        }
         secrets.extend(edited.secret_for(&root, new.public_key()).map(|it| it.0));
         secrets.extend(CopySecrets::after(&root, (old, new.public_key()), &path).lines());
     }

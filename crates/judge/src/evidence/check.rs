@@ -14,9 +14,7 @@ pub enum BadEvidence {
     #[error("this is not an evidence file, or it is damaged, or a later release wrote it")]
     NotEvidence,
     /// The verifiers' signature is wrong.
-    #[error(
-        "the pool's verifiers did not sign this; it was changed, is from another pool, or needs a later pool file"
-    )]
+    #[error("the pool's verifiers did not sign this; it was changed, or is from another pool")]
     Unsigned,
     /// There is nothing to check.
     #[error("this verdict blames nobody")]

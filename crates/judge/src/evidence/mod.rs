@@ -28,6 +28,8 @@ pub use self::{
 use crate::{Budget, Grounds, hits::Run};
 
 const MAGIC: &[u8] = b"hearthmesh evidence 4\n";
+/// In its place under a later key than the pool's first. That key follows, and the root's signature on it.
+const ENDORSED_MAGIC: &[u8] = b"hearthmesh evidence 5\n";
 const CONTEXT: &str = "hearthmesh evidence";
 
 /// What a verdict says.
@@ -73,8 +75,20 @@ impl Evidence {
 
     /// The evidence file, which the verifiers' shared `key` signs, less its attachments.
     pub fn sign(&self, key: &Identity) -> Bytes {
+        self.sign_behind(MAGIC, key)
+    }
+
+    /// The same, in a form that any edition of this `pool` file will do for.
+    pub fn sign_in(&self, pool: &Pool, key: &Identity) -> Bytes {
+        match &pool.endorsement[..] {
+            [] => self.sign(key),
+            by_root => self.sign_behind(&[ENDORSED_MAGIC, &pool.evidence.0, by_root].concat(), key),
+        }
+    }
+
+    fn sign_behind(&self, head: &[u8], key: &Identity) -> Bytes {
         let body = encode(self);
-        let signed = [MAGIC, &(body.len() as u64).to_le_bytes(), &body].concat();
+        let signed = [head, &(body.len() as u64).to_le_bytes(), &body].concat();
         let Signature([r, s]) = key.sign(&digest(&signed));
         [&signed[..], &r, &s].concat().into()
     }
@@ -88,12 +102,13 @@ impl Evidence {
     /// [`Evidence::check`] shows that it is true.
     pub fn open(file: &[u8], key: PublicKey) -> Result<Self, BadEvidence> {
         let split = || {
-            let (length, rest) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
+            let headless = file.strip_prefix(MAGIC).or_else(|| Some(split_endorsed(file)?.2))?;
+            let (length, rest) = headless.split_first_chunk()?;
             let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
             let (r, rest) = rest.split_first_chunk()?;
             let (s, rest) = rest.split_first_chunk()?;
             Some((
-                &file[..MAGIC.len() + length.len() + body.len()],
+                &file[..file.len() - headless.len() + length.len() + body.len()],
                 body,
                 Signature([*r, *s]),
                 rest,
@@ -110,7 +125,9 @@ impl Evidence {
 
     /// The same for a file that the verifiers of `pool` signed, with any key that they have had.
     pub fn open_in(file: &[u8], pool: &Pool) -> Result<Self, BadEvidence> {
-        let mut opened = pool.evidence_keys().map(|key| Self::open(file, key));
+        let endorsed = split_endorsed(file).filter(|(key, by, _)| pool.is_endorsed(*key, by));
+        let keys = pool.evidence_keys().chain(endorsed.map(|(key, ..)| key));
+        let mut opened = keys.map(|key| Self::open(file, key));
         let signed = opened.find(|it| !matches!(it, Err(BadEvidence::Unsigned)));
         signed.unwrap_or(Err(BadEvidence::Unsigned))
     }
@@ -119,6 +136,13 @@ impl Evidence {
     fn threshold(&self) -> f64 {
         self.budget.for_hits(self.volunteer)
     }
+}
+
+/// The key and the endorsement at the head of a `file`, and the rest of it.
+fn split_endorsed(file: &[u8]) -> Option<(PublicKey, Signature, &[u8])> {
+    let (key, rest) = file.strip_prefix(ENDORSED_MAGIC)?.split_first_chunk()?;
+    let (by_root, rest) = rest.split_at_checked(size_of::<Signature>())?;
+    Some((PublicKey(*key), Signature::from_bytes(by_root)?, rest))
 }
 
 fn digest(signed: &[u8]) -> [u8; 32] {

@@ -13,7 +13,9 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
 
 use super::{Peer, Pool};
-use crate::{Identity, PublicKey};
+use crate::{Identity, PublicKey, Signature, digest_of};
+
+const ENDORSEMENT_CONTEXT: &str = "hearthmesh later key of evidence";
 
 /// What all nodes of one role must agree on in secret: gateways the key of receipts' ids, auditors
 /// the seeds of shadows and sketches, and verifiers the key of evidence.
@@ -117,6 +119,11 @@ impl Pool {
         [self.evidence].into_iter().chain(self.former_evidence.iter().rev().copied())
     }
 
+    /// Whether `signature` is the root's word that some edition has this `key` as its `evidence`.
+    pub fn is_endorsed(&self, key: PublicKey, signature: &Signature) -> bool {
+        self.root.verify(&digest_of(ENDORSEMENT_CONTEXT, &key), signature).is_ok()
+    }
+
     /// Whether it has every secret of `earlier`, and an evidence key for each of the verifiers'.
     pub(super) fn keeps_secrets_of(&self, earlier: &Self) -> bool {
         let kept =
@@ -143,6 +150,9 @@ impl Pool {
             Some((role.to_owned(), LaterSecrets { after, earlier, latest }))
         });
         self.secrets = sealed.collect();
+        let by_root = root.sign(&digest_of(ENDORSEMENT_CONTEXT, &self.evidence));
+        self.endorsement =
+            if self.former_evidence.is_empty() { Vec::new() } else { by_root.0.concat() };
     }
 
     /// The earlier ones, and the latest.

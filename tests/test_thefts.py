@@ -1,0 +1,103 @@
+"""What a stolen key file is still good for once `rotate` has replaced it, and what its heirs keep."""
+
+import shutil
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from common import eventually, fetch, get, hearthmesh
+from pool import WITH_CHEATER, Pool, small
+from test_admission import JOINED, JOINED_OR_REFUSED, REFUSED, join_and_switch_off, restore
+
+TWO_GATEWAYS = small(3).replace("gateways = 1", "gateways = 2")
+
+
+@pytest.fixture
+def pool(tmp_path: Path) -> Iterator[Pool]:
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
+        pool.command("publish")
+        pool.command("backup", tmp_path / "backup")
+        yield pool
+
+
+def replace(pool: Pool, node: str) -> None:
+    pool.kill(node)
+    pool.command("rotate", node.replace(":", "-"))
+    pool.restart(node)
+
+
+@pytest.mark.parametrize("role", ["gateway", "auditor", "verifier"])
+def test_a_new_key_file_has_no_secret_of_the_stolen_one(pool: Pool, role: str) -> None:
+    file = pool.files / f"keys/{role}-0.key"
+    stolen = set(file.read_text().split()[:2])
+    pool.command("rotate", f"{role}-0")
+    assert not stolen & set(file.read_text().split())
+
+
+def test_every_gateway_reads_old_and_new_receipts_and_the_thief_only_old_ones(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TWO_GATEWAYS) as pool:
+        stays, replaced = pool.gateways
+        old = stays.answer()["receipt"]
+        pool.command("rotate", "gateway-1")
+        files = [it.url + "/v1/pool.toml" for it in pool.gateways]
+        eventually(lambda: all(b"edition = 2" in fetch(it, 10) for it in files), "even the thief has the new file")
+        new = stays.answer()["receipt"]
+
+        def unread_by_thief() -> list[bool]:
+            return ["unknown here" in replaced.call("GET", f"/v1/receipts/{it}").text for it in (old, new)]
+
+        eventually(lambda: unread_by_thief() == [False, True], "the old key reads only the old id")
+        pool.kill("gateway:1")
+        pool.restart("gateway:1")
+        for gateway in pool.gateways:
+            assert [gateway.get(f"/v1/receipts/{it}")["receipt"] for it in (old, new)] == [old, new]
+
+
+def test_cheaters_are_caught_and_evidence_holds_across_new_secrets(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, WITH_CHEATER.replace("auditors = 1", "auditors = 2")) as pool:
+        file = Path(pool.cluster["pool"])
+        first = tomllib.loads(file.read_text())["evidence"]
+        replace(pool, "verifier:0")
+        replace(pool, "auditor:0")
+        pool.await_audits()
+        pool.catch_cheater()
+        replace(pool, "verifier:1")
+        assert tomllib.loads(file.read_text())["former_evidence"][0] == first
+
+        def evidence_at(node: str) -> bytes:
+            return bytes(eventually(lambda: fetch(pool.nodes[node]["url"] + "/v1/verdicts/1/evidence", 10), node))
+
+        [evidence] = set(map(evidence_at, pool.named("verifier", "gateway")))
+        (tmp_path / "evidence").write_bytes(evidence)
+        checked = hearthmesh("evidence", "check", tmp_path / "evidence", "--pool", file, "--model", pool.model)
+        assert "The verdict holds" in checked.stdout and "replaced as stolen" in checked.stdout
+
+
+@pytest.mark.parametrize("theft", ["before the restore", "after it"])
+def test_a_replaced_evidence_key_admits_only_whom_a_later_restore_may_have_lost(pool: Pool, theft: str) -> None:
+    """A signed binding and an invitation that is no longer good are what the key's thief would show too."""
+    member, name = join_and_switch_off(pool, "member", pool.invite(1))
+    pool.command("rotate", "issuer")
+    if theft == "before the restore":
+        replace(pool, "verifier:0")
+    restore(pool, "gateway:0", "auditor:0")
+    join_and_switch_off(pool, "newcomer", pool.invite(2))
+    if theft == "after it":
+        replace(pool, "verifier:0")
+    member.start()
+    if theft == "after it":
+        assert member.says(JOINED_OR_REFUSED) == REFUSED
+    else:
+        assert member.says(JOINED) == name
+
+
+def test_a_gateway_that_was_down_while_all_verifiers_got_new_keys_finds_them(pool: Pool) -> None:
+    gateway, latest, own = pool.nodes["gateway:0"], pool.cluster["pool"], pool.files / "own.toml"
+    pool.kill("gateway:0")
+    shutil.copy(latest, own)
+    gateway["command"] = [word.replace(latest, str(own)) for word in gateway["command"]]
+    for verifier in pool.named("verifier"):
+        replace(pool, verifier)
+    pool.start("gateway:0")
+    eventually(lambda: get(pool.url + "/v1/status").get("majority"), "it reaches them", 60)
