@@ -200,3 +200,10 @@ fn machines_with_several_stages_get_their_old_ones_only_if_that_keeps_the_pool_e
     assert_eq!(return_of_runs([1, 0, 3, 2]), [[2, 3], [0, 1], [2, 3], [0, 1]]);
     assert_eq!(return_of_runs([0, 2, 1, 3]), [[0, 1], [2, 3], [2, 3], [0, 1]]);
 }
+
+#[test]
+#[should_panic(expected = "they have other stages")]
+fn known_issue_2073_machines_with_several_stages_that_come_back_in_another_order_are_moved() {
+    let own = [[0, 1], [0, 1], [2, 3], [2, 3]];
+    assert_eq!(return_of_runs([0, 2, 1, 3]), own, "they have other stages");
+}

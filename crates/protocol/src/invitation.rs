@@ -1,6 +1,8 @@
 //! The operator's leave to join. The ledger binds each invitation to the first key that uses it,
 //! so a flagged volunteer cannot come back under a new key.
 
+mod concealed;
+
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -43,6 +45,9 @@ pub struct Invitation {
     /// It has to be used first before this date, in seconds since 1970. Once bound it does not expire.
     pub expires_s: u64,
     signature: Signature,
+    /// Whether its holder has only proved that it has that signature. No copy that is sent on says so.
+    #[serde(skip)]
+    is_concealed: bool,
 }
 
 /// An invitation in the hands of one key, for HTTP, where no link proves that key. One word too.
@@ -104,7 +109,10 @@ impl Invitation {
     }
 
     pub(crate) fn is_signed_by(&self, key: PublicKey) -> bool {
-        key.verify(&self.digest(), &self.signature).is_ok()
+        match self.is_concealed {
+            true => self.conceals_signature_of(key),
+            false => key.verify(&self.digest(), &self.signature).is_ok(),
+        }
     }
 
     fn digest(&self) -> [u8; 32] {
@@ -116,7 +124,7 @@ impl Invitation {
 impl From<Terms> for Invitation {
     fn from(terms: Terms) -> Self {
         let (root, signature) = Default::default();
-        Self { root, terms, expires_s: u64::MAX, signature }
+        Self { root, terms, expires_s: u64::MAX, signature, is_concealed: false }
     }
 }
 

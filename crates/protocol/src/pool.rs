@@ -123,7 +123,7 @@ pub struct Peer {
 }
 
 /// The pool's relay. It carries packets that it cannot read, and holds none of the pool's secrets.
-/// It is shown each volunteer's invitation, though, so it should be the operator's own.
+/// It can cut volunteers off, though, so it should be the operator's own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Relay {

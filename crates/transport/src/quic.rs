@@ -114,7 +114,7 @@ impl Socket {
             let address = resolve(&pass.relay.address).await?;
             let url: RelayUrl = format!("https://{address}").parse().map_err(io::Error::other)?;
             let config = RelayConfig::new(url.clone(), Some(RelayQuicConfig::new(address.port())));
-            let config = config.with_auth_token(pass.invitation.to_string());
+            let config = config.with_auth_token(pass.invitation.conceal(identity.public_key()));
             builder = builder.relay_mode(RelayMode::Custom(config.into()));
             (relay, relay_key) = (Some(url), Some(pass.relay.key));
         }
@@ -244,7 +244,7 @@ impl Sink for (SendStream, Arc<Meter>) {
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_protocol::{Identity, Invitation, Relay, Stage, Terms};
+    use hearthmesh_protocol::{Identity, Invitation, Pool, Relay, Stage, Terms};
     use tokio::time::timeout;
 
     use super::*;
@@ -287,6 +287,31 @@ mod tests {
             assert!(printer_is_probed(Scope::Machine, victim_dials, Duration::from_secs(60)).await);
             assert!(!printer_is_probed(Scope::Private, victim_dials, Duration::from_secs(2)).await);
         }
+    }
+
+    #[tokio::test]
+    async fn the_relay_can_check_an_invitation_and_cannot_pass_it_on() {
+        let (issuer, key, seen) =
+            (Identity::generate(), Identity::generate(), Arc::new(Mutex::new(None)));
+        let noted = seen.clone();
+        let door = move |it: &Invitation, _| {
+            *noted.lock() = Some(*it);
+            Ok(())
+        };
+        let server = RelayServer::start(&key, LOCAL, Box::new(door)).await.unwrap();
+        let relay = Relay { key: key.public_key(), address: server.address().to_string() };
+        let pool = Pool { issuer: issuer.public_key(), ..Pool::default() };
+        let terms = Terms { serial: 1, stage: Stage::FIRST, index: None, formerly: None };
+        let relay = Some(RelayPass {
+            relay,
+            invitation: Invitation::issue(&issuer, pool.root, terms, u64::MAX),
+        });
+        let config = Config { relay, ..Config::new(Identity::generate(), Listen::Quic(LOCAL)) };
+        Socket::bind(&config, LOCAL, Arc::default()).await.unwrap().reachable().await;
+
+        let seen = seen.lock().unwrap();
+        assert!(seen.is_from(&pool));
+        assert!(!seen.to_string().parse::<Invitation>().unwrap().is_from(&pool));
     }
 
     #[tokio::test]

@@ -437,3 +437,30 @@ fn after_a_loss_no_newcomer_takes_a_lost_id_and_reports_follow_one_that_was_back
     bench.judge.resolve(&mut batch);
     assert_eq!(batch.reports, [begun(&[(other, 1), (new, 6)]), Report::Erased(new)]);
 }
+
+#[test]
+#[should_panic(expected = "the thief's flag holds")]
+fn known_issue_k41_a_flag_that_a_verifiers_thief_left_in_an_outbox_outlasts_its_key() {
+    let mut bench = founded(|it| it.evidence = key(VERIFIER).public_key());
+    let honest = &bench.judge.roster().members[&THIRD];
+    let planted = Ban::Flag(Flag::new(&key(VERIFIER), honest.holder_by_invitation(), honest.key));
+    publish(&mut bench, |pool| {
+        let stolen = std::mem::replace(&mut pool.verifiers[0].key, key(20).public_key());
+        pool.former_keys.push(stolen);
+        pool.replace_secret(&key(ROOT), key(20).public_key(), stolen);
+    });
+    let pool = bench.judge.roster().register.pool.as_ref().unwrap();
+    assert!(!planted.is_from(pool), "the thief's flag holds");
+}
+
+#[test]
+#[should_panic(expected = "an invented hit counts")]
+fn known_issue_k42_a_gateways_and_an_auditors_key_together_invent_hits() {
+    let mut bench = founded(|_| {});
+    let mut invented = bench.hit();
+    let Outcome::Beyond { row_proof, .. } = &mut invented else { unreachable!() };
+    // Its volunteer never signed that.
+    row_proof.hop.output = row_proof.hop.input;
+    let audit = signed(&mut bench, invented, &AUDITORS[..1]);
+    assert!(!counts(&bench, &audit), "an invented hit counts");
+}

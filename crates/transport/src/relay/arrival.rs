@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Sink, SinkExt, Stream, StreamExt};
-use hearthmesh_protocol::Invitation;
+use hearthmesh_protocol::{Invitation, PublicKey};
 use iroh_relay::{
     ExportKeyingMaterial,
     http::{CLIENT_AUTH_HEADER, ProtocolVersion, RELAY_PROBE_PATH},
@@ -58,7 +58,8 @@ pub(super) async fn greet(
     socket.allow_frames_of(PROOF_BYTES_MAX);
     let token = headers.get("authorization").and_then(|it| it.to_str().ok()?.split_once(' '));
     let proof = serverside(&mut socket, headers.get(CLIENT_AUTH_HEADER).cloned()).await.ok()?;
-    Some((socket, token.and_then(|(_, token)| token.parse().ok()), proof))
+    let holder = PublicKey(*proof.client_key.as_bytes());
+    Some((socket, token.and_then(|(_, word)| Invitation::from_concealed(word, holder)), proof))
 }
 
 impl Socket {

@@ -66,7 +66,9 @@ async fn knock(relay: &Relay, token: &str) -> Socket {
 
 /// None if the relay refuses.
 async fn enter_with(relay: &Relay, key: &SecretKey, invitation: &str) -> Option<Socket> {
-    let mut socket = knock(relay, invitation).await;
+    let holder = hearthmesh_protocol::PublicKey(*key.public().as_bytes());
+    let word = invitation.parse().map_or(invitation.into(), |it: Invitation| it.conceal(holder));
+    let mut socket = knock(relay, &word).await;
     let challenge = next(&mut socket).await?;
     let signed = blake3::derive_key(CHALLENGE, &challenge[1..]);
     let proof = [&[1][..], key.public().as_bytes(), &[64], &key.sign(&signed).to_bytes()].concat();

@@ -77,3 +77,13 @@ fn a_flag_taints_an_answer_of_format_2() {
     flag(&mut ledger, &cheater);
     assert_eq!(answers.map(|it| ledger.label(&it)), [Label::Tainted; 2]);
 }
+
+#[test]
+#[should_panic(expected = "its twin's flag taints it")]
+fn known_issue_2037_an_answer_of_format_2_cannot_tell_twins_apart() {
+    let ([(honest, cheater), _], mut ledger) = (twins(), Ledger::new());
+    let mut run = ledger.start(0, 1);
+    let [answer, _] = answers_through(&mut ledger, &mut run, honest.holder_by_invitation());
+    flag(&mut ledger, &cheater);
+    assert_ne!(ledger.label(&answer), Label::Tainted, "its twin's flag taints it");
+}
