@@ -85,7 +85,7 @@ impl Auditor {
         expected: Option<&mut Expected>,
     ) -> Option<Outcome> {
         let (Trail { ticket, signed_hops }, position) = (&job.trail, stage.position());
-        let (hop, signed_hop) = ticket.claim(self.node.pool.model, stage, signed_hops)?;
+        let (hop, signed_hop) = ticket.claim(self.model_of(job)?.id(), stage, signed_hops)?;
         (hop.class == Class::Exact).then_some(())?;
         let is_all_exact = ticket.route[..position].iter().all(|it| it.class == Class::Exact);
         let expected = expected.filter(|_| is_all_exact && job.part.stages.contains(&position));
@@ -94,7 +94,7 @@ impl Auditor {
             input.or_else(|| Some(Tensor::round(expected?.tensor(position), hop.input.element)))?;
         input.rewinds = ticket.rewinds.clone();
         ticket.fits(&input).then_some(())?;
-        let block = self.node.model.block(position);
+        let block = self.model_of(job)?.block(position);
         let (outcome, output) = self
             .readers
             .present()
@@ -117,7 +117,7 @@ impl Auditor {
         let mut first = if start == 0 { input?.unpack() } else { handed_on? };
         first.rewinds = job.trail.ticket.rewinds.clone();
         let classes = job.trail.ticket.route.iter().map(|it| it.class);
-        Some(Expected::resume(&self.node.model, start, first).for_classes(classes))
+        Some(Expected::resume(self.model_of(job)?, start, first).for_classes(classes))
     }
 
     /// Takes the run from tokens to the end of this part, if a later one needs it, and seals `baton`.
@@ -141,9 +141,9 @@ impl Auditor {
         before: Option<&Residual>,
     ) -> Option<Result<(Outcome, Option<Residual>), BadSignature>> {
         let (hop, signed_hop) =
-            job.trail.ticket.claim(self.node.pool.model, stage, &job.trail.signed_hops)?;
+            job.trail.ticket.claim(self.model_of(job)?.id(), stage, &job.trail.signed_hops)?;
         self.hops_recomputed.fetch_add(1, Relaxed);
-        let block = self.node.model.block(stage.position());
+        let block = self.model_of(job)?.block(stage.position());
         let dither = *job.dithers.get(stage.position())?;
         Some(self.readers.present().examine(
             &*block,

@@ -15,6 +15,7 @@ mod gather;
 mod kept_jobs;
 mod memory;
 mod orphans;
+mod outdated;
 mod prefixes;
 mod readers;
 mod readiness;
@@ -183,7 +184,8 @@ impl Auditor {
         let work = self.work(job.scope.hops.iter().count().max(1), ticket.rows as usize);
         let lane = if job.scope.is_prompt() { Lane::Due } else { Lane::Of(job.scope.user) };
         self.holds(&job.part.stages).then_some(())?;
-        let (model, rows, own) = (&self.node.model, ticket.rows as usize, &job.part.stages);
+        let Some(model) = self.model_of(&job) else { return self.pass_over(&job) };
+        let (rows, own) = (ticket.rows as usize, &job.part.stages);
         let arithmetic_bytes = arithmetic_bytes(model, (own.start, own.len()), rows);
         if job.scope.from_tokens {
             let (this, job, work) = (self.clone(), job.clone(), self.work(own.len(), rows));
@@ -198,6 +200,7 @@ impl Auditor {
         }
         let _tensors =
             self.memory.tensors.book(lane, tensor_bytes(model, own.len() + 1, rows)).await?;
+        self.volunteers.expect(tensor_bytes(model, 2, rows + 1));
         let (gathered, this) =
             (gather::gather(&self.volunteers, &job, self.node.wire.as_deref()).await, self.clone());
         self.is_cut_off.fetch_or(gathered.is_none(), Relaxed);
@@ -209,7 +212,7 @@ impl Auditor {
         }
         let examine = move || {
             let (findings, baton) = this.examine(&job, gathered)?;
-            Some((this.attest(&job, findings), baton))
+            Some((this.attest(&job, this.fit(&job, findings)), baton))
         };
         let _room = self.memory.arithmetic.book(lane, arithmetic_bytes).await?;
         self.cores.run(work, lane, examine).await?

@@ -2,7 +2,13 @@
 //!
 //! Invariant: one invitation holds a few links at most, under however many keys it is shown.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use hearthmesh_protocol::{Invitation, PublicKey};
 use hearthmesh_transport::Link;
@@ -16,6 +22,8 @@ const KEYS_PER_INVITATION: usize = 4;
 pub(super) struct Volunteers {
     links: Mutex<Links>,
     arrived: Notify,
+    /// The largest opening that has been asked for.
+    opening_bytes: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -67,11 +75,20 @@ impl Volunteers {
         by_key.contains_key(&key).then(|| turns.entry(key).or_default().clone())
     }
 
+    /// An opening of so many `bytes` is to be asked for. That is more than links take, if `max_rows` has been lowered.
+    pub(super) fn expect(&self, bytes: usize) {
+        self.opening_bytes.fetch_max(bytes, Relaxed);
+    }
+
+    /// A link on which to ask for an opening.
     pub(super) async fn wait_for(&self, key: PublicKey) -> Link {
         loop {
             let arrived = self.arrived.notified();
             match self.link(key) {
-                Some(link) => return link,
+                Some(link) => {
+                    link.accept(link.frame_limit_bytes().max(self.opening_bytes.load(Relaxed)));
+                    return link;
+                }
                 None => arrived.await,
             }
         }

@@ -294,7 +294,8 @@ impl Link {
         *self.0.traffic.lock()
     }
 
-    pub(crate) fn frame_limit_bytes(&self) -> usize {
+    /// The largest frame that the peer may send.
+    pub fn frame_limit_bytes(&self) -> usize {
         self.0.frame_limit_bytes.load(Relaxed)
     }
 

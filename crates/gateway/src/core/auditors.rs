@@ -280,7 +280,7 @@ impl Auditors {
             None => (among, Choice::LeastBusy),
         };
         // Lost hops are computed again from the first on, whichever part needs them.
-        let may_redo = job.scope.is_recheck();
+        let is_recheck = job.scope.is_recheck();
         let own_tokens = || Tokens::of(job.input.as_ref().filter(|_| from_tokens)?, true);
         let tokens = job.part.tokens.clone().or_else(own_tokens);
         while start < last_end && (!from_tokens || findings.hits().is_empty()) {
@@ -297,7 +297,7 @@ impl Auditors {
                     input: job
                         .input
                         .clone()
-                        .filter(|_| (start == 0 || may_redo) && tokens.is_none()),
+                        .filter(|_| (start == 0 || is_recheck) && tokens.is_none()),
                     output: job.output.clone().filter(|_| stages.end >= ran),
                     part: Part { stages, baton: baton.clone(), shown, is_last, tokens },
                     ..job.clone()
@@ -309,7 +309,9 @@ impl Auditors {
             seats.push(seat);
             (start, baton) = (end, next);
         }
-        Some((findings, seats))
+        // An auditor that no longer has the model of a recheck asks nobody.
+        let is_passed_over = is_recheck && findings.hops.len() < job.scope.hops.iter().count();
+        (!is_passed_over).then_some((findings, seats))
     }
 
     /// The seats of this cell's.

@@ -1,0 +1,57 @@
+"""The operator changes the pool file while two honest neighbours, who have kept their hops, are away from a recheck."""
+
+import re
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from common import eventually
+from pool import Pool
+from pool.machines import JOINED, by_word, complete, tiny_pool
+from test_power_cuts import cases, request
+
+
+def lower_max_rows(pool: Pool) -> None:
+    file = Path(pool.cluster["pool"])
+    file.write_text(re.sub(r"(?m)^max_rows = \d+", "max_rows = 20", file.read_text()))
+    pool.command("publish")
+
+
+@pytest.mark.no_canaries("its one stream must come from volunteers")
+@pytest.mark.parametrize("change", ["model", "max_rows", "model without its folder"])
+def test_the_pair_is_not_stopped(tmp_path: Path, change: str) -> None:
+    with tiny_pool(tmp_path, stages=3) as pool:
+        machines = [by_word(pool, f"stage-{stage}", stage, "--class", "fp32") for stage in (1, 2, 3)]
+        names = [it.says(JOINED) for it in machines]
+        # Beside these the stream is long, and so it is always drawn.
+        for _ in range(10):
+            eventually(lambda: complete(pool).json().get("hearthmesh", {}).get("integrity") == "audited", "it audits")
+        body = request(900, stream=True, prompt=[5] * 200)
+        with pool.gateways[0].call("POST", "/v1/completions", json=body, stream=True) as stream:
+            chunks = stream.iter_lines(chunk_size=None)
+            next(chunks)
+            for machine in machines[:2]:
+                machine.stop()
+        eventually(lambda: cases(pool) == set(names[:2]), "the pair awaits a recheck")
+        if change == "max_rows":
+            lower_max_rows(pool)
+        else:
+            pool.command("change-model", "tiny", "--weights", "original", "--max-rows", 20)
+        eventually(lambda: pool.get("/v1/status").get("max_rows") == 20, "the gateway follows", 90)
+        pool.kill(*pool.named("auditor"))
+        if change == "model without its folder":
+            shutil.rmtree(pool.files / "model")
+        pool.restart(*pool.named("auditor"))
+        for machine in machines[:2]:
+            machine.start()
+        eventually(lambda: complete(pool, [5]).ok, "the pair is back", 90)
+        if change == "model without its folder":
+            # Several rounds of asking for lost rechecks.
+            time.sleep(8)
+            assert (
+                cases(pool) == set(names[:2]) and complete(pool, [5]).json()["hearthmesh"]["integrity"] != "unverified"
+            )
+        else:
+            eventually(lambda: pool.ledger() or not cases(pool), "their terms are undone, or published", 90)
+        assert not pool.ledger()
