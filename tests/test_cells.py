@@ -1,6 +1,7 @@
 """The operator adds a cell to a running pool. It has volunteers of its own, and shares the ledger."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from common import BINARY, eventually, get
@@ -72,3 +73,10 @@ def test_a_cell_is_added_with_no_restart_and_its_receipts_are_known_in_the_other
 
     auditors = [pool.nodes["auditor:0"]["url"], f"http://{host}:8200"]
     eventually(lambda: list(map(volunteers_at, auditors)) == ["4", "2"], "volunteers dial only their own auditors")
+
+
+@pytest.mark.xfail(strict=True, reason="the rest of K73: a volunteer works only for the cell of its invitation")
+def test_the_volunteers_of_a_cell_with_no_gateway_serve_another(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, SCENARIO.split("cheater")[0]) as pool:
+        pool.kill("gateway:1")
+        eventually(lambda: pool.get("/v1/status")["reachable"] == [4, 4], "the first gateway has them all", 20)

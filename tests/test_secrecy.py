@@ -110,3 +110,10 @@ def test_only_an_operators_summary_of_a_verdict_names_canaries_and_audited_neigh
         for public in pool.get("/v1/verdicts/1")["steps"], pool.gateways[0].get("/v1/verdicts/1")["steps"]:
             assert len(public) == len(whole) and not any({"is_canary", "request"} & set(it) for it in public)
             assert {hop["level"] for it in public for hop in it["route"]} == {None}
+
+
+@pytest.mark.xfail(strict=True, reason="the rest of K46: a client that asks in plain HTTP is answered in it")
+def test_no_backup_is_ever_sent_in_the_clear(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path) as pool:
+        url, headers = pool.nodes[pool.leader()]["url"], {"Authorization": f"Bearer {pool.operator}"}
+        assert requests.get(url + "/v1/backup", headers=headers, timeout=30).status_code == 403

@@ -3,12 +3,14 @@
 use hearthmesh_emulator::{Arithmetic, Emulate};
 use hearthmesh_judge::{Budget, Sign, Watched};
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Audit, Cause, Outcome, Reading, Report, Rules, SKETCH_LEN, VolunteerId};
+use hearthmesh_protocol::{
+    Audit, Cause, Outcome, PoolModel, Reading, Report, Rules, SKETCH_LEN, VolunteerId,
+};
 use rand::Rng;
 
 use crate::{
     bench::{Bench, FOURTH, THIRD, block_of},
-    vetting::{ROOT, pool},
+    vetting::{founding, publish},
 };
 
 pub const STEADY: Reading = Reading {
@@ -65,10 +67,9 @@ fn a_noisier_model_gives_nobody_a_term() {
     let has_terms = [Rules::V2, Rules::V3].map(|rules| {
         let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Q8, 1);
         bench.judge.follow(rules);
-        for (edition, level) in [(1, 0.1), (2, 0.34)] {
-            bench.submit(vec![pool(ROOT, |it| {
-                (it.edition, it.model) = (edition, [edition as u8; _])
-            })]);
+        bench.submit(vec![founding(|_| {})]);
+        for (model, level) in [([1; _], 0.1), ([2; _], 0.34)] {
+            publish(&mut bench, |it| *it = it.serving(PoolModel { model, ..it.present_model() }));
             (0..2_000).for_each(|_| report_level(&mut bench, THIRD, level));
         }
         bench.judge.tally().terms > 0

@@ -53,7 +53,7 @@ fn founded(edit: impl FnOnce(&mut Pool)) -> Bench {
     bench
 }
 
-fn publish(bench: &mut Bench, edit: impl FnOnce(&mut Pool)) {
+pub fn publish(bench: &mut Bench, edit: impl FnOnce(&mut Pool)) {
     let mut next = Pool::clone(bench.judge.roster().register.pool.as_ref().unwrap());
     edit(&mut next);
     let next = next.sign(&key(ROOT)).unwrap();
