@@ -93,11 +93,20 @@ impl Ledger {
         self.judge.roster().register.pool.clone().unwrap()
     }
 
-    /// Takes the next edition of the pool file.
+    /// Takes the next edition of the pool file. A key that it no longer lists counts as replaced.
     pub fn publish(&mut self, edit: impl FnOnce(&mut Pool)) {
         let mut next = Pool::clone(&self.pool());
         edit(&mut next);
+        let earlier = self.pool();
+        for (before, after, former) in [
+            (&earlier.gateways, &next.gateways, &mut next.former_keys),
+            (&earlier.auditors, &next.auditors, &mut next.former_auditors),
+        ] {
+            let gone = before.iter().filter(|it| !after.contains(it) && !former.contains(&it.key));
+            former.extend(Vec::from_iter(gone.map(|it| it.key)));
+        }
         self.report(Report::Notice(Notice::Pool(next.sign(&key(ROOT)).unwrap())));
+        assert_eq!(self.pool().edition, earlier.edition + 1, "the ledger refuses that edition");
     }
 
     pub fn restored(&self) -> Self {
