@@ -21,6 +21,12 @@ SCRIPTS = {
     "E": ['{"years"', ": 31", "   }"],
     "F": [CALL, '{"to"', ": 1}", "}\n</tool_call>"],
     "G": ["one ", "ST", "OP two"],
+    "H": [CALL + "{}}\n</tool_call>", "\nThanks."],
+    "I": [CALL + "{ }}\n</tool_call>", "\n<tool_", "response>"],
+    "J": ['{"to": "read', '", ', '"b": 2}'],
+    "K": ['{"to": "PT1H30', 'S"}'],
+    "L": ['{"to": "2024-05-06T09:30:00', '" }'],
+    "M": [CALL + '{"at": "2024-05-06T09:30', '", "cc":', " null", ', "only"', ': ["read"]}}\n</tool_call>'],
 }
 WORDS = [word for script in SCRIPTS.values() for word in script]
 ID = {word: 257 + at for at, word in enumerate([*WORDS, "<|im_start|>", "<|im_end|>"])}
@@ -105,6 +111,40 @@ def test_a_tool_that_lists_nothing_gets_arguments_only_from_a_model_that_meant_t
     more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord('"'): 30}}
     [call] = chat(pool, asking(script) | more).json()["choices"][0]["message"]["tool_calls"]
     assert json.loads(call["function"]["arguments"]) == json.loads(arguments)
+
+
+@pytest.mark.parametrize("choice", ["auto", "required"])
+@pytest.mark.parametrize("script", "HI")
+def test_words_after_a_call_are_not_turned_into_another(pool: Pool, script: str, choice: str) -> None:
+    more = {"tools": [{"type": "function", "function": {"name": "go"}}], "tool_choice": choice}
+    [answer] = chat(pool, asking(script) | more | {"logit_bias": {ord("<"): 30, ord("\n"): 20}}).json()["choices"]
+    assert (len(answer["message"]["tool_calls"]), answer["finish_reason"]) == (1, "tool_calls")
+
+
+@pytest.mark.parametrize(
+    ("script", "schema", "wanted"),
+    [
+        ("J", {"type": "string", "maxLength": 9}, "read"),
+        ("J", {"enum": ["read", "read-write"]}, "read"),
+        ("K", {"type": "string", "format": "duration"}, "PT1H30S"),
+        ("L", {"type": "string", "format": "date-time"}, "2024-05-06T09:30:00Z"),
+    ],
+)
+def test_a_string_keeps_the_value_that_the_model_gave_it(pool: Pool, script: str, schema: Any, wanted: str) -> None:
+    asked = asking(script, to=schema) | {"logit_bias": {ord("-"): 30, ord("}"): 25}}
+    asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
+    assert json.loads(chat(pool, asked).json()["choices"][0]["message"]["content"]) == {"to": wanted}
+
+
+def test_a_tool_that_is_not_strict_is_read_as_its_author_meant_it(pool: Pool) -> None:
+    fields = {
+        "at": {"type": "string", "format": "date-time"},
+        "cc": {"type": "string", "nullable": True},
+        "only": {"type": "array", "items": {"type": "string"}, "enum": ["read", "write"]},
+    }
+    tools = [{"type": "function", "function": {"name": "go", "parameters": {"properties": fields}}}]
+    [call] = chat(pool, asking("M") | {"tools": tools}).json()["choices"][0]["message"]["tool_calls"]
+    assert json.loads(call["function"]["arguments"]) == {"at": "2024-05-06T09:30", "cc": None, "only": ["read"]}
 
 
 @pytest.mark.parametrize(("least", "wanted"), [(1, "one "), (2, "one "), (3, "one STOP two")])

@@ -219,8 +219,9 @@ impl Completion {
         if let Some(grammar) = &mut self.grammar {
             // After a rewind, the question under way is the wrong one.
             grammar.ask(&self.tokens).await;
-            if let Ok(Masks { allowed, unusual, .. }) = grammar.reply().await {
+            if let Ok(Masks { allowed, unusual, quoting, .. }) = grammar.reply().await {
                 (steering.mask, steering.unusual) = (Some(allowed.into()), unusual.into());
+                steering.quoting = quoting.into();
                 return steering;
             }
             let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);

@@ -56,7 +56,7 @@ pub(super) use self::follower::{Admission, Respelling};
 use super::{
     Completions,
     json::{self, Lark, Subject},
-    loosening::{any_object, outline},
+    loosening::{any_object, outline, read_as_meant},
     unusual::Unusual,
     validation::{Validation, has_held_numbers, naming},
 };
@@ -99,6 +99,8 @@ pub struct Masks {
     pub(super) allowed: Bytes,
     /// Those of them that are [`Unusual`].
     pub(super) unusual: Bytes,
+    /// All that begin or end a string, allowed or not.
+    pub(super) quoting: Bytes,
     /// The answer ends with tokens that are [on trial](follower).
     pub(super) is_on_trial: bool,
 }
@@ -497,10 +499,15 @@ fn masks(
     let validation = validation.as_ref().map_err(|why| anyhow!("{why}"))?;
     validate(validation, tokens.trie(), follower.said(), &mut mask)?;
     ensure!(is_on_trial || !mask.is_zero(), "nothing fits it");
-    Ok(Masks { allowed: bytes_of(mask), unusual: bytes_of(unusual), is_on_trial })
+    Ok(Masks {
+        allowed: bytes_of(&mask),
+        unusual: bytes_of(&unusual),
+        quoting: bytes_of(&tokens.unusual.quoting),
+        is_on_trial,
+    })
 }
 
-fn bytes_of(tokens: SimpleVob) -> Bytes {
+fn bytes_of(tokens: &SimpleVob) -> Bytes {
     tokens.as_slice().iter().flat_map(|bits| bits.to_le_bytes()).collect()
 }
 
@@ -520,9 +527,11 @@ fn compile(tokens: &Tokens, format: &CallFormat, allowed: &mut Allowed) -> Resul
             format!("{frame}\n{}: <[{}]>{}", json::MARK_RULE, tokens.mark(), schemas.into_text());
         tokens.factory.create_parser(TopLevelGrammar::from_lark(lark))
     };
-    for tool in allowed.tools.iter_mut().filter(|it| !it.is_strict && !has_held_numbers(&it.schema))
-    {
-        tool.schema = outline(&tool.schema);
+    for tool in allowed.tools.iter_mut().filter(|it| !it.is_strict) {
+        read_as_meant(&mut tool.schema);
+        if !has_held_numbers(&tool.schema) {
+            tool.schema = outline(&tool.schema);
+        }
     }
     let all_as_asked = parser(allowed);
     if all_as_asked.is_ok() || allowed.tools.is_empty() {
@@ -688,6 +697,26 @@ mod tests {
                 "{said}"
             );
         }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "is led to another")]
+    async fn known_issue_a_call_to_a_tool_that_is_not_on_offer_goes_to_one_that_is() {
+        let tools = vec![Tool::new("charge", &Value::Null, false).unwrap()];
+        let allowed = Allowed { tools, ..Allowed::default() };
+        read(&shared().model.text, &allowed, &call("refund", "{}"))
+            .await
+            .expect("it is led to another");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "breaks its schema")]
+    async fn known_issue_a_call_to_a_tool_that_is_not_strict_can_break_its_schema() {
+        let schema = json!({ "properties": { "v": { "uniqueItems": true } } });
+        let allowed =
+            Allowed { tools: vec![Tool::new("go", &schema, false).unwrap()], ..Allowed::default() };
+        let given = read(&shared().model.text, &allowed, &call("go", r#"{"v":[1,1]}"#)).await;
+        assert!(given.is_none(), "it breaks its schema");
     }
 
     /// What a user gets of all that is `said`, if the grammar allows that.

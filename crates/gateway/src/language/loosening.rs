@@ -1,14 +1,57 @@
-//! Looser schemas for a tool that is not strict, and whose own cannot be followed. No I/O.
+//! Looser schemas for a tool that is not strict. No I/O.
 
 use serde_json::{Map, Value, json};
 
-use super::validation::is_held;
+use super::{patterns::has_names, validation::is_held};
 
 const TYPES: [&str; 7] = ["null", "boolean", "integer", "number", "string", "array", "object"];
 
 /// The loosest: any arguments at all.
 pub(super) fn any_object() -> Value {
     json!({ "type": "object", "additionalProperties": true })
+}
+
+/// Rewrites what authors of tools commonly mean otherwise than JSON Schema does, or a model that
+/// understood them would be led to another value.
+pub(super) fn read_as_meant(schema: &mut Value) {
+    let keywords = match schema {
+        Value::Object(keywords) => keywords,
+        Value::Array(schemas) => return schemas.iter_mut().for_each(read_as_meant),
+        _ => return,
+    };
+    for (keyword, value) in keywords {
+        let inner = match (keyword.as_str(), value) {
+            ("const" | "enum", _) => continue,
+            (keyword, Value::Object(all)) if has_names(keyword) => all.values_mut().collect(),
+            (_, value) => vec![value],
+        };
+        for schema in inner {
+            read_as_meant(schema);
+            // OpenAPI 3.0 writes so.
+            if schema["nullable"] == true {
+                admit_null(schema);
+            }
+        }
+    }
+    if let Some(format @ ("time" | "date-time")) = schema["format"].as_str() {
+        schema["format"] = format!("local-{format}").into();
+    }
+    let lists_items = schema["enum"].as_array().is_some_and(|it| it.iter().all(Value::is_string));
+    if schema["type"] == "array" && lists_items {
+        let choices = schema.as_object_mut().and_then(|it| it.remove("enum"));
+        schema["items"] = json!({ "enum": choices });
+    }
+}
+
+fn admit_null(schema: &mut Value) {
+    if schema["type"].is_string() {
+        schema["type"] = json!([schema["type"], "null"]);
+        if let Some(Value::Array(choices)) = schema.get_mut("enum") {
+            choices.push(Value::Null);
+        }
+    } else {
+        *schema = json!({ "anyOf": [schema, { "type": "null" }] });
+    }
 }
 
 /// What `schema` says of types, names and choices, as far as it says that in a valid way. Patterns,

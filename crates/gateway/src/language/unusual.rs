@@ -2,7 +2,7 @@
 //!
 //! JSON may have `\u0061` for `a`, `1e3` for `1000`, and blanks anywhere. A model that writes so is left
 //! to. But one whose own pick is banned is not to be steered into that: it would only put off what it has
-//! to write, or change a number that it has written.
+//! to write, or change a number that it has written. Nor is it to be steered into a further call, or a time zone.
 
 use anyhow::Result;
 use llguidance::{
@@ -12,6 +12,11 @@ use llguidance::{
 
 /// The tokens of each kind.
 pub(super) struct Unusual {
+    /// Those that begin or end a string.
+    pub(super) quoting: SimpleVob,
+    ends: SimpleVob,
+    /// Those that begin with the letter for UTC.
+    utc: SimpleVob,
     with_backslash: SimpleVob,
     with_line_break: SimpleVob,
     only_spaces: SimpleVob,
@@ -20,6 +25,8 @@ pub(super) struct Unusual {
     /// Texts by which a grammar is asked where it is.
     line_break: Vec<u32>,
     needed_escapes: Vec<Vec<u32>>,
+    zones: [Vec<u32>; 2],
+    any_text: Vec<u32>,
 }
 
 impl Unusual {
@@ -33,10 +40,15 @@ impl Unusual {
         };
         let tokens_of = |text: &str| trie.greedy_tokenize(text.as_bytes());
         Self {
+            quoting: those(|it| it.contains(&b'"') && !it.contains(&b'\\')),
+            ends: trie.eos_token_set(),
+            utc: those(|it| it.starts_with(b"Z")),
             with_backslash: those(|it| it.contains(&b'\\')),
             with_line_break: those(|it| it.iter().any(|byte| b"\n\r\t".contains(byte))),
             only_spaces: those(|it| it.iter().all(|byte| *byte == b' ')),
             in_numbers: those(|it| matches!(it, [b'0'..=b'9' | b'.' | b'e' | b'E', ..])),
+            zones: ["Z\"", "+01:00\""].map(tokens_of),
+            any_text: tokens_of("~"),
             line_break: tokens_of("\n"),
             needed_escapes: ["\\\"", r"\\", r"\n", r"\t"].map(tokens_of).into(),
         }
@@ -53,6 +65,14 @@ impl Unusual {
             let may_begin = tokens.first().is_some_and(|it| allowed.is_allowed(*it));
             Ok(may_begin && matcher.validate_tokens(tokens)? == tokens.len())
         };
+        if !may_follow(&self.any_text)? {
+            let may_end = !self.ends.and_is_zero(allowed);
+            if may_end || (may_follow(&self.zones[0])? && may_follow(&self.zones[1])?) {
+                let mut unusual = allowed.clone();
+                unusual.sub(if may_end { &self.ends } else { &self.utc });
+                return Ok(unusual);
+            }
+        }
         let mut unusual = self.with_line_break.clone();
         let mut needs_escapes = false;
         for escape in &self.needed_escapes {

@@ -3,12 +3,18 @@
 //! llguidance accepts some schemas that it keeps only nearly. This runs beside it, in the answer's own
 //! process, since a user's schema can make a validator take any time too.
 
+use std::sync::LazyLock;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hearthmesh_model::text::{Allowed, CallFormat, CallReader, Part, Tool};
 use jsonschema::{ValidationOptions, Validator};
+use regex::Regex;
 use serde_json::{Map, Value, json};
 
-use super::patterns::{as_python_reads, has_names};
+use super::{
+    json::duration,
+    patterns::{as_python_reads, has_names},
+};
 use crate::literals;
 
 /// Both libraries may round a number that is as large.
@@ -105,10 +111,14 @@ fn validator(schema: &mut Value) -> Result<Validator> {
     options().build(schema).map_err(|why| anyhow!("it is no valid schema: {why}"))
 }
 
-/// RFC 3339 allows the year 0 and leap seconds, but the parsers that clients use do not.
+/// RFC 3339 allows the year 0 and leap seconds, but the parsers that clients use do not. Their durations are
+/// those of ISO 8601.
 fn options() -> ValidationOptions<'static> {
     let usual = || jsonschema::options().offline().should_validate_formats(true);
-    ["date", "time", "date-time"].into_iter().fold(usual(), |options, format| {
+    static DURATION: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(&format!("^{}$", duration())).expect("it is valid"));
+    let options = usual().with_format("duration", |text: &str| DURATION.is_match(text));
+    ["date", "time", "date-time"].into_iter().fold(options, |options, format| {
         let by_the_rfc = usual().build(&json!({ "format": format })).expect("it is a schema");
         options.with_format(format, move |text: &str| {
             by_the_rfc.is_valid(&text.into()) && !text.starts_with("0000") && !text.contains(":60")

@@ -82,6 +82,9 @@ pub struct Steering {
     /// The same for some of those, which are picked only if they would be with no mask, or if there
     /// is no other. It may be empty.
     pub unusual: Vec<u8>,
+    /// The same for the tokens that have a quotation mark. A banned one gives way to another if it can, so
+    /// that a string ends where the model ended it. It may be empty.
+    pub quoting: Vec<u8>,
 }
 
 impl Steering {
@@ -174,9 +177,13 @@ impl Sampling {
         if mask.iter().all(|it| *it == 0) {
             return (own, Some(own));
         }
-        let usual = mask.iter().zip(&steering.unusual).map(|(allowed, unusual)| allowed & !unusual);
-        let usual = Vec::from_iter(usual);
-        let open = if usual.iter().any(|it| *it != 0) { &usual } else { mask };
+        let narrowed = |bits: Vec<u8>, by: &[u8], keep: fn(u8, u8) -> u8| {
+            let fewer = Vec::from_iter(bits.iter().zip(by).map(|(bits, by)| keep(*bits, *by)));
+            if fewer.iter().any(|it| *it != 0) { fewer } else { bits }
+        };
+        let alike = if has(&steering.quoting, own) { &steering.quoting[..] } else { &[] };
+        let open = narrowed(mask.clone(), alike, |allowed, alike| allowed & alike);
+        let open = &narrowed(open, &steering.unusual, |allowed, unusual| allowed & !unusual);
         let banned = logits.iter_mut().enumerate().filter(|(token, _)| !has(open, *token));
         banned.for_each(|(_, logit)| *logit = f32::NEG_INFINITY);
         (self.choose(logits, place), Some(own))

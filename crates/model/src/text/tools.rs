@@ -293,21 +293,32 @@ impl CallFormat {
     fn call_rules(&self, allowed: &Allowed, is_free: bool) -> Vec<String> {
         let has_channels = allowed.thinking.has_channels();
         let mut rules = Vec::new();
-        let mut terminal = |name: &'static str, mark: &str| {
+        let mut terminal = |name: &'static str, mark: &str, is_loose: bool, sequel: &str| {
             if mark.is_empty() {
                 return "";
             }
-            let is_loose = is_free && !mark.trim().is_empty();
-            rules.push(format!("{name}: {}", if is_loose { loosely(mark) } else { quote(mark) }));
+            let body =
+                if is_loose && !mark.trim().is_empty() { loosely(mark) } else { quote(mark) };
+            rules.push(format!("{name}: {body} {sequel}"));
             name
         };
-        let lead = terminal("LEAD", if is_free { self.opening(allowed).1 } else { "" });
-        let middle =
-            if has_channels { channels::AFTER_NAME_RULE } else { terminal("MIDDLE", &self.middle) };
+        let lead =
+            terminal("LEAD", if is_free { self.opening(allowed).1 } else { "" }, is_free, "");
+        let middle = if has_channels {
+            channels::AFTER_NAME_RULE
+        } else {
+            terminal("MIDDLE", &self.middle, is_free, "")
+        };
+        // Every further call is the model's own choice.
         let between = self.between.as_deref().filter(|_| allowed.parallel);
-        let more =
-            between.map_or(String::new(), |it| format!("({} call)*", terminal("BETWEEN", it)));
-        let close = terminal("CLOSE", &self.close);
+        let more = between
+            .map_or(String::new(), |it| format!("({} call)*", terminal("BETWEEN", it, true, "")));
+        // Words may begin as the mark of one does, as `<tool_response>`. So the answer may end inside that.
+        let mark = between.and_then(|it| it.strip_prefix(&self.close)?.split('{').next());
+        let letters = mark.unwrap_or_default().trim().chars().rev();
+        let false_start =
+            letters.fold(String::new(), |rest, it| format!("({} {rest})?", quote(&it.to_string())));
+        let close = terminal("CLOSE", &self.close, is_free || between.is_some(), &false_start);
         let calls = allowed.tools.iter().enumerate();
         let calls =
             calls.map(|(index, it)| format!("{} {middle} arguments{index}", quote(&it.name)));

@@ -15,6 +15,9 @@ pub(super) fn regex(name: &str) -> Option<String> {
         "date" => DATE.into(),
         "time" => time(),
         "date-time" => format!("{DATE}[tT]{}", time()),
+        // Our own names. Only a tool that is not strict can have them.
+        "local-time" => local_time(),
+        "local-date-time" => format!("{DATE}([tT ]{})?", local_time()),
         "duration" => duration(),
         "email" => email(),
         "hostname" => dotted(&format!("{ALPHANUMERIC}([a-zA-Z0-9-]{{0,61}}{ALPHANUMERIC})?")),
@@ -30,18 +33,23 @@ fn dotted(part: &str) -> String {
     format!(r"{part}(\.{part})*")
 }
 
+/// With or without its seconds and its zone.
+fn local_time() -> String {
+    format!(r"{CLOCK}(:[0-5][0-9](\.[0-9]+)?)?([zZ]|[+-]{CLOCK})?")
+}
+
 fn time() -> String {
     format!(r"{CLOCK}:[0-5][0-9](\.[0-9]+)?([zZ]|[+-]{CLOCK})")
 }
 
-/// RFC 3339, appendix A.
-fn duration() -> String {
-    let units = |[large, middle, small]: [char; 3]| {
-        let from_middle = format!("[0-9]+{middle}([0-9]+{small})?");
-        format!("([0-9]+{large}({from_middle})?|{from_middle}|[0-9]+{small})")
+/// ISO 8601, as libraries write it: any unit may be left out, and it may have a sign and parts of a second.
+pub(in crate::language) fn duration() -> String {
+    let units = |[large, middle, small]: [&str; 3]| {
+        let from_middle = format!("([0-9]+{middle}([0-9]+{small})?|[0-9]+{small})");
+        format!("([0-9]+{large}{from_middle}?|{from_middle})")
     };
-    let (days, hours) = (units(['Y', 'M', 'D']), units(['H', 'M', 'S']));
-    format!("P({days}(T{hours})?|T{hours}|[0-9]+W)")
+    let (days, hours) = (units(["Y", "M", "D"]), units(["H", "M", r"(\.[0-9]+)?S"]));
+    format!("-?P({days}(T{hours})?|T{hours}|[0-9]+W)")
 }
 
 /// RFC 5321, with no quoted name.

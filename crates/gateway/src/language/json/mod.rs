@@ -22,7 +22,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
 use self::cases::Case;
-pub(super) use self::lark::Lark;
+pub(super) use self::{formats::duration, lark::Lark};
 
 /// Room for any usual layout. With no bound a model, or a volunteer, could fill the whole answer with it.
 const BLANKS: &str = r"[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?";
