@@ -1,7 +1,9 @@
 """A pool whose model thinks, has a choosy template, and comes in a file with a converter's further keys."""
 
 import json
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from itertools import pairwise
 from typing import Any
 
@@ -9,6 +11,7 @@ import openai
 import pytest
 from models import small
 from pool import Pool
+from pool.gateway import Gateway
 
 WORDS = ["<think>", "\nHm.", "</think>", "\n\nParis.", "Banned"]
 ID = {word: 257 + at for at, word in enumerate([*WORDS, "<|im_start|>", "<|im_end|>"])}
@@ -99,3 +102,16 @@ def test_a_schema_that_ends_its_process_fails_only_a_strict_tool(pool: Pool, nam
     assert (call.function.name, call.function.arguments) == (name, "{}")
     with pytest.raises(openai.BadRequestError, match=f"`{name}`"):
         chat(pool, "x", tools=[tool(name, COSTLY[name], strict=True)], **asked)
+
+
+def test_a_long_comparison_holds_up_none_of_its_users_other_requests(pool: Pool) -> None:
+    long = {"prompt": [50] * 8000, "max_tokens": 1, "temperature": 0, "answer": {"token_ids": [ord("a")]}}
+    short = {"model": "hearthmesh", "messages": [{"role": "user", "content": "x"}]}
+    with ThreadPoolExecutor() as users:
+        times = [time.monotonic()]
+        comparison = users.submit(Gateway(pool.url, pool.token).call, "POST", "/v1/comparisons", json=long)
+        while not wait([comparison], 0.05).done:
+            assert pool.gateways[0].call("POST", "/v1/messages/count_tokens", json=short).ok
+            times.append(time.monotonic())
+    assert comparison.result().ok
+    assert max(later - earlier for earlier, later in pairwise(times)) < (time.monotonic() - times[0]) / 2

@@ -112,10 +112,8 @@ def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path:
         options = ["--model", "tiny", "--stages", 2, "--weights", "original"]
         with Pool.by_hand(folder, options=options, gateways=2) as pool:
             honest = Llama(pool, 2)
-            lengths: list[int] = []
 
             def spoil_a_row_that_is_not_reused(x: Any, _notes: Any) -> Any:
-                lengths.append(len(x))
                 y = honest(x)
                 y[50:51] *= 1.5 if len(x) == 61 else 1
                 return y
@@ -125,10 +123,9 @@ def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path:
             for gateway in pool.gateways:
                 eventually(lambda it=gateway: ask(it, words(9))["hearthmesh"]["integrity"] != "unverified", "it audits")
             first = ask(giver, prompt := words(61))["hearthmesh"]
-            lengths.clear()
             later = ask(taker, [*prompt[:40], 30])
-            # If the taint came in mid-answer, that was made again on new caches, but tells of its first try's reuse.
-            if first.get("served_by") or not cached(later) or lengths.count(41) > 1:
+            # If the taint came in mid-answer, that was made again on new caches, and tells of no reuse.
+            if first.get("served_by") or not cached(later):
                 return False
             giver.call("POST", f"/v1/receipts/{first['receipt']}/check")
             eventually(lambda: taker.status(later["hearthmesh"]) == "tainted", "the later turn is tainted")

@@ -11,6 +11,8 @@ An independent test of that then flipped a bit in the table of which tokens are 
 
 **Cost.** A prompt is tokenised twice, and those tables take twice the memory.
 
-**Not covered:** the compiled chat template, and the copy of the vocabulary in the process that makes grammars. An answer under a strict schema is still validated.
+The chat template is compiled anew for each prompt, from a source that has a checksum too.
 
-**Tests.** The two in `crates/model/src/text/tokenizer.rs`, and the one in `mod.rs` beside it.
+**Not covered:** the marks of calls, and the copy of the vocabulary in the process that makes grammars. An answer under a strict schema is still validated.
+
+**Tests.** The two in `crates/model/src/text/tokenizer.rs`, and those in `mod.rs` and `template.rs` beside it.

@@ -1,28 +1,44 @@
 //! Recent responses, for requests that refer to them by id.
 //!
-//! This is a cache in one gateway's memory, which the others can ask. Clients that keep their own history
+//! This is a cache in one gateway's memory and [on its disk](files), which the others can ask. Clients that keep their own history
 //! send references all the same: Vercel's AI SDK does for every earlier answer, unless it is told not to.
 //!
 //! Invariants:
 //! - Nobody recalls what was another user's.
 //! - It holds at most [`BYTES_MAX`]. Whoever holds the most gives way, with their least used.
 
+mod files;
+
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::Arc,
+    sync::{
+        Arc,
+        mpsc::{SyncSender, sync_channel},
+    },
+    thread,
 };
 
 use hearthmesh_host::operator::UserId;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tokio::sync::SetOnce;
+
+pub use self::files::Files;
 
 const BYTES_MAX: usize = 256 << 20;
 /// What an entry takes beside its JSON, at most.
 const ENTRY_BYTES: usize = 1024;
 
+/// So many changes may wait for the disk. Any further one is not saved.
+const UNSAVED_MAX: usize = 1 << 14;
+
 /// All users' responses.
 #[derive(Default)]
-pub struct Store(Mutex<State>);
+pub struct Store {
+    state: Mutex<State>,
+    /// Set once it has all that its disk had.
+    loaded: SetOnce<()>,
+}
 
 /// One user's view of the store.
 #[derive(Clone)]
@@ -37,6 +53,8 @@ struct State {
     bytes: usize,
     /// How many times anything was kept or recalled.
     uses: u64,
+    /// Told of each entry that has come or gone.
+    saver: Option<SyncSender<(UserId, String)>>,
 }
 
 #[derive(Default)]
@@ -53,6 +71,25 @@ struct Entry {
 }
 
 impl Store {
+    /// Starts the thread that takes in what `files` have, and then keeps them up to date.
+    pub fn keep_in(self: &Arc<Self>, files: Files) {
+        let (store, (saver, changes)) = (self.clone(), sync_channel(UNSAVED_MAX));
+        self.state.lock().saver = Some(saver);
+        thread::spawn(move || {
+            for (user, id, json) in files.read_all() {
+                let mut state = store.state.lock();
+                state.put(user, id, json.into());
+                state.make_room();
+            }
+            _ = store.loaded.set(());
+            for (user, id) in changes {
+                let json = store.state.lock().peek(user, &id);
+                // It is still in memory, and the answer book tells of a failing disk.
+                _ = files.write(user, &id, json.as_deref());
+            }
+        });
+    }
+
     pub fn shelf(self: &Arc<Self>, user: UserId) -> Shelf {
         Shelf { store: self.clone(), user }
     }
@@ -72,18 +109,20 @@ impl Shelf {
 
     /// Keeps the JSON list of items that this `id` stands for.
     pub fn keep(&self, id: &str, json: String) {
-        let state = &mut *self.store.0.lock();
+        let state = &mut *self.store.state.lock();
         state.put(self.user, id.into(), json.into());
-        while state.bytes > BYTES_MAX {
-            let (&user, _) = state.users.iter().max_by_key(|it| it.1.bytes).expect("one holds it");
-            let (_, oldest) = state.users[&user].entries.first_key_value().expect("it holds some");
-            state.take(user, &oldest.id.clone());
-        }
+        state.note_change(self.user, id);
+        state.make_room();
+    }
+
+    /// Waits until it has what was kept before a restart.
+    pub async fn loaded(&self) {
+        self.store.loaded.wait().await;
     }
 
     /// The JSON list of items that this `id` stands for.
     pub fn recall(&self, id: &str) -> Option<Arc<str>> {
-        let state = &mut *self.store.0.lock();
+        let state = &mut *self.store.state.lock();
         let entry = state.take(self.user, id)?;
         state.put(self.user, entry.id, entry.json.clone());
         Some(entry.json)
@@ -91,6 +130,25 @@ impl Shelf {
 }
 
 impl State {
+    fn make_room(&mut self) {
+        while self.bytes > BYTES_MAX {
+            let (&user, _) = self.users.iter().max_by_key(|it| it.1.bytes).expect("one holds it");
+            let (_, oldest) = self.users[&user].entries.first_key_value().expect("it holds some");
+            let id = oldest.id.clone();
+            self.take(user, &id);
+            self.note_change(user, &id);
+        }
+    }
+
+    fn note_change(&self, user: UserId, id: &str) {
+        self.saver.iter().for_each(|it| _ = it.try_send((user, id.into())));
+    }
+
+    fn peek(&self, user: UserId, id: &str) -> Option<Arc<str>> {
+        let holding = self.users.get(&user)?;
+        Some(holding.entries.get(holding.last_uses.get(id)?)?.json.clone())
+    }
+
     fn put(&mut self, user: UserId, id: String, json: Arc<str>) {
         self.take(user, &id);
         let (holding, bytes) = (self.users.entry(user).or_default(), json.len() + ENTRY_BYTES);
@@ -126,7 +184,7 @@ mod tests {
         assert_eq!(flooder.recall("first"), None);
         for at in 0..300 {
             flooder.keep(&at.to_string(), "x".repeat(1 << 20));
-            assert!(flooder.recall("0").is_some() && store.0.lock().bytes <= BYTES_MAX);
+            assert!(flooder.recall("0").is_some() && store.state.lock().bytes <= BYTES_MAX);
         }
         assert!(flooder.recall("1").is_none() && flooder.recall("299").is_some());
         assert_eq!(ada.recall("first").as_deref(), Some(r#"[1,{"id":"item"}]"#));

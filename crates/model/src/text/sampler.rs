@@ -25,6 +25,9 @@ const TEMPERATURE_MIN: f32 = 1e-5;
 /// Sums of logits that are no larger stay finite.
 const LOGIT_MAX: f32 = 1e30;
 
+/// Clients ban a token with this bias.
+const BANNING_BIAS: f32 = -100.0;
+
 /// How to pick.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sampling {
@@ -178,7 +181,13 @@ impl Sampling {
             return (own, Some(own));
         }
         let narrowed = |bits: Vec<u8>, by: &[u8], keep: fn(u8, u8) -> u8| {
-            let fewer = Vec::from_iter(bits.iter().zip(by).map(|(bits, by)| keep(*bits, *by)));
+            let mut fewer = Vec::from_iter(bits.iter().zip(by).map(|(bits, by)| keep(*bits, *by)));
+            for (token, _) in steering.biases.iter().filter(|(_, bias)| *bias <= BANNING_BIAS) {
+                fewer
+                    .get_mut(*token as usize / 8)
+                    .into_iter()
+                    .for_each(|it| *it &= !(1 << (token % 8)));
+            }
             if fewer.iter().any(|it| *it != 0) { fewer } else { bits }
         };
         let alike = if has(&steering.quoting, own) { &steering.quoting[..] } else { &[] };

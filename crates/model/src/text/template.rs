@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::OnceLock,
     thread,
 };
@@ -62,6 +63,8 @@ pub struct Template {
     eos_token: String,
     /// The spellings of other tokens, by their names.
     further_tokens: BTreeMap<String, String>,
+    /// Of all that, since a flipped bit would change every prompt, and no check would show it.
+    checksum: u64,
 }
 
 /// A template to compile, and the variables and the time to render it with, if any.
@@ -82,7 +85,8 @@ impl Template {
     pub fn new(source: &str, bos_token: &str, eos_token: &str) -> Result<Self, TextError> {
         let [source, bos_token, eos_token] = [source, bos_token, eos_token].map(str::to_owned);
         let job = TemplateJob(
-            Self { source, bos_token, eos_token, further_tokens: BTreeMap::new() },
+            Self { source, bos_token, eos_token, further_tokens: BTreeMap::new(), checksum: 0 }
+                .sealed(),
             None,
         );
         job.hand_in()?;
@@ -91,7 +95,16 @@ impl Template {
 
     /// The same template, which is also given these spellings under these names.
     pub(super) fn with_tokens(self, further_tokens: BTreeMap<String, String>) -> Self {
-        Self { further_tokens, ..self }
+        Self { further_tokens, ..self }.sealed()
+    }
+
+    fn sealed(self) -> Self {
+        Self { checksum: self.present_checksum(), ..self }
+    }
+
+    fn present_checksum(&self) -> u64 {
+        let all = (&self.source, &self.bos_token, &self.eos_token, &self.further_tokens);
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(all)
     }
 
     /// From now on this process compiles and renders no template itself, but gives that to `runner`.
@@ -123,6 +136,7 @@ impl Template {
         variables: &Map<String, serde_json::Value>,
         time_s: i64,
     ) -> Result<String, TextError> {
+        assert!(self.checksum == self.present_checksum(), "the chat template is damaged in memory");
         TemplateJob(self.clone(), Some((variables.clone(), time_s))).hand_in()
     }
 }
@@ -318,5 +332,18 @@ impl From<Error> for TextError {
     fn from(error: Error) -> Self {
         let why = error.detail().map_or_else(|| error.kind().to_string(), str::to_owned);
         if lacks_a_value(&error) { Self::Refused(why) } else { Self::Template(why) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "damaged in memory")]
+    fn a_flipped_bit_ends_the_process_and_changes_no_prompt() {
+        let mut template = Template::new("Add 2", "", "").unwrap();
+        template.source = "Add 3".into();
+        _ = template.render(&[]);
     }
 }

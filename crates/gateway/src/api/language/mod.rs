@@ -10,6 +10,7 @@
 //! - Every token of a prompt or an answer is paid for, however the request ends.
 
 mod answer;
+mod comparers;
 mod completions;
 mod conversation;
 mod delivery;
@@ -47,11 +48,13 @@ use serde_json::{Value, json};
 pub(super) use self::delivery::note_arrival;
 pub use self::endpoint::Endpoint;
 use self::{
+    comparers::Comparers,
     prepare::{CHECK_PRICE, Prepared, Purpose, finish, in_tokens},
     responses::Store,
 };
 use super::{
     admission::{Slot, Turn},
+    kept_responses::Files,
     state::{Api, MODEL},
 };
 use crate::{
@@ -80,6 +83,7 @@ struct Service {
     api: Arc<Api>,
     completions: Arc<Completions>,
     store: Arc<Store>,
+    comparers: Arc<Comparers>,
     strands: Strands,
     started_s: u64,
 }
@@ -94,6 +98,7 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         let paths = paths.chain([COUNT, MODELS, ONE_MODEL]);
         return paths.fold(Router::new(), |routes, path| routes.route(path, absent(why)));
     };
+    api.peers.responses.keep_in(Files::new(api.node.data_dir.join("responses"), &api.node.secret));
     let mut routes = Router::new();
     for (path, endpoint) in ANSWERS {
         let answer = async move |this: State<Service>, request| {
@@ -127,6 +132,7 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
             store: api.peers.responses.clone(),
             api,
             completions,
+            comparers: Arc::default(),
             strands: Strands::start(),
             started_s: request::now_s(),
         })
@@ -191,6 +197,9 @@ impl Service {
         let compare = async move |this: Self, slot: Slot, turn: Turn, body| {
             let Prepared { fitted, mut rows, mut grammars, prepaid, .. } =
                 this.prepare((endpoint, Purpose::Comparison), (&slot, &turn), body).await?;
+            drop(turn);
+            let _place =
+                this.comparers.enter(slot.user).await.inspect_err(|_| slot.settle(prepaid, 0))?;
             let (mut given, rows) = (fitted.answer.expect("it was required"), rows.remove(0));
             given.exact.get_or_insert(this.api.node.pool.exact);
             let count = rows.rows();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time::timeout;
@@ -27,10 +27,17 @@ pub async fn fetch(
     body: Bytes,
     bytes_max: usize,
 ) {
-    if api.peers.gateways() == 1 {
+    let is_alone = api.peers.gateways() == 1;
+    if is_alone && shelf.loaded().now_or_never().is_some() {
         return;
     }
     let ids = completions.aside(move |_| referred_to(&body)).await;
+    if ids.iter().any(|id| shelf.recall(id).is_none()) {
+        _ = timeout(WAIT_MAX, shelf.loaded()).await;
+    }
+    if is_alone {
+        return;
+    }
     let missing = ids.into_iter().filter(|id| shelf.recall(id).is_none());
     let asked = missing.filter_map(|id| {
         // An item's id is its kind, its index and its response's, which is a receipt.

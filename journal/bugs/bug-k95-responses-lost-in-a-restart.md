@@ -1,0 +1,13 @@
+# Bug K95: `previous_response_id` got a 400 after a gateway's restart
+
+**Found by** the project's own list of limits.
+
+**How it showed.** Vercel's SDK, which refers to earlier items by default, could not go on with any conversation.
+
+**Cause.** Responses were kept in memory alone.
+
+**Fix.** In part. Each is also written to a sealed file, and a gateway reads those as it starts. A response is still out of reach while its gateway is down, or once it has given way to 256 MiB of later ones.
+
+**Test.** `tests/test_kept_responses.py`.
+
+**Cost.** Conversations lie on a gateway's disk, sealed by the gateways' secret: 256 MiB, or up to 1 GiB in whole blocks if all are tiny. The files are not synced, so a power cut can lose the latest.
