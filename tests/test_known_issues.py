@@ -1,6 +1,7 @@
 """Known issues that have no file of their own. Each test asserts what is promised, and is expected to fail."""
 
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -48,3 +49,16 @@ def test_a_budget_is_spent_once(tmp_path: Path) -> None:
             pool.signal("gateway:0" if other == "gateway:1" else "gateway:1", signal.SIGCONT)
             statuses.append(gateway.call("POST", "/v1/completions", token, json=asked).status_code)
         assert statuses == [200, 429]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K93: after 14 s a stream has had its 200")
+def test_a_stream_that_is_refused_late_gets_a_status_that_sdks_try_again(tmp_path: Path) -> None:
+    def slow_upload() -> Iterator[bytes]:
+        for byte in b'{"prompt": "Hi", "stream": true}':
+            time.sleep(0.3)
+            yield bytes([byte])
+
+    with Pool.up(tmp_path, TINY) as pool:
+        pool.signal(pool.named("volunteer")[0], signal.SIGSTOP)
+        reply = pool.gateways[0].call("POST", "/v1/completions", data=slow_upload())
+        assert reply.status_code == 503
