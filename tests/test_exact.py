@@ -43,7 +43,7 @@ def test_volunteers_and_auditors_of_another_reference_decline_to_start(pool, tmp
     file = tmp_path / "pool.toml"
     file.write_text(file.read_text().replace(part, part + "1"))
     hearthmesh("publish", "--offline", cwd=tmp_path)
-    auditor = ["auditor", "--key", "keys/auditor-0.key", "--data-dir", "data"]
+    auditor = ["auditor", "--key", "keys/auditor-0.key", "--data-dir", "data", "--http", "127.0.0.1:0"]
     for command in (["volunteer", "--invitation", pool.invite(1)], auditor):
         assert complaint in hearthmesh(*command, cwd=tmp_path, expect=2).stderr
 

@@ -32,12 +32,17 @@ extern "C" ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t a
 HUNG_OUTBOX = ON_WRITE_TO_OUTBOX.replace("FAULT", "stall();")
 # While it exists, the outbox has no room.
 FULL_OUTBOX = ON_WRITE_TO_OUTBOX.replace("FAULT", 'if (access(getenv("SWITCH"), F_OK) == 0) return errno = ENOSPC, -1;')
-# While it exists, no thread gets to work that was started after the node took port PORT.
+# While it exists, no thread gets to work that was started after the node began to serve on port PORT.
+# Its main thread watches that socket once to reserve the port, and again to serve.
 HUNG_THREADS = """
-static bool is_serving;
-extern "C" int bind(int socket, const sockaddr *address, socklen_t size) noexcept {
-    if (address->sa_family == AF_INET && ((sockaddr_in *)address)->sin_port == htons(PORT)) is_serving = true;
-    return syscall(SYS_bind, socket, address, size);
+static bool is_reserved, is_serving;
+extern "C" int epoll_ctl(int poll, int deed, int socket, void *event) {
+    sockaddr_in address = {};
+    socklen_t size = sizeof address;
+    const int add = 1;
+    if (deed == add && gettid() == getpid() && getsockname(socket, (sockaddr *)&address, &size) == 0 && address.sin_port == htons(PORT))
+        is_serving = is_reserved, is_reserved = true;
+    return syscall(SYS_epoll_ctl, poll, deed, socket, event);
 }
 struct Start { void *(*run)(void *); void *with; };
 static void *late(void *start) { stall(); return ((Start *)start)->run(((Start *)start)->with); }
