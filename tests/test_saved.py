@@ -6,6 +6,7 @@ import os
 import re
 import resource
 import shlex
+import select
 import shutil
 import signal
 import socket
@@ -14,6 +15,7 @@ import subprocess
 import threading
 import time
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 import requests
@@ -285,12 +287,25 @@ def test_only_its_owner_can_read_a_trusted_nodes_data(pool):
 def test_commands_go_on_from_a_verifier_that_falls_silent_and_leave_it_no_lasting_token(pool, tmp_path):
     heard, lines = [], []
 
+    def pass_on_a_little(line, hello):
+        """Only the verifier itself can begin an answer under TLS. Its first 1,000 bytes end inside the backup."""
+        real, left = urlsplit(pool.nodes["verifier:0"]["url"]), 1000
+        with socket.create_connection((real.hostname, real.port)) as verifier:
+            verifier.sendall(hello)
+            while left and (data := (end := select.select([line, verifier], [], [])[0][0]).recv(left)):
+                heard.append(data)
+                (verifier if end is line else line).sendall(data)
+                left -= len(data) * (end is verifier)
+
     def fall_silent(listener):
         with contextlib.suppress(OSError):
             while True:
                 lines.append(listener.accept()[0])
-                heard.append(lines[-1].recv(4096).decode())
-                lines[-1].sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1000\r\n\r\n{")
+                heard.append(lines[-1].recv(4096))
+                if heard[-1].startswith(b"GET"):
+                    lines[-1].sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1000\r\n\r\n{")
+                else:
+                    pass_on_a_little(lines[-1], heard[-1])
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=fall_silent, args=[listener], daemon=True).start()
@@ -301,9 +316,8 @@ def test_commands_go_on_from_a_verifier_that_falls_silent_and_leave_it_no_lastin
         for command in commands:
             pool.callback(command.stop)
         assert [command.child.wait(60) for command in commands] == [0, 0]
-    [token] = re.findall(r"Bearer (\S+)", "".join(heard))
-    expires_s = re.match(r"hm1\.operator-(\d+)\.", token)
-    assert expires_s and int(expires_s[1]) < time.time() + 3600
+    assert re.search(f"No backup from {silent}: .*timeout", commands[0].log.read_text())
+    assert b"hm1." not in b"".join(heard)
 
 
 @pytest.mark.parametrize("file, options", [("model.safetensors", []), ("model/manifest.json", []), ("model/ends.gguf", ["--model", "tiny", "--stages", 2])])

@@ -7,6 +7,7 @@
 **Cause.** The backup had its old name serving, and a machine serves under one name at a time.
 
 **Fix.** When a machine tells a gateway where it is, that reports any other name of its as gone, unless the name has a link there. If another gateway still has one, it enrols the name again.
+It then enrols the present name. The first fix lacked that, and CI showed it: if the binding was back before the gateway saw the restore, the link stayed up, and its one refused enrolment was never repeated.
 
 **Test.** `test_a_machine_that_has_moved_since_the_backup_is_soon_back` in `tests/test_admission.py`.
 

@@ -49,6 +49,11 @@ impl Gateway {
                 }
             });
         }
+        if let Some(own) = roster.register.bound.get(&terms.serial) {
+            self.core.decide(|State { dispatcher, presences, .. }, now_ms| {
+                presences.enrol_if_away(dispatcher, now_ms, own.member);
+            });
+        }
     }
 
     /// Gives `binding` back if the ledger [has lost it](Core::is_lost). False if it is not back in time.

@@ -226,6 +226,25 @@ impl Presences {
         older.is_some()
     }
 
+    /// Enrols the member with this `id` again, if it is here and the roster has it away. The ledger refuses that for as
+    /// long as its machine serves under another name.
+    pub(super) fn enrol_if_away(
+        &mut self,
+        dispatcher: &mut Dispatcher,
+        now_ms: u64,
+        id: VolunteerId,
+    ) {
+        let away = dispatcher.roster().members.get(&id).filter(|it| it.standing == Standing::Away);
+        let here =
+            away.and_then(|it| self.present.get(&it.key)).filter(|it| it.stay != Stay::Leaving);
+        if let Some(enrolment) = here.map(|it| it.enrolment.clone())
+            && dispatcher.has_lease(now_ms)
+            && self.may_write(enrolment.invitation.terms)
+        {
+            dispatcher.report(now_ms, Report::Enrol(enrolment));
+        }
+    }
+
     /// False if `link` was nobody's.
     pub(super) fn remove(&mut self, link: &Link) -> bool {
         self.on(link).is_some() && self.present.remove(&link.peer()).is_some()

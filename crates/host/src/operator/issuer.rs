@@ -172,3 +172,17 @@ impl Issuer {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_commands_token_lasts_less_than_an_hour() {
+        let issuer =
+            Issuer { key: Identity::generate(), key_file: PathBuf::new(), list: PathBuf::new() };
+        let token = issuer.token_for("backup").unwrap();
+        let expires_s = Grant::claimed_by(&token).unwrap().expires_s;
+        assert!(expires_s.is_some_and(|it| it < date_ms() / 1000 + 3_600));
+    }
+}
