@@ -52,6 +52,7 @@ use self::{caches::CacheLine, turns::Turns};
 use crate::{
     attempts::{Departure, Ended},
     audits::{Durations, OpenDraws, Postponed, Queue, draw::Draw},
+    crowding::Crowding,
     holdings::Holdings,
     log::Log,
     outbox::Outbox,
@@ -106,6 +107,7 @@ pub struct Dispatcher {
     /// That of routes in `exact` comes second: their speed may be far from the others'.
     pub(crate) timeouts: [TimeoutEstimator; 2],
     pub(crate) probes: Probes,
+    crowding: Crowding,
     attempts: Log<Ended>,
     draw: Draw,
     queue: Queue,
@@ -152,6 +154,7 @@ impl Dispatcher {
             cache_line: CacheLine::default(),
             timeouts: [config.slow_row_time; 2].map(TimeoutEstimator::new),
             probes: Probes::default(),
+            crowding: Crowding::default(),
             attempts: Log::default(),
             draw: Draw::new(config.budget),
             queue: Queue::default(),

@@ -7,6 +7,7 @@ mod audits;
 mod backlog;
 mod cache;
 mod clock;
+mod crowding;
 mod dispatcher;
 mod holdings;
 mod log;

@@ -75,6 +75,8 @@ pub struct Health {
     pub quarantined: Vec<(Name, f32)>,
     /// The sessions that they have KV caches for.
     pub sessions_max: usize,
+    /// How many the pool keeps moving, while it computes all that it can.
+    pub sessions_carried: Option<usize>,
     /// Batches that the ledger has yet to save.
     pub batches_waiting: usize,
 }

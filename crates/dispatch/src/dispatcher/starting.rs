@@ -186,8 +186,14 @@ impl Dispatcher {
     }
 
     /// It has given a later one, which `took` so long.
-    pub(crate) fn handle_token(&mut self, route: &Route, took: Duration) {
+    pub(crate) fn handle_token(&mut self, now_ms: u64, route: &Route, took: Duration) {
+        self.crowding.handle_token(now_ms, route, took, self.out.len());
         self.volunteers.update(route, |_, it| it.handle_token(took.as_millis() as f32));
+    }
+
+    /// How many sessions the pool keeps moving. None unless it has lately been given all that it can compute.
+    pub fn sessions_carried(&self, now_ms: u64) -> Option<usize> {
+        self.crowding.sessions_max(now_ms)
     }
 
     /// An attempt that had so many rows to bring back through `route` `before` has so many `now`.

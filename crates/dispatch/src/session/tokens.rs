@@ -22,7 +22,7 @@ impl Session {
             timeouts.learn(back_rows - attempt.back_rows, self.steps, took);
         }
         if went && attempt.has_given {
-            dispatcher.handle_token(&attempt.departure.route, took);
+            dispatcher.handle_token(self.now_ms, &attempt.departure.route, took);
         } else if went {
             dispatcher.handle_chunk(self.now_ms, &attempt.departure.route);
         }

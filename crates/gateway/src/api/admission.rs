@@ -11,6 +11,7 @@
 //! - Memory is never overbooked, and the largest request fits beside all that any one user holds.
 //!   For anything else, a user's first request never waits. Nor do short ones wait for others' caches.
 //! - No user has over four fifths of the pool's sessions, however short they are.
+//! - While the pool computes all that it can, users share only the sessions that it keeps moving.
 //! - A user who owes nothing and has no open request takes no memory for long.
 //! - A language request whose turn would not come in time is refused at once; see [`Line`].
 
@@ -30,7 +31,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{Notify, OwnedMutexGuard},
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout},
 };
 
 use self::line::Line;
@@ -38,6 +39,9 @@ use super::usage::{Tab, Usage};
 
 /// A user may hold so much of a resource for each unit that stays free: four fifths, if alone.
 const HELD_FOR_EACH_FREE: usize = 4;
+/// Users' first sessions may come to so many times what the pool carries, or those who were there first would shut
+/// the others out for as long as their answers take.
+const FIRST_SESSIONS_IN_CARRIED: usize = 8;
 /// A user may have so many sessions of up to so many rows that book no caches. Where others hold all of
 /// those, the seconds that a volunteer can sit on a step would otherwise hold up all of a user's requests.
 const SHORT_SESSIONS: usize = 64;
@@ -51,6 +55,8 @@ const USERS_IN_MEMORY: usize = 2;
 /// How long a request may wait: the stand-in's, and a language model's. A batch job with one key
 /// would rather wait than be refused, but many clients give up after 30 s, and never learn why.
 const WAIT_MAX: [Duration; 2] = [Duration::from_secs(6), Duration::from_secs(25)];
+/// The same while the pool computes all that it can. Each step before and after that wait may then take seconds.
+const CROWDED_WAIT_MAX: Duration = Duration::from_secs(18);
 /// Open requests beyond those for which there are sessions. A longer line would only be refused later.
 const WAITING_MAX: usize = 4_000;
 /// How often the pool's room is looked up, and a request that waits for others' tries again.
@@ -132,6 +138,8 @@ pub struct Room {
     pub volunteers: usize,
     /// The sessions of the planned length that the tightest stage has caches for.
     pub sessions: usize,
+    /// The sessions that the pool keeps moving, while it computes all that it can.
+    pub sessions_carried: Option<usize>,
     /// What that length is, and what any other counts for.
     pub booking: Booking,
     /// The bytes of the largest input that the model takes.
@@ -154,7 +162,12 @@ impl Room {
                 (2_048, kept_open_max().min(sessions.saturating_add(WAITING_MAX)))
             }
             Resource::BodyBytes => (64 << 20, 512 << 20),
-            Resource::Sessions => (ANY, sessions),
+            Resource::Sessions => (
+                ANY,
+                self.sessions_carried.map_or(sessions, |it| {
+                    sessions.min(FIRST_SESSIONS_IN_CARRIED.saturating_mul(it))
+                }),
+            ),
             Resource::InputBytes => memory((REQUESTS_IN_MEMORY * self.input_bytes).max(2 << 30)),
             Resource::AnswerBytes => memory(2 << 30),
             // Few grammars come near their limits.
@@ -291,7 +304,6 @@ pub struct Turn {
     _in_line: Option<InLine>,
     /// When it began to wait.
     pub since: Instant,
-    deadline: Instant,
 }
 
 impl State {
@@ -397,6 +409,20 @@ impl Admission {
         room.get_or_insert_with(|| ((self.look_up)(), now)).0
     }
 
+    /// How long a request may wait, as things stand.
+    fn wait_max(&self) -> Duration {
+        match self.room().sessions_carried {
+            Some(_) => CROWDED_WAIT_MAX,
+            None => WAIT_MAX[usize::from(self.has_sessions)],
+        }
+    }
+
+    /// For a request that has waited `since` then. The pool may become crowded meanwhile.
+    async fn until_out_of_time(&self, since: Instant) {
+        sleep_until(since + self.wait_max().min(CROWDED_WAIT_MAX)).await;
+        sleep_until(since + self.wait_max()).await;
+    }
+
     /// The refusal of a user who has too much already. The stand-in's clients know that as a 503.
     fn over_share(&self) -> Problem {
         let why = "your requests fill your share of the pool; ask for less at once";
@@ -418,7 +444,11 @@ impl Slot {
             // A body that is arriving is measured by the others, so that one of any size gets in.
             let (mine, more) = if what == Resource::BodyBytes { (held[at], 0) } else { (0, more) };
             let (own, free) = (own[at] - mine, all.saturating_sub(used[at] - mine));
-            let share = free.saturating_sub(more).saturating_mul(HELD_FOR_EACH_FREE);
+            let shared = match (what, room.sessions_carried) {
+                (Resource::Sessions, Some(carried)) => free.min(carried.saturating_sub(used[at])),
+                _ => free,
+            };
+            let share = shared.saturating_sub(more).saturating_mul(HELD_FOR_EACH_FREE);
             let fits = own + more <= each.min(share);
             match (what, what.memory_for()) {
                 (_, Some(purpose)) if held[at] + more > all / REQUESTS_IN_MEMORY => {
@@ -463,13 +493,19 @@ impl Slot {
     pub async fn turn(&self, bytes: usize) -> Result<Turn, Problem> {
         self.take(&[(Resource::BodyBytes, bytes)])?;
         let since = Instant::now();
-        let deadline = since + WAIT_MAX[usize::from(self.admission.has_sessions)];
+        let deadline = since + self.admission.wait_max();
         // The stand-in's wait is short, and no longer than a fault may hold up a healthy pool.
         let join = || self.join_line(since, deadline);
         let _in_line = self.admission.has_sessions.then(join).transpose()?;
-        let first = keep_open(timeout_at(deadline, self.queue.turn.clone().lock_owned())).await;
-        let _first = first.map_err(|_| self.admission.over_share())?;
-        Ok(Turn { _first, _in_line, since, deadline })
+        let first = async {
+            tokio::select! {
+                biased;
+                first = self.queue.turn.clone().lock_owned() => Ok(first),
+                () = self.admission.until_out_of_time(since) => Err(self.admission.over_share()),
+            }
+        };
+        let _first = keep_open(first).await?;
+        Ok(Turn { _first, _in_line, since })
     }
 
     fn join_line(&self, now: Instant, deadline: Instant) -> Result<InLine, Problem> {
@@ -497,7 +533,7 @@ impl Slot {
         take: impl Fn() -> Result<(), Problem>,
     ) -> Result<(), Problem> {
         while let Err(refusal) = take() {
-            if refusal.status == StatusCode::BAD_REQUEST || Instant::now() >= turn.deadline {
+            if refusal.status == StatusCode::BAD_REQUEST || turn.since.elapsed() >= self.admission.wait_max() {
                 return Err(refusal);
             }
             _ = keep_open(timeout(RECHECK, self.queue.freed.notified())).await;
@@ -586,6 +622,7 @@ mod tests {
         pipelines: 2,
         volunteers: 16,
         sessions: 100,
+        sessions_carried: None,
         booking: Booking::Doubling,
         input_bytes: 4 << 30,
         machine_bytes: 0,
@@ -702,6 +739,15 @@ mod tests {
         running.pop();
         let _admitted = waiting.now_or_never().unwrap().unwrap();
         assert_eq!(ask(&admission, 1, small).await.err().unwrap().status, 429, "in the end");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_pool_admits_what_it_carries_and_then_only_users_who_have_nothing() {
+        let room = Room { sessions: 100_000, sessions_carried: Some(100), ..ROOM };
+        let admission = Admission::new(true, move || room);
+        let running = Vec::from_iter((0..1_000).map(|user| grab(&admission, user, (1, 1, 12))));
+        assert_eq!([0, 1, 2, 3, 500, 999].map(|user| running[user].len()), [80, 16, 3, 1, 1, 0]);
+        assert_eq!(used(&admission, Resource::Sessions), 800);
     }
 
     #[tokio::test]

@@ -77,7 +77,15 @@ impl Api {
             let (health, seated) = (gateway.health(), gateway.roster().seats_in(cell).pipelines());
             let volunteers = health.reachable.len() * health.reachable.iter().min().unwrap_or(&0);
             let sessions = health.sessions_max;
-            Room { pipelines: seated, volunteers, sessions, booking, input_bytes, machine_bytes }
+            Room {
+                pipelines: seated,
+                volunteers,
+                sessions,
+                sessions_carried: health.sessions_carried,
+                booking,
+                input_bytes,
+                machine_bytes,
+            }
         });
         let feed = Feed::new(core.clone(), book.clone(), Witness::new(&node.data_dir));
         let peers = Arc::new(Peers {

@@ -419,6 +419,7 @@ impl Gateway {
             reachable: dispatcher.volunteers().reachable(),
             quarantined: dispatcher.volunteers().in_quarantine().collect(),
             sessions_max: dispatcher.volunteers().sessions_max(),
+            sessions_carried: dispatcher.sessions_carried(now_ms),
             batches_waiting,
         }
     }

@@ -20,7 +20,7 @@ pub use editions::{take_edition, taking_editions, unproved};
 pub use long_bodies::{LazyJson, hold_until_read};
 pub use monitor::{Monitored, Registry, monitoring, publish};
 pub use problem::{Path, Problem, Query, bearer, invited, operator_only, pass_holder};
-pub use server::{Excess, keep_open, no_such_method};
+pub use server::{Excess, keep_open, no_such_method, note_streaming};
 pub use shared_reads::SharedReads;
 pub use starting::{ReservedPort, serve};
 pub use tls::Certificate;

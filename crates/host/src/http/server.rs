@@ -80,6 +80,8 @@ struct Site {
     requests: Lane,
     /// The same from then on. Finishing work goes before beginning more.
     answers: Lane,
+    /// The same once a stream has begun. A busy user's refusals and first tokens would wait behind all its streams.
+    streams: Lane,
     overload: Mutex<Overload>,
 }
 
@@ -88,6 +90,7 @@ struct Connection {
     site: Arc<Site>,
     seat: Seat,
     address: Party,
+    is_streaming: Arc<AtomicBool>,
 }
 
 pub(super) fn bind(address: SocketAddr) -> Result<TcpListener> {
@@ -115,8 +118,8 @@ pub(super) async fn serve_site(
     let router = router.fallback(no_such_path).method_not_allowed_fallback(no_such_method);
     let router = router.with_state(());
     // The slices say how a thread with too much to do is shared.
-    let [new, public, requests, answers] =
-        [1_000, 250, 2_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
+    let [new, public, requests, answers, streams] =
+        [1_000, 250, 2_000, 8_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
     let site = Arc::new(Site {
         router,
         certificate,
@@ -124,12 +127,18 @@ pub(super) async fn serve_site(
         public,
         requests,
         answers,
+        streams,
         overload: Mutex::default(),
     });
     let arrivals = stream::poll_fn(|cx| listener.poll_accept(cx).map(Some));
     let arrivals = arrivals.map_ok(|arrival| (Some(party_at(arrival.1.ip())), arrival));
     admit((connections, new), arrivals, |(stream, from), seat| {
-        let connection = Connection { site: site.clone(), seat, address: party_at(from.ip()) };
+        let connection = Connection {
+            site: site.clone(),
+            seat,
+            address: party_at(from.ip()),
+            is_streaming: Arc::default(),
+        };
         CONNECTION.scope(connection.clone(), connection.greet(stream))
     })
     .await;
@@ -152,11 +161,22 @@ tokio::task_local! {
 /// Waits for the pool to do a user's `work`. Meanwhile the connection is the last to be closed for
 /// room, and until its next request it goes ahead of work that has not begun.
 pub async fn keep_open<T>(work: impl Future<Output = T>) -> T {
-    let note = |waits| _ = CONNECTION.try_with(|it| it.seat.set_served(waits, &it.site.answers));
+    let note = |waits| {
+        _ = CONNECTION.try_with(|it| {
+            let Site { answers, streams, .. } = &*it.site;
+            it.seat
+                .set_served(waits, if it.is_streaming.load(Relaxed) { streams } else { answers });
+        })
+    };
     note(true);
     let outcome = work.await;
     note(false);
     outcome
+}
+
+/// The present request has had its first token.
+pub fn note_streaming() {
+    _ = CONNECTION.try_with(|it| it.is_streaming.store(true, Relaxed));
 }
 
 impl Connection {
@@ -207,6 +227,7 @@ impl Connection {
 
     async fn respond(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
         let Site { router, keyring, public, requests, overload, .. } = &*self.site;
+        self.is_streaming.store(false, Relaxed);
         // A bad token is its handler's to refuse. Here it only says whom to charge.
         let user = bearer(request.headers(), keyring).ok().map(|it| it.user_id().0);
         let (lane, at) = (if user.is_some() { requests } else { public }, Instant::now());

@@ -17,7 +17,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hearthmesh_dispatch::SessionError;
-use hearthmesh_host::http::{Problem, hold_until_read, keep_open};
+use hearthmesh_host::http::{Problem, hold_until_read, keep_open, note_streaming};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -137,6 +137,7 @@ async fn whole(mut running: Running, first: Token) -> Result<Response, Problem> 
 
 /// A stream that fails ends with an error, and never with its API's usual last event.
 fn events(running: Running, first: Token) -> impl Stream<Item = Event> {
+    note_streaming();
     let batches = stream::unfold((running, Some(first)), async |(mut running, first)| {
         let update = match first {
             Some(first) => Update::Token(first),
