@@ -183,4 +183,33 @@ mod tests {
             }
         }
     }
+
+    #[tokio::test]
+    async fn an_open_answer_whose_caches_give_way_is_refused_and_another_users_goes_on() {
+        let model = Form::open(None, "tiny".as_ref(), 2).unwrap().0;
+        let held = [0, 1].map(|at| model.exact(at).unwrap());
+        let (displaced, gateway) =
+            (Displaced::new(&model, &held, 400, 0).unwrap(), Identity::generate().public_key());
+        *displaced.shelf.lock() = Shelf::new(400);
+        let compute = |user, answer, rows: std::ops::Range<usize>| {
+            let step = AnswerStep {
+                answer,
+                sequence: rows.end as _,
+                user,
+                fork_of: None,
+                position: rows.start,
+                stages: 0..2,
+                input: StepInput::Tokens(vec![7; rows.len()]),
+                due_in: Duration::ZERO,
+                wants_all_rows: false,
+            };
+            displaced.clone().compute(gateway, step)
+        };
+        let whole = compute(1, 1, 0..11).await.unwrap();
+        for (user, answer, rows) in [(1, 2, 10), (2, 3, 300), (2, 4, 300)] {
+            compute(user, answer, 0..rows).await.unwrap();
+        }
+        assert_eq!(compute(2, 3, 300..301).await, None);
+        assert_eq!(compute(1, 2, 10..11).await, Some(whole));
+    }
 }

@@ -533,7 +533,9 @@ impl Slot {
         take: impl Fn() -> Result<(), Problem>,
     ) -> Result<(), Problem> {
         while let Err(refusal) = take() {
-            if refusal.status == StatusCode::BAD_REQUEST || turn.since.elapsed() >= self.admission.wait_max() {
+            if refusal.status == StatusCode::BAD_REQUEST
+                || turn.since.elapsed() >= self.admission.wait_max()
+            {
                 return Err(refusal);
             }
             _ = keep_open(timeout(RECHECK, self.queue.freed.notified())).await;

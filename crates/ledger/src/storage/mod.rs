@@ -187,9 +187,10 @@ impl Store {
         Ok(Arc::new(Self { disk, database, contents, changes, fault, writing }))
     }
 
-    /// Whether the disk has been at one write for too long.
+    /// Whether the disk has been at one write for too long. A write that syncs twice takes a slow disk twice its usual time.
     pub fn hangs(&self) -> bool {
-        self.writing.lock().since.is_some_and(|since| since.elapsed() > HANGS_AFTER)
+        let usual = self.write_time();
+        self.writing.lock().since.is_some_and(|since| since.elapsed() > HANGS_AFTER + usual)
     }
 
     /// Whether no write is under way.

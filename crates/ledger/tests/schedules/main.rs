@@ -17,6 +17,7 @@ mod machine;
 mod pins;
 mod pool;
 mod schedule;
+mod slowness;
 
 use std::{ops::Range, time::Duration};
 
