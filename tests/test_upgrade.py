@@ -89,3 +89,10 @@ def test_an_old_backup_is_restored(upgraded: Upgraded) -> None:
     read = eventually(lambda: fetch(pool.nodes[verifiers[0]]["url"] + "/v1/verdicts", 10), "the ledger answers")
     assert json.loads(read)["verdicts"] == upgraded.before["verdicts"][:-1]
     assert hearthmesh("list", "--pool", pool.cluster["pool"]).stdout.count("revoked") == 1
+
+
+def test_a_number_that_is_raised_by_hand_makes_no_file_a_later_one(upgraded: Upgraded) -> None:
+    pool = upgraded.pool
+    copy = pool.files / "copy.toml"
+    copy.write_text(Path(pool.cluster["pool"]).read_text().replace("\nedition = ", "\nedition = 9"))
+    assert "the pool has no edition 9" in hearthmesh("publish", "--pool", copy, expect=2).stderr

@@ -1,0 +1,15 @@
+# Bug 2442: in an upgraded pool, a raised `edition` skipped the rules of succession
+
+**Found by** an independent test of the fix of bug 2269, which caused it.
+
+**How it showed.** The first file to be published after an upgrade was an old copy whose number had been raised by hand. It undid a change of model.
+
+**Cause.** Steps that format 2 took between two editions are held to fewer rules, and a raised number passed for such steps.
+
+**Fix.** `publish` and `rotate` sign no file that claims more editions of format 2 than the verifiers have.
+
+**What is left.** With `--offline` there is nobody to ask, so such a file is signed, and then taken.
+
+**Test.** `test_a_number_that_is_raised_by_hand_makes_no_file_a_later_one` in `tests/test_upgrade.py`.
+
+**Cost.** None.
