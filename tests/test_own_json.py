@@ -28,7 +28,7 @@ SCRIPTS = {
     "L": ['{"to": "2024-05-06T09:30:00', '" }'],
     "M": [CALL + '{"at": "2024-05-06T09:30', '", "cc":', " null", ', "only"', ': ["read"]}}\n</tool_call>'],
 }
-WORDS = [word for script in SCRIPTS.values() for word in script]
+WORDS = [word for script in SCRIPTS.values() for word in script] + [',"']
 ID = {word: 257 + at for at, word in enumerate([*WORDS, "<|im_start|>", "<|im_end|>"])}
 # It shows only the tools' names, so that large schemas make no long prompt.
 TEMPLATE = """{% for t in tools or [] %}{{ t.function.name }} {% endfor %}{% for m in messages %}{{ m.content }}
@@ -131,7 +131,7 @@ def test_words_after_a_call_are_not_turned_into_another(pool: Pool, script: str,
     ],
 )
 def test_a_string_keeps_the_value_that_the_model_gave_it(pool: Pool, script: str, schema: Any, wanted: str) -> None:
-    asked = asking(script, to=schema) | {"logit_bias": {ord("-"): 30, ord("}"): 25}}
+    asked = asking(script, to=schema) | {"logit_bias": {ord("-"): 30, ord("}"): 25, ID[',"']: 20}}
     asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
     assert json.loads(chat(pool, asked).json()["choices"][0]["message"]["content"]) == {"to": wanted}
 

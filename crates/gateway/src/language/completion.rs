@@ -221,7 +221,7 @@ impl Completion {
             grammar.ask(&self.tokens).await;
             if let Ok(Masks { allowed, unusual, quoting, .. }) = grammar.reply().await {
                 (steering.mask, steering.unusual) = (Some(allowed.into()), unusual.into());
-                steering.quoting = quoting.into();
+                steering.quoting = quoting;
                 return steering;
             }
             let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);

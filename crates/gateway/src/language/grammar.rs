@@ -93,14 +93,14 @@ enum Question {
 /// The processor time used so far, the memory that it may take, and what was asked for or why there is none.
 type Reply<T> = (Duration, usize, Result<T, String>);
 
-/// What may follow an answer so far. Each has a bit for each token.
+/// What may follow an answer so far. A mask has a bit for each token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Masks {
     pub(super) allowed: Bytes,
     /// Those of them that are [`Unusual`].
     pub(super) unusual: Bytes,
-    /// All that begin or end a string, allowed or not.
-    pub(super) quoting: Bytes,
+    /// The groups of tokens that begin or end a string alike, allowed or not.
+    pub(super) quoting: Arc<[Vec<u32>]>,
     /// The answer ends with tokens that are [on trial](follower).
     pub(super) is_on_trial: bool,
 }
@@ -502,7 +502,7 @@ fn masks(
     Ok(Masks {
         allowed: bytes_of(&mask),
         unusual: bytes_of(&unusual),
-        quoting: bytes_of(&tokens.unusual.quoting),
+        quoting: tokens.unusual.quoting.clone(),
         is_on_trial,
     })
 }

@@ -4,7 +4,10 @@
 //! to. But one whose own pick is banned is not to be steered into that: it would only put off what it has
 //! to write, or change a number that it has written. Nor is it to be steered into a further call, or a time zone.
 
+use std::sync::Arc;
+
 use anyhow::Result;
+use itertools::Itertools;
 use llguidance::{
     Matcher,
     toktrie::{SimpleVob, TokTrie},
@@ -12,8 +15,8 @@ use llguidance::{
 
 /// The tokens of each kind.
 pub(super) struct Unusual {
-    /// Those that begin or end a string.
-    pub(super) quoting: SimpleVob,
+    /// Those that begin or end a string, grouped by what they have before the quotation mark.
+    pub(super) quoting: Arc<[Vec<u32>]>,
     ends: SimpleVob,
     /// Those that begin with the letter for UTC.
     utc: SimpleVob,
@@ -38,9 +41,13 @@ impl Unusual {
             }
             tokens
         };
+        let quoting = (0..trie.vocab_size() as u32).filter_map(|token| {
+            let bytes = trie.token(token);
+            Some((&bytes[..bytes.iter().position(|it| *it == b'"')?], token))
+        });
         let tokens_of = |text: &str| trie.greedy_tokenize(text.as_bytes());
         Self {
-            quoting: those(|it| it.contains(&b'"') && !it.contains(&b'\\')),
+            quoting: quoting.into_group_map().into_values().filter(|it| it.len() > 1).collect(),
             ends: trie.eos_token_set(),
             utc: those(|it| it.starts_with(b"Z")),
             with_backslash: those(|it| it.contains(&b'\\')),

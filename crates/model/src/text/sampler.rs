@@ -85,9 +85,9 @@ pub struct Steering {
     /// The same for some of those, which are picked only if they would be with no mask, or if there
     /// is no other. It may be empty.
     pub unusual: Vec<u8>,
-    /// The same for the tokens that have a quotation mark. A banned one gives way to another if it can, so
-    /// that a string ends where the model ended it. It may be empty.
-    pub quoting: Vec<u8>,
+    /// The tokens that have a quotation mark, in groups that are alike up to it. A banned one gives way to
+    /// another of its group if it can, so that a string ends where the model ended it.
+    pub quoting: Arc<[Vec<u32>]>,
 }
 
 impl Steering {
@@ -190,8 +190,11 @@ impl Sampling {
             }
             if fewer.iter().any(|it| *it != 0) { fewer } else { bits }
         };
-        let alike = if has(&steering.quoting, own) { &steering.quoting[..] } else { &[] };
-        let open = narrowed(mask.clone(), alike, |allowed, alike| allowed & alike);
+        let mut alike = vec![0; mask.len()];
+        for token in steering.quoting.iter().filter(|it| it.contains(&(own as u32))).flatten() {
+            alike[*token as usize / 8] |= 1 << (token % 8);
+        }
+        let open = narrowed(mask.clone(), &alike, |allowed, alike| allowed & alike);
         let open = &narrowed(open, &steering.unusual, |allowed, unusual| allowed & !unusual);
         let banned = logits.iter_mut().enumerate().filter(|(token, _)| !has(open, *token));
         banned.for_each(|(_, logit)| *logit = f32::NEG_INFINITY);
