@@ -57,3 +57,6 @@ def test_a_request_is_answered_though_its_hit_cannot_be_confirmed(tmp_path: Path
         assert reply.ok, reply.text
         assert reply.json()["hearthmesh"]["integrity"] in ("unverified", "tainted")
         assert "hangs" in readiness(pool)
+        cases = eventually(lambda: pool.gateways[0].get("/v1/cases", pool.operator)["cases"], "it is in quarantine")
+        assert [it["volunteer"] for it in cases] == ["s2-0"]
+        assert not pool.ledger()

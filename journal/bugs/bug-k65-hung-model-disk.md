@@ -10,4 +10,6 @@
 
 **Tests.** `test_a_request_is_answered_though_its_hit_cannot_be_confirmed` in `tests/test_hung_disks.py`.
 
-**Cost.** Nobody is caught through that gateway meanwhile, as when no auditor is up.
+**The rest.** The hit that could not be confirmed now counts as a hop that its volunteer alone has not shown. So it serves a term in quarantine, in `exact`, at every gateway. The same test holds it to that.
+
+**Cost.** That one hit never counts, and a cheater that behaves in `exact` is flagged only if it cheats again after its term. Nobody else is caught through that gateway meanwhile, as when no auditor is up.

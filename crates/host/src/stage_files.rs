@@ -29,9 +29,14 @@ static TURN: Mutex<()> = Mutex::const_new(());
 static HUNG_READS: AtomicUsize = AtomicUsize::new(0);
 static BAD_FILES: AtomicUsize = AtomicUsize::new(0);
 
+/// Whether some read is overdue.
+pub fn is_disk_hung() -> bool {
+    HUNG_READS.load(Relaxed) > 0
+}
+
 /// Why this process cannot read some stage just now.
 pub fn trouble() -> Option<&'static str> {
-    if HUNG_READS.load(Relaxed) > 0 {
+    if is_disk_hung() {
         return Some("the disk with its model hangs, so it can recompute no hop");
     }
     (BAD_FILES.load(Relaxed) > 0)

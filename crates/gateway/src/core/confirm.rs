@@ -4,6 +4,7 @@
 //! - A hit goes to the ledger only if somebody besides its auditor has recomputed it. That is a second
 //!   auditor, or else this gateway, which holds the stages for volunteers anyway. To wait for an auditor
 //!   that is away would break promise 2, and to call answers unverified meanwhile, promise 4.
+//! - If this gateway has to, and its disk hangs, the volunteer serves a term as if it had not shown the hop.
 //! - A tensor counts as withheld only if other auditors, if any are ready, could not get it
 //!   either. They only fetch it: if they judged it, one stolen key could clear every withholding pair.
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 use hearthmesh_audit::is_hit;
 use hearthmesh_host::{Trusted, stage_files};
 use hearthmesh_protocol::{
-    Attestation, Finding, Findings, Outcome, Pool,
+    Attestation, Finding, Findings, Outcome, Peer, Pool,
     message::{AuditJob, Part, Scope, Shown, ToAuditor},
 };
 use tokio::{sync::Semaphore, task::spawn_blocking, time::Instant};
@@ -40,14 +41,25 @@ pub(super) async fn audit(
     if job.scope.patient || !findings.withheld.is_empty() {
         findings = with_others_tensors(auditors, (turn, &finders), job, findings).await;
     }
-    let mut refuted = Vec::new();
+    let (mut refuted, pool) = (Vec::new(), node.keyring.pool());
     for hop in findings.hops.iter_mut().filter(|it| matches!(it.outcome, Outcome::Beyond { .. })) {
-        match second_opinion(auditors, (turn, &finders), hop).await {
+        // Where the ledger asks for two auditors' signatures, one that did another part of the audit may be the second.
+        let signed = findings.attestations.iter().filter(|it| it.stage == hop.stage);
+        let signers =
+            Vec::from_iter(signed.filter_map(|it| Peer::index_in(&pool.auditors, it.auditor)));
+        let passed_over = if pool.two_auditors { &signers } else { &finders };
+        match second_opinion(auditors, (turn, passed_over), hop).await {
             Some(second) => findings.attestations.push(second),
             // A second auditor's no is not believed either, or it could shield every cheater.
-            _ => match recheck(node, hop.outcome.clone()).await? {
-                Outcome::Beyond { .. } if node.keyring.pool().two_auditors => return None,
-                outcome => hop.outcome = outcome,
+            _ => match recheck(node, hop.outcome.clone()).await {
+                Some(Outcome::Beyond { .. }) if pool.two_auditors => return None,
+                Some(outcome) => hop.outcome = outcome,
+                None if !stage_files::is_disk_hung() => return None,
+                None => {
+                    hop.outcome = Outcome::Unseen;
+                    findings.unopened.insert(hop.stage);
+                    continue;
+                }
             },
         }
         refuted.extend((hop.outcome == Outcome::Unseen).then_some(hop.stage));

@@ -113,8 +113,11 @@ impl GatewayHandler {
         Self { core, ledger, moves, replier }
     }
 
+    /// One that is added to this cell counts after a start, and one in another cell at once.
     fn is_gateway(&self, key: PublicKey) -> bool {
-        self.core.node.keyring.seat(Role::Gateway, key).is_some()
+        let node = &self.core.node;
+        node.keyring.seat(Role::Gateway, key).is_some()
+            || node.keyring.pool().gateways.iter().any(|it| it.key == key && it.cell != node.cell())
     }
 
     fn is_trusted(&self, key: PublicKey) -> bool {
