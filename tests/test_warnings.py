@@ -153,6 +153,24 @@ def test_an_auditor_whose_disk_hangs_says_so_before_any_gateway_has_to_guess(tmp
         pool.kill("auditor:0")
 
 
+def test_so_does_one_whose_threads_hang_and_it_counts_again_when_they_go_on(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, SMALL) as pool:
+        hang = ailments.restart_hung(pool, "auditor:0")
+
+        def label() -> str:
+            return str(pool.infer(normal(256))[1]["integrity"])
+
+        def says_so() -> bool:
+            label()
+            return "threads hang" in requests.get(pool.nodes["auditor:0"]["url"] + "/readyz", timeout=30).text
+
+        eventually(says_so, "an audit hangs")
+        eventually(lambda: label() == "unverified", "the gateway hears of it")
+        assert "ends no audit" not in pool.log(OWNER).read_text()
+        hang.unlink()
+        eventually(lambda: label() == "audited", "audits go on")
+
+
 class NarrowLine(ailments.Line):
     """As a path that drops large packets: once it is narrow, a connection stalls at the first."""
 
@@ -192,3 +210,41 @@ def test_a_list_keeps_the_taints_of_a_gateway_that_has_lost_its_disk(tmp_path: P
         come_back(pool, "empty")
         first_word(gateway, spoilt)
         assert spoilt["receipt"] in [it["receipt"] for it in gateway.get("/v1/tainted")["answers"]]
+
+
+def lose_the_taint_but_for(pool: Pool, disk: str, *away: str) -> list[dict[str, object]]:
+    """Gives two answers, of which one was tainted in an outage. Only the nodes that stay `away` still hold that."""
+    answers, trusted = taint_in_an_outage(pool, PEER), pool.named("verifier", "auditor", "gateway")
+    pool.kill(*trusted)
+    for name in set(trusted) - set(away):
+        outbox_of(pool, name).unlink(missing_ok=True)
+    for name in set(trusted) - {OWNER, *away}:
+        pool.start(name)
+    come_back(pool, disk)
+    eventually(lambda: pool.gateways[0].call("GET", "/v1/verdicts").ok, "the ledger is back", 60)
+    return list(answers)
+
+
+def test_a_taint_whose_every_copy_is_destroyed_before_it_is_saved_leaves_no_list_complete(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        said = [first_word(pool.gateways[0], it)["status"] for it in lose_the_taint_but_for(pool, "old")]
+        assert set(said) <= {"audited", "unverified"}
+        assert not pool.gateways[0].get("/v1/tainted")["complete"]
+
+
+OLD_DISK = pytest.param("old", marks=pytest.mark.xfail(strict=False, reason="K2: it looks just like a restart"))
+
+
+@pytest.mark.parametrize("disk", ["empty", OLD_DISK])
+def test_a_gateway_that_has_lost_its_outbox_does_not_vouch_with_the_auditors_away(tmp_path: Path, disk: str) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        owner, [spoilt, _] = pool.gateways[0], lose_the_taint_but_for(pool, disk, "auditor:0")
+
+        def names_the_cause() -> bool:
+            reply = look_up(owner, spoilt)
+            assert reply.json().get("status") != "audited"
+            return bool(reply.ok or "any auditor" in reply.text)
+
+        eventually(names_the_cause, "the look-up is refused", 60)
+        pool.start("auditor:0")
+        eventually(lambda: first_word(owner, spoilt)["status"] == "tainted", "its holder delivers it")

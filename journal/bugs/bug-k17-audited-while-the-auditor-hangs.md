@@ -12,4 +12,12 @@
 
 **Cost.** An auditor whose disk takes 1.5 s to spin up is away meanwhile.
 
-**What is left.** Threads or a GPU that hang are still found only by the gateway's watch of 15 s. One step of arithmetic may honestly take seconds, so no such limit fits there. The receipts of those answers read `unverified`.
+## Threads that hang
+
+One step of arithmetic may honestly take seconds, so no time limit fits. The auditor asks the kernel instead whether any audit's thread has run, or is ready to. After 1.5 s without, it tells gateways that it takes no more calls, and keeps those that it has.
+
+**Test.** `test_so_does_one_whose_threads_hang_…` in the same file. It has not run on a GPU.
+
+**Cost.** One batch that lasts over 1.5 s, on a GPU or for a displaced answer while all audits wait for it, has the auditor away meanwhile.
+
+**What is left.** A thread that spins for ever, or hangs outside Linux, is found only by the gateway's watch of 15 s.

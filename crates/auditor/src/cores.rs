@@ -20,6 +20,8 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
+use crate::hangs::Hangs;
+
 /// In hops × rows × width²: a few milliseconds.
 const SMALL_WORK: u64 = 1 << 24;
 const TURN: Duration = Duration::from_millis(500);
@@ -36,6 +38,7 @@ pub(super) enum Lane {
 }
 
 pub(super) struct Cores {
+    pub(super) hangs: Hangs,
     turns: Semaphore,
     threads: Semaphore,
     /// For work that is not due: one thread for each share, of so many, and spare ones for anybody.
@@ -50,6 +53,7 @@ impl Cores {
     pub(super) fn new() -> Self {
         let cores = available_parallelism().map_or(1, usize::from);
         Self {
+            hangs: Hangs::default(),
             turns: Semaphore::new(cores),
             threads: Semaphore::new(THREADS_PER_CORE * cores),
             shares: Shares::default(),
@@ -73,6 +77,7 @@ impl Cores {
             *until = ended.max(*until) + (ended - started);
             return Some(result);
         }
+        let arithmetic = self.hangs.watch(arithmetic);
         if let Lane::Of(user) = lane {
             let share = self.shares.of(user, 1);
             let _thread = tokio::select! {

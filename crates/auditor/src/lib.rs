@@ -12,6 +12,7 @@ mod displaced;
 mod examine;
 mod from_tokens;
 mod gather;
+mod hangs;
 mod kept_jobs;
 mod memory;
 mod orphans;
@@ -73,7 +74,6 @@ const DISK_HANGS_AFTER: Duration = Duration::from_millis(1_500);
 const WARM_UP: Duration = Duration::from_secs(1);
 /// What is taken to be spare where the system does not say.
 const UNKNOWN_MEMORY_BYTES: usize = 8 << 30;
-const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// Runs an auditor of some `stages`, on the HTTP `port` that was reserved for it. Its audits share the memory that is spare.
 pub async fn run(node: Trusted, port: ReservedPort, stages: StageSet) -> Result<()> {
@@ -293,7 +293,8 @@ impl Auditor {
     /// For ever, lets go of old jobs, and finds out when it is no longer cut off.
     async fn keep_house(&self) -> ! {
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
+            tokio::time::sleep(hangs::LOOK_EVERY).await;
+            self.cores.hangs.look();
             self.kept_jobs.lock().tidy();
             if self.is_cut_off.load(Relaxed) && gather::reaches_any(&self.volunteers).await {
                 self.is_cut_off.store(false, Relaxed);
@@ -344,6 +345,9 @@ impl Monitored for Auditor {
     fn trouble(&self) -> Option<&'static str> {
         if self.node.stop.is_asked() {
             return Some("this auditor is stopping");
+        }
+        if self.cores.hangs.is_hung() {
+            return Some("this auditor's threads hang; restart it");
         }
         if let Some(hindrance) = self.hindrance() {
             return Some(hindrance);
@@ -447,7 +451,8 @@ impl Handler for LinkHandler {
                 reply.send(encode(&AuditorState {
                     ready: if is_ready { auditor.stages } else { StageSet::NONE },
                     spare_bytes: auditor.memory.spare_bytes as u64,
-                    is_stopping: auditor.node.stop.is_asked(),
+                    // Its calls stay with it, since they may only be waiting long for a GPU.
+                    is_stopping: auditor.node.stop.is_asked() || auditor.cores.hangs.is_hung(),
                 }));
                 if is_ready {
                     auditor.announcement.note_told(link.peer());

@@ -2,6 +2,7 @@
 
 pub mod files;
 mod idle;
+mod threads;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
@@ -11,11 +12,11 @@ use std::{env, io, path::PathBuf};
 
 use socket2::SockRef;
 
-pub use self::idle::IdleProcessors;
 #[cfg(unix)]
 pub use self::unix::*;
 #[cfg(windows)]
 pub use self::windows::*;
+pub use self::{idle::IdleProcessors, threads::ThreadWatch};
 
 /// Where this user's downloads and conversions are kept. All of it may be deleted.
 pub fn cache_folder() -> Option<PathBuf> {

@@ -4,7 +4,7 @@
 //! - A label rests on one linearizable read of the ledger, which began after the question. No gateway is asked.
 //! - What this gateway knows of the answer is committed before that read. Otherwise there is a refusal.
 //! - After an outage or a start, another gateway's answer is called `audited` only once that gateway or an auditor has
-//!   said that no taint waits there.
+//!   said that no taint waits there. The same goes for its own earlier answers, if it has lost its outbox.
 //! - A refusal warns of any taint or flag that is known here.
 
 use std::{
@@ -56,7 +56,7 @@ pub(super) enum Obstacle {
     #[error("the verifiers have not yet saved what is known of this answer")]
     Unsaved,
     #[error(
-        "neither this answer's gateway nor any auditor can be reached, and they may hold a taint that is not saved yet"
+        "neither the disk of this answer's gateway nor any auditor can be reached, and they may hold a taint that is not saved yet"
     )]
     HoldersAway,
 }
@@ -116,8 +116,10 @@ impl LookUps {
                 && receipt.gateway != self.book.gateway
                 && receipt.begun_in != BegunIn::Format1
                 && asked.elapsed() < END_WAIT_MAX;
+            let would_hold_its_taint = receipt.gateway == self.book.gateway
+                && (receipt.id.run == self.book.run || self.core.ledger.courier.has_past());
             let may_miss_a_taint = said == Label::Audited
-                && receipt.gateway != self.book.gateway
+                && !would_hold_its_taint
                 && self.core.ledger.courier.may_miss_taints_of(receipt.gateway);
             let is_committed =
                 match self.book.with(|book, _| book.handle_reading(receipt, &reading)) {
