@@ -9,7 +9,7 @@
 
 use std::{
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -158,7 +158,8 @@ impl Peers {
     async fn follow_updates(self: &Arc<Self>, peer: u16) {
         loop {
             sleep(ASK_EVERY).await;
-            if self.core.has_lease() {
+            // While the roster goes on changing, this would keep undoing the way back to the ledger.
+            if self.core.has_lease() || self.core.ledger.is_answered.load(Relaxed) {
                 continue;
             }
             let updates: Option<Vec<SignedUpdate>> =

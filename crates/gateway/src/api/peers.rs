@@ -122,8 +122,6 @@ impl Peers {
                 Question::Usage(after) => encode(&self.admission.usage.page(after)),
                 Question::Response(user, id) => encode(&&*self.responses.shelf(user).recall(&id)?),
                 Question::Roster(version) => encode(&self.brief(version)),
-                // While the roster goes on changing, this would keep undoing the asker's way back to the ledger.
-                Question::Updates(_) if self.core.has_lease() => return None,
                 Question::Updates(version) => {
                     encode(&self.core.ledger.updates.lock().after(version))
                 }

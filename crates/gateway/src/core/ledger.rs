@@ -50,6 +50,8 @@ pub(crate) struct Ledger {
     /// Whether the gateway has caught up. Until then it takes no token, and welcomes nobody.
     is_believed: watch::Sender<bool>,
     pub(super) is_stuck: AtomicBool,
+    /// Whether the leader has answered the latest progress report, with a lease or without.
+    pub(crate) is_answered: AtomicBool,
     pub(crate) courier: Arc<Courier>,
     /// Locked before the state and the outbox.
     pub(super) reporter: Mutex<Reporter>,
@@ -83,6 +85,7 @@ impl Ledger {
             was_heard: watch::Sender::new(false),
             is_believed: watch::Sender::new(false),
             is_stuck,
+            is_answered: AtomicBool::new(false),
             courier,
             reporter,
             updates: Mutex::default(),
@@ -264,6 +267,7 @@ impl Ledger {
             if settled.is_some() && !is_ledgers {
                 self.part_with_roster();
             }
+            self.is_answered.store(settled.is_some(), Relaxed);
             settled.iter().for_each(|it| self.updates.lock().note(told_version, it));
             // Such an answer is no ground to ask for a lease, which would hold the other gateways up.
             let slow = settled.take_if(|_| is_behind && began.elapsed() > PROGRESS_TIMEOUT);
