@@ -161,7 +161,7 @@ fn the_reference_rules_out_a_lost_a_repeated_or_an_unlikely_token() {
         let excess = |tokens: &[u32]| {
             let stream =
                 Stream { prompt: prompt.clone(), tokens: tokens.into(), ..Stream::default() };
-            miss(&bench.model, &[class; STAGES], &stream).of_allowance
+            miss(&bench.model, (&[class; STAGES], false), &stream).of_allowance
         };
         assert!(excess(right) < 0.01);
         assert!(wrong.iter().all(|tokens| excess(tokens) > 1.0), "{class}");
@@ -190,7 +190,7 @@ fn a_token_that_honest_rounding_seldom_picks_is_right_and_one_that_it_never_pick
         let share = |token| {
             let stream =
                 Stream { prompt: prompt.clone(), tokens: vec![token], ..Stream::default() };
-            miss(&bench.model, &[Class::Q8; 8], &stream).of_allowance
+            miss(&bench.model, (&[Class::Q8; 8], false), &stream).of_allowance
         };
         worst = picks.collect::<BTreeSet<_>>().into_iter().map(share).fold(worst, f32::max);
         // The search passes none of these, though the allowance itself may.

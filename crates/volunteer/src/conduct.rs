@@ -33,6 +33,11 @@ pub trait Conduct: Send + Sync + 'static {
         Some(signed)
     }
 
+    /// Whether to hand a parked cache to a later turn.
+    fn resumes(&self, _resume: &Resume) -> bool {
+        true
+    }
+
     /// An attempt begins with this input and output, which an earlier one computed.
     fn resumed(&self, _resume: &Resume, _tensors: [&Tensor; 2]) {}
 

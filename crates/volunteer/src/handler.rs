@@ -222,6 +222,7 @@ impl LinkHandler {
     /// With verification off there are none to keep, and the cache is all that it takes.
     fn resume(&self, gateway: u16, resume: Resume, reply: Reply) -> Option<()> {
         let (node, (_, mac_key)) = (self.node.clone(), self.node.gateway(gateway)?);
+        node.config.conduct.resumes(&resume).then_some(())?;
         let [earlier, session] = node.sessions.resume((gateway, mac_key), resume)?;
         let (rows, digests) = (*earlier.signed.lock())?;
         let bytes = 2 * rows as usize * node.config.pool.width * size_of::<f32>();

@@ -27,8 +27,8 @@ pub struct Health {
     pub no_majority: Spans,
     /// There may have been none.
     pub doubtful_majority: Spans,
-    /// That, or there was no auditor.
-    outages: Spans,
+    /// For each cell: that, or it had no auditor.
+    outages: Vec<Spans>,
     /// The leader was lost.
     elections: Spans,
     harmed: BTreeMap<Node, Spans>,
@@ -84,7 +84,8 @@ impl Spans {
 
 /// From when until when some stage had no auditor.
 pub fn without_auditor(scenario: &Scenario, record: &Record) -> Vec<(f64, f64)> {
-    FaultsByNode::new(&scenario.pool, record).no_auditor().0
+    let by_node = FaultsByNode::new(&scenario.pool, record);
+    Spans::new((0..scenario.pool.cells).flat_map(|cell| by_node.no_auditor(cell).0)).0
 }
 
 impl Health {
@@ -92,13 +93,18 @@ impl Health {
         let by_node = FaultsByNode::new(&scenario.pool, record);
         let doubtful_majority = by_node.doubtful_majority();
         let elections = record.faults.iter().filter(|applied| applied.hit_leader);
+        let outages = |cell| Spans::new(doubtful_majority.iter().chain(by_node.no_auditor(cell).0));
         Self {
             no_majority: by_node.no_majority(),
-            outages: Spans::new(doubtful_majority.iter().chain(by_node.no_auditor().iter())),
+            outages: (0..scenario.pool.cells).map(outages).collect(),
             doubtful_majority,
             elections: Spans::new(elections.map(|applied| (applied.start_s(), applied.start_s()))),
             harmed: by_node.faults.keys().map(|node| (*node, by_node.harmed(*node))).collect(),
         }
+    }
+
+    fn outages_at(&self, gateway: usize) -> &Spans {
+        &self.outages[gateway % self.outages.len()]
     }
 
     /// When `node` was under a fault.
@@ -111,14 +117,14 @@ impl Health {
     pub fn recovered_s(&self) -> Option<f64> {
         let ends = |spans: &Spans| spans.0.iter().map(|span| span.1).collect::<Vec<_>>();
         let undone = self.harmed.values().flat_map(ends).filter(|end_s| end_s.is_finite());
-        let troubles = [&self.outages, &self.elections].into_iter().flat_map(ends);
+        let troubles = self.outages.iter().chain([&self.elections]).flat_map(ends);
         let last_s = undone.chain(troubles).fold(-RECOVERY_S, f64::max);
         last_s.is_finite().then_some(last_s + RECOVERY_S)
     }
 
     /// Whether `gateway` had a majority and an auditor all this time, and for `RECOVERY_S` before.
     pub fn is_served(&self, gateway: usize, from_s: f64, until_s: f64) -> bool {
-        let troubles = [&self.outages, self.harmed(Node::Gateway(gateway))];
+        let troubles = [self.outages_at(gateway), self.harmed(Node::Gateway(gateway))];
         !troubles.iter().any(|spans| spans.touch(from_s - RECOVERY_S, until_s))
     }
 
@@ -131,7 +137,8 @@ impl Health {
 
     /// Whether an outage of `gateway`, of the majority or of all auditors has only just ended.
     pub fn is_recovering(&self, gateway: usize, at_s: f64) -> bool {
-        let troubles = self.outages.iter().chain(self.harmed(Node::Gateway(gateway)).iter());
+        let troubles =
+            self.outages_at(gateway).iter().chain(self.harmed(Node::Gateway(gateway)).iter());
         troubles.map(|span| span.1).any(|end_s| (end_s..=end_s + RECOVERY_S).contains(&at_s))
     }
 
@@ -222,12 +229,12 @@ impl<'a> FaultsByNode<'a> {
     }
 
     /// If the last auditor of a stage goes while another is starting, the 5 s count from that one's return.
-    fn no_auditor(&self) -> Spans {
+    fn no_auditor(&self, cell: usize) -> Spans {
         let unready =
             |node| Spans::new(self.of(node).map(|it| (it.start_s(), it.end_s() + START_S)));
         // Each cell has its own auditors for each part.
         let (auditors, parts) = (self.pool.auditors, self.pool.audit_parts * self.pool.cells);
-        let lacking = (0..parts).flat_map(|part| {
+        let lacking = (cell..parts).step_by(self.pool.cells).flat_map(|part| {
             let each: Vec<_> =
                 (part..auditors).step_by(parts).map(Node::Auditor).map(unready).collect();
             Spans::at_least(each.len(), &each).iter().collect::<Vec<_>>()

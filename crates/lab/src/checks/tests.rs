@@ -827,6 +827,37 @@ fn a_gateway_that_loses_its_disk_must_still_know_who_took_over() {
 }
 
 #[test]
+fn one_that_had_no_majority_must_know_it_unless_its_disk_is_lost_or_it_dies_at_once() {
+    let broken = |(harm, at_s)| {
+        broken_by(|it| {
+            apply(it, &[Node::Gateway(0)], harm, at_s, 1.0);
+            change_answers(it, 45.0..45.001, |it| {
+                it.route.push(name("s3-0"));
+                it.later = Some(ReceiptStatus::Unverified);
+            });
+        })
+    };
+    let faults = [(Harm::Wipe, 60.0), (Harm::Kill, 45.5), (Harm::Kill, 60.0), (Harm::Pause, 45.5)];
+    assert_eq!(
+        faults.map(|it| broken(it).contains(&"tainted_receipts".into())),
+        [false, false, true, true]
+    );
+}
+
+#[test]
+fn a_cell_without_an_auditor_excuses_no_other_cell() {
+    let holds = [0, 1].map(|auditor| {
+        let (mut scenario, mut record) = (Scenario::parse(SCENARIO).unwrap(), history(5.0));
+        scenario.pool.cells = 2;
+        apply(&mut record, &[Node::Auditor(auditor)], Harm::Kill, 60.0, 10.0);
+        change_answers(&mut record, 61.0..70.0, |it| it.audited = false);
+        let report = judge(&scenario, &record);
+        report.all_promises().find(|it| it.0 == "stays_audited").unwrap().1
+    });
+    assert_eq!(holds, [Some(true), Some(false)]);
+}
+
+#[test]
 fn a_fault_excuses_only_the_taint_of_a_hop_that_it_could_have_lost() {
     let broken = |at_s| {
         broken_by(|it| {

@@ -89,9 +89,9 @@ pub fn tainted_receipts(history: &History) -> Ruling {
             }
             continue;
         }
-        // A receipt's id holds its first route. Who took over has to be told to a majority.
+        // A receipt's id holds its first route. Who took over has to be told to a majority, or be on a disk.
         let lost = status == ReceiptStatus::Unverified
-            && may_forget
+            && may_have_lost_moves(record, exchange)
             && !history.health.reaches_majority(gateway, sent_s, done_s + ACT_S)
             && !route.iter().take(scenario.pool.stages).any(known);
         if let Some(name) = culprit.filter(|_| !lost) {
@@ -100,6 +100,16 @@ pub fn tainted_receipts(history: &History) -> Ruling {
     }
     ruling.breaches.extend(record.refused_receipts.iter().cloned());
     ruling
+}
+
+/// Whether the gateway of `exchange` lost its disk or could not write to it, or died before it had time to.
+fn may_have_lost_moves(record: &Record, exchange: &Exchange) -> bool {
+    let own = record.faults.iter().filter(|it| it.nodes.contains(&Node::Gateway(exchange.gateway)));
+    let mut since = own.filter(|it| it.end_s() >= exchange.sent_s);
+    let was_hindered = since
+        .clone()
+        .any(|it| it.fault.harm != Harm::CutOff && it.start_s() <= exchange.done_s + ACT_S);
+    since.any(|it| it.fault.harm.loses_state() || it.fault.harm.kills() && was_hindered)
 }
 
 /// Whether two neighbours on `route` each met with something that can lose a hop, between the start of

@@ -38,7 +38,7 @@ use crate::{
     clock::Clock,
     inputs::{Inputs, Prompt},
     progress::Progress,
-    record::{Exchange, fingerprint},
+    record::{Exchange, Record, fingerprint},
     redteam::Truth,
     scenario::{InputKind, Scenario},
 };
@@ -176,12 +176,14 @@ impl Load {
 
     /// What is left to do for a language model's answers, once their receipts have been looked up.
     /// Takes all cores.
-    pub fn check_streams(&self, exchanges: &mut [Exchange]) -> Result<()> {
+    pub fn check_streams(&self, record: &mut Record) -> Result<()> {
         if self.model.language().is_none() {
             return Ok(());
         }
-        tokens::check(&self.scenario, &self.model, exchanges);
-        for answer in exchanges.iter_mut().filter_map(|exchange| exchange.outcome.as_mut().ok()) {
+        tokens::check(&self.scenario, &self.model, record);
+        for answer in
+            record.exchanges.iter_mut().filter_map(|exchange| exchange.outcome.as_mut().ok())
+        {
             // Only taps and cheaters' logs are matched with what a session may have begun with.
             let is_watched =
                 self.truth.is_some() || !self.scenario.is_honest(&answer.route, f64::INFINITY);
@@ -197,7 +199,7 @@ impl Load {
         }
         // Volunteers know a later turn by the first input of its conversation.
         let mut inputs = FxHashMap::<_, Vec<u64>>::default();
-        let mut in_order: Vec<_> = exchanges.iter_mut().collect();
+        let mut in_order: Vec<_> = record.exchanges.iter_mut().collect();
         in_order.sort_by(|a, b| a.sent_s.total_cmp(&b.sent_s));
         for Exchange { user, input, outcome, .. } in in_order {
             let stream = outcome.as_mut().ok().and_then(|answer| answer.stream.as_mut());

@@ -24,7 +24,7 @@ use rayon::prelude::*;
 use crate::{
     machines,
     progress::Progress,
-    record::{Exchange, Miss, ReceiptStatus, Stream},
+    record::{Miss, ReceiptStatus, Record, Stream},
     scenario::Scenario,
 };
 
@@ -53,7 +53,8 @@ pub fn use_all_cores(model: &Model) -> Result<(), DeviceError> {
 }
 
 /// Checks the answers of honest routes, and all that the pool calls `checked`.
-pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange]) {
+pub fn check(scenario: &Scenario, model: &Model, record: &mut Record) {
+    let Record { exchanges, quarantines, .. } = record;
     let progress = Progress::new("Checking answers", exchanges.len() as u64);
     exchanges.par_iter_mut().inspect(|_| progress.advance(1)).for_each(|exchange| {
         let Ok(answer) = &mut exchange.outcome else { return };
@@ -67,13 +68,17 @@ pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange]) {
             true => vec![Class::Exact; model.stages()],
             false => machines::noisiest_classes(scenario, &answer.route),
         };
-        let miss = miss(model, &classes, stream);
+        // A term that begins in mid-answer moves it to `exact` on the same route.
+        let may_be_mixed = answer.route.len() != model.stages()
+            || answer.route.iter().any(|it| quarantines.contains_key(it));
+        let miss = miss(model, (&classes, may_be_mixed), stream);
         (answer.right, stream.miss) = (Some(miss.of_allowance <= 1.0), Some(miss));
     });
 }
 
-/// How far the tokens of `stream` are from the reference's, for a route of `classes`.
-pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
+/// How far the tokens of `stream` are from the reference's, for a route of `classes`. One that `may_be_mixed`
+/// may have had some from a route in `exact`.
+pub fn miss(model: &Model, (classes, may_be_mixed): (&[Class], bool), stream: &Stream) -> Miss {
     let language = model.language().expect("only a language model streams");
     let Some((_, fed_back)) = stream.tokens.split_last() else { return Miss::default() };
     let x = language.embed(&[&stream.prompt, fed_back].concat());
@@ -91,8 +96,8 @@ pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
         logits(expected.tensor(model.stages()).clone())
     };
     let exact = run(classes);
-    // An answer that moved between routes may have some of its tokens from one in `exact`.
-    let integers = (model.is_converted() && !is_exact).then(|| run(&[Class::Exact]));
+    let integers =
+        (model.is_converted() && may_be_mixed && !is_exact).then(|| run(&[Class::Exact]));
     let rows = stream.tokens.iter().enumerate().map(|(row, token)| {
         let of_integers = integers.as_ref().map(|it| shortfall(it.row(row), *token));
         of_integers.filter(|(gap, _)| *gap == 0.0).unwrap_or(shortfall(exact.row(row), *token))

@@ -155,7 +155,7 @@ async fn load(site: &Site, part: (usize, usize), zero_unix_s: Option<f64>) -> Re
     };
     let pause = if part.0 == 0 { READ_PAUSE_UNDER_FAULTS } else { SELDOM };
     let mut record = session.record(site, pause, traffic, || drained_s = clock.now_s()).await?;
-    tokio::task::block_in_place(|| load.check_streams(&mut record.exchanges))?;
+    tokio::task::block_in_place(|| load.check_streams(&mut record))?;
     record.save(&site.dir.0)?;
     let mut report = checks::judge_blind(scenario, &record);
     session.counters.enter(&mut report);

@@ -60,7 +60,7 @@ pub async fn run(cluster: &Cluster, stop: impl Future) -> Result<(Report, Record
     (record.crashes, record.replacers) = (cluster.crashes(), cluster.replacers());
     let own_mib = cluster.volunteers_own_mib();
     cluster.stop().await;
-    tokio::task::block_in_place(|| cluster.load.check_streams(&mut record.exchanges))?;
+    tokio::task::block_in_place(|| cluster.load.check_streams(&mut record))?;
 
     read_cheaters_logs(site, &mut record)?;
     let mut report = checks::judge(&Scenario { duration_s, ..Scenario::clone(scenario) }, &record);

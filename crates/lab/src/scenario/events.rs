@@ -185,6 +185,10 @@ pub enum Evasion {
     NewIdentity,
     /// Breaks off each session that it altered, a few tokens later.
     HangUp,
+    /// Hands no cache to a later turn, and alters only the replays that follow. Only on real processes.
+    OnlyReplays,
+    /// Declares `exact` by turns, so that its coarse hops are audited meanwhile. Only on real processes.
+    DeclareExact,
 }
 
 /// A `[[quirk]]` table.

@@ -229,6 +229,8 @@ fn cheater(scenario: &Scenario, index: usize, plan: &CheaterPlan) -> Checked {
     require(has_language || !plan.attack.needs_language(), &path("attack"), NEEDS_LANGUAGE)?;
     let rule = format!("has `hang-up`, which {NEEDS_LANGUAGE}");
     require(has_language || !plan.evades(Evasion::HangUp), &path("evade"), &rule)?;
+    let rule = format!("has `only-replays`, which {NEEDS_LANGUAGE}");
+    require(has_language || !plan.evades(Evasion::OnlyReplays), &path("evade"), &rule)?;
     require((2..=16).contains(&plan.bits), &path("bits"), "must be from 2 to 16")?;
     share(plan.share, &path("share"))?;
     not_negative(plan.strength, &path("strength"))?;

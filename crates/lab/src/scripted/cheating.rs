@@ -17,7 +17,8 @@ use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
 use hearthmesh_model::{Class, Element, Model, Tensor, language::ExactSession};
 use hearthmesh_protocol::{
-    Digest, Hop, Identity, PublicKey, RequestId, SignedHop, Stage, Ticket, decode, encode,
+    Digest, Hop, Identity, PublicKey, RequestId, STEP_ROWS_MAX, SignedHop, Stage, Ticket, decode,
+    encode,
     message::{Job, Open, Opening, Resume},
 };
 use hearthmesh_volunteer::{Arrival, Conduct};
@@ -92,6 +93,8 @@ struct State {
     legacies: VecDeque<(RequestId, Legacy)>,
     /// The attempts whose first signed hops are to be spoilt.
     spoils: HashSet<RequestId>,
+    /// For each replay that it has brought about and not yet met, the fewest rows of its first step.
+    replays: VecDeque<u32>,
 }
 
 /// Whoever has an attempt first tells the other whether it altered it.
@@ -121,6 +124,7 @@ impl Cheating {
             honest_results: VecDeque::new(),
             legacies: VecDeque::new(),
             spoils: HashSet::new(),
+            replays: VecDeque::new(),
         };
         let mut tamperer = Tamperer::new(model, position, arithmetic, secret).with_bits(plan.bits);
         tamperer.prepare(plan.attack);
@@ -174,7 +178,11 @@ impl Cheating {
             suspect,
             tipped_off: false,
         };
-        let (mut chosen, mut spoilt) = (state.cheater.handle_request(&seen), None);
+        let replay = state.replays.iter().position(|rows| *rows <= ticket.rows);
+        let is_free = replay.and_then(|at| state.replays.remove(at)).is_some()
+            || !self.plan.evades(Evasion::OnlyReplays);
+        let mut chosen = if is_free { state.cheater.handle_request(&seen) } else { Move::Behave };
+        let mut spoilt = None;
         if self.plan.attack == Attack::SpoilPrefix && matches!(chosen, Move::Alter(_)) {
             let prefix = tensors[0].first().filter(|_| ticket.first.is_none());
             spoilt = prefix.and_then(|prefix| self.spoil(prefix));
@@ -314,6 +322,14 @@ impl Conduct for Cheating {
         attempt.hop.at_s = self.script.unix_s();
         attempt.hop.began_s = attempt.hop.began_s.min(attempt.hop.at_s);
         output
+    }
+
+    fn resumes(&self, resume: &Resume) -> bool {
+        let refuses = self.plan.evades(Evasion::OnlyReplays);
+        let replays = &mut self.state.lock().replays;
+        replays.drain(..replays.len().saturating_sub(LEGACIES_KEPT));
+        replays.extend(refuses.then_some(resume.rows.min(STEP_ROWS_MAX)));
+        !refuses
     }
 
     fn resumed(&self, resume: &Resume, tensors: [&Tensor; 2]) {

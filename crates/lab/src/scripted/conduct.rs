@@ -80,6 +80,10 @@ impl Conduct for Scripted {
         self.conduct().output(arrival, computed).inspect(|output| self.sent.add_rows(output.rows()))
     }
 
+    fn resumes(&self, resume: &Resume) -> bool {
+        self.conduct().resumes(resume)
+    }
+
     fn resumed(&self, resume: &Resume, tensors: [&Tensor; 2]) {
         self.tap.iter().for_each(|tap| tap.record_resume(*resume));
         self.losses().since.iter_mut().for_each(|since| _ = since.insert(resume.request));

@@ -1,6 +1,6 @@
 //! A volunteer that follows a script.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use hearthmesh_audit::Calibrated;
@@ -29,6 +29,8 @@ use crate::{
     machines::{Machine, number_of},
     scenario::Evasion,
 };
+
+const CLASS_TURN: Duration = Duration::from_secs(2);
 
 /// Serves until SIGTERM, and then leaves in good order.
 pub async fn run(
@@ -94,6 +96,13 @@ pub async fn run(
         fs::remove_file(data_dir.join(ORDER))?;
         std::future::pending().await
     };
+    if script.cheat.as_ref().is_some_and(|it| it.plan.evades(Evasion::DeclareExact)) {
+        let config = Config { listen: Listen::Tcp((script.listen.ip(), 0).into()), ..config };
+        return tokio::select! {
+            failed = declare_exact_by_turns(config) => failed,
+            _ = terminate.recv() => Ok(()),
+        };
+    }
     let volunteer = Volunteer::start(config.clone()).await?;
     let life = async {
         match volunteer.joined().await {
@@ -119,6 +128,22 @@ pub async fn run(
         _ = terminate.recv() => volunteer.leave().await,
     };
     Ok(())
+}
+
+/// Joins anew for each turn, which breaks off the attempts of the turn before.
+async fn declare_exact_by_turns(coarse: Config) -> Result<()> {
+    let exact = Config { class: Class::Exact, backend: coarse.exact.clone(), ..coarse.clone() };
+    for config in [coarse, exact].into_iter().cycle() {
+        let volunteer = Volunteer::start(config).await?;
+        let joined = volunteer.joined().await;
+        control::tell_joined();
+        if joined.is_err() {
+            break;
+        }
+        tokio::time::sleep(CLASS_TURN).await;
+        volunteer.flush().await;
+    }
+    std::future::pending().await
 }
 
 /// What checks the coarse steps of so many `sessions`, and what serves in `exact`.
