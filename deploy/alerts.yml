@@ -44,3 +44,21 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is down, or cannot do its job; see its /readyz." }
+
+      - alert: StrayHits
+        expr: hearthmesh_judge_stray_hits > 3 unless hearthmesh_judge_stray_hits <= 3 + 2e-8 * increase(hearthmesh_judge_clean_hops_total[30d])
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} hits have led to no verdict, which is more than flipped bits should explain." }
+
+      - alert: DilutedCase
+        expr: hearthmesh_judge_hops_since_hit > 8e6
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "A volunteer with a hit fails so many attempts that it may go unflagged." }
+
+      - alert: AuditsWrittenOff
+        expr: sum(rate(hearthmesh_written_off_total[1h])) > 0.01 * sum(rate(hearthmesh_requests_total[1h]))
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "Over 1% of attempts turn unverified before their audits end." }

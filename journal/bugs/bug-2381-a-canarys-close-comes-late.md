@@ -6,6 +6,6 @@
 
 **Fix.** At the last token or a hang-up, it tells the volunteers first.
 
-**Test.** None in the repository: it takes thousands of canaries to show. With the same change on an earlier branch, that feature scored 0.498 on 4,830 canaries. That was not measured again.
+**Test.** `volunteers_hear_of_a_sessions_end_before_its_draw_is_made` in `crates/gateway` holds the order for a hang-up. The leak itself takes thousands of canaries to show. With the same change on an earlier branch, that feature scored 0.498 on 4,830 canaries. That was not measured again.
 
 **Cost.** None.

@@ -90,6 +90,8 @@ pub struct Counters {
     pub replays: u64,
     /// Those of them that began over 2 s after the last token.
     pub late_replays: u64,
+    /// Those that ended as audited, and were then written off.
+    pub written_off: u64,
     /// Sessions whose place a canary took.
     pub canaries: u64,
     /// Those that had to wait for the reference, which volunteers can notice.

@@ -232,6 +232,14 @@ impl Hits {
 }
 
 impl Run {
+    /// For each hit, the hops from where it is placed.
+    pub fn hops_since_each(&self) -> impl Iterator<Item = Hops> {
+        let Hops { begun, ended } = self.hops;
+        self.hits
+            .iter()
+            .map(move |it| Hops { begun: begun - it.after.begun, ended: ended - it.after.ended })
+    }
+
     pub fn grounds(&self) -> Grounds {
         if self.hits.iter().all(Hit::is_exact) { Grounds::Exact } else { Grounds::Drift }
     }

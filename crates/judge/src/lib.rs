@@ -9,6 +9,7 @@
 //! `crates/judge/docs/statistics.md` has the hypotheses and the proofs.
 
 mod applied;
+mod assumptions;
 mod budget;
 mod clock;
 mod coverage;
@@ -25,6 +26,7 @@ mod stops;
 mod vetting;
 mod watch;
 
+pub use assumptions::Assumptions;
 pub use budget::{Budget, ECHOES_MAX, Grounds, HITS_MIN};
 pub use coverage::{UNSETTLED_MAX, coverage};
 pub use evidence::{BadEvidence, Evidence, Step, Summary, VerdictKind};

@@ -9,6 +9,7 @@ use hearthmesh_host::{
     Keyring,
     http::{Monitored, Registry, monitoring, publish},
 };
+use hearthmesh_judge::Assumptions;
 use hearthmesh_ledger::{Ledger, Phase};
 use hearthmesh_transport::Endpoint;
 
@@ -46,6 +47,8 @@ impl Monitored for Gauges {
         let leads = self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS)).is_some();
         let has_failed = matches!(status.phase, Phase::Failed(_));
         let tally = self.ledger.peek(|state, _| state.judge.tally()).unwrap_or_default();
+        let Assumptions { stray_hits, hops_since_hit } =
+            self.ledger.peek(|state, _| Assumptions::of(&state.judge)).unwrap_or_default();
         let own = [
             ("ledger_leading", "1 if it leads and a majority follows", leads.into()),
             ("ledger_failed", "1 if it has stopped on a fault", has_failed.into()),
@@ -57,6 +60,8 @@ impl Monitored for Gauges {
             ("judge_hits_total", "Hops found beyond it", tally.hits),
             ("judge_exact_terms_total", "Terms of quarantine in `exact`", tally.terms),
             ("judge_separations_total", "Pairs separated", tally.separations),
+            ("judge_stray_hits", "Recent hits whose cases ended with no verdict", stray_hits),
+            ("judge_hops_since_hit", "The most hops begun in an open case", hops_since_hit),
         ];
         publish(registry, self.endpoint.traffic(), &own);
     }

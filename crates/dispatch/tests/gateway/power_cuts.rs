@@ -188,6 +188,20 @@ fn a_pair_that_goes_again_whenever_it_is_asked_is_stopped_at_its_third_return() 
 }
 
 #[test]
+fn those_who_have_lost_their_hops_wait_for_the_one_before_them_to_compute_its_own_again() {
+    let mut street = Street::new(1);
+    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+    street.blank = StageSet::at(1..5);
+    street.set_away(StageSet::only(stage(2)));
+    street.audit();
+    assert!(street.tainted.is_empty() && street.withheld().is_empty());
+    street.blank = StageSet::NONE;
+    street.set_away(StageSet::NONE);
+    street.audit();
+    assert!(street.checked.contains(&serial) && street.in_a_term().is_empty());
+}
+
+#[test]
 fn no_pair_that_is_there_hides_behind_another_that_is_away() {
     let mut street = Street::new(1);
     let serial = street.pool.attempt(0, CANARY).unwrap().serial;

@@ -63,6 +63,7 @@ pub fn register(registry: &mut Registry, core: &Gateway, disk_failing: bool, tal
         ("disk_failing", "1 while answers or findings cannot be saved", disk_failing.into()),
         ("flagged_volunteers", "Volunteers flagged", flagged as u64),
         ("attempts_total", "Attempts, with retries and canaries", counts.attempts),
+        ("written_off_total", "Attempts that turned unverified", counts.written_off),
         ("replays_total", "Attempts that took over in mid-answer", counts.replays),
         ("late_replays_total", "Those begun over 2 s after the last token", counts.late_replays),
         ("canaries_total", "Sessions whose place a canary took", counts.canaries),

@@ -30,6 +30,9 @@ use crate::{
     generator::{Generator, Trip},
 };
 
+#[cfg(test)]
+mod tests;
+
 /// A stream that loses a volunteer should pause for at most this, and then its replay.
 const LATE_REPLAY_MS: u64 = 2_000;
 /// Wrong guesses are audited too, so none is sent while audits are further behind than this.

@@ -167,7 +167,7 @@ impl Core {
         let draws_were_due = state.dispatcher.next_draws_ms();
         state.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
         let result = change(&mut state, now_ms);
-        let State { dispatcher, records, presences, .. } = &mut *state;
+        let State { dispatcher, records, presences, counters, .. } = &mut *state;
         while let Some(order) = dispatcher.poll_audit() {
             audits.push(self.clone().audit(order, records.job(&order)));
         }
@@ -178,6 +178,7 @@ impl Core {
         records.follow(dispatcher.roster());
         for serial in dispatcher.poll_written_off() {
             records.mark(serial, Fact::Doubted);
+            counters.written_off += 1;
         }
         if dispatcher.next_batch_ms() != batch_was_due {
             self.batch_due.notify_one();

@@ -1,6 +1,6 @@
 //! Rows beyond the bound: promise 2, and the budget of promise 1.
 
-use hearthmesh_judge::{Budget, coverage};
+use hearthmesh_judge::{Assumptions, Budget, coverage};
 use hearthmesh_model::{Class, Matrix, STAGES_DEFAULT};
 use hearthmesh_protocol::{Cause, Outcome, Report, Rules, VolunteerId};
 use rand::Rng;
@@ -121,6 +121,20 @@ fn a_stray_glitch_is_never_blame_and_every_hop_is_checked_until_any_window_is_ov
         assert!(!bench.orders(THIRD).quarantined && bench.verdicts.is_empty());
         bench.begin(THIRD, 7_850);
     }
+}
+
+#[test]
+fn the_operator_can_see_a_case_that_is_diluted_and_a_hit_that_led_to_nothing() {
+    let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Bf16, 1);
+    let hit = bench.hit();
+    bench.report(THIRD, Cause::Drawn, hit);
+    bench.begin(THIRD, 6_000_000);
+    assert_eq!(
+        Assumptions::of(&bench.judge),
+        Assumptions { stray_hits: 0, hops_since_hit: 6_000_001 }
+    );
+    bench.report_clean(THIRD, Cause::Quarantine, 2_150);
+    assert_eq!(Assumptions::of(&bench.judge), Assumptions { stray_hits: 1, hops_since_hit: 0 });
 }
 
 /// Neighbours see which hops came out beyond the bound, and fail all the others.
