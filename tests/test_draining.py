@@ -2,8 +2,10 @@
 
 import json
 import signal
+import socket
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -123,15 +125,19 @@ def test_a_leader_has_an_heir_before_it_exits(pool: Pool) -> None:
 
 
 @pytest.mark.no_canaries("volunteers have to compute the streams")
-def test_a_gateway_that_is_given_another_port_finishes_its_streams_first(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_a_gateway_that_is_given_another_port_finishes_its_streams_first(tmp_path: Path, has_successor: bool) -> None:
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         join(pool, [(1, "exact", None), (2, "exact", None)])
         [gateway] = pool.gateways
         eventually(lambda: ask(gateway, 1).ok, "it serves")
-        streams = [ask(gateway, 4000) for _ in range(8)]
+        streams = [ask(gateway, tokens) for tokens in [3500] + 7 * [4000]]
         with ThreadPoolExecutor(len(streams)) as users:
             ends = users.map(last_event, streams)
-            edit_and_publish(desk_of(pool), ":7100", ":7111")
-            assert [it.get("error") for it in ends] == [None] * len(streams)
+            # As when its successor has been started already, on another machine.
+            with socket.create_server((pool.nodes["gateway:0"]["host"], 7111)) if has_successor else nullcontext():
+                edit_and_publish(desk_of(pool), ":7100", ":7111")
+                first = next(ends)
+            assert [it.get("error") for it in (first, *ends)] == [None] * len(streams)
         eventually(lambda: pool.log("gateway:0").read_text().count("serving HTTP") == 2, "it starts afresh", 90)
         eventually(lambda: ask(gateway, 1).ok, "its volunteers are back")

@@ -437,16 +437,17 @@ async fn dial_once(
 }
 
 /// Returns once the link to the `dialled` node has to go. One that moves first finishes its work on the old links, so
-/// they stay until it listens at its new address.
+/// they stay until it listens only at its new address, or has had the time for that.
 async fn until_replaced(keyring: &Keyring, (role, seat): (Role, usize), dialled: &Peer) {
     let is_same_node = |it: &Peer| (it.key, it.cell) == (dialled.key, dialled.cell);
     let mut retry = Retry::new();
     while let Some(listed) = keyring.peer(role, seat).filter(is_same_node) {
         let has_moved = async {
-            while !matches!(
-                timeout(HELLO_TIMEOUT, TcpStream::connect(&listed.address)).await,
-                Ok(Ok(_))
-            ) {
+            while !is_listening(&listed).await {
+                retry.pause().await;
+            }
+            let since = Instant::now();
+            while is_listening(dialled).await && since.elapsed() < LEAVE_TIMEOUT {
                 retry.pause().await;
             }
         };
@@ -455,6 +456,10 @@ async fn until_replaced(keyring: &Keyring, (role, seat): (Role, usize), dialled:
             () = has_moved, if listed.address != dialled.address => return,
         }
     }
+}
+
+async fn is_listening(peer: &Peer) -> bool {
+    matches!(timeout(HELLO_TIMEOUT, TcpStream::connect(&peer.address)).await, Ok(Ok(_)))
 }
 
 /// Says hello until the answer is final. None if the link fails first.
