@@ -18,6 +18,7 @@ mod split;
 mod spotter;
 mod tap;
 mod truth;
+mod turns;
 
 pub use assess::{Score, Secrecy, View, assess};
 pub use classifier::Auc;

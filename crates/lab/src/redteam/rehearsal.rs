@@ -140,12 +140,16 @@ impl Gateway<'_> {
         let volunteer = self.rng.random_range(0..self.scenario.pool.per_stage());
         let earlier = earlier.map(|(at, reused)| (&self.attempts[at], reused));
         let volunteer = earlier.map_or(volunteer, |(it, _)| it.volunteer());
+        let request = self.rng.random();
         let hop = TappedHop {
+            turn: earlier.map(|_| request),
+            known_rows: earlier.map_or(0, |(_, reused)| reused),
+            added: None,
             follows: earlier.map(|(it, reused)| Follows::new(it, reused, at_us)),
             at_us,
             signed_us: at_us + HOP_US,
             issued_ms: at_us / 1000,
-            request: self.rng.random(),
+            request,
             input,
             gateway: self.index as u16,
             route: std::iter::repeat_n(volunteer, self.scenario.pool.stages).collect(),

@@ -12,11 +12,10 @@ const ATTEMPTS_MAX: usize = 12;
 /// `attempts` are in order of time. Unless some volunteer `singles_out` canaries and fails them, they
 /// need retries about as often as users' requests do.
 pub(super) fn is_replayed(attempts: &[&TappedHop], sent: &Sent, singles_out: bool) -> bool {
-    let mut by_input = FxHashMap::<u64, Vec<&TappedHop>>::default();
-    let first_turns = attempts.iter().filter(|attempt| attempt.follows.is_none());
-    first_turns.for_each(|attempt| by_input.entry(attempt.input).or_default().push(attempt));
+    let mut by_turn = FxHashMap::<_, Vec<&TappedHop>>::default();
+    attempts.iter().for_each(|it| by_turn.entry((it.input, it.turn)).or_default().push(it));
     let [canaries, real] = [None, Some(&1)].map(|times| {
-        Vec::from_iter(by_input.iter().filter(|it| sent.get(it.0) == times).map(|it| it.1))
+        Vec::from_iter(by_turn.iter().filter(|it| sent.get(&it.0.0) == times).map(|it| it.1))
     });
     let (mut no_retries, mut answered, mut answered_again) = (0, 0, 0);
     for attempts in &canaries {
@@ -30,12 +29,14 @@ pub(super) fn is_replayed(attempts: &[&TappedHop], sent: &Sent, singles_out: boo
         no_retries += attempts.iter().enumerate().filter(is_no_retry).count();
         let with_tokens = Vec::from_iter(attempts.iter().filter(|it| it.tokens > 0));
         let again = with_tokens.windows(2).filter(|it| !goes_on_from(it[1], it[0])).count();
-        // One that goes on is no further answer, so it does not raise the allowance either.
+        // Neither a later turn nor a retry that goes on raises the allowance.
+        let is_first = with_tokens.first().is_some_and(|it| it.turn.is_none());
         (answered, answered_again) =
-            (answered + with_tokens.len().min(1) + again, answered_again + again);
+            (answered + usize::from(is_first) + again, answered_again + again);
     }
     // The retry of a user's session that then failed is not in the truth, and passes for a canary.
-    let mistaken = if answered > 0 { 1 + canaries.len() / 100 } else { 0 };
+    let first_turns = canaries.iter().filter(|it| it[0].turn.is_none()).count();
+    let mistaken = if answered > 0 { 1 + first_turns / 100 } else { 0 };
 
     let again = |inputs: &[&Vec<_>]| inputs.iter().filter(|it| it.len() > 1).count() as f64;
     let expected = canaries.len() as f64 * (again(&real) + 1.0) / (real.len() + 1) as f64;
@@ -55,11 +56,12 @@ fn goes_on_from(retry: &TappedHop, earlier: &TappedHop) -> bool {
 }
 
 /// Whether a canary's later turn adds what another added, or began with. No failure explains that,
-/// since a retry takes over no rows, and so passes for a first turn.
+/// since a retry begins with its conversation's first rows.
 pub(super) fn is_later_turn_replayed(hops: &[TappedHop], sent: &Sent) -> bool {
     let canaries = hops.iter().filter(|hop| !sent.contains_key(&hop.input));
-    let mut seen = FxHashSet::from_iter(canaries.clone().map(|hop| hop.input));
-    canaries.filter_map(|hop| hop.follows?.added).any(|added| !seen.insert(added))
+    let (later, first): (Vec<&TappedHop>, _) = canaries.partition(|hop| hop.follows.is_some());
+    let mut seen = FxHashSet::from_iter(first.iter().filter_map(|hop| hop.added));
+    later.iter().filter_map(|hop| hop.added).any(|added| !seen.insert(added))
 }
 
 #[cfg(test)]
@@ -99,13 +101,14 @@ mod tests {
     fn a_canarys_later_turn_may_not_add_what_a_canary_has_sent() {
         // Each is the first input of a conversation, and what a later turn adds to it. Users sent 0 and 1.
         let is_replayed = |turns: [(u64, u64); 2]| {
-            let follows = |added| Some(Follows { added: Some(added), ..Default::default() });
-            let hops = turns.map(|(input, added)| TappedHop {
-                input,
-                follows: follows(added),
-                ..Default::default()
+            let hops = turns.map(|(input, added)| {
+                let first = TappedHop { input, added: Some(input), ..Default::default() };
+                [
+                    first,
+                    TappedHop { follows: Some(Follows::default()), added: Some(added), ..first },
+                ]
             });
-            is_later_turn_replayed(&hops, &[(0, 1), (1, 1)].into_iter().collect())
+            is_later_turn_replayed(hops.as_flattened(), &[(0, 1), (1, 1)].into_iter().collect())
         };
         assert!(!is_replayed([(2, 10), (2, 11)]) && !is_replayed([(0, 10), (1, 10)]));
         assert!(is_replayed([(2, 10), (2, 10)]) && is_replayed([(2, 10), (3, 10)]));

@@ -7,6 +7,7 @@
 
 use std::{
     fs::{self, File},
+    hash::BuildHasher,
     io::{self, Write},
     path::Path,
     sync::mpsc,
@@ -17,15 +18,19 @@ use std::{
 use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    Digest, Name, PerStage, RequestId, STEP_ROWS_MAX, encode,
+    Name, PerStage, RequestId, STEP_ROWS_MAX, encode,
     message::{Job, Resume},
 };
 use hearthmesh_volunteer::Arrival;
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::{content::Content, guessed::Guessed};
+use super::{
+    content::Content,
+    guessed::Guessed,
+    turns::{self, Texts},
+};
 use crate::{clock::unix_s, record::fingerprint};
 
 const EXTENSION: &str = "tap";
@@ -33,9 +38,6 @@ const EXTENSION: &str = "tap";
 const QUEUE: usize = 1_024;
 /// How often that thread looks for them.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-
-/// A canary's turn that adds fewer rows holds too little chance to be new, as a user's "go on" does.
-const NEW_ROWS_MIN: usize = 16;
 
 /// One hop, as its volunteer saw it. Times are by the machine's clock.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -66,6 +68,13 @@ pub(super) struct TappedHop {
     pub is_exact: bool,
     pub content: Content,
     pub follows: Option<Follows>,
+    /// In a later turn or a retry of one, the request that began that turn.
+    pub turn: Option<u64>,
+    /// The first rows of its prompt, which are those of earlier turns or of a declared prefix.
+    pub known_rows: u32,
+    /// The hash of up to a step's rows after those, if they are enough to be new. Only the first stage
+    /// has it, as later ones are given rows that depend on all before.
+    pub added: Option<u64>,
 }
 
 /// How a later turn follows the one before it.
@@ -78,9 +87,6 @@ pub(super) struct Follows {
     pub pause_us: u64,
     /// The turns before it.
     pub turns: u32,
-    /// The hash of the rows that its first step adds, if they are enough to be new. Only the first stage
-    /// has it, as later ones are given rows that depend on the turns before.
-    pub added: Option<u64>,
 }
 
 impl Follows {
@@ -90,7 +96,6 @@ impl Follows {
             earlier: [earlier.rows, earlier.tokens],
             pause_us: at_us.saturating_sub(earlier.later_us.map_or(earlier.at_us, |it| it[2])),
             turns: 1 + earlier.follows.map_or(0, |it| it.turns),
-            added: None,
         }
     }
 }
@@ -110,8 +115,10 @@ impl TappedHop {
 enum Record {
     /// An attempt's first step.
     Hop(Box<TappedHop>),
-    /// The same, if it took over rows, with [`Follows::added`].
-    LaterTurn(Resume, Box<TappedHop>, Option<u64>),
+    /// The same, if it took over rows.
+    LaterTurn(Resume, Box<TappedHop>),
+    /// A hash of each row in a session's step at the first stage, which may first go `back` over some.
+    Text { request: u64, back: u32, rows: Vec<u32> },
     /// An attempt's input so far, while its prompt is no longer than one whole chunk. A short first chunk
     /// would give many prompts one name.
     Input { request: u64, input: u64 },
@@ -151,6 +158,8 @@ impl Tap {
         let (ticket, signed_us) = (&job.ticket.ticket, now_us());
         let at_us = signed_us - at.elapsed().as_micros() as u64;
         let resume = self.resumed.lock().remove(&ticket.request);
+        let rewind = ticket.rewinds.0.last().filter(|it| it.row == ticket.position);
+        let back = rewind.map_or(0, |it| it.back);
         if ticket.position > 0 && resume.is_none() {
             let is_early_chunk = job.input.rows().is_multiple_of(CHUNK_ROWS_MIN as usize)
                 && ticket.rows.is_power_of_two()
@@ -159,20 +168,33 @@ impl Tap {
                 let (request, input) = (fingerprint(&ticket.request.0), fingerprint(&digest.hash));
                 _ = self.records.send(Box::new(move || Some(Record::Input { request, input })));
             }
-            let rewind = ticket.rewinds.0.last().filter(|it| it.row == ticket.position);
-            let back = rewind.map_or(0, |it| it.back);
+            self.record_text(job, back);
             return self.record_later(ticket.request, [job.input.rows() as u32, back], at_us);
         }
-        let (job, computed) = (job.clone(), computed.clone());
+        let (first, computed) = (job.clone(), computed.clone());
         _ = self.records.send(Box::new(move || {
-            let hop = first_step(&job, &computed, at_us, signed_us)?;
-            let is_new = hop.position == 0 && job.input.rows() >= NEW_ROWS_MIN;
-            let added = || is_new.then(|| fingerprint(&Digest::of(&job.input).hash));
+            let hop = first_step(&first, &computed, at_us, signed_us)?;
             // One that begins with a declared prefix is a first turn.
-            Some(match resume.filter(|_| job.ticket.ticket.first.is_some()) {
-                Some(resume) => Record::LaterTurn(resume, hop, added()),
+            Some(match resume.filter(|_| first.ticket.ticket.first.is_some()) {
+                Some(resume) => Record::LaterTurn(resume, hop),
                 None => Record::Hop(hop),
             })
+        }));
+        self.record_text(job, back);
+    }
+
+    fn record_text(&self, job: &Job, back: u32) {
+        if job.ticket.ticket.is_only_step || !job.signed_hops.is_empty() {
+            return;
+        }
+        let (request, input) = (fingerprint(&job.ticket.ticket.request.0), job.input.clone());
+        _ = self.records.send(Box::new(move || {
+            let hash = |at| {
+                let row = Tensor::join(std::slice::from_ref(&input), at..at + 1)?;
+                Some(FxBuildHasher.hash_one(row.bytes()) as u32)
+            };
+            let rows = (0..input.rows()).map(hash).collect::<Option<_>>()?;
+            Some(Record::Text { request, back, rows })
         }));
     }
 
@@ -213,32 +235,44 @@ fn first_step(job: &Job, computed: &Tensor, at_us: u64, signed_us: u64) -> Optio
         is_exact: ticket.route.iter().all(|waypoint| waypoint.class == Class::Exact),
         content: Content::of(&job.input, computed),
         follows: None,
+        turn: None,
+        known_rows: ticket.position,
+        added: None,
     }))
 }
 
 /// The hops in every tap of `dir`, in the order in which they came.
 pub(super) fn read(dir: &Path) -> io::Result<Vec<TappedHop>> {
-    let mut hops = Vec::new();
+    let (mut hops, mut texts) = (Vec::new(), Texts::default());
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == EXTENSION) {
-            hops.extend(read_one(&fs::read(path)?));
+            hops.extend(read_one(&fs::read(path)?, &mut texts));
         }
     }
     hops.sort_unstable_by_key(|hop| hop.at_us);
+    turns::link(&mut hops, &texts);
     Ok(hops)
 }
 
-fn read_one(mut bytes: &[u8]) -> impl Iterator<Item = TappedHop> + use<> {
+fn read_one(mut bytes: &[u8], texts: &mut Texts) -> impl Iterator<Item = TappedHop> + use<> {
     let (mut hops, mut ended) = (FxHashMap::<_, TappedHop>::default(), FxHashSet::default());
     while let Ok((record, rest)) = postcard::take_from_bytes(bytes) {
         bytes = rest;
         match record {
             Record::Hop(hop) => _ = hops.insert(hop.request, *hop),
-            Record::LaterTurn(Resume { earlier, rows, .. }, hop, added) => {
+            Record::LaterTurn(Resume { earlier, rows, .. }, hop) => {
                 let Some(earlier) = hops.get(&fingerprint(&earlier.0)) else { continue };
-                let follows = Some(Follows { added, ..Follows::new(earlier, rows, hop.at_us) });
+                let follows = Some(Follows::new(earlier, rows, hop.at_us));
+                let taken = texts.get(&earlier.request).and_then(|it| it.get(..rows as usize));
+                texts.extend(taken.map(|it| (hop.request, it.to_vec())));
                 hops.insert(hop.request, TappedHop { input: earlier.input, follows, ..*hop });
+            }
+            Record::Text { request, back, rows } => {
+                let Some(hop) = hops.get(&request) else { continue };
+                let text = texts.entry(request).or_insert_with(|| vec![0; hop.known_rows as usize]);
+                text.truncate(text.len().saturating_sub(back as usize));
+                text.extend(rows);
             }
             Record::Input { request, input } => {
                 let hop = hops.get_mut(&request).filter(|it| it.is_in_short_chunks());
