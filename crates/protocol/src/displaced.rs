@@ -72,6 +72,8 @@ pub struct Speed {
     pub probe: f64,
     /// How many times its best the last probe took.
     pub slowness: f64,
+    /// The same of that probe's quickest step. So much of it slows all work, and is no passing hold-up.
+    pub steady_slowness: f64,
     /// How many answers it can give a token in the time that one alone takes.
     pub tokens_at_once: usize,
 }

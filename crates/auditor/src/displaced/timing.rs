@@ -71,6 +71,7 @@ impl Timing {
             attention: row * products as f64 / weights.max(1) as f64,
             probe: lone_row * this.probe_steps as f64,
             slowness: 1.0,
+            steady_slowness: 1.0,
             tokens_at_once: match this.stages[0] {
                 ExactStage::Integers(_) => (lone_row / row) as usize,
                 ExactStage::Floats(_) => threads.clamp(THREADS.0, THREADS.1),
@@ -114,11 +115,13 @@ impl Timing {
     /// Its speed, after the probe with this `number`. Blocks.
     fn probe(&self, number: usize) -> Speed {
         let mut speed = *self.speed.lock();
-        let took_s: f64 = (0..self.probe_steps).map(|_| self.time(1)).sum();
+        let steps_s = Vec::from_iter((0..self.probe_steps).map(|_| self.time(1)));
+        let took_s: f64 = steps_s.iter().sum();
         // The machine may have been busier at the start than it is now.
         speed.probe = speed.probe.min(took_s);
         (speed.lone_row, speed.slowness) =
             (speed.probe / self.probe_steps as f64, took_s / speed.probe);
+        speed.steady_slowness = steps_s.into_iter().fold(took_s, f64::min) / speed.lone_row;
         if number.is_power_of_two() && number > 1 {
             let gain = (self.time(MANY_ROWS) / MANY_ROWS as f64 / speed.row).min(1.0);
             (speed.row, speed.attention) = (gain * speed.row, gain * speed.attention);

@@ -1,4 +1,4 @@
-//! How many answers the coins may displace at once, among all of a gateway's sessions. No I/O.
+//! How many answers the coins may displace at once, among all the sessions that an auditor works for. No I/O.
 //!
 //! It is asked whenever a session begins or ends, so its cost must not grow with the number of users.
 
@@ -12,6 +12,9 @@ use super::{NOTHING, RISK};
 pub(super) struct Displacement {
     /// Of sessions, which the coin picks.
     share: f64,
+    /// How many share an auditor, at least 1. A burst comes to all of them, so each is taken to have as many
+    /// further sessions as this one has beside a displaced one.
+    pub gateways: f64,
     /// How many users have each weight, by its bits. Those of positive numbers sort as the numbers do.
     weights: BTreeMap<u64, usize>,
     /// What [`likely_most`] has given, by the number of other sessions.
@@ -20,7 +23,7 @@ pub(super) struct Displacement {
 
 impl Displacement {
     pub fn new(share: f64) -> Self {
-        Self { share, weights: BTreeMap::new(), known: FxHashMap::default() }
+        Self { share, gateways: 1.0, weights: BTreeMap::new(), known: FxHashMap::default() }
     }
 
     /// A user's weight has changed. One who has no sessions has 0.
@@ -35,9 +38,10 @@ impl Displacement {
 
     /// If one of so many `sessions` is displaced: how many of them are at most, but for the [`RISK`].
     pub fn most_among(&mut self, sessions: f64) -> f64 {
-        let others = (sessions - 1.0 - NOTHING).ceil() as usize;
-        let most = self.known.entry(others).or_insert_with(|| likely_most(others, self.share));
-        most.map_or(sessions.max(1.0), |count| count as f64 + 1.0)
+        let others = (sessions - 1.0).max(0.0) * self.gateways;
+        let trials = (others - NOTHING).ceil() as usize;
+        let most = self.known.entry(trials).or_insert_with(|| likely_most(trials, self.share));
+        1.0 + most.map_or(others, |count| count as f64)
     }
 
     /// The same for all users, by weight. Any number of the heaviest may be taken to ask for `own_at_once`,
@@ -53,7 +57,8 @@ impl Displacement {
                 break;
             }
             most = most.min(heaviest + self.most_among(rest));
-            (heaviest, rest) = (heaviest + weight.min(own_at_once), rest - weight);
+            heaviest += (weight * self.gateways).min(own_at_once);
+            rest -= weight;
         }
         most.min(heaviest)
     }

@@ -71,6 +71,8 @@ const CHOOSER_KEPT: Duration = Duration::from_secs(600);
 /// Among many users, one may have so many answers computed at once for each of them. At the usual share of
 /// canaries that is half of the least that they ask for together.
 const OWN_ANSWERS_PER_USER: f64 = 0.01;
+/// All users' clocks are set anew when that allowance changes, so it follows their number only to one part in so many.
+const USERS_STEP: usize = 64;
 /// Less is an error of rounding.
 const NOTHING: f64 = 1e-6;
 
@@ -89,6 +91,10 @@ struct Clock {
     at_once: usize,
     /// See [`Pace::of_streams`].
     own_answers_per_user: f64,
+    /// At most the number of users, and within one part in [`USERS_STEP`] of it.
+    counted_users: usize,
+    /// What one user's displaced answers may ask for.
+    own_at_once: f64,
     /// The answers that each of those places is taken to be shared by, at least 1.
     crowd: f64,
     /// When it was last overloaded, or would have been with a session that asked for room.
@@ -156,6 +162,8 @@ impl Pace {
             read,
             at_once,
             own_answers_per_user: 0.0,
+            counted_users: 0,
+            own_at_once: (at_once / 2) as f64,
             crowd,
             overloaded,
             slack,
@@ -188,9 +196,20 @@ impl Pace {
         self.clock.lock().slowness()
     }
 
-    /// Takes effect when a session next begins or ends.
+    /// The reference now works on so many answers `at_once`.
     pub(super) fn set_at_once(&self, at_once: usize) {
-        self.clock.lock().at_once = at_once;
+        let clock = &mut *self.clock.lock();
+        if std::mem::replace(&mut clock.at_once, at_once) != at_once {
+            clock.set_all();
+        }
+    }
+
+    /// So many `gateways` now share each auditor.
+    pub(super) fn set_gateways(&self, gateways: f64) {
+        let clock = &mut *self.clock.lock();
+        if std::mem::replace(&mut clock.displacement.gateways, gateways) != gateways {
+            clock.set_all();
+        }
     }
 
     /// A roll call has shown these `costs`.
@@ -267,7 +286,7 @@ impl Pace {
         let (allowed, mut taken, mut excess, mut is_excess) =
             (clock.crowd * clock.at_once as f64, 0.0, 0.0, false);
         for (own, _, weight, place) in answers {
-            if own + weight < clock.own_at_once() + NOTHING && taken + weight < allowed + NOTHING {
+            if own + weight < clock.own_at_once + NOTHING && taken + weight < allowed + NOTHING {
                 taken += weight;
             } else {
                 (excess, is_excess) = (excess + weight, is_excess || place == at);
@@ -278,7 +297,7 @@ impl Pace {
 
     /// Counts so many `more` sessions of `user`, and gives the reading of its clock.
     fn count(&self, clock: &mut Clock, user: u64, more: f64) -> f64 {
-        let (now, instant, own_at_once) = (clock.advance(), clock.read.1, clock.own_at_once());
+        let now = clock.advance();
         let is_choosing = clock.choosers.get(&user).is_some_and(|it| it.elapsed() < CHOOSER_KEPT);
         let new = OwnClock {
             read: (now, now),
@@ -290,18 +309,21 @@ impl Pace {
             is_choosing,
         };
         let own = clock.users.entry(user).or_insert(new);
-        let (reading, sessions) = (own.at(now), own.sessions + more);
-        let weight_before = own.sessions / own.crowd;
-        let crowd = (clock.displacement.most_among(sessions) / own_at_once).max(1.0);
-        let overloaded = (crowd > OVERLOADED).then_some(instant).or(own.overloaded);
-        let is_choosing = is_choosing || own.is_choosing;
-        *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, is_choosing, ..*own };
-        if sessions == 0.0 && own.uncounted == 0 {
+        own.is_choosing |= is_choosing;
+        own.set(clock.read, more, clock.own_at_once, &mut clock.displacement);
+        let reading = own.at(now);
+        if own.sessions == 0.0 && own.uncounted == 0 {
             clock.users.remove(&user);
         }
-        clock.displacement.reweigh(weight_before, sessions / crowd);
-        clock.crowd = (clock.displacement.most_in_all(own_at_once) / clock.at_once as f64).max(1.0);
-        clock.overloaded = (clock.crowd > OVERLOADED).then_some(instant).or(clock.overloaded);
+        let users = clock.users.len();
+        if !(users - users / USERS_STEP..=users).contains(&clock.counted_users) {
+            clock.counted_users = users - users / USERS_STEP / 2;
+        }
+        if clock.own_at_once == clock.own_allowance() {
+            clock.set_common()
+        } else {
+            clock.set_all()
+        }
         reading
     }
 }
@@ -313,9 +335,26 @@ impl Clock {
         self.read.0
     }
 
-    /// What one user's displaced answers may ask for.
-    fn own_at_once(&self) -> f64 {
-        ((self.at_once / 2) as f64).max(self.own_answers_per_user * self.users.len() as f64)
+    /// What `own_at_once` should be by now.
+    fn own_allowance(&self) -> f64 {
+        ((self.at_once / 2) as f64).max(self.own_answers_per_user * self.counted_users as f64)
+    }
+
+    /// Sets the speed of every user's clock, and then its own.
+    fn set_all(&mut self) {
+        self.advance();
+        self.own_at_once = self.own_allowance();
+        for own in self.users.values_mut().filter(|own| own.sessions > 1.0) {
+            own.set(self.read, 0.0, self.own_at_once, &mut self.displacement);
+        }
+        self.set_common();
+    }
+
+    /// Sets its speed. It has to have just been advanced.
+    fn set_common(&mut self) {
+        self.crowd =
+            (self.displacement.most_in_all(self.own_at_once) / self.at_once as f64).max(1.0);
+        self.overloaded = (self.crowd > OVERLOADED).then_some(self.read.1).or(self.overloaded);
     }
 
     /// How much of the present slowness of its own clock would last, on average, through new `work` of `user`.
@@ -341,6 +380,22 @@ impl Clock {
 }
 
 impl OwnClock {
+    /// Counts so many `more` sessions, and sets its speed from this reading of the common clock on.
+    fn set(
+        &mut self,
+        (common, instant): (f64, Instant),
+        more: f64,
+        at_once: f64,
+        displacement: &mut Displacement,
+    ) {
+        let weight_before = self.sessions / self.crowd;
+        self.read = (self.at(common), common);
+        self.sessions += more;
+        self.crowd = (displacement.most_among(self.sessions) / at_once).max(1.0);
+        self.overloaded = (self.crowd > OVERLOADED).then_some(instant).or(self.overloaded);
+        displacement.reweigh(weight_before, self.sessions / self.crowd);
+    }
+
     /// Its reading, at this one of the `common` clock.
     fn at(&self, common: f64) -> f64 {
         self.read.0 + (common - self.read.1) / self.crowd
@@ -495,9 +550,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_users_sessions_slow_down_others_little_and_only_while_they_last() {
-        for (share, threads) in [(0.02, 2), (0.02, 3), (0.02, 4), (0.3, 2), (1.0, 2)] {
+        let pools = [(0.02, 2), (0.02, 3), (0.02, 4), (0.3, 2), (1.0, 2)];
+        let shared = [1.0, 1.5, 8.0].map(|gateways| pools.map(|pool| (pool, gateways)));
+        for &((share, threads), gateways) in shared.as_flattened() {
             for (sessions, users) in [(1, 1), (3, 3), (9, 9), (300, 2), (300, 300)] {
                 let pace = Pace::new(share, threads);
+                pace.set_gateways(gateways);
                 let others = Vec::from_iter((0..sessions).map(|it| pace.enter(1 + it % users)));
                 let before = slowness(&pace);
                 let flood = Vec::from_iter((0..2_048).map(|_| pace.enter(0)));
@@ -521,6 +579,19 @@ mod tests {
             assert!(users < 4_000 || weight(&own[0]) > 0.7, "{}", weight(&own[0]));
             own.extend((0..4_000).map(|_| pace.enter(0)));
             assert!(pace.slowness() <= 1.5 * before, "{users} users at {share}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_users_displaced_answers_stay_on_time_when_its_allowance_shrinks() {
+        for (others, at_once) in [(4_000, 2), (0, 64)] {
+            let pace = Pace::of_streams(0.02, at_once);
+            let crowd = Vec::from_iter((1..=others).map(|user| pace.enter(user)));
+            let _own = Vec::from_iter((0..1_000).map(|_| pace.enter(0)));
+            drop(crowd);
+            pace.set_at_once(2);
+            // Chance displaces so many on average.
+            assert_eq!(pace.stretch([0; 20].into_iter(), 19), 1.0, "after {others} others");
         }
     }
 

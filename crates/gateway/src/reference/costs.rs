@@ -2,6 +2,8 @@
 
 use std::{iter::successors, ops::Range};
 
+use hearthmesh_protocol::displaced::Speed;
+
 /// A prompt is sent in chunks that take about as long as so many tokens, within these rows.
 const CHUNK_TOKENS: f64 = 4.0;
 const CHUNK_ROWS: (usize, usize) = (48, 256);
@@ -77,9 +79,11 @@ impl Costs {
         self.trips / self.pass()
     }
 
-    /// How many times slower such a batch is, if it loses as much time as a probe's step of this `slowness` did.
-    pub(super) fn batch_slowness(self, slowness: f64) -> f64 {
-        1.0 + (slowness - 1.0) * self.lone_row / self.pass()
+    /// How many times slower such a batch is, if it is as slow throughout as the last probe, and is held up for as
+    /// long as one of its steps.
+    pub(super) fn batch_slowness(self, speed: Speed) -> f64 {
+        let steady = speed.steady_slowness.max(1.0);
+        steady + (speed.slowness - steady) * self.lone_row / self.pass()
     }
 
     /// What a usual token takes at the auditors themselves.

@@ -258,8 +258,10 @@ impl Reference {
         let in_a_batch = ready.iter().map(|it| it.1.tokens_at_once).min().unwrap_or(0);
         let holders = |stage| ready.iter().filter(|it| it.0.contains(stage)).count();
         let auditors = Stage::all(self.stages).map(holders).min().unwrap_or(0);
-        let own_share = (auditors as f64 / self.auditors.gateways() as f64).min(1.0);
-        let on_their_way = in_a_batch.max(1) * (own_share * costs.batches_in_a_trip()) as usize;
+        let gateways = (self.auditors.gateways() as f64 / auditors.max(1) as f64).max(1.0);
+        self.prompts.set_gateways(gateways);
+        self.tokens.set_gateways(gateways);
+        let on_their_way = in_a_batch.max(1) * costs.batches_in_a_trip() as usize;
         self.tokens.set_at_once(in_a_batch.max(PROMPTS_AT_ONCE) + on_their_way);
         let is_slowest = ready.iter().all(|it| it.1.slowness <= speed.slowness);
         if is_slowest && before.is_none_or(|it| it.0 != speed) {
@@ -267,8 +269,7 @@ impl Reference {
             // A small model's probe is many times slower if it meets one batch of an audit. In a crowd,
             // multiplying every trip by that would come to seconds for each token.
             let is_crowd = on_their_way > 0 && self.tokens.crowd() >= CROWD_MIN;
-            let slowness =
-                if is_crowd { costs.batch_slowness(speed.slowness) } else { speed.slowness };
+            let slowness = if is_crowd { costs.batch_slowness(speed) } else { speed.slowness };
             self.tokens.note_probe(SLOWNESS_SHARE * slowness);
         }
         let floor_s = costs.tokens(0, 1) * self.tokens.slowness();

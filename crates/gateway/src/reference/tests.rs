@@ -4,6 +4,7 @@ use futures::FutureExt;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_model::Model;
 use hearthmesh_protocol::displaced::StepInput;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
 use crate::pace::Floor;
@@ -14,6 +15,8 @@ pub struct Echo {
     pub is_dead: AtomicBool,
     pub step_time: Mutex<Duration>,
     trip: Mutex<Duration>,
+    speed: Mutex<Speed>,
+    gateways: Mutex<usize>,
     steps: Mutex<Vec<AnswerStep>>,
 }
 
@@ -24,7 +27,7 @@ impl Stages for Echo {
     }
 
     fn gateways(&self) -> usize {
-        1
+        *self.gateways.lock()
     }
 
     async fn step(&self, _: usize, step: AnswerStep, _: Duration) -> Option<Tensor> {
@@ -42,7 +45,7 @@ impl Stages for Echo {
         if !trip.is_zero() {
             tokio::time::sleep(trip).await;
         }
-        let speed = Speed { row: 1e-4, lone_row: 1e-3, slowness: 1.0, ..Speed::default() };
+        let speed = *self.speed.lock();
         (!self.is_dead.load(Relaxed)).then(|| Roll { lost: Vec::new(), speed })
     }
 }
@@ -50,7 +53,9 @@ impl Stages for Echo {
 /// A reference of the tiny model, on an [`Echo`].
 pub fn open(context: usize, share: f64) -> (Arc<Reference>, Arc<Echo>) {
     let (is_dead, step_time, trip, steps) = Default::default();
-    let echo = Arc::new(Echo { model: Model::tiny(2), is_dead, step_time, trip, steps });
+    let speed = Speed { row: 1e-4, lone_row: 1e-3, slowness: 1.0, ..Speed::default() }.into();
+    let (model, gateways) = (Model::tiny(2), Mutex::new(1));
+    let echo = Arc::new(Echo { model, is_dead, step_time, trip, speed, gateways, steps });
     let reference = Reference::new(echo.clone(), echo.model.language().unwrap(), context, share);
     reference.call_roll(0).now_or_never().unwrap();
     (reference, echo)
@@ -210,4 +215,43 @@ async fn a_stream_that_began_in_a_slow_moment_is_slow_for_that_moment_only() {
     floor.wait_for_token(60).await;
     let took_s = recovered.elapsed().as_secs_f64();
     assert!((0.99 * usual_s..1.1 * usual_s).contains(&took_s), "{took_s} s for {usual_s}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateways_that_share_an_auditor_seldom_ask_it_for_too_much_together() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for (gateways, sessions, users) in [(2, 60, 60), (4, 20, 20), (8, 200, 200), (8, 200, 1)] {
+        let (reference, echo) = open(4_096, 0.02);
+        *echo.gateways.lock() = gateways;
+        reference.call_roll(0).await;
+        assert_eq!(reference.prompts.crowding(0), 1.0, "a lone session is slowed");
+        // Every gateway has such a burst.
+        let _places = Vec::from_iter((1..sessions).map(|it| reference.enter(it as u64 % users)));
+        for pace in [&reference.prompts, &reference.tokens] {
+            let allowed = PROMPTS_AT_ONCE as f64 * pace.crowding(0);
+            let mut toss =
+                || 1 + (1..gateways * sessions).filter(|_| rng.random_bool(0.02)).count();
+            let too_many = (0..5_000).filter(|_| toss() as f64 > allowed).count();
+            assert!(too_many <= 12, "{too_many} times, with {gateways} gateways");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_crowd_an_auditor_that_is_slow_in_all_its_work_is_given_the_time_for_it() {
+    let allowance = async |slowness, steady_slowness| {
+        let (reference, echo) = open(4_096, 0.02);
+        (*echo.trip.lock(), echo.speed.lock().attention) = (Duration::from_millis(20), 2e-6);
+        reference.known.lock()[0].speed = None;
+        reference.call_roll(0).await;
+        let _places = Vec::from_iter((0..5_000).map(|user| reference.tokens.enter(user)));
+        for slowness in [slowness, slowness + 0.01] {
+            let speed = Speed { slowness, steady_slowness, ..*echo.speed.lock() };
+            *echo.speed.lock() = speed;
+            reference.call_roll(0).await;
+        }
+        reference.tokens.slowness() / reference.tokens.crowd()
+    };
+    let (slow, held_up) = (allowance(6.0, 6.0).await, allowance(6.0, 1.0).await);
+    assert!(slow >= 6.0 && held_up < 2.1, "{slow} and {held_up} times its best");
 }
