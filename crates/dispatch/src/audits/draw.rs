@@ -5,7 +5,7 @@
 use hearthmesh_judge::{Budget, coverage};
 use hearthmesh_protocol::{Cause, Orders, Stage, StageSet, VolunteerId, message::Scope};
 use rand::Rng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{order::AuditOrder, recheck::neighbours};
 use crate::{
@@ -22,20 +22,34 @@ pub(crate) struct Draw {
     budget: Budget,
     /// The chance that a hop is drawn, by the hits that its volunteer has had.
     coverages: FxHashMap<u32, f64>,
+    /// The serials of the attempts whose audits are [extra](Self::is_extra).
+    extra: FxHashSet<u64>,
 }
 
 impl Draw {
     pub(crate) fn new(budget: Budget) -> Self {
-        Self { budget, coverages: FxHashMap::default() }
+        Self { budget, coverages: FxHashMap::default(), extra: FxHashSet::default() }
     }
 
     fn coverage(&mut self, hits: u32) -> f64 {
         *self.coverages.entry(hits).or_insert_with(|| coverage(&self.budget, hits))
     }
 
+    /// Whether this attempt of a language model is audited only because it is a canary. Its later turns are canaries
+    /// too, so its volunteers must not be asked to keep it. Promise 2 does not count on such an audit.
+    pub(crate) fn is_extra(&self, serial: u64) -> bool {
+        self.extra.contains(&serial)
+    }
+
+    /// Forgets the extra audits that have ended.
+    pub(crate) fn tidy(&mut self, attempts: &Log<Ended>) {
+        self.extra.retain(|serial| attempts.get(*serial).is_some_and(|it| it.audits.open > 0));
+    }
+
     /// Whatever audit an attempt is due that has just ended, with these stages in quarantine.
     pub(crate) fn draw(
         &mut self,
+        serial: u64,
         attempt: &Ended,
         quarantined: StageSet,
         volunteers: &Volunteers,
@@ -54,12 +68,14 @@ impl Draw {
         let Departure { payload, is_early, .. } = attempt.departure;
         // Volunteers see the audits of a coarse route, and a canary's later turns are canaries too.
         let would_show = self.budget.has_later_turns() && !attempt.departure.is_exact();
-        let is_drawn = is_drawn || payload.is_drawn || payload.canary && !would_show;
         let is_cut_short = !is_finite || is_early && attempt.audited;
+        let is_passed_over = !is_drawn && !payload.is_drawn && !is_cut_short && alone.is_empty();
+        let is_drawn = is_drawn || payload.is_drawn || payload.canary && !would_show;
         let hops = if is_drawn || is_cut_short { ran } else { alone };
         if hops.is_empty() && is_finite {
             return None;
         }
+        self.extra.extend((is_passed_over && self.budget.has_later_turns()).then_some(serial));
         let cause = if payload.canary {
             Cause::Injected
         } else if !quarantined.is_empty() && attempt.is_whole() {

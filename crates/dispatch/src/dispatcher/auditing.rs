@@ -27,7 +27,11 @@ impl Dispatcher {
         let &Ended { ref departure, ended_after, audited, is_long, .. } =
             self.attempts.get(order.serial)?;
         let Departure { request, route, .. } = *departure;
-        if order.kind() != Kind::Due || !audited || order.draw.is_some() {
+        if order.kind() != Kind::Due
+            || !audited
+            || order.draw.is_some()
+            || self.draw.is_extra(order.serial)
+        {
             return Some(order);
         }
         if !departure.is_held(&self.volunteers) {

@@ -96,8 +96,9 @@ impl Dispatcher {
         if !self.config.verification || !self.has_auditor || !attempt.audited && has_no_room {
             return None;
         }
+        self.draw.tidy(&self.attempts);
         let (scope, cause) =
-            self.draw.draw(attempt, quarantined, &self.volunteers, &mut self.rng)?;
+            self.draw.draw(serial, attempt, quarantined, &self.volunteers, &mut self.rng)?;
         let can_wait = !has_released && self.is_usable(&route, attempt.ending);
         let gate = if can_wait { quarantined } else { StageSet::NONE };
         Some(AuditOrder { gate, ..AuditOrder::new(serial, scope, cause) })

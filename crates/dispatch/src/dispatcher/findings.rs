@@ -29,7 +29,14 @@ impl Dispatcher {
         if let FullCheck::UnderWay { was_held, .. } = &mut attempt.audits.full_check {
             *was_held &= attempt.departure.is_held(&self.volunteers);
         }
-        findings.iter_mut().for_each(|findings| order.weigh_silence(attempt, findings));
+        let is_extra = order.scope.due && self.draw.is_extra(order.serial);
+        if let Some(findings) = &mut findings {
+            // Nobody was asked to keep it.
+            if is_extra && !attempt.departure.is_held(&self.volunteers) {
+                (findings.unopened, findings.withheld) = (StageSet::NONE, StageSet::NONE);
+            }
+            order.weigh_silence(attempt, findings);
+        }
         let erased = order.erased(attempt, findings.as_ref());
         let sequel = findings.as_ref().and_then(|it| order.sequel(it));
         let had_hit = !attempt.audits.hits.is_empty();

@@ -18,7 +18,8 @@ impl Dispatcher {
         while let Some(volunteer) = self.keeps_due.pop_first() {
             let begun = self.volunteers.get(volunteer).map_or(0, |it| it.begun);
             let is_audited = |it: &u64| self.attempts.get(*it).is_some_and(|it| it.audited);
-            let asked = self.queue.under_way(Kind::Due).filter(is_audited).chain(self.awaited());
+            let due = self.queue.under_way(Kind::Due).filter(|it| !self.draw.is_extra(*it));
+            let asked = due.filter(is_audited).chain(self.awaited());
             let asked = asked.filter(|it| !self.draws.is_unlogged(*it) || !is_audited(it));
             let unlogged = self.draws.logged.attempts_below.max(self.finished_below());
             let asked = asked.chain((unlogged..self.attempts.serials().end).filter(is_audited));

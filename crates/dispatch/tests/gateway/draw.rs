@@ -1,8 +1,8 @@
 //! What the draw shows to volunteers, and what it tells the judge.
 
-use hearthmesh_dispatch::{Config, Dispatcher, Payload};
+use hearthmesh_dispatch::{AuditOrder, Config, Dispatcher, Payload};
 use hearthmesh_judge::{Budget, coverage};
-use hearthmesh_protocol::{Cause, Report, Roster, StageSet};
+use hearthmesh_protocol::{Cause, Outcome, Report, Roster, StageSet};
 
 use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, seat, stage};
 
@@ -58,4 +58,58 @@ fn no_further_attempt_is_a_repeat_to_the_judge() {
         panic!("the audit is reported");
     };
     assert!(!audit.repeat);
+}
+
+/// Has an attempt in `exact` end, and many others overtake its audit. Gives that, and whether it was named in a call to keep hops.
+fn overtake_audit(pool: &mut Pool, payload: Payload) -> (Option<AuditOrder>, bool) {
+    let attempt = pool.gateways[0].start(0, &mut Payload { exact: true, ..payload }, &[]).unwrap();
+    pool.gateways[0].come_back(0, &attempt);
+    let (order, mut is_named) = (pool.gateways[0].poll_audit(), false);
+    pool.sync_all();
+    let gateway = &mut pool.gateways[0];
+    for _ in 0..600 {
+        let other = gateway.start(0, &mut { REAL }, &[]).unwrap();
+        gateway.abandon(&other);
+        while let Some(keep) = gateway.poll_keep() {
+            is_named |= keep.requests().contains(&attempt.request);
+            gateway.handle_kept(&keep);
+        }
+    }
+    (order, is_named)
+}
+
+#[test]
+fn volunteers_are_asked_to_keep_a_canarys_turn_no_more_often_than_a_users() {
+    for payload in [REAL, CANARY] {
+        let mut pool = language_pool();
+        let named = (0..200).filter(|_| {
+            let (order, is_named) = overtake_audit(&mut pool, payload);
+            order.inspect(|it| _ = pool.gateways[0].handle_findings(0, it, Some(clean(it))));
+            pool.sync_all();
+            is_named
+        });
+        let share = named.count() as f64 / 200.0;
+        assert!((share - coverage(&Budget::LANGUAGE, 0)).abs() < 0.1, "{share}");
+    }
+}
+
+#[test]
+fn a_volunteer_answers_for_an_old_hop_of_a_canary_only_if_it_was_asked_to_keep_it() {
+    let mut kinds = std::collections::BTreeSet::new();
+    for earlier in 0..30 {
+        let mut pool = language_pool();
+        (0..earlier).for_each(|_| drop(pool.smooth_attempt(REAL)));
+        let (order, is_named) = overtake_audit(&mut pool, CANARY);
+        let (order, gateway) = (order.unwrap(), &mut pool.gateways[0]);
+        let mut findings = clean(&order);
+        findings.hops[3].outcome = Outcome::Unseen;
+        findings.unopened = StageSet::only(findings.hops[3].stage);
+        gateway.handle_findings(0, &order, Some(findings));
+        let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
+        let is_reported = reports
+            .iter()
+            .any(|it| matches!(it, Report::Audit(it) if !it.findings.unopened.is_empty()));
+        kinds.insert((is_named, is_reported));
+    }
+    assert_eq!(kinds, [(false, false), (true, true)].into());
 }
