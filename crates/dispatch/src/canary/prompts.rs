@@ -95,20 +95,15 @@ impl Prompts {
         mut claim: impl FnMut(&[u32]) -> bool,
         rng: &mut impl Rng,
     ) -> Result<Vec<u32>, TextError> {
-        let word_bits = (self.words.len() as f64).log2();
-        let fewest_words = (CHANCE_BITS / word_bits).ceil() as usize;
+        let (word_bits, fewest_words) = (self.word_bits(), self.fewest_words());
         let (before, after) = match chat_frame(text) {
             Ok(it) if it.0.len() + it.1.len() + fewest_words <= length => it,
             _ => (text.prompt("")?, Vec::new()),
         };
         let room = length.saturating_sub(before.len() + after.len());
         for words in room..fewest_words {
-            for _ in 0..CLAIMS {
-                let mut prompt = before.clone();
-                prompt.resize_with(before.len() + words, || self.word(rng));
-                if claim(&prompt) {
-                    return Ok(prompt);
-                }
+            if let Some(prompt) = self.claim_words(&before, words, &mut claim, rng) {
+                return Ok(prompt);
             }
         }
         let room = room.max(fewest_words);
@@ -128,6 +123,50 @@ impl Prompts {
         tokens.truncate((0..=room).rfind(|kept| bits_with(*kept) >= CHANCE_BITS).unwrap_or(0));
         tokens.resize_with(room, || self.word(rng));
         Ok([before, tokens, after].concat())
+    }
+
+    /// So many tokens to follow those that are `kept` of a prefix or an earlier turn. If they are too few to be new by
+    /// chance, `claim` has to grant them, or failing that the whole prompt. None if it grants neither.
+    pub fn go_on(
+        &self,
+        text: &Text,
+        kept: &[u32],
+        length: usize,
+        mut claim: impl FnMut(&[u32]) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<Vec<u32>> {
+        if length >= text.prompt("").ok()?.len() + self.fewest_words() {
+            return self.compose(text, length, claim, rng).ok();
+        }
+        self.claim_words(&[], length, &mut claim, rng)
+            .or_else(|| Some(self.claim_words(kept, length, claim, rng)?.split_off(kept.len())))
+    }
+
+    /// The tokens `before`, and so many `words` that `claim` grants with them.
+    fn claim_words(
+        &self,
+        before: &[u32],
+        words: usize,
+        mut claim: impl FnMut(&[u32]) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<Vec<u32>> {
+        let mut prompt = before.to_vec();
+        for _ in 0..CLAIMS {
+            prompt.splice(before.len().., (0..words).map(|_| self.word(rng)));
+            if claim(&prompt) {
+                return Some(prompt);
+            }
+        }
+        None
+    }
+
+    fn word_bits(&self) -> f64 {
+        (self.words.len() as f64).log2()
+    }
+
+    /// So many random words are new by chance.
+    fn fewest_words(&self) -> usize {
+        (CHANCE_BITS / self.word_bits()).ceil() as usize
     }
 
     fn word(&self, rng: &mut impl Rng) -> u32 {

@@ -209,7 +209,8 @@ impl Canaries {
             has_room = has_room => has_room?,
         }
         let reused;
-        (request.earlier, reused) = self.take_earlier(owner, tokens);
+        (request.earlier, reused) =
+            self.core.turns.lock().take_with_caches(owner, tokens, reference.losses());
         let caches = request.earlier.as_mut().and_then(|(it, _)| it.kept.take());
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.tokens_left());
         let (places, entered) = (reference.enter(user), Instant::now());
@@ -228,8 +229,9 @@ impl Canaries {
                 || Some((&it.tokens, Tensor::join(std::slice::from_ref(&request.prompt), 0..1)?));
             let made_up = it.made_up.as_ref().map(|(tokens, first)| (tokens, first.clone()));
             let (tokens, first) = made_up.or_else(own)?;
-            Some((tokens.get(..*rows as usize)?.into(), first))
+            Some((tokens.get(..*rows as usize)?.to_vec(), first))
         });
+        let kept_rows = kept.as_ref().map_or(request.prefixes.tokens().len(), |it| it.0.len());
         let seat = is_chosen.then(|| Seat::new(reference, places, most, caches));
         // Opens the floor, and returns only if the session is to be refused.
         let opening = async {
@@ -261,7 +263,7 @@ impl Canaries {
                 self.displace(&mut request, made_up.rows.clone());
                 Some(Displaced { prompt: tokens.into(), made_up, seat })
             };
-            paced.wait_to_leave(displaced).await?;
+            paced.wait_to_leave(tokens.len() - kept_rows, displaced).await?;
             request.is_hurried = entered.elapsed() < pace::LONG_WAIT
                 || wait_max == pace::WAIT_MAX && is_overloaded();
             carry(&self.core, request, &mut paced).await
@@ -288,21 +290,6 @@ impl Canaries {
             self.core.lock().counters.late_canaries += 1;
         }
         ended
-    }
-
-    /// The turn that a prompt of these `tokens` follows, and the rows that the reference would have from it.
-    /// A displaced conversation whose caches are lost begins anew, with a new coin, if it would have to keep
-    /// to a later turn's floor. Volunteers see one that ends early, so that counts as a late canary.
-    fn take_earlier(&self, owner: Owner, tokens: &[u32]) -> (Option<(Parked, u32)>, usize) {
-        let mut turns = self.core.turns.lock();
-        let (reused, mut earlier) = (turns.reusable_rows(owner, tokens), turns.take(owner, tokens));
-        drop(turns);
-        let lost = earlier.as_mut().and_then(|(it, _)| it.kept.take_if(|it| it.is_lost()));
-        if lost.is_some() && reused > 0 {
-            self.core.lock().counters.late_canaries += 1;
-            return (None, 0);
-        }
-        (earlier, reused)
     }
 
     /// Gives the user's prompt. The canary keeps that user, who chose its size and its moment.

@@ -57,7 +57,7 @@ pub(super) struct Parked {
     pub(super) kept: Option<Arc<Kept>>,
     /// The turns of its conversation that came before it.
     pub(super) turns: u32,
-    /// Were it a canary, its user's caches might be gone: it came from another gateway, or an auditor has failed since.
+    /// Were it a canary, its user's caches might be gone: it came from another gateway, or an auditor has failed or run out of room since.
     pub(super) is_unknown_to_auditors: bool,
     pub(super) exchange: Box<Exchange>,
 }
@@ -69,6 +69,11 @@ impl Drop for Parked {
 }
 
 impl Parked {
+    /// Whether auditors have lost caches that its next turn's floor would count on.
+    fn has_just_lost_caches(&self) -> bool {
+        !self.is_unknown_to_auditors && self.kept.as_ref().is_some_and(|it| it.is_lost())
+    }
+
     fn bytes(&self) -> usize {
         ATTEMPT_BYTES + 2 * size_of_val(&self.tokens[..]) + self.exchange.transcript.tensor_bytes()
     }
@@ -89,6 +94,7 @@ pub(super) struct Turns {
     all: BTreeMap<u64, (Parked, Fingerprint)>,
     parkings: u64,
     auditors_failures: u64,
+    auditors_losses: u64,
     by_fingerprint: BTreeSet<(Fingerprint, u64)>,
     users: HashMap<u64, Holding>,
     bytes: usize,
@@ -123,6 +129,7 @@ impl Turns {
             all: BTreeMap::new(),
             parkings: 0,
             auditors_failures: 0,
+            auditors_losses: 0,
             by_fingerprint: BTreeSet::new(),
             users: HashMap::new(),
             bytes: 0,
@@ -179,6 +186,39 @@ impl Turns {
     pub(super) fn note_auditors_failures(&mut self, failures: u64) {
         if std::mem::replace(&mut self.auditors_failures, failures) != failures {
             self.all.values_mut().for_each(|(parked, _)| parked.is_unknown_to_auditors = true);
+        }
+    }
+
+    /// [Takes](Self::take) the attempt that `prompt` follows, and gives its [reusable rows](Self::reusable_rows) too.
+    /// Auditors have told of so many `losses` of caches by now.
+    pub(super) fn take_with_caches(
+        &mut self,
+        owner: Owner,
+        prompt: &[u32],
+        losses: u64,
+    ) -> (Option<(Parked, u32)>, usize) {
+        if std::mem::replace(&mut self.auditors_losses, losses) != losses
+            || self.find(owner, prompt).is_some_and(|it| it.parked.has_just_lost_caches())
+        {
+            self.hide_lost_caches();
+        }
+        let (reusable, mut earlier) = (self.reusable_rows(owner, prompt), self.take(owner, prompt));
+        earlier.iter_mut().for_each(|(it, _)| _ = it.kept.take_if(|it| it.is_lost()));
+        (earlier, reusable)
+    }
+
+    /// A canary whose caches gave way goes on, at a first turn's floor. So that this does not mark it, so do the
+    /// turns of all users who have parked as many rows as its user had at auditors: theirs could have given way instead.
+    fn hide_lost_caches(&mut self) {
+        let rows = |holding: &Holding, counts: fn(&Parked) -> bool| -> usize {
+            let parked = holding.numbers.iter().map(|number| &self.all[number].0);
+            parked.filter(|it| counts(it)).map(|it| it.tokens.len()).sum()
+        };
+        let losers = self.users.values().filter(|it| rows(it, Parked::has_just_lost_caches) > 0);
+        let Some(least) = losers.map(|it| rows(it, |it| it.kept.is_some())).min() else { return };
+        let alike = self.users.values().filter(|it| rows(it, |_| true) >= least);
+        for number in Vec::from_iter(alike.flat_map(|it| &it.numbers)) {
+            self.all.entry(*number).and_modify(|(it, _)| it.is_unknown_to_auditors = true);
         }
     }
 
@@ -255,6 +295,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::reference::tests::{open, overflow, seat};
 
     const MIB: usize = 1 << 20;
 
@@ -329,5 +370,25 @@ mod tests {
         turns.own_rows_max = 40 * Booking::Paged.planned_rows();
         (0..50).for_each(|token| _ = park(&mut turns, 1, token));
         assert!((0..50).all(|token| has(&turns, 1, token) == (token >= 10)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_canary_whose_caches_gave_way_goes_on_at_the_same_floor_as_a_real_turn_like_it() {
+        for order in [[0, 1, 2], [2, 1, 0]] {
+            let (reference, echo) = open(400, 0.02);
+            let mut turns = Turns::new(Some(usize::MAX), Booking::Paged, [0; 32]);
+            // User 0 has two displaced conversations, user 1 two real ones, and user 2 one.
+            (0..5).for_each(|count| _ = park(&mut turns, count / 2, count as u32 % 2));
+            for (parked, _) in turns.all.values_mut().take(2) {
+                parked.kept = Some(seat(&reference, 0, 400).keep());
+            }
+            overflow(&reference, &echo).await;
+            for user in order {
+                let (earlier, reusable) =
+                    turns.take_with_caches((user, 0), &[0; 99], reference.losses());
+                assert!(earlier.expect("it begins anew").0.kept.is_none());
+                assert_eq!(reusable, if user == 2 { REUSED_ROWS_MIN } else { 0 }, "user {user}");
+            }
+        }
     }
 }

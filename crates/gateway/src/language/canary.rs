@@ -103,11 +103,12 @@ impl Completions {
         let made = spawn_blocking(move || {
             let ((kept, first), rng) = (kept.unzip(), &mut rand::rng());
             let (is_later_turn, kept) = (kept.is_some(), kept.unwrap_or(prefix));
-            let claim = |it: &[u32]| {
-                !kept.is_empty()
-                    || it.len() == tokens && short.as_ref().is_none_or(|list| list.lock().claim(it))
+            let claim = |it: &[u32]| short.as_ref().is_none_or(|list| list.lock().claim(it));
+            let added = if kept.is_empty() {
+                prompts.compose(&model.text, tokens, |it| it.len() == tokens && claim(it), rng).ok()
+            } else {
+                prompts.go_on(&model.text, &kept, tokens - kept.len(), claim, rng)
             };
-            let added = prompts.compose(&model.text, tokens - kept.len(), claim, rng);
             let added = added.unwrap_or_default();
             let is_new = added.len() == tokens || !kept.is_empty();
             let mut any = |count| {
@@ -155,12 +156,13 @@ impl<'a> Paced<'a> {
     }
 
     /// Waits until the session may leave. It becomes a canary meanwhile, if its user's prompt is
-    /// `displaced`, and the reference begins on that prompt.
+    /// `displaced`, and the reference begins on that prompt. A canary would have so many `new_rows` made up.
     pub(crate) async fn wait_to_leave(
         &mut self,
+        new_rows: usize,
         displaced: impl Future<Output = Option<Displaced>>,
     ) -> Result<(), SessionError> {
-        let listing = self.floor.places.prompt.listing_time(self.floor.rows());
+        let listing = self.floor.places.prompt.listing_time(new_rows);
         let listed = listing.map(|it| Instant::now() + it);
         let displaced = displaced.await;
         let is_late = listed.is_some_and(|it| it < Instant::now());
@@ -455,7 +457,7 @@ mod tests {
                 floor.open();
             };
             let session = async {
-                paced.wait_to_leave(displaced).await.unwrap();
+                paced.wait_to_leave(200, displaced).await.unwrap();
                 let (mut times, mut next) = (vec![began.elapsed()], Some(prompt.clone()));
                 while let Some(rows) = next {
                     assert!(paced.wait_to_pick().await);
@@ -499,7 +501,7 @@ mod tests {
                 })
             };
             let _reader = (!hung_up).then_some(reader);
-            let ended = paced.wait_to_leave(displaced).await;
+            let ended = paced.wait_to_leave(9, displaced).await;
             assert_eq!(ended.is_err(), hung_up);
             paced.end(&ended).await;
         }
@@ -534,5 +536,34 @@ mod tests {
                 .rows;
             assert!(later.rows() == 9 && later.bytes().starts_with(rows.bytes()));
         }
+    }
+
+    /// Whether so many canaries, which add so many `tokens` to one prefix or each to an earlier turn, all add others.
+    async fn additions_are_new(count: u32, tokens: usize, is_later_turn: bool) -> bool {
+        let dir = tempfile::tempdir().unwrap();
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
+        let mut sent = std::collections::HashSet::new();
+        for number in 0..count {
+            let earlier = vec![5, number % 100, number / 100];
+            let kept = is_later_turn.then(|| (earlier, shared.model.embed(&[5])));
+            let made = shared.make_up((kept, 3 + tokens), vec![5; 3], Some(short.clone())).await;
+            sent.insert(made.tokens[3..].to_vec());
+        }
+        sent.len() == count as usize
+    }
+
+    #[tokio::test]
+    async fn a_few_tokens_that_are_added_to_a_prefix_or_a_turn_do_not_come_twice() {
+        for is_later_turn in [false, true] {
+            assert!(additions_are_new(200, 1, is_later_turn).await);
+            assert!(additions_are_new(2_000, 2, is_later_turn).await);
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "one came twice")]
+    async fn known_issue_k82_single_tokens_to_add_to_a_prefix_run_out() {
+        assert!(additions_are_new(1_100, 1, false).await, "one came twice");
     }
 }

@@ -105,6 +105,8 @@ struct Known {
     /// How often it has begun to miss calls. It may have lost its caches each time.
     absences: u64,
     is_away: bool,
+    /// The caches that have had to give way there.
+    losses: u64,
     /// Its steps that are past their time. That steers new answers, and has no bearing on any floor.
     overdue: usize,
 }
@@ -161,6 +163,11 @@ impl Reference {
     /// How often an auditor may have lost its caches.
     pub(super) fn failures(&self) -> u64 {
         self.known.lock().iter().map(|it| it.absences).sum()
+    }
+
+    /// How many caches have had to give way to others.
+    pub(super) fn losses(&self) -> u64 {
+        self.known.lock().iter().map(|it| it.losses).sum()
     }
 
     /// The places of a new session. Take them before its coin is tossed.
@@ -236,7 +243,9 @@ impl Reference {
             return None;
         };
         lost.iter().for_each(|number| _ = self.wanted.lock().numbers.remove(number));
-        self.known.lock()[seat].is_away = false;
+        let known = &mut self.known.lock()[seat];
+        known.is_away = false;
+        known.losses += lost.len() as u64;
         Some((speed, sent.elapsed().as_secs_f64()))
     }
 

@@ -13,6 +13,7 @@ use crate::pace::Floor;
 pub struct Echo {
     model: Model,
     pub is_dead: AtomicBool,
+    is_full: AtomicBool,
     pub step_time: Mutex<Duration>,
     trip: Mutex<Duration>,
     speed: Mutex<Speed>,
@@ -40,25 +41,32 @@ impl Stages for Echo {
         self.model.language().filter(|_| !self.is_dead.load(Relaxed)).map(|it| it.input(&tokens))
     }
 
-    async fn call_roll(&self, _: usize, _: RollCall, _: Duration) -> Option<Roll> {
+    async fn call_roll(&self, _: usize, call: RollCall, _: Duration) -> Option<Roll> {
         let trip = *self.trip.lock();
         if !trip.is_zero() {
             tokio::time::sleep(trip).await;
         }
         let speed = *self.speed.lock();
-        (!self.is_dead.load(Relaxed)).then(|| Roll { lost: Vec::new(), speed })
+        let lost = if self.is_full.swap(false, Relaxed) { call.wanted } else { Vec::new() };
+        (!self.is_dead.load(Relaxed)).then_some(Roll { lost, speed })
     }
 }
 
 /// A reference of the tiny model, on an [`Echo`].
 pub fn open(context: usize, share: f64) -> (Arc<Reference>, Arc<Echo>) {
-    let (is_dead, step_time, trip, steps) = Default::default();
+    let (is_dead, is_full, step_time, trip, steps) = Default::default();
     let speed = Speed { row: 1e-4, lone_row: 1e-3, slowness: 1.0, ..Speed::default() }.into();
     let (model, gateways) = (Model::tiny(2), Mutex::new(1));
-    let echo = Arc::new(Echo { model, is_dead, step_time, trip, speed, gateways, steps });
+    let echo = Arc::new(Echo { model, is_dead, is_full, step_time, trip, speed, gateways, steps });
     let reference = Reference::new(echo.clone(), echo.model.language().unwrap(), context, share);
     reference.call_roll(0).now_or_never().unwrap();
     (reference, echo)
+}
+
+/// Has all caches give way, and a roll call tell of it.
+pub async fn overflow(reference: &Reference, echo: &Echo) {
+    echo.is_full.store(true, Relaxed);
+    reference.call_roll(0).await;
 }
 
 pub fn seat(reference: &Arc<Reference>, user: u64, rows: usize) -> Seat {

@@ -11,8 +11,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::tap::{Follows, TappedHop};
 
-/// A canary's turn that adds fewer rows holds too little chance to be new, as a user's "go on" does.
-const NEW_ROWS_MIN: u32 = 16;
+/// A drill could use up all turns that add fewer rows.
+const NEW_ROWS_MIN: u32 = 2;
 
 /// A hash of each row of an attempt's prompt and answer, by its request. Those of a declared prefix are 0.
 pub(super) type Texts = FxHashMap<u64, Vec<u32>>;
