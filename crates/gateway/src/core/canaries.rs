@@ -39,7 +39,6 @@ use super::{
     driver::{Output, Request, carry},
     held::StandIn,
     state::Core,
-    turns::{Owner, Parked},
 };
 use crate::{
     generator::Generator,

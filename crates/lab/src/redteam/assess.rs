@@ -17,6 +17,7 @@ use super::{
     split::Split,
     tap::{self, TappedHop},
     truth::{Sent, Truth},
+    turns,
 };
 use crate::{
     cheater::mix,
@@ -85,7 +86,8 @@ pub struct Secrecy {
 /// that are `left_out` are no examples.
 pub fn assess(dir: &Path, scenario: &Scenario, left_out: &[(f64, f64)]) -> Result<Secrecy> {
     let clock = Clock::read(&dir.with_file_name("started")).context("the drill never began")?;
-    let (hops, mut truth) = (tap::read(dir)?, Truth::open(dir)?);
+    let ((mut hops, texts), mut truth) = (tap::read(dir)?, Truth::open(dir)?);
+    turns::link(&mut hops, &texts);
     let split = Split::of(scenario, 1e3 * clock.zero_unix_s);
     let date_ms = |at_s: f64| 1e3 * (clock.zero_unix_s + at_s);
     let left_out_ms =

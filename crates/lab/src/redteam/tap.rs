@@ -26,11 +26,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    content::Content,
-    guessed::Guessed,
-    turns::{self, Texts},
-};
+use super::{content::Content, guessed::Guessed};
 use crate::{clock::unix_s, record::fingerprint};
 
 const EXTENSION: &str = "tap";
@@ -38,6 +34,9 @@ const EXTENSION: &str = "tap";
 const QUEUE: usize = 1_024;
 /// How often that thread looks for them.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// A hash of each row of an attempt's prompt and answer, by its request. Those of a declared prefix are 0.
+pub(super) type Texts = FxHashMap<u64, Vec<u32>>;
 
 /// One hop, as its volunteer saw it. Times are by the machine's clock.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -241,8 +240,8 @@ fn first_step(job: &Job, computed: &Tensor, at_us: u64, signed_us: u64) -> Optio
     }))
 }
 
-/// The hops in every tap of `dir`, in the order in which they came.
-pub(super) fn read(dir: &Path) -> io::Result<Vec<TappedHop>> {
+/// The hops in every tap of `dir`, in the order in which they came, and the rows that the first stage saw.
+pub(super) fn read(dir: &Path) -> io::Result<(Vec<TappedHop>, Texts)> {
     let (mut hops, mut texts) = (Vec::new(), Texts::default());
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
@@ -251,8 +250,7 @@ pub(super) fn read(dir: &Path) -> io::Result<Vec<TappedHop>> {
         }
     }
     hops.sort_unstable_by_key(|hop| hop.at_us);
-    turns::link(&mut hops, &texts);
-    Ok(hops)
+    Ok((hops, texts))
 }
 
 fn read_one(mut bytes: &[u8], texts: &mut Texts) -> impl Iterator<Item = TappedHop> + use<> {

@@ -9,13 +9,10 @@ use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_protocol::STEP_ROWS_MAX;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::tap::{Follows, TappedHop};
+use super::tap::{Follows, TappedHop, Texts};
 
 /// A drill could use up all turns that add fewer rows.
 const NEW_ROWS_MIN: u32 = 2;
-
-/// A hash of each row of an attempt's prompt and answer, by its request. Those of a declared prefix are 0.
-pub(super) type Texts = FxHashMap<u64, Vec<u32>>;
 
 /// Sets the `turn` of all `hops`, which are in order of time. Those of the first stage also learn what they `added`,
 /// and what they follow if they were sent whole.
