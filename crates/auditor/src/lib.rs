@@ -206,6 +206,8 @@ impl Auditor {
         self.is_cut_off.fetch_or(gathered.is_none(), Relaxed);
         let gathered = gathered?;
         if let Some(coarse) = ticket.route.iter().find(|it| it.class != Class::Exact) {
+            // Threads that hang are to be seen at once, and not taken for a slow disk.
+            self.cores.run(work, Lane::Due, || ()).await?;
             for position in own.clone() {
                 stage_files::load(model, position, coarse.class).await?;
             }
