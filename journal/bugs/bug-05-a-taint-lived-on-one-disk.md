@@ -32,3 +32,5 @@ It now keeps the earliest 1,024 taints that no keeper has. `a_taint_that_no_othe
 **Closed by rule.** Since [the rule for look-ups](../committed-labels.md), a taint is shown only once a majority has it, so none that was shown can be lost with a disk. Before that a look-up gives 503, with a warning.
 The copies described above remain, to bring such a taint to the ledger. A taint whose every copy is destroyed before then is a limit of the fault model, by the two runs above, and `docs/limits.md` has it.
 `test_a_taint_whose_every_copy_is_destroyed_before_it_is_saved_leaves_nothing_vouched_for` in `tests/test_gateway_disks.py` holds the safe behaviour, in the place of the test that was expected to fail.
+
+**The tests named above went with that design.** Their successors are in `tests/test_warnings.py`.
