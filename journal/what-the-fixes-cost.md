@@ -199,7 +199,7 @@ And for the last fixes. The ranges overlap in every row.
 | 32 streams | 823 (778 to 824) | 797 (776 to 856) |
 | first token after 2,000, in seconds | 4.3 (4.1 to 4.3) | 4.1 (3.7 to 4.2) |
 
-No difference shows. Each bug's file has its own cost, and these are the largest. Only the last row was measured.
+No difference shows. Each bug's file has its own cost, and these are the largest. Only those with counts were measured.
 
 | fix | cost |
 | --- | --- |
@@ -207,4 +207,7 @@ No difference shows. Each bug's file has its own cost, and these are the largest
 | [Blame follows keys](blame-follows-keys.md) | A receipt is about 10 characters longer for each stage. Each outbox holds some 200 bytes for each volunteer. |
 | [Caches are booked at each volunteer](booking-caches.md) | A stream can pause, and new requests wait or are refused. |
 | [2025](bugs/bug-2025-a-damaged-vocabulary.md), [K20](bugs/bug-k20-an-auditors-gpu-had-no-guard.md) | A prompt is tokenised twice. An auditor's GPU has half its speed. |
-| [A model's own spelling of JSON](json-spellings.md) | On SmolLM2, 11% more tokens under closed schemas. Under open ones, 20 of 64 answers run to `max_tokens`, where 10 did. |
+| K18, K35 | A verdict on a language model often takes one more hit. Hops in integers take twice the room. |
+| [K53](bugs/bug-k53-short-prompts-wait-over-30-s.md) | In an overload busy users get many more 429s. In one rig 46% of requests were served, against 89% by a build that was also better optimised. |
+| K79, K80, K82 | A turn that adds up to 16 tokens leaves 20 ms later. With more gateways than auditors, bursts wait longer. |
+| [A model's own spelling of JSON](json-spellings.md) | A stream pauses while a value is on trial, and taking one back is a further session. On SmolLM2, 36 of 256 answers run to `max_tokens`, where 42 did, and one ends with `invalid_schema`, where none did. |

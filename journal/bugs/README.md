@@ -5,30 +5,27 @@ K1 to K116 had been written down before, mostly as limits. 2001 to 2083 were fou
 
 | part | fixed | partly fixed, or tried and not fixed | not tried |
 | --- | --- | --- | --- |
-| tests | 2001, K98 to K101, K103 to K106, K113 | K102 | K107 to K112, K114 to K116, 2256 |
-| labels and lost data | 2002 to 2015, K1, K4, K8, K11, K15, K19, 2203, 2215, 2216, 2226 to 2228, 2231, 2242 to 2245, 2267, 2380 | K2, K3, K5 (x), K7, K16, K17 | K6 (x), K9 (x), K10, K21, K22 (x), K26 (x), 2248 (x), 2252, 2253 (x) |
-| answers | 2016, 2019 to 2024, 2026 to 2036, K20, 2201, 2202, 2209, 2211 to 2214, 2221, 2222, 2235, 2261, 2262, 2264, 2300, 2382 | 2017 and 2265 (x), 2018 (x), 2025, K23, K24, K25, 2210, 2260, 2266 | K29, K30, K93, K94 (x), K95, 2223, 2234, 2236, 2263 |
-| blame and canaries | 2038, 2040 to 2043, 2046 to 2049, K36, K71, 2204, 2205, 2219, 2229, 2230, 2237, 2381 | 2037, 2039, 2044, K28 | 2045, K12, K13, K14 (x), K18, K27, K31 to K34 (x), K35, K37, K38, K74 to K76, K77 and K78 (x), K79 to K84, K86, K87, K90, 2208 (x), 2249, 2268 |
-| crashes, hangs and security | 2050 to 2059, K54, K61, K68, 2207, 2218, 2220, 2239, 2240 | K39 (x), K57 (x), K60, K65, 2233 | K40 to K45, K46 and K47 (x), K48 to K50, K52 (x), K53, K55, K56 and K58 (x), K59, K62, K63, K64 (x), K66, K69, K70, K72, 2225, 2250 and 2251 (x), 2254, 2255, 2269 |
-| commands and pages | 2060 to 2072, 2074 to 2082, K67, 2206, 2217, 2238, 2241, 2246, 2247, 2360 | 2073, 2083, K73, K89 (x), 2224, 2232 | K88 (x), K96 (x), 2270 |
-| the list itself | | K85 | K97 |
+| tests | 2001, K98 to K101, K103 to K106, K109, K111, K113, 2256 | K102, K107 (x), K110 (x), K112, K115, K116 | K108, K114 |
+| labels and lost data | 2002 to 2015, K1, K4, K8, K11, K15, K16, K19, 2203, 2215, 2216, 2226 to 2228, 2231, 2242 to 2245, 2248, 2253, 2267, 2380, 2420, 2421 | K2 (x), K3, K5 (x), K6, K7, K17, K26 | K9 (x), K10, K21, K22 (x), 2252, 2422 |
+| answers | 2016, 2018 to 2024, 2026 to 2036, K20, K24, 2201, 2202, 2209, 2211 to 2214, 2221 to 2223, 2234 to 2236, 2260 to 2264, 2266, 2271, 2300, 2382, 2400 to 2403 | 2017 and 2265 (x), 2025, K23 (x), K25, K29 (x), K93 (x), K95 (x), 2210, 2404 | K30, K94 (x), 2275 (x), 2276, 2277 |
+| blame and canaries | 2038, 2040 to 2044, 2046 to 2049, K18, K36, K71, K87, 2204, 2205, 2219, 2229, 2230, 2237, 2249, 2381, 2441, 2460 | 2037 (x), 2039, 2045, K12, K13, K27 (x), K28, K35, K37, K38, K76, K79, K80, K82 (x), 2208 (x), 2268 | K14 (x), K31 to K34 (x), K74, K75, K77 and K78 (x), K81, K83, K84, K86, K90, 2500 |
+| crashes, hangs and security | 2050 to 2059, K53, K54, K61, K68, K72, 2207, 2218, 2220, 2225, 2233, 2239, 2240, 2269, 2272, 2481, 2482 | K39, K40, K41 and K42 (x), K43, K44, K46 (x), K48 to K50, K57 (x), K60, K65, K66, 2251 (x) | K45, K47 (x), K52 (x), K55, K56 and K58 (x), K59, K62, K63, K64 (x), K69, K70, 2250 (x), 2254, 2255, 2480 (x), 2483 |
+| commands and pages | 2060 to 2072, 2074 to 2083, K67, K96, 2206, 2217, 2224, 2232, 2238, 2241, 2246, 2247, 2270, 2273, 2360, 2440 | 2073 (x), K73 (x), K89 (x), 2274, 2442 | K88 (x) |
+| the list itself | K97 | K85 | |
 
-The cases of 2017, 2018, 2025, 2037, 2039, 2044, 2073, K2, K3, K7, K16 and K17 hold. Their files say which narrower cases are left. Those of K36 and K65 now prove nothing: the twin is refused before the first can begin, and the second also wants a verdict while the disk hangs.
+Most of those that were tried are fixed as they were reported, and their files say which narrower cases are left. K37 did not show in 18 runs of its drill, which does not rule it out.
+The case of K36 now proves nothing, since the twin is refused before it can begin; `tests/test_admission.py` has its port.
 
 ## Open bugs with no file
 
-All were found by independent tests. 2250 to 2256 are in [the-second-refusal](../the-second-refusal.md).
+2250 to 2256 are in [the-second-refusal](../the-second-refusal.md). The authors of fixes found 2480 and 2500, and independent tests the others.
 
 | bug | what happens | cause, by reading |
 | --- | --- | --- |
-| 2208 | A verdict's public summary names canaries and audited neighbours. | `summary` serves the judge's whole `Summary`. |
-| 2223 | One long comparison gets its user's other requests a 429. | It holds that user's turn. |
-| 2225 | After `rotate issuer`, a relay that restarts in an outage refuses older volunteers. | It keeps no register, and `Keyring::admit` says `NotYet` to a former issuer's invitation. |
-| 2234 | On gpt-oss, words beside a call become a final answer, and the loop's thinking is dropped. **The fix of 2026 caused it.** | `part_words` gives them a turn of their own, and `losses.rs` does not mark thinking. |
-| 2236 | A header with `<\|constrain\|>` shows in an answer, and words before a quoted `</think>` vanish from a history. | Not traced. |
-| 2248 | Ten minutes with no auditor count against a pair that awaits a recheck. | `take_overdue` does not ask whether anybody could have asked it. |
-| 2249 | After a restore, a machine that has moved since the backup is kept out for 60 s. | Its old name is `serving`, so `admit_use` says `NotYet`. |
-| 2263 | A tool with no arguments that is declared `{"type": "object"}` gets invented ones. **It is the price of the fix of 2017.** | That schema allows any. |
-| 2268 | A restore puts out volunteers of an issuer that format 2 replaced as stolen. **The fix of K39 caused it,** and stays, since a thief could admit anybody. | `has_lost` needs `former_issuers`, which format 2 lacks. |
-| 2269 | Take out an auditor, `add-cell`, `rotate issuer`, and restore an earlier backup: the stolen issuer's tokens work again. It also keeps out a volunteer that slept through those editions. | `keeps_cells_of` compares seats, so succession is not transitive. |
-| 2270 | `publish` has to be run twice to move every verifier. | It hands an edition to gateways only once the ledger has it. |
+| 2275 | A call to a tool that is not on offer becomes a call to one that is. | The mask allows only the names on offer. |
+| 2276 | The seed that a list of prompts reports repeats only its first answer. | Not traced. |
+| 2277 | A value that breaks its schema is led to one that fits, however far from it. | A mask can only ban tokens. |
+| 2422 | The stream of taints names answers that were withdrawn and made again. | A held answer enters the index before it is accepted. |
+| 2480 | A stream breaks off if other gateways keep its volunteer's cache full. | Turns are taken only within a gateway. |
+| 2483 | `rotate relay` can leave the pool with no answers for 24 s. | All volunteers restart at once. Only partly traced. |
+| 2500 | After a taint a real conversation is sent again whole, and a canary's never. Not run. | `Turns::find` skips the parked turn, so the next gets a new coin. |
