@@ -138,6 +138,8 @@ pub async fn run_in(
     let router = http::monitoring(&node.keyring, auditor.clone())
         .merge(http::taking_editions(&node.keyring));
     tokio::select! {
+        // It serves before it starts anything that may wait for a disk.
+        biased;
         ended = http::serve(port, node, router) => ended,
         never = node.keyring.keep_members(node.data_dir.join("members")) => never,
         never = node.keyring.follow_verifiers(endpoint, review) => never,
