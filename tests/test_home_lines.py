@@ -97,8 +97,11 @@ def test_its_cap_holds_for_the_packets_that_go_through_the_relay(home: IO[str], 
     assert rate_kbit < 1.1 * cap_kbit
 
 
+K89 = pytest.mark.xfail(strict=True, reason="K89: openings are not paced, since a late one means quarantine")
+
+
 @pytest.mark.no_canaries("its one answer must come from volunteers")
-@pytest.mark.parametrize("weights", ["w8", "original"])
+@pytest.mark.parametrize("weights", ["w8", pytest.param("original", marks=K89)])
 def test_its_cap_holds_while_it_shows_tensors_to_an_auditor(home: IO[str], tmp_path: Path, weights: str) -> None:
     cap_kbit = 500
     sh("nft -f -", input=COUNT_AND_BLOCK_UDP)

@@ -16,6 +16,6 @@ A first audit's time was left alone. It holds up settlement, so a pair that drip
 
 **Cost.** A pair that drips bytes and answers no ping is stopped after ten minutes and not 20 s. It is in quarantine meanwhile.
 
-**Slow lines.** Since [K89](bug-k89-openings-pass-the-cap.md), a volunteer of a converted pool whose line is under 8 Mbit/s serves in `exact`, and is asked for nothing. Under 1 Mbit/s openings leave in pieces, which the transport does not take for a stall.
+**Slow lines.** Since [K89](bug-k89-openings-pass-the-cap.md), a volunteer of a converted pool whose line is under 8 Mbit/s serves in `exact`, and is asked for nothing.
 
-**What is left.** In a pool that is not converted, or on a line that is far slower than it measured, a pair still goes into quarantine until its recheck has passed. With over ten minutes of openings queued it is taken to withhold.
+**What is left.** In a pool that is not converted, or on a line that is far slower than it measured, a pair still goes into quarantine until its recheck has passed. With over ten minutes of openings queued it is taken to withhold, and so is a holder whose link to an auditor carries under 0.5 Mbit/s, which the transport closes.

@@ -1,13 +1,17 @@
-# K89: a coarse volunteer exceeded `--upload-kbit` while it showed tensors
+# K89: a coarse volunteer exceeds `--upload-kbit` while it shows tensors (partly fixed)
 
 **Found by** the author of the cap.
 
-**How it showed.** A volunteer in `q8` with a cap of 500 kbit/s sent 1,410 kbit in 40 ms, when an answer of 1,000 tokens was checked.
+**How it shows.** A volunteer in `q8` with a cap of 500 kbit/s sent 1,410 kbit in 40 ms, when an answer of 1,000 tokens was checked.
 
-**Cause.** Openings went past the pacer, since a late one puts an honest pair in quarantine.
+**Cause.** Openings go past the pacer, and later work pays for them. An audit allows 1.5 s and 8 Mbit/s, and cannot wait longer since it holds up settlement.
 
-**Fix.** Under a cap, answers to auditors go through the pacer, in pieces and in order. So that this costs no quarantine, a volunteer that is slower than the 8 Mbit/s which an audit allows asks to serve in `exact`, where nothing is shown. Any volunteer could choose that before, so a cheater gains nothing.
+**Fix, for converted pools.** A volunteer that is slower than 8 Mbit/s asks to serve in `exact`, where a route is audited from its tokens. Any volunteer could choose that before, so a cheater gains nothing. The cost is that `--class` gives way on such a line.
 
-**Tests.** `test_its_cap_holds_while_it_shows_tensors_to_an_auditor` in `tests/test_home_lines.py`, `a_long_reply_keeps_to_the_speed_is_seen_to_come_and_is_not_overtaken` in `crates/transport`, and `a_route_through_a_line_that_is_too_slow_to_show_tensors_is_in_exact` in `crates/dispatch`.
+**Tried and undone.** Under a cap, or on a line under 1 Mbit/s, answers to auditors went through the pacer, in pieces and in order. An independent test of that change ran a pool that was not converted, with three honest `q8` volunteers capped at 1,000 kbit/s, prompts of 1,500 tokens and no fault. All three were in quarantine after some 20 s, in both of two runs. That breaks promise 1, which is worse than a burst, so the pacing was undone.
 
-**Cost.** `--class` gives way on such a line. In a pool that is not converted, `exact` would spare no openings, so a capped pair there can be in quarantine until its recheck passes.
+Letting a volunteer's declared speed lengthen its time was not tried, since the audited party would choose how it is judged.
+
+**What is left.** Whoever is asked for tensors sends them past its cap. That is routine in a pool that is not converted, where `exact` spares no openings, and for a coarse volunteer with a cap over about 8 Mbit/s.
+
+**Tests.** `test_its_cap_holds_while_it_shows_tensors_to_an_auditor` in `tests/test_home_lines.py` passes for `w8`, and is expected to fail for `original`. See also `a_route_through_a_line_that_is_too_slow_to_show_tensors_is_in_exact` in `crates/dispatch`.

@@ -52,22 +52,16 @@ pub enum Kind {
     Reply,
     /// Says that a call will get no answer.
     Decline,
-    /// Part of a `Message` or a `Reply`, of which more follows. A [`Deframer`] gives only the whole.
+    /// Part of a `Message`, of which more follows. A [`Deframer`] gives only the whole.
     Piece,
     /// The rest of it.
     LastPiece,
-    /// The same, if the whole is a `Reply`.
-    LastPieceOfReply,
 }
 
 impl Kind {
     /// Whether it ends a call.
     pub fn answers(self) -> bool {
         matches!(self, Self::Reply | Self::Decline)
-    }
-
-    fn is_piece(self) -> bool {
-        matches!(self, Self::Piece | Self::LastPiece | Self::LastPieceOfReply)
     }
 }
 
@@ -115,16 +109,14 @@ impl Deframer {
         limit_bytes: usize,
     ) -> Result<Option<Frame>, PeerMisbehaved> {
         while let Some(frame) = self.cut(input, limit_bytes)? {
-            if !frame.kind.is_piece() {
+            if !matches!(frame.kind, Kind::Piece | Kind::LastPiece) {
                 return Ok(Some(frame));
             }
             self.pieces.extend_from_slice(&frame.body);
-            let (kind, call) = match frame.kind {
-                Kind::LastPiece => (Kind::Message, 0),
-                Kind::LastPieceOfReply => (Kind::Reply, frame.call),
-                _ => continue,
-            };
-            return Ok(Some(Frame { kind, call, body: std::mem::take(&mut self.pieces).into() }));
+            if frame.kind == Kind::LastPiece {
+                let body = std::mem::take(&mut self.pieces).into();
+                return Ok(Some(Frame { kind: Kind::Message, call: 0, body }));
+            }
         }
         Ok(None)
     }
@@ -141,18 +133,12 @@ impl Deframer {
             return Ok(None);
         }
 
-        let kinds = [
-            Kind::Message,
-            Kind::Call,
-            Kind::Reply,
-            Kind::Decline,
-            Kind::Piece,
-            Kind::LastPiece,
-            Kind::LastPieceOfReply,
-        ];
+        let kinds =
+            [Kind::Message, Kind::Call, Kind::Reply, Kind::Decline, Kind::Piece, Kind::LastPiece];
         let kind = *kinds.get(usize::from(self.head[0])).ok_or(PeerMisbehaved::UnknownFrame)?;
         let length = self.word(5) as usize;
-        let earlier = if kind.is_piece() { self.pieces.len() } else { 0 };
+        let earlier =
+            if matches!(kind, Kind::Piece | Kind::LastPiece) { self.pieces.len() } else { 0 };
         if earlier + length > limit_bytes {
             return Err(PeerMisbehaved::FrameTooLarge);
         }
@@ -180,10 +166,6 @@ impl Deframer {
     /// sender with a cap may take any time between two.
     pub(crate) fn unfinished_bytes(&self) -> usize {
         self.head_bytes + self.body.len()
-    }
-
-    pub(crate) fn has_pieces(&self) -> bool {
-        !self.pieces.is_empty()
     }
 
     fn word(&self, at: usize) -> u32 {

@@ -185,7 +185,7 @@ impl Link {
         *self.0.closed.wait().await
     }
 
-    pub(crate) fn post(&self, frame: Frame) -> Result<(), LinkError> {
+    fn post(&self, frame: Frame) -> Result<(), LinkError> {
         self.enqueue(frame, None)
     }
 
@@ -334,10 +334,10 @@ impl Link {
             _ if self.is_closed() => None,
             Kind::Message | Kind::Piece | Kind::LastPiece => Some((body, None)),
             Kind::Call => Some((body, Some(Reply { link: Some(self.clone()), call }))),
-            Kind::Reply | Kind::LastPieceOfReply | Kind::Decline => {
+            Kind::Reply | Kind::Decline => {
                 // A reply to no call is one that came too late.
                 let caller = self.0.calls.lock().remove(&call)?;
-                let _ = caller.send((kind != Kind::Decline).then_some(body));
+                let _ = caller.send((kind == Kind::Reply).then_some(body));
                 None
             }
         }
@@ -421,11 +421,6 @@ impl Reply {
     /// Answers a caller that waits with no timeout. If there is no room, closing the link tells it so.
     pub fn send_or_close(mut self, body: Bytes) {
         self.finish(Kind::Reply, body).inspect(Link::close);
-    }
-
-    /// The link and the call's number, for one who sees to the answer.
-    pub(crate) fn into_parts(mut self) -> Option<(Link, u32)> {
-        Some((self.link.take()?, self.call))
     }
 
     /// Gives the link, if that refused the frame.

@@ -1,7 +1,7 @@
 //! Sends a node's work over all its links by one [`Schedule`].
 //!
 //! Invariant: all that the node's links send counts against the speed, but only what is sent here waits for it.
-//! A late answer to a gateway's ping would look like a fault.
+//! A late answer to a ping or to an auditor would look like a fault.
 
 use std::{ops::Range, sync::Arc};
 
@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use crate::{
-    Link, LinkError, Reply,
+    Link, LinkError,
     frame::{Frame, Kind, PIECE_OVERHEAD_BYTES, piece_bytes},
     schedule::{Flow, Next, Priority, Schedule},
 };
@@ -35,8 +35,6 @@ struct State {
 #[derive(Clone)]
 struct Message {
     link: Link,
-    /// The call that it answers, if any.
-    call: Option<u32>,
     body: Bytes,
     line_bytes: usize,
 }
@@ -61,45 +59,23 @@ impl Pacer {
         flow: Flow,
         priority: Priority,
     ) -> Result<(), LinkError> {
-        self.queue((link, None), body, flow, priority)
-    }
-
-    /// As [`Reply::send_or_close`], ahead of prompts. The replies to one peer leave in order.
-    pub fn reply_or_close(&self, reply: Reply, body: Bytes) {
-        let Some((link, call)) = reply.into_parts() else { return };
-        let flow = *link.peer().0.first_chunk().expect("a key is longer than a flow's name");
-        let priority = if body.is_empty() { Priority::Urgent } else { Priority::Pressing };
-        if self.queue((&link, Some(call)), body, flow, priority).is_err() {
-            link.close();
-        }
-    }
-
-    fn queue(
-        &self,
-        (link, call): (&Link, Option<u32>),
-        body: Bytes,
-        flow: Flow,
-        priority: Priority,
-    ) -> Result<(), LinkError> {
-        let kind = if call.is_some() { Kind::Reply } else { Kind::Message };
-        let whole = Frame { kind, call: call.unwrap_or(0), body };
         let State { schedule, unpaced_bytes } = &mut *self.state.lock();
         match schedule.waiting_bytes() {
-            0 if schedule.bytes_per_s.is_infinite() => return link.post(whole),
+            0 if schedule.bytes_per_s.is_infinite() => return link.send(body),
             _ if link.is_closed() => return Err(LinkError::Closed),
             bytes if bytes >= self.queue_bytes => return Err(LinkError::Full),
             _ => {}
         }
         let before = std::mem::replace(unpaced_bytes, link.traffic().unpaced_bytes);
         schedule.handle_unpaced(self.started.elapsed(), (*unpaced_bytes - before) as usize);
-        let mut line_bytes = link.path().weigh(&whole);
+        let mut line_bytes =
+            link.path().weigh(&Frame { kind: Kind::Message, call: 0, body: body.clone() });
         if priority != Priority::Urgent {
             let added_bytes = line_bytes / piece_bytes(schedule.bytes_per_s) * PIECE_OVERHEAD_BYTES;
             link.path().wire.iter().for_each(|wire| wire.note_pieces(added_bytes));
             line_bytes += added_bytes;
         }
-        let message = Message { link: link.clone(), call, body: whole.body, line_bytes };
-        schedule.push(message, line_bytes, flow, priority);
+        schedule.push(Message { link: link.clone(), body, line_bytes }, line_bytes, flow, priority);
         // A token is mostly due at once. Posted here, it leaves with the rest of its batch and wakes no task.
         if self.send_due(schedule).is_some() {
             self.filled.notify_one();
@@ -138,21 +114,15 @@ impl Pacer {
 impl Message {
     /// Hands the link as much of the body as `part` is of its bytes on the line.
     fn post(&self, part: Range<usize>) {
-        let kind = match (part.start == 0, part.end == self.line_bytes, self.call) {
-            (_, false, _) => Kind::Piece,
-            (true, true, None) => Kind::Message,
-            (true, true, Some(_)) => Kind::Reply,
-            (false, true, None) => Kind::LastPiece,
-            (false, true, Some(_)) => Kind::LastPieceOfReply,
+        let kind = match (part.start == 0, part.end == self.line_bytes) {
+            (true, true) => Kind::Message,
+            (_, false) => Kind::Piece,
+            (false, true) => Kind::LastPiece,
         };
         let offset = |at: usize| at * self.body.len() / self.line_bytes;
         let body = self.body.slice(offset(part.start)..offset(part.end));
         // The peer would join the pieces around a missing one.
-        if self
-            .link
-            .post_paced(Frame { kind, call: self.call.unwrap_or(0), body }, part.len())
-            .is_err()
-        {
+        if self.link.post_paced(Frame { kind, call: 0, body }, part.len()).is_err() {
             self.link.close();
         }
     }

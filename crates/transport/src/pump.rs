@@ -124,12 +124,10 @@ async fn next_frame(
         }
         // Though empty, it would pin its buffer.
         *uncut = Bytes::new();
-        if deframer.unfinished_bytes() > 0 || deframer.has_pieces() {
-            link.note_piece();
-        }
         let piece = match deframer.unfinished_bytes() as u64 {
             0 => source.next().await,
             bytes => {
+                link.note_piece();
                 let allowed = FRAME_GRACE + Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS);
                 let deadline = *began.get_or_insert_with(Instant::now) + allowed;
                 timeout_at(deadline, source.next()).await.or(Err(PeerMisbehaved::StalledFrame))?

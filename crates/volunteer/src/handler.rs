@@ -51,10 +51,7 @@ impl Handler for LinkHandler {
                 Some(job) => self.receive(link, job, at),
                 None => link.close(),
             },
-            (Ok(ToVolunteer::Ping), Some(reply)) if self.is_auditor(peer) => {
-                self.node.upload.answer_auditor(reply, Bytes::new());
-            }
-            (Ok(ToVolunteer::Ping), Some(reply)) if gateway().is_some() => {
+            (Ok(ToVolunteer::Ping), Some(reply)) if self.is_trusted(peer) => {
                 reply.send(Bytes::new());
             }
             (Ok(ToVolunteer::Trace(request, rows)), Some(reply)) if self.is_trusted(peer) => {
@@ -239,15 +236,16 @@ impl LinkHandler {
     }
 
     fn open(&self, open: Open, reply: Reply) {
-        let node = self.node.clone();
+        let conduct = self.node.config.conduct.clone();
         self.node.store.find(open.request, open.rows, move |kept| {
             let (input, output) = kept.unzip();
             let kept = Opening {
                 input: input.filter(|_| open.input),
                 output: output.flatten().filter(|_| open.output),
             };
-            if let Some(shown) = node.config.conduct.opening(&open, kept) {
-                node.upload.answer_auditor(reply, encode(&shown));
+            if let Some(shown) = conduct.opening(&open, kept) {
+                // An opening that is dropped for want of room would pass for withheld. On a new link it is asked for again.
+                reply.send_or_close(encode(&shown));
             }
         });
     }

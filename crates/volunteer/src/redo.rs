@@ -51,7 +51,7 @@ impl Node {
         let output = output.await.ok().flatten();
         self.close(name);
         let shown = self.config.conduct.redone(&asked, Opening { input: None, output })?;
-        self.upload.answer_auditor(reply, encode(&shown));
+        reply.send_or_close(encode(&shown));
         Some(())
     }
 

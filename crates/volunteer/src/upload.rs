@@ -3,14 +3,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_model::{Class, Element, Tensor};
 use hearthmesh_protocol::{
     Ticket, encode,
     message::{Line, OPENING_BYTES_PER_S, ToGateway},
 };
-use hearthmesh_transport::{Link, Pacer, Priority, Reply, Scope, frame::with_headers};
+use hearthmesh_transport::{Link, Pacer, Priority, Scope, frame::with_headers};
 use tokio::{
     sync::{Mutex, watch},
     time::{Instant, sleep},
@@ -22,8 +21,6 @@ use super::{Config, Node};
 const UNLIMITED_BYTES_PER_S: f64 = 62.5e6;
 /// Work keeps just below the measured speed, so that no queue builds up in the home's router.
 const USED_SHARE: f64 = 0.97;
-/// Twice the speed below which a peer takes one long frame for stalled: 1 Mbit/s.
-const PACED_BELOW_BYTES_PER_S: f64 = 125e3;
 /// A probe grows from the first to the last of these, until it takes long enough to be timed well.
 const PROBE_BYTES: [usize; 2] = [32 << 10, 1 << 20];
 const PROBE_TIME: Duration = Duration::from_millis(60);
@@ -40,7 +37,6 @@ pub struct Upload {
     pub pacer: Arc<Pacer>,
     /// In bytes a second. Infinite if there is no limit.
     speed: watch::Sender<f64>,
-    is_capped: bool,
     /// Held for as long as one gateway's link is the one that measures. It has the latest result.
     measuring: Mutex<Option<f64>>,
 }
@@ -49,20 +45,9 @@ impl Upload {
     /// At most `queue_bytes` wait to be sent.
     pub fn new(config: &Config, queue_bytes: usize) -> Self {
         let pacer = Pacer::new((queue_bytes as f64 * padding(config)) as usize);
-        let (speed, is_capped) = (watch::Sender::new(0.0), config.upload_bytes_per_s.is_some());
-        let upload = Self { pacer, speed, is_capped, measuring: Mutex::default() };
+        let upload = Self { pacer, speed: watch::Sender::new(0.0), measuring: Mutex::default() };
         upload.set_speed(config, f64::INFINITY);
         upload
-    }
-
-    /// Answers leave in order. They go ahead of all work, unless that would break the owner's cap, or hold a slow line
-    /// for long. One that is dropped for want of room would pass for withheld, so the link is closed, and it is asked for again.
-    pub fn answer_auditor(&self, reply: Reply, body: Bytes) {
-        if self.is_capped || *self.speed.borrow() < PACED_BELOW_BYTES_PER_S {
-            self.pacer.reply_or_close(reply, body);
-        } else {
-            reply.send_or_close(body);
-        }
     }
 
     fn set_speed(&self, config: &Config, measured: f64) {

@@ -62,32 +62,3 @@ async fn tokens_leave_as_their_cork_is_dropped_and_need_no_task_of_the_pacer() {
         }
     }
 }
-
-/// Echoes calls through a pacer.
-struct PacedEcho(Arc<Pacer>);
-
-impl Handler for PacedEcho {
-    fn admit(&self, _: &PublicKey) -> Admission {
-        MEMBER
-    }
-
-    fn on_message(&self, _: &Link, body: Bytes, reply: Option<Reply>) {
-        self.0.reply_or_close(reply.unwrap(), body);
-    }
-}
-
-#[tokio::test]
-async fn a_long_reply_keeps_to_the_speed_is_seen_to_come_and_is_not_overtaken() {
-    for config in [tcp, quic] {
-        let (caller, config) = (Node::start(config(), MEMBER).await, config());
-        let (key, callee) = (config.identity.public_key(), Endpoint::bind(config).await.unwrap());
-        callee.serve(Arc::new(PacedEcho(pacer(1e6))));
-        let link = caller.endpoint.dial(key, &callee.address().unwrap()).await.unwrap();
-        let long = Bytes::from_iter((0..300_000u32).map(|it| (it % 251) as u8));
-        let began = std::time::Instant::now();
-        let ping = async { link.call(Bytes::new(), LONG).await.map(|_| began.elapsed()) };
-        let (echo, ping) = tokio::join!(link.call(long.clone(), LONG), ping);
-        assert!(echo.unwrap() == long && link.pieces_received() > 0);
-        assert!(ping.unwrap() > Duration::from_millis(290));
-    }
-}
