@@ -28,8 +28,19 @@ SCRIPTS = {
     "L": ['{"to": "2024-05-06T09:30:00', '" }'],
     "M": [CALL + '{"at": "2024-05-06T09:30', '", "cc":', " null", ', "only"', ': ["read"]}}\n</tool_call>'],
 }
+# For a second model, since one with more scripts is less sure of each.
+SLIPS = {
+    "N": ['<tool_call>\n{"name', '":"'],
+    "O": ['":', ' "go", "arguments": ', '{"q"', ": 3}}\n</tool_call>"],
+    "P": ['{"to": "Hello', "!!", '"}'],
+    "Q": ['{"to": "Price 1.500', ", ", 'or less"}'],
+    "R": ['{"ids": [', ' "'],
+    "S": ["17", '], "to": 4}'],
+}
 WORDS = [word for script in SCRIPTS.values() for word in script] + [',"']
 ID = {word: 257 + at for at, word in enumerate([*WORDS, "<|im_start|>", "<|im_end|>"])}
+SLIP_WORDS = [word for script in SLIPS.values() for word in script]
+SLIP_ID = {word: 257 + at for at, word in enumerate([*SLIP_WORDS, "<|im_start|>", "<|im_end|>"])}
 # It shows only the tools' names, so that large schemas make no long prompt.
 TEMPLATE = """{% for t in tools or [] %}{{ t.function.name }} {% endfor %}{% for m in messages %}{{ m.content }}
 {%- for c in m.tool_calls or [] %}<tool_call>\n{{ c.function | tojson }}\n</tool_call>{% endfor %}{% endfor %}"""
@@ -37,13 +48,14 @@ TEMPLATE = """{% for t in tools or [] %}{{ t.function.name }} {% endfor %}{% for
 OTHERWISE = {ord("}"): 30, ord('"'): 25, ord("4"): 20, ord(":"): 20}
 
 
-@pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+def serving(
+    tmp_path_factory: pytest.TempPathFactory, scripts: dict[str, list[str]], known: list[str], ids: dict[str, int]
+) -> Iterator[Pool]:
     folder = tmp_path_factory.mktemp("own")
-    chains = ([ord(first), *(ID[it] for it in [*words, "<|im_end|>"])] for first, words in SCRIPTS.items())
+    chains = ([ord(first), *(ids[it] for it in [*words, "<|im_end|>"])] for first, words in scripts.items())
     model = small.write(
         folder / "model.gguf",
-        vocabulary=small.byte_vocabulary(WORDS),
+        vocabulary=small.byte_vocabulary(known),
         template=TEMPLATE,
         follows=dict(pair for chain in chains for pair in pairwise(chain)),
         width=256,
@@ -51,6 +63,16 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
     )
     with Pool.up(folder, small.scenario(model)) as pool:
         yield pool
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    yield from serving(tmp_path_factory, SCRIPTS, WORDS, ID)
+
+
+@pytest.fixture(scope="module")
+def slipping(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    yield from serving(tmp_path_factory, SLIPS, SLIP_WORDS, SLIP_ID)
 
 
 def asking(said: str, **required: Any) -> dict[str, Any]:
@@ -134,6 +156,36 @@ def test_a_string_keeps_the_value_that_the_model_gave_it(pool: Pool, script: str
     asked = asking(script, to=schema) | {"logit_bias": {ord("-"): 30, ord("}"): 25, ID[',"']: 20}}
     asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
     assert json.loads(chat(pool, asked).json()["choices"][0]["message"]["content"]) == {"to": wanted}
+
+
+def test_a_pattern_that_could_spell_a_time_zone_is_not_led_to_one(slipping: Pool) -> None:
+    answer = chat(slipping, asking("P", to={"type": "string", "pattern": "^[A-Za-z0-9 .,:+-]*$"})).json()
+    assert answer["choices"][0]["message"]["content"] == '{"to": "Hello"}'
+
+
+def test_a_number_in_a_string_counts_in_full_towards_its_length(slipping: Pool) -> None:
+    answer = chat(slipping, asking("Q", to={"type": "string", "maxLength": 11})).json()
+    assert answer["choices"][0]["message"]["content"] == '{"to": "Price 1.500"}'
+
+
+@pytest.mark.parametrize(
+    "second",
+    [
+        SLIP_ID['":'],
+        pytest.param(ord('"'), marks=pytest.mark.xfail(strict=True, reason="bug 2407: it is led through the frame")),
+    ],
+)
+def test_a_call_that_lacks_a_blank_keeps_its_arguments(slipping: Pool, second: int) -> None:
+    tools = [{"type": "function", "function": {"name": "go", "parameters": {"type": "object"}}}]
+    more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False}
+    answer = chat(slipping, asking("N") | more | {"logit_bias": {second: 30, ord("}"): 20}}).json()
+    assert json.loads(answer["choices"][0]["message"]["tool_calls"][0]["function"]["arguments"]) == {"q": 3}
+
+
+def test_a_list_is_not_closed_because_the_model_would_quote_its_numbers(slipping: Pool) -> None:
+    asked = asking("R", ids={"type": "array", "items": {"type": "integer"}}, to={"type": "integer"})
+    answer = chat(slipping, asked | {"logit_bias": {SLIP_ID["17"]: 30}}).json()
+    assert json.loads(answer["choices"][0]["message"]["content"]) == {"ids": [17], "to": 4}
 
 
 def test_a_tool_that_is_not_strict_is_read_as_its_author_meant_it(pool: Pool) -> None:

@@ -29,6 +29,7 @@ pub(super) struct Unusual {
     line_break: Vec<u32>,
     needed_escapes: Vec<Vec<u32>>,
     zones: [Vec<u32>; 2],
+    no_zone: Vec<u32>,
     any_text: Vec<u32>,
 }
 
@@ -55,6 +56,7 @@ impl Unusual {
             only_spaces: those(|it| it.iter().all(|byte| *byte == b' ')),
             in_numbers: those(|it| matches!(it, [b'0'..=b'9' | b'.' | b'e' | b'E', ..])),
             zones: ["Z\"", "+01:00\""].map(tokens_of),
+            no_zone: tokens_of("ZZ"),
             any_text: tokens_of("~"),
             line_break: tokens_of("\n"),
             needed_escapes: ["\\\"", r"\\", r"\n", r"\t"].map(tokens_of).into(),
@@ -74,7 +76,10 @@ impl Unusual {
         };
         if !may_follow(&self.any_text)? {
             let may_end = !self.ends.and_is_zero(allowed);
-            if may_end || (may_follow(&self.zones[0])? && may_follow(&self.zones[1])?) {
+            let is_at_a_zone = may_follow(&self.zones[0])?
+                && may_follow(&self.zones[1])?
+                && !may_follow(&self.no_zone)?;
+            if may_end || is_at_a_zone {
                 let mut unusual = allowed.clone();
                 unusual.sub(if may_end { &self.ends } else { &self.utc });
                 return Ok(unusual);

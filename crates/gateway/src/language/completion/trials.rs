@@ -104,15 +104,18 @@ impl Completion {
     }
 
     /// Whether `pick` says something else than the model would have. Blanks say nothing, nor does the
-    /// fence that a model likes to put around its JSON.
+    /// fence that a model likes to put around its JSON. After a part of its own token, it can still say the rest.
     pub(super) fn leads(&self, pick: &Pick) -> bool {
         let text = &self.shared.model.text;
         pick.banned.is_some_and(|(own, _)| {
             let [own, taken] = [own, pick.token].map(|it| text.shown(it));
             let is_blank = |it: &[u8]| !it.is_empty() && it.trim_ascii().is_empty();
+            let mut rest = own.iter().filter(|it| !it.is_ascii_whitespace());
+            let mut part = taken.iter().filter(|it| !it.is_ascii_whitespace());
             !(is_blank(own)
                 || is_blank(taken)
                 || own.trim_ascii() == taken.trim_ascii()
+                || (!taken.is_empty() && part.all(|it| rest.next() == Some(it)))
                 || own.starts_with(b"``"))
         })
     }

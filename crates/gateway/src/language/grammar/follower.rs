@@ -215,12 +215,10 @@ impl<'a> Follower<'a> {
         let (plain, length) =
             (numerals::plainly(written).filter(|it| it.as_bytes() != written), written.len());
         let Some(plain) = plain else { return Ok(false) };
-        if self.takes(b'\\')? {
-            return Ok(false);
-        }
         let written = self.go_back_to(self.state.given.len() - length)?;
         let ended = plain.bytes().chain([byte]).map(|it| self.tokens.of_byte(it));
-        let is_respelt = self.give(&Vec::from_iter(ended))?;
+        // Only a string takes a backslash. That is asked from before the number, since a full one takes none.
+        let is_respelt = !self.takes(b'\\')? && self.give(&Vec::from_iter(ended))?;
         if !is_respelt {
             self.give(&written)?;
         }
