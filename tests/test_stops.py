@@ -20,11 +20,14 @@ cheater = [
 
 def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tmp_path):
     with Pool.up(tmp_path, POOL + PAIR) as pool:
-        gateway, right, wrong = pool.gateways[0], [], []
+        gateway, right, wrong, earlier = pool.gateways[0], [], [], []
         for _ in range(2000):
             x = normal(1)
             y, answer = pool.infer(x)
             (right if np.allclose(y, pool.reference(x), atol=1e-2) else wrong).append(answer)
+            # Only these are sure to be from before the stop.
+            if not wrong:
+                earlier.append(answer)
             if len(right) % 20 == 0 and any(gateway.status(it) == "tainted" for it in wrong):
                 break
         is_vouched_for = lambda answer: gateway.status(answer) in ("audited", "checked")
@@ -40,7 +43,8 @@ def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tm
         pool.kill("gateway:0")
         pool.restart("gateway:0")
         eventually(lambda: pool.get("/v1/status")["auditing"], "it is back")
-        assert "audited" not in map(gateway.status, wrong + with_routes(right)[:5])
+        assert "audited" not in map(gateway.status, wrong)
+        assert "audited" not in map(gateway.status, with_routes(earlier)[:5])
 
 
 def test_answers_that_their_gateway_no_longer_remembers_turn_unverified_too(tmp_path):

@@ -12,6 +12,7 @@ from itertools import product
 from pathlib import Path
 from typing import Any
 
+from common import ROOT
 from models import small
 from pool import Pool
 from pool.gateway import Gateway
@@ -51,7 +52,7 @@ def count(pool: Pool, hint: str, more: dict[str, Any]) -> Counter[str]:
 
 
 if __name__ == "__main__":
-    model = subprocess.check_output(["../scripts/fetch-models", "smol"], text=True).strip()
+    model = subprocess.check_output([ROOT / "scripts/fetch-models", "smol"], text=True).strip()
     with tempfile.TemporaryDirectory() as folder, Pool.up(Path(folder), small.scenario(model)) as pool:
         for hint, is_closed in product(["", " Answer in JSON."], [False, True]):
             found = count(pool, hint, {"additionalProperties": False} if is_closed else {})
