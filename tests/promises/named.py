@@ -43,7 +43,9 @@ NAMED = {
     "V4": "this_machine_is_dialled_under_no_name_unless_the_pool_is_on_it nat::a_volunteer_dials_no_address_that_is_more_private_than_its_pool",
     "V5": "hops_in_memory_survive_a_crash_and_reach_the_disk_only_at_a_clean_stop",
     "F14": "gateway_disks::what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk outage::hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gateway",
-    "F15": "a_bit_that_flips_in_any_tensor_in_memory_stops_whoever_uses_it damaged_weights::a_bit_that_flips_in_memory_stops_that_node_alone",
+    "F15": "a_bit_that_flips_in_any_tensor_in_memory_stops_whoever_uses_it damaged_weights::a_bit_that_flips_in_memory_stops_that_node_alone"
+    " damaged_weights::an_auditor_whose_file_is_bad_at_its_first_coarse_audit_is_unready_until_that_is_mended"
+    " damaged_weights::a_gateway_that_cannot_read_a_stage_is_unready_sooner_than_call_a_hit_false",
     "F16": "audits_that_do_not_fit_in_memory_together_take_turns hostile_template::a_template_cannot_take_all_of_a_gateways_memory",
     "H11": "each_term_is_twice_the_last_until_a_long_clean_record",
     "H12": "volunteer_limits::ctrl_c_finishes_or_hands_over_a_stream_and_a_second_one_stops_at_once",
