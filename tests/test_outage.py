@@ -406,8 +406,7 @@ def test_no_answer_is_audited_while_the_only_auditor_is_known_to_end_no_audit(tm
     with Pool.up(tmp_path, TINY + "pipelines = 1\nauditors = 1\nclasses = { fp32 = 1 }\n") as pool:
         if fault == "hung":
             switches = [ailments.restart_hung(pool, "auditor:0")]
-            # The auditor may be the first to notice, since the thread that is to read its coarse stage hangs too.
-            is_known = lambda: "ends no audit" in pool.log("gateway:0").read_text() or "can recompute no hop" in pool.log("auditor:0").read_text()
+            is_known = lambda: "ends no audit" in pool.log("gateway:0").read_text()
         else:
             switches = ailments.cut_volunteers_off_from_auditor(pool)
             [switch.touch() for switch in switches]

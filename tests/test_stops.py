@@ -25,9 +25,9 @@ def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tm
             x = normal(1)
             y, answer = pool.infer(x)
             (right if np.allclose(y, pool.reference(x), atol=1e-2) else wrong).append(answer)
-            # Only these are sure to be from before the stop.
-            if not wrong:
-                earlier.append(answer)
+            # The pair behaves once it is stopped, so all that came before a wrong answer is from before the stop.
+            if wrong and wrong[-1] is answer:
+                earlier = right.copy()
             if len(right) % 20 == 0 and any(gateway.status(it) == "tainted" for it in wrong):
                 break
         is_vouched_for = lambda answer: gateway.status(answer) in ("audited", "checked")

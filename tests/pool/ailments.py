@@ -35,13 +35,16 @@ FULL_OUTBOX = ON_WRITE_TO_OUTBOX.replace("FAULT", 'if (access(getenv("SWITCH"), 
 # While it exists, no thread gets to work that was started after the node began to serve on port PORT.
 # Its main thread watches that socket once to reserve the port, and again to serve.
 HUNG_THREADS = """
+#include <stdio.h>
 static bool is_reserved, is_serving;
 extern "C" int epoll_ctl(int poll, int deed, int socket, void *event) {
     sockaddr_in address = {};
     socklen_t size = sizeof address;
     const int add = 1;
-    if (deed == add && gettid() == getpid() && getsockname(socket, (sockaddr *)&address, &size) == 0 && address.sin_port == htons(PORT))
+    if (deed == add && gettid() == getpid() && getsockname(socket, (sockaddr *)&address, &size) == 0 && address.sin_port == htons(PORT)) {
         is_serving = is_reserved, is_reserved = true;
+        if (is_serving) dprintf(2, "New threads hang from here on.\\n");
+    }
     return syscall(SYS_epoll_ctl, poll, deed, socket, event);
 }
 struct Start { void *(*run)(void *); void *with; };
@@ -97,7 +100,9 @@ def restart_with(pool, name, source, awaits=True, is_on=False):
 
 def restart_hung(pool, name):
     """Starts an auditor again, hung from its first call on: a thread that had begun before the fault would go on taking audits."""
-    return restart_with(pool, name, HUNG_THREADS.replace("PORT", pool.nodes[name]["url"].rsplit(":", 1)[1]), is_on=True)
+    switch = restart_with(pool, name, HUNG_THREADS.replace("PORT", pool.nodes[name]["url"].rsplit(":", 1)[1]), is_on=True)
+    assert "New threads hang from here on." in pool.log(name).read_text(), "the fault did not take hold"
+    return switch
 
 
 def cut_volunteers_off_from_auditor(pool):
