@@ -3,10 +3,11 @@
 //!
 //! Invariants:
 //! - It lacks no answer that began after its [last loss](Index::last_loss). Each start counts as one.
+//! - No list has an answer whose user has yet to get its receipt. It is saved all the same, ahead of a crash.
 //! - A disk that hangs holds one thread that writes and one that reads, and no caller for long.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -83,6 +84,8 @@ pub struct Index {
 struct Memory {
     /// None stands for a line that is to be removed.
     unsaved: BTreeMap<Key, Option<Line>>,
+    /// The answers whose users have yet to get their receipts.
+    unseen: BTreeSet<Key>,
     last_loss: Instant,
     /// When the save that is under way began.
     saving_since: Option<Instant>,
@@ -96,9 +99,9 @@ fn key_of(Receipt { time_ms, user, id, .. }: &Receipt) -> Key {
 
 impl Index {
     pub fn new(dir: &Path) -> Arc<Self> {
-        let (unsaved, saving_since, has_failed, was_opened) = Default::default();
-        let memory =
-            Memory { unsaved, last_loss: Instant::now(), saving_since, has_failed, was_opened };
+        let (unsaved, unseen, saving_since, has_failed, was_opened) = Default::default();
+        let last_loss = Instant::now();
+        let memory = Memory { unsaved, unseen, last_loss, saving_since, has_failed, was_opened };
         let (file, save_turn, scan_turn) = Default::default();
         Arc::new(Self {
             path: dir.join("index.redb"),
@@ -109,14 +112,29 @@ impl Index {
         })
     }
 
-    /// Adds an answer, or replaces its `later` volunteers.
+    /// Adds an answer, which no list has until it is [revealed](Self::reveal).
+    pub fn open_line(&self, receipt: Receipt) {
+        self.memory.lock().unseen.insert(key_of(&receipt));
+        self.put(receipt, Vec::new());
+    }
+
+    /// Replaces an answer's `later` volunteers.
     pub fn put(&self, receipt: Receipt, later: Vec<Holder>) {
         self.change(key_of(&receipt), Some(Line { receipt, later }));
     }
 
-    /// Its user gets another answer in its place, so no list is to have it.
-    pub fn withdraw(&self, receipt: &Receipt) {
-        self.change(key_of(receipt), None);
+    /// Its user gets its receipt. Says whether that is news.
+    pub fn reveal(&self, receipt: &Receipt) -> bool {
+        self.memory.lock().unseen.remove(&key_of(receipt))
+    }
+
+    /// Removes an answer, unless it was revealed.
+    pub fn close_line(&self, receipt: &Receipt) {
+        let key = key_of(receipt);
+        if self.memory.lock().unseen.contains(&key) {
+            self.change(key, None);
+            self.memory.lock().unseen.remove(&key);
+        }
     }
 
     fn change(&self, key: Key, line: Option<Line>) {
@@ -251,7 +269,12 @@ impl Index {
         let is_listed =
             |it: &Line| it.receipt.user == user && it.receipt.time_ms >= from_ms && is_wanted(it);
         // Memory first, so that a line which is being saved is seen in one place or the other.
-        let mut unsaved = self.memory.lock().unsaved.clone();
+        let mut unsaved = {
+            let memory = self.memory.lock();
+            let mut unsaved = memory.unsaved.clone();
+            unsaved.extend(memory.unseen.iter().map(|key| (*key, None)));
+            unsaved
+        };
         unsaved.retain(|key, _| key.1 == user);
         let mut found = Vec::new();
         self.with_file(|file| {
@@ -353,7 +376,10 @@ mod tests {
         let receipts = fill(&index, 12);
         assert_eq!(numbers(&index, 300, 3), [3, 5, 7]);
         index.save();
-        index.withdraw(&receipts[5]);
+        index.open_line(receipts[5]);
+        assert_eq!(numbers(&index, 300, 3), [3, 7, 9]);
+        index.close_line(&receipts[5]);
+        index.close_line(&receipts[7]);
         assert_eq!(numbers(&index, 300, 3), [3, 7, 9]);
         index.save();
         drop(index);

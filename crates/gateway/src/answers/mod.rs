@@ -10,7 +10,10 @@ mod index;
 use std::{
     fmt,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -52,6 +55,8 @@ pub(crate) struct AnswerBook {
     started: Instant,
     /// The index's last loss, with the date that lists have given for it.
     told_loss: Mutex<Option<(Instant, u64)>>,
+    /// How many answers were tainted already when lists first could have them.
+    late_taints: AtomicU64,
     record_due: Notify,
     bad_news_due: Notify,
 }
@@ -78,6 +83,14 @@ impl Entry {
     pub fn number(&self) -> u64 {
         self.receipt.id.number
     }
+
+    /// Its user is about to get its receipt, so lists may have it from now on.
+    pub fn reveal(&self) {
+        if self.book.index.reveal(&self.receipt) && self.book.peek(&self.receipt) == Label::Tainted
+        {
+            self.book.late_taints.fetch_add(1, SeqCst);
+        }
+    }
 }
 
 impl fmt::Debug for Entry {
@@ -89,6 +102,7 @@ impl fmt::Debug for Entry {
 impl Drop for Entry {
     fn drop(&mut self) {
         self.book.mark(self.number(), Fact::Ended);
+        self.book.index.close_line(&self.receipt);
     }
 }
 
@@ -123,6 +137,7 @@ impl AnswerBook {
             keyring: node.keyring.clone(),
             started: Instant::now(),
             told_loss: Mutex::default(),
+            late_taints: AtomicU64::new(0),
             record_due: Notify::new(),
             bad_news_due: Notify::new(),
         })
@@ -150,7 +165,7 @@ impl AnswerBook {
             book.open(now_ms, time_ms, user.0, route)
         });
         let receipt = Receipt { secret: self.key.secrets.present() as u16, ..receipt };
-        self.index.put(receipt, Vec::new());
+        self.index.open_line(receipt);
         Entry { id: self.key.encrypt(&receipt), receipt, was_found_fit: false, book: self.clone() }
     }
 
@@ -196,6 +211,14 @@ impl AnswerBook {
 
     pub fn flags(&self) -> Vec<Flag> {
         self.book.lock().flags().to_vec()
+    }
+
+    /// A number that changes with each start, each flag, and each tainted answer that is known here.
+    pub fn taint_count(&self) -> u64 {
+        let known = self.with(|book, _| {
+            book.flags().len() as u64 + book.taints().map(|(_, it)| it.len()).sum::<u64>()
+        });
+        self.run.0.wrapping_add(known + self.late_taints.load(SeqCst))
     }
 
     pub fn sign(&self, record: &Answers) -> SignedAnswers {
@@ -290,6 +313,27 @@ fn outside_entropy() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_tainted_answer_is_listed_and_counted_only_once_its_user_gets_it() {
+        let (dir, identity) = (tempfile::tempdir().unwrap(), &Identity::generate());
+        let keyring = &Keyring::new(Arc::default(), None);
+        let keys = Keys { secret: &RoleSecret([7; 32]), identity, keyring };
+        let book = AnswerBook::with_keys(keys, dir.path(), 0, Duration::MAX);
+        let listed = async || {
+            let lines = book.index.scan((1, 0), 9, |_| true).await.unwrap();
+            Vec::from_iter(lines.into_iter().map(|it| it.receipt))
+        };
+        let [withdrawn, given] = [(); 2].map(|()| book.open(UserId(1), &[]));
+        [&withdrawn, &given].iter().for_each(|it| book.taint(it.receipt.id));
+        book.index.save_before_exit();
+        let (count, receipt) = (book.taint_count(), given.receipt);
+        assert_eq!(listed().await, []);
+        given.reveal();
+        drop((withdrawn, given));
+        assert_eq!(listed().await, [receipt]);
+        assert_ne!(book.taint_count(), count, "a stream has to look again");
+    }
 
     #[test]
     fn the_date_from_which_lists_are_complete_moves_only_if_it_was_wrong() {

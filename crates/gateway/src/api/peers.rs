@@ -164,10 +164,7 @@ impl Peers {
 
     /// A number that changes with each start, each flag and each answer that an audit taints.
     fn taint_count(&self) -> u64 {
-        let own = self.book.with(|book, _| {
-            book.flags().len() as u64 + book.taints().map(|(_, it)| it.len()).sum::<u64>()
-        });
-        self.book.run.0.wrapping_add(own + self.feed.taint_count.load(Relaxed))
+        self.book.taint_count().wrapping_add(self.feed.taint_count.load(Relaxed))
     }
 
     async fn check_own(&self, receipt: &Receipt) -> Result<(), CheckRefusal> {

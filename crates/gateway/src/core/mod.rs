@@ -188,6 +188,7 @@ impl Gateway {
         for making in 0..MAKINGS_MAX {
             let mut draft = Draft::new(caller.user, book);
             draft.asked = caller.asked.filter(|_| making == 0);
+            draft.streams = caller.streams;
             let ended = self.make(caller, prompts, &draft, generators, at_once).await;
             let is_held = !caller.streams && !caller.check && ended.iter().all(Result::is_ok);
             let is_fit = !is_held || self.await_fitness(&draft, &generators[0]).await;
@@ -286,15 +287,13 @@ impl Gateway {
     /// That is one step, so no verdict can come between the two.
     fn accept(&self, entry: &mut Entry, is_fit: bool) -> bool {
         entry.was_found_fit = is_fit && self.core.book.peek(&entry.receipt) != Label::Tainted;
-        if !entry.was_found_fit {
-            self.core.book.index.withdraw(&entry.receipt);
-        }
         entry.was_found_fit
     }
 
     /// Ends an answer, and gives the label for its response. However long ago it was computed, nothing vouches
     /// for it in an outage, which nothing else may have noticed yet if the gateway has stalled.
     pub(super) fn hand_over(&self, entry: &Entry) -> Label {
+        entry.reveal();
         self.core.decide(|State { dispatcher, .. }, now_ms| {
             let is_auditing = dispatcher.is_auditing(now_ms);
             match self

@@ -246,6 +246,8 @@ pub(super) struct Draft<'a> {
     book: &'a Arc<AnswerBook>,
     /// When its request began to wait for room, unless it is being made again.
     pub(super) asked: Option<Instant>,
+    /// Its user gets its receipt with its first token.
+    pub(super) streams: bool,
     /// The reference has let one of its sessions in.
     pub(super) is_admitted: AtomicBool,
     /// The floor has allowed one of them a token.
@@ -271,6 +273,7 @@ impl<'a> Draft<'a> {
             user,
             book,
             asked: None,
+            streams: false,
             is_admitted: false.into(),
             is_allowed: false.into(),
             is_refused: false.into(),
@@ -309,6 +312,9 @@ impl<'a> Draft<'a> {
 
     fn open(&self, route: &[Holder], cached_tokens: u32) -> Parts {
         let entry = self.book.open(self.user, route);
+        if self.streams {
+            entry.reveal();
+        }
         let served =
             Served { entry, route: Vec::new(), by_gateway: false, exact: true, cached_tokens };
         Parts { served, is_covered: true, is_audited: true, attempts: Attempts::default() }
