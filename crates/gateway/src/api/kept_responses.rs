@@ -10,12 +10,13 @@
 mod files;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::{
         Arc,
-        mpsc::{SyncSender, sync_channel},
+        mpsc::{Receiver, SyncSender, sync_channel},
     },
     thread,
+    time::Duration,
 };
 
 use hearthmesh_host::operator::UserId;
@@ -31,6 +32,8 @@ const ENTRY_BYTES: usize = 1024;
 
 /// So many changes may wait for the disk. Any further one is not saved.
 const UNSAVED_MAX: usize = 1 << 14;
+/// How soon it notices that the gateways have a new secret.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// All users' responses.
 #[derive(Default)]
@@ -75,19 +78,40 @@ impl Store {
     pub fn keep_in(self: &Arc<Self>, files: Files) {
         let (store, (saver, changes)) = (self.clone(), sync_channel(UNSAVED_MAX));
         self.state.lock().saver = Some(saver);
-        thread::spawn(move || {
-            for (user, id, json) in files.read_all() {
-                let mut state = store.state.lock();
-                state.put(user, id, json.into());
+        thread::spawn(move || store.keep_saved(&files, &changes));
+    }
+
+    fn keep_saved(&self, files: &Files, changes: &Receiver<(UserId, String)>) -> ! {
+        let (mut secret, mut outdated) = (None, VecDeque::new());
+        loop {
+            let present = files.present_secret();
+            if secret.replace(present) != Some(present) {
+                outdated = self.load(files);
+                _ = self.loaded.set(());
+            }
+            let wait = if outdated.is_empty() { LOOK_EVERY } else { Duration::ZERO };
+            // What cannot be written is still in memory, and the answer book tells of a failing disk.
+            if let Ok((user, id)) = changes.recv_timeout(wait) {
+                let json = self.state.lock().peek(user, &id);
+                _ = files.write(user, &id, json.as_deref());
+            } else if let Some((user, id)) = outdated.pop_front() {
+                let json = self.state.lock().peek(user, &id);
+                _ = json.map(|json| files.seal_anew(user, &id, &json));
+            }
+        }
+    }
+
+    /// Takes in what it lacks of `files`. Gives those that have to be sealed anew, the oldest first.
+    fn load(&self, files: &Files) -> VecDeque<(UserId, String)> {
+        let take = |((user, id, json), is_outdated): ((_, String, String), bool)| {
+            let mut state = self.state.lock();
+            if state.peek(user, &id).is_none() {
+                state.put(user, id.clone(), json.into());
                 state.make_room();
             }
-            _ = store.loaded.set(());
-            for (user, id) in changes {
-                let json = store.state.lock().peek(user, &id);
-                // It is still in memory, and the answer book tells of a failing disk.
-                _ = files.write(user, &id, json.as_deref());
-            }
-        });
+            is_outdated.then_some((user, id))
+        };
+        files.read_all().filter_map(take).collect()
     }
 
     pub fn shelf(self: &Arc<Self>, user: UserId) -> Shelf {

@@ -98,7 +98,9 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         let paths = paths.chain([COUNT, MODELS, ONE_MODEL]);
         return paths.fold(Router::new(), |routes, path| routes.route(path, absent(why)));
     };
-    api.peers.responses.keep_in(Files::new(api.node.data_dir.join("responses"), &api.node.secret));
+    api.peers
+        .responses
+        .keep_in(Files::new(api.node.data_dir.join("responses"), api.node.secrets()));
     let mut routes = Router::new();
     for (path, endpoint) in ANSWERS {
         let answer = async move |this: State<Service>, request| {
