@@ -27,6 +27,8 @@ use crate::{answers::AnswerBook, core::Gateway};
 pub const BEHIND: &str = "this gateway is catching up after a start, and needs a majority of verifiers \
                           or a running gateway for that; try another, or again shortly";
 pub const ANSWERS_PER_LIST: usize = 500;
+/// For the responses that a gateway kept before it restarted.
+const LOADING_WAIT: Duration = Duration::from_secs(4);
 const CHECK_COMMIT_WAIT: Duration = Duration::from_secs(2);
 
 /// What one gateway asks another.
@@ -46,7 +48,7 @@ pub enum Question {
     Updates(u64),
     /// The reply is a [`UsagePage`](super::UsagePage) of what has changed since this cursor.
     Usage(Cursor),
-    /// The reply is the JSON list of items that this id of the user's stands for, as a `String`.
+    /// The reply is the JSON list of items that this id of the user's stands for, as an `Option<String>`.
     Response(UserId, String),
 }
 
@@ -120,7 +122,13 @@ impl Peers {
                 Question::TaintCount => encode(&self.taint_count()),
                 Question::Check(receipt) => encode(&self.check_own(&receipt).await),
                 Question::Usage(after) => encode(&self.admission.usage.page(after)),
-                Question::Response(user, id) => encode(&&*self.responses.shelf(user).recall(&id)?),
+                Question::Response(user, id) => {
+                    let shelf = self.responses.shelf(user);
+                    if shelf.recall(&id).is_none() {
+                        timeout(LOADING_WAIT, shelf.loaded()).await.ok()?;
+                    }
+                    encode(&shelf.recall(&id).as_deref())
+                }
                 Question::Roster(version) => encode(&self.brief(version)),
                 Question::Updates(version) => {
                     encode(&self.core.ledger.updates.lock().after(version))

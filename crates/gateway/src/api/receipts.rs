@@ -185,7 +185,7 @@ async fn tainted(
 }
 
 /// No receipt's id is shorter.
-const ID_CHARS_MIN: usize = 40;
+pub(super) const ID_CHARS_MIN: usize = 40;
 
 /// Another user's receipt gets the same refusal as one that never existed.
 fn own_receipt(api: &Api, id: &str, headers: &HeaderMap) -> Result<Receipt, Problem> {

@@ -116,7 +116,7 @@ impl Service {
         let (context, compares) = (completions.context, matches!(purpose, Purpose::Comparison));
         let fine = context.min(body.len() / REFUSED_BYTES_A_TOKEN);
         if endpoint == Endpoint::Responses {
-            responses::fetch((&self.api, completions), &shelf, body.clone(), BODY_BYTES).await;
+            responses::fetch((&self.api, completions), &shelf, body.clone(), BODY_BYTES).await?;
         }
         let fitted = completions.aside(move |model| -> Result<_, Problem> {
             let (request, tree_bytes) = read(endpoint, &body, (model, context), &shelf)?;

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
+use hearthmesh_host::http::Problem;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time::timeout;
 
 use super::Shelf;
 use crate::{
-    api::{peers::Question, state::Api},
+    api::{peers::Question, receipts::ID_CHARS_MIN, state::Api},
     language::Completions,
 };
 
@@ -19,44 +20,53 @@ const ASKED_AT_ONCE: usize = 4;
 const IDS_MAX: usize = 4_096;
 const WAIT_MAX: Duration = Duration::from_secs(5);
 
-/// Puts what `body` refers to on its user's `shelf`, up to so many bytes. What stays missing is for the
-/// request's reader to refuse.
+/// Puts what `body` refers to on its user's `shelf`, up to so many bytes. Fails if a gateway that may have some of it
+/// cannot say. What else stays missing is for the request's reader to refuse.
 pub async fn fetch(
     (api, completions): (&Api, &Completions),
     shelf: &Shelf,
     body: Bytes,
     bytes_max: usize,
-) {
-    let is_alone = api.peers.gateways() == 1;
-    if is_alone && shelf.loaded().now_or_never().is_some() {
-        return;
+) -> Result<(), Problem> {
+    if api.peers.gateways() == 1 && shelf.loaded().now_or_never().is_some() {
+        return Ok(());
     }
     let ids = completions.aside(move |_| referred_to(&body)).await;
     if ids.iter().any(|id| shelf.recall(id).is_none()) {
+        // On a disk that hangs, other gateways may still have it.
         _ = timeout(WAIT_MAX, shelf.loaded()).await;
     }
-    if is_alone {
-        return;
-    }
     let missing = ids.into_iter().filter(|id| shelf.recall(id).is_none());
-    let asked = missing.filter_map(|id| {
-        // An item's id is its kind, its index and its response's, which is a receipt.
-        let of_item = || api.book.key.decrypt(id.splitn(3, '_').nth(2)?);
-        let giver = api.book.key.decrypt(&id).or_else(of_item)?.gateway;
-        let json = api.peers.ask::<String>(giver, Question::Response(shelf.user, id.clone()));
-        Some(async move { (id, json.await) })
-    });
+    let asked = missing.map(|id| async move { (ask_giver(api, shelf, &id).await, id) });
     let mut replies = stream::iter(Vec::from_iter(asked)).buffer_unordered(ASKED_AT_ONCE);
     let keep = async {
         let mut bytes = 0;
         while bytes <= bytes_max
-            && let Some((id, Some(json))) = replies.next().await
+            && let Some((reply, id)) = replies.next().await
         {
+            let Some(json) = reply? else { break };
             bytes += json.len();
             shelf.keep(&id, json);
         }
+        Some(())
     };
-    _ = timeout(WAIT_MAX, keep).await;
+    let why = "the gateway that gave an earlier response cannot be reached; try again shortly, or set \
+               `store` to false, and send the conversation's items in full";
+    timeout(WAIT_MAX, keep).await.ok().flatten().ok_or_else(|| Problem::unavailable(why))
+}
+
+/// What the gateway that gave `id` has under it, which may be this gateway. None if that cannot be told now.
+async fn ask_giver(api: &Api, shelf: &Shelf, id: &str) -> Option<Option<String>> {
+    // An item's id is its kind, its index and its response's, which is a receipt.
+    let of_item = || api.book.key.decrypt(id.splitn(3, '_').nth(2)?);
+    match api.book.key.decrypt(id).or_else(of_item) {
+        Some(it) if it.user == shelf.user.0 && it.gateway < api.peers.gateways() => {
+            api.peers.ask(it.gateway, Question::Response(shelf.user, id.into())).await
+        }
+        // Another gateway may have made it with a secret that this one has yet to hear of.
+        None if id.len() >= ID_CHARS_MIN && !api.core.has_lease() => None,
+        _ => Some(None),
+    }
 }
 
 /// The ids of the previous response and of the items that are only referred to.

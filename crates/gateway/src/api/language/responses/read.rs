@@ -97,7 +97,7 @@ impl Memory<'_> {
     fn items(&mut self, id: &str) -> Result<Vec<Value>, String> {
         let json = (self.recall)(id).ok_or_else(|| {
             format!(
-                "the gateway that gave `{id:.40}` has it no more, or is down; set `store` to false, \
+                "the gateway that gave `{id:.40}` has it no more; set `store` to false, \
                  and send the conversation's items in full"
             )
         })?;
