@@ -46,6 +46,7 @@ pub fn decoders() -> Vec<Decoder> {
         flags: Vec::new(),
         taints: vec![answers.clone()],
         revoked: [(Serial::Token(1), trail().signed_hops[0].signature.on_root)].into(),
+        pool: String::new(),
     };
     vec![
         raw("frames", &[stream], read_frames),

@@ -109,7 +109,9 @@ impl Peers {
     }
 
     async fn take_briefing(&self, briefing: Briefing) {
-        let Briefing { is_serving, mut roster, time, date_ms, flags, taints, revoked } = briefing;
+        let Briefing { is_serving, mut roster, time, date_ms, flags, taints, revoked, pool } =
+            briefing;
+        self.keyring.swap_pool(pool);
         if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
             tracing::error!(
                 "another gateway tells of flags that no verifier signed; replace its key"

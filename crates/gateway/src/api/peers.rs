@@ -93,6 +93,8 @@ pub struct Briefing {
     pub taints: Vec<Answers>,
     /// What it knows to be revoked, which may be more than the ledger does.
     pub revoked: BTreeMap<Serial, Signature>,
+    /// Its pool file, which lists the keys that have signed all this.
+    pub pool: String,
 }
 
 /// This gateway's side of those questions.
@@ -167,6 +169,7 @@ impl Peers {
             flags: self.book.flags(),
             taints: self.book.with(|book, _| book.heard_taints()),
             revoked: self.keyring.revocations.all(),
+            pool: self.keyring.pool().text.clone(),
         }
     }
 

@@ -49,6 +49,7 @@ fn briefing(roster: Option<Roster>, flags: &[Flag], revoked: Revoked) -> Bytes {
         flags: flags.into(),
         taints: Vec::new(),
         revoked,
+        pool: String::new(),
     })
 }
 
