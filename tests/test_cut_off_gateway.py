@@ -3,6 +3,7 @@
 import tomllib
 from pathlib import Path
 
+import pytest
 from common import eventually
 from pool import Pool
 from pool.ailments import NO_WAY, restart_with
@@ -11,7 +12,8 @@ from pool.machines import JOINED
 POOL = "pool = { stages = 2, pipelines = 1, spares = 0, verifiers = 1, gateways = 2, auditors = 1 }"
 
 
-def test_it_gives_a_newcomer_work_and_finds_its_way_back(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_theft", [False, True])
+def test_it_gives_a_newcomer_work_and_finds_its_way_back(tmp_path: Path, has_theft: bool) -> None:
     with Pool.up(tmp_path, POOL) as pool:
         [verifier] = tomllib.loads(Path(pool.cluster["pool"]).read_text())["verifiers"]
         switch = restart_with(pool, "gateway:1", NO_WAY.replace("PORT", verifier["address"].rsplit(":", 1)[1]))
@@ -30,6 +32,14 @@ def test_it_gives_a_newcomer_work_and_finds_its_way_back(tmp_path: Path) -> None
         pool.kill("verifier:0")
         pool.restart("verifier:0")
         await_majority(True, False)
+        if has_theft:
+            # So that the other gateway has news under the old key of evidence, and then under the new one.
+            pool.volunteer("earlier", pool.invite(1), "--class", "exact").says(JOINED)
+            pool.kill("verifier:0")
+            pool.command("rotate", "verifier-0", "--offline")
+            pool.restart("verifier:0")
+            pool.command("publish")
+            await_majority(True, False)
         name = pool.volunteer("newcomer", pool.invite(2), "--class", "exact").says(JOINED)
         eventually(lambda: name in pool.gateways[1].answer()["route"].split(","), "the newcomer gets work")
         switch.unlink()

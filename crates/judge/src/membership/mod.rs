@@ -129,10 +129,13 @@ impl Membership {
     /// What a follower that has `version` lacks.
     pub fn since(&self, version: u64) -> RosterUpdate {
         let behind = self.roster.version.checked_sub(version).filter(|_| version > 0);
-        match behind.and_then(|behind| (self.log.len() as u64).checked_sub(behind)) {
-            Some(known) => {
-                RosterUpdate::Changes(self.log.range(known as usize..).cloned().collect())
-            }
+        let known = behind.and_then(|behind| (self.log.len() as u64).checked_sub(behind));
+        // Gateways pass updates on, and those that a stolen key of evidence has signed are now good for nothing.
+        let may_follow_theft =
+            |it: &Change| matches!(it, Change::Pool(pool) if !pool.former_evidence.is_empty());
+        let changes = known.map(|known| self.log.range(known as usize..));
+        match changes.filter(|it| !it.clone().any(may_follow_theft)) {
+            Some(changes) => RosterUpdate::Changes(changes.cloned().collect()),
             None => RosterUpdate::Whole(Box::new(self.roster.clone())),
         }
     }
