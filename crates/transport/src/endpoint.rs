@@ -115,6 +115,13 @@ impl Endpoint {
         }
     }
 
+    /// From now on the relay has to prove `key`. Returns only if this endpoint cannot keep to that, and has to go.
+    pub async fn replace_relay_key(&self, key: PublicKey) {
+        if let Ok(socket) = self.quic(&[]).await {
+            socket.replace_relay_key(key).await;
+        }
+    }
+
     /// Where this endpoint listens, if it does.
     pub fn address(&self) -> Option<Address> {
         self.0.address.clone()

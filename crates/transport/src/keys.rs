@@ -6,6 +6,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use hearthmesh_protocol::{Identity, PublicKey};
+use parking_lot::Mutex;
 use rustls::{
     ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
     SignatureScheme,
@@ -79,13 +80,45 @@ pub fn demanding_key(key: PublicKey) -> Result<ClientConfig, Error> {
     Ok(ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
-        .with_custom_certificate_verifier(only(Some(key)))
+        .with_custom_certificate_verifier(only(PinnedKey::new(Some(key))))
         .with_no_client_auth())
 }
 
-/// Lets a handshake end only with the holder of `key`; with none, with nobody.
-pub(crate) fn only(key: Option<PublicKey>) -> Arc<dyn ServerCertVerifier> {
+/// Lets a handshake end only with the holder of `key`.
+pub(crate) fn only(key: PinnedKey) -> Arc<dyn ServerCertVerifier> {
     Arc::new(Verifier::Only(key))
+}
+
+/// The key that a server has to prove, which can be replaced while its client runs. With none, no server will do.
+#[derive(Clone, Debug)]
+pub(crate) struct PinnedKey(Arc<Mutex<Pin>>);
+
+#[derive(Debug)]
+struct Pin {
+    key: Option<PublicKey>,
+    was_shown: bool,
+}
+
+impl PinnedKey {
+    pub fn new(key: Option<PublicKey>) -> Self {
+        Self(Arc::new(Mutex::new(Pin { key, was_shown: false })))
+    }
+
+    pub fn replace(&self, key: PublicKey) {
+        *self.0.lock() = Pin { key: Some(key), was_shown: false };
+    }
+
+    /// Whether a server has shown the present key.
+    pub fn was_shown(&self) -> bool {
+        self.0.lock().was_shown
+    }
+
+    fn takes(&self, shown: PublicKey) -> bool {
+        let mut pin = self.0.lock();
+        let is_pinned = pin.key == Some(shown);
+        pin.was_shown |= is_pinned;
+        is_pinned
+    }
 }
 
 fn provider() -> Arc<CryptoProvider> {
@@ -112,7 +145,7 @@ pub(crate) fn shown_key(shown: &[CertificateDer]) -> Option<PublicKey> {
 #[derive(Debug)]
 enum Verifier {
     Any,
-    Only(Option<PublicKey>),
+    Only(PinnedKey),
 }
 
 /// rustls asks the same of both verifiers, through two traits.
@@ -159,7 +192,7 @@ impl ServerCertVerifier for Verifier {
     ) -> Result<ServerCertVerified, Error> {
         match (self, shown_key(std::slice::from_ref(shown))) {
             (Self::Any, _) => Ok(ServerCertVerified::assertion()),
-            (Self::Only(key), shown @ Some(_)) if *key == shown => {
+            (Self::Only(key), Some(shown)) if key.takes(shown) => {
                 Ok(ServerCertVerified::assertion())
             }
             (Self::Only(_), _) => Err(rustls::CertificateError::UnknownIssuer.into()),

@@ -8,7 +8,7 @@
 
 use std::{
     collections::HashMap,
-    future::ready,
+    future::{pending, ready},
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hearthmesh_protocol::PublicKey;
 use iroh::{
-    EndpointAddr, RelayMode, RelayUrl, SecretKey,
+    EndpointAddr, RelayMode, RelayUrl, SecretKey, Watcher,
     dns::DnsResolver,
     endpoint::{
         ConnectOptions, Connection, Incoming, IncomingAddr, NetReportConfig, PortmapperConfig,
@@ -29,13 +29,16 @@ use iroh::{
 };
 use iroh_relay::{RelayConfig, RelayQuicConfig, tls::CaTlsConfig};
 use parking_lot::Mutex;
-use tokio::net::{UdpSocket, lookup_host};
+use tokio::{
+    net::{UdpSocket, lookup_host},
+    time::{sleep, timeout},
+};
 
 use crate::{
     Config, DialError, Party, Traffic,
     carrier::{Carrier, Sink},
     frame::Frame,
-    keys,
+    keys::{self, PinnedKey},
     meter::{Meter, Reading},
     queue::{party_at, party_of},
     screen, versions,
@@ -47,12 +50,16 @@ const KEEP_ALIVE: Duration = Duration::from_secs(3);
 const SILENCE_MS: u32 = 20_000;
 /// From one party. For each new key that it is told of, iroh holds some 16 KB for a minute.
 const HANDSHAKES_PER_S: usize = 32;
+const LOOK_FOR_RELAY_EVERY: Duration = Duration::from_secs(1);
+/// An honest relay asks for the pool file every 2 s, and stops if that has replaced its key.
+const RELAY_STOPS_WITHIN: Duration = Duration::from_secs(4);
 
 /// A UDP socket, and the way to the relay.
 #[derive(Clone)]
 pub(crate) struct Socket {
     endpoint: iroh::Endpoint,
-    relay: Option<RelayUrl>,
+    relay: Option<Arc<RelayConfig>>,
+    relay_key: PinnedKey,
     /// Of the versions that it speaks, newest first.
     names: Vec<Vec<u8>>,
     /// Its endpoint's.
@@ -109,19 +116,20 @@ impl Socket {
             .map_err(io::Error::other)?;
 
         let mut relay = None;
-        let mut relay_key = None;
         if let Some(pass) = &config.relay {
             let address = resolve(&pass.relay.address).await?;
             let url: RelayUrl = format!("https://{address}").parse().map_err(io::Error::other)?;
-            let config = RelayConfig::new(url.clone(), Some(RelayQuicConfig::new(address.port())));
+            let config = RelayConfig::new(url, Some(RelayQuicConfig::new(address.port())));
             let config = config.with_auth_token(pass.invitation.conceal(identity.public_key()));
-            builder = builder.relay_mode(RelayMode::Custom(config.into()));
-            (relay, relay_key) = (Some(url), Some(pass.relay.key));
+            builder = builder.relay_mode(RelayMode::Custom(config.clone().into()));
+            relay = Some(Arc::new(config));
         }
+        let relay_key = PinnedKey::new(config.relay.as_ref().map(|it| it.relay.key));
+        let verifier = keys::only(relay_key.clone());
         let pinned =
-            CaTlsConfig::custom_server_cert_verifier(Arc::new(move |_| Ok(keys::only(relay_key))));
+            CaTlsConfig::custom_server_cert_verifier(Arc::new(move |_| Ok(verifier.clone())));
         let endpoint = builder.ca_tls_config(pinned).bind().await.map_err(io::Error::other)?;
-        Ok(Self { endpoint, relay, names, traffic })
+        Ok(Self { endpoint, relay, relay_key, names, traffic })
     }
 
     /// The addresses for others to try. With a relay there are none: a home's own addresses mean
@@ -134,7 +142,8 @@ impl Socket {
         let id = iroh::PublicKey::from_bytes(&peer.0).map_err(io::Error::other)?;
         let address =
             direct.iter().copied().fold(EndpointAddr::new(id), EndpointAddr::with_ip_addr);
-        let address = self.relay.iter().cloned().fold(address, EndpointAddr::with_relay_url);
+        let address =
+            self.relay.iter().map(|it| it.url.clone()).fold(address, EndpointAddr::with_relay_url);
         let older = ConnectOptions::new().with_additional_alpns(self.names[1..].to_vec());
         let dial = self.endpoint.connect_with_opts(address, &self.names[0], older).await;
         let connection = dial.map_err(io::Error::other)?.await.map_err(io::Error::other)?;
@@ -201,8 +210,27 @@ impl Socket {
 
     /// Waits until the relay, if there is one, can deliver to this node.
     pub async fn reachable(&self) {
-        if self.relay.is_some() {
-            self.endpoint.online().await;
+        let Some(relay) = &self.relay else { return };
+        while timeout(LOOK_FOR_RELAY_EVERY, self.endpoint.online()).await.is_err() {
+            // By itself iroh looks again only after 20 s or more.
+            self.endpoint.insert_relay(relay.url.clone(), relay.clone()).await;
+        }
+    }
+
+    /// From now on the relay has to prove `key`. Returns only if its old key holds on to a connection, which nothing but
+    /// the socket's end can break.
+    pub async fn replace_relay_key(&self, key: PublicKey) {
+        self.relay_key.replace(key);
+        sleep(RELAY_STOPS_WITHIN).await;
+        loop {
+            let is_connected =
+                self.endpoint.home_relay_status().get().iter().any(|it| it.is_connected());
+            if self.relay_key.was_shown() {
+                return pending().await;
+            } else if is_connected {
+                return;
+            }
+            sleep(LOOK_FOR_RELAY_EVERY).await;
         }
     }
 
@@ -245,7 +273,6 @@ impl Sink for (SendStream, Arc<Meter>) {
 #[cfg(test)]
 mod tests {
     use hearthmesh_protocol::{Identity, Invitation, Pool, Relay, Stage, Terms};
-    use tokio::time::timeout;
 
     use super::*;
     use crate::{Listen, RelayPass, RelayServer, Scope};

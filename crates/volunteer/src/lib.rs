@@ -346,7 +346,9 @@ impl Volunteer {
             // For another model it stays until the gateways have taken that.
             let has_other_rules =
                 latest.max_rows != started.max_rows || latest.exact != started.exact;
-            latest.relay != started.relay
+            let [relay, first_relay] =
+                [latest, started].map(|it| Some(&it.relay.as_ref()?.address));
+            relay != first_relay
                 || latest.verification != started.verification
                 || latest.model == started.model && has_other_rules
         };
@@ -360,8 +362,25 @@ impl Volunteer {
         tokio::select! {
             _ = keyring.until(cannot_serve) => {}
             () = lacks_a_gateway => {}
+            () = self.follow_relay_key() => {}
         }
         keyring.until_saved().await;
+    }
+
+    /// Takes each new key of the relay without a restart. Returns if a replaced one is still heard.
+    async fn follow_relay_key(&self) {
+        let key_in = |pool: &Pool| pool.relay.as_ref().map(|it| it.key);
+        let other_than = async |key| {
+            let pool = self.node.keyring.until(|it| key_in(it).is_some_and(|it| Some(it) != key));
+            key_in(&*pool.await).expect("it was waited for")
+        };
+        let mut key = other_than(key_in(&self.node.config.pool)).await;
+        loop {
+            key = tokio::select! {
+                () = self.node.endpoint.replace_relay_key(key) => return,
+                next = other_than(Some(key)) => next,
+            };
+        }
     }
 
     /// How many hops it has passed on since it started.

@@ -42,8 +42,10 @@ pub fn run(args: Args) -> Result<Outcome> {
         let own = pool.relay.as_ref().filter(|it| it.key == relay.key && args.listen.is_none());
         own.and_then(|it| socket_for(&it.address)).is_some_and(|it| it != listen)
     };
-    let moved = async {
-        keyring.until(has_moved).await;
+    // A start then finds its new key file, or says that it lacks that.
+    let is_replaced = |pool: &Pool| pool.relay.as_ref().is_some_and(|it| it.key != relay.key);
+    let outdated = async {
+        keyring.until(|pool| has_moved(pool) || is_replaced(pool)).await;
         keyring.until_saved().await;
     };
     let serve = async {
@@ -66,5 +68,5 @@ pub fn run(args: Args) -> Result<Outcome> {
             never = keyring.follow_verifiers(&endpoint, || server.review()) => never,
         }
     };
-    run_node(std::thread::available_parallelism()?.get(), None, serve, moved)
+    run_node(std::thread::available_parallelism()?.get(), None, serve, outdated)
 }

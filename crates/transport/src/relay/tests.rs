@@ -47,7 +47,8 @@ async fn start() -> (RelayServer, Relay, Arc<AtomicU64>) {
 fn tls(relay: &Relay) -> ClientConfig {
     let tls = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
     let tls = tls.with_safe_default_protocol_versions().unwrap().dangerous();
-    tls.with_custom_certificate_verifier(keys::only(Some(relay.key))).with_no_client_auth()
+    tls.with_custom_certificate_verifier(keys::only(keys::PinnedKey::new(Some(relay.key))))
+        .with_no_client_auth()
 }
 
 /// As far as anybody gets.
