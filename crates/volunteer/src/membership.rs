@@ -8,7 +8,7 @@
 use std::{
     fs,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -55,7 +55,7 @@ type Answer = Result<Welcome, Refusal>;
 
 pub struct Membership {
     hello: Hello,
-    binding: OnceLock<Binding>,
+    binding: Mutex<Option<Binding>>,
     /// In the order of the pool file.
     gateways: Vec<Mutex<Gateway>>,
     answer: watch::Sender<Option<Answer>>,
@@ -89,7 +89,7 @@ impl Membership {
     pub fn new(hello: Hello, pool: &Pool, slack: Duration) -> Self {
         let unlinked = |_| Gateway { seen: SeenAttempts::new(slack), ..Gateway::default() }.into();
         Self {
-            binding: hello.binding.as_deref().copied().map_or_else(OnceLock::new, OnceLock::from),
+            binding: hello.binding.as_deref().copied().into(),
             hello,
             gateways: pool.gateways.iter().map(unlinked).collect(),
             answer: watch::Sender::new(None),
@@ -240,15 +240,16 @@ async fn take_leave(link: &Link) -> Result<(), LinkError> {
 /// The binding that an earlier start kept. Blocks.
 pub fn saved_binding(config: &Config) -> Option<Binding> {
     let binding = decode(&fs::read(config.binding_file.as_ref()?).ok()?).ok();
-    binding.filter(|it| is_own(config, &config.pool, it))
+    binding.filter(|it: &Binding| it.key == config.identity.public_key())
 }
 
 /// Keeps the first true `binding` that it is given. Any of its own will do for a restored ledger.
+/// Until then it keeps the latest, since its pool file may be older than the key that signed that.
 fn keep_binding(node: &Node, binding: Binding) {
-    let kept = &node.membership.binding;
-    if kept.get().is_none()
-        && is_own(&node.config, &node.keyring.pool(), &binding)
-        && kept.set(binding).is_ok()
+    let (mut kept, pool) = (node.membership.binding.lock(), node.keyring.pool());
+    if binding.key == node.config.identity.public_key()
+        && !kept.is_some_and(|it| pool.evidence_keys().any(|key| it.is_from(key)))
+        && kept.replace(binding) != Some(binding)
         && let Some(path) = node.config.binding_file.clone()
     {
         tokio::task::spawn_blocking(move || {
@@ -257,11 +258,6 @@ fn keep_binding(node: &Node, binding: Binding) {
             }
         });
     }
-}
-
-fn is_own(config: &Config, pool: &Pool, binding: &Binding) -> bool {
-    binding.key == config.identity.public_key()
-        && pool.evidence_keys().any(|key| binding.is_from(key))
 }
 
 /// Starts one task for each gateway and each auditor.
@@ -319,7 +315,7 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
         let mac_key = MacKey::of(&node.config.identity, link.peer());
         // Another gateway's welcome may bring the binding between two tries.
         let hello = || {
-            let binding = membership.binding.get().copied().map(Box::new);
+            let binding = membership.binding.lock().map(Box::new);
             ToGateway::Hello(Hello { mac_key, link: name, binding, ..membership.hello.clone() })
         };
         match introduce::<Welcome, _>(&link, hello, membership).await {
@@ -349,9 +345,10 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
 async fn show_binding(node: &Node, index: usize) -> ! {
     let mut retry = Retry::new();
     loop {
-        if let Some(binding) = node.membership.binding.get() {
+        let binding = *node.membership.binding.lock();
+        if let Some(binding) = binding {
             let link = dial(node, (Role::Gateway, index), &mut retry).await;
-            let shown = Box::new((node.config.invitation, *binding));
+            let shown = Box::new((node.config.invitation, binding));
             _ = link.call(encode(&ToGateway::Binding(shown)), HELLO_TIMEOUT).await;
             link.close();
         }
