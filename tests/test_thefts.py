@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from common import eventually, fetch, get, hearthmesh
-from pool import WITH_CHEATER, Pool, small
+from common import BINARY, eventually, fetch, get, hearthmesh
+from pool import CHEATER, WITH_CHEATER, Pool, small
 from test_admission import JOINED, JOINED_OR_REFUSED, REFUSED, join_and_switch_off, restore
 
 TWO_GATEWAYS = small(3).replace("gateways = 1", "gateways = 2")
@@ -101,3 +101,35 @@ def test_a_gateway_that_was_down_while_all_verifiers_got_new_keys_finds_them(poo
         replace(pool, verifier)
     pool.start("gateway:0")
     eventually(lambda: get(pool.url + "/v1/status").get("majority"), "it reaches them", 60)
+
+
+def test_a_volunteer_with_a_pool_file_from_before_a_theft_shows_its_binding_after_a_restore(pool: Pool) -> None:
+    old = (pool.files / "pool.toml").read_text()
+    replace(pool, "verifier:0")
+    word = pool.invite(1)
+    member, name = join_and_switch_off(pool, "member", word)
+    pool.command("rotate", "issuer")
+    restore(pool, "gateway:0", "auditor:0")
+    # Unlike `--join`, files that were brought by hand are not fetched again.
+    (member.folder / "pool.toml").write_text(old)
+    again = pool.run("member", BINARY, "volunteer", "--invitation", word, "--model", pool.model, "--class", "exact")
+    assert again.says(JOINED_OR_REFUSED) != REFUSED and again.says(JOINED) == name
+
+
+def test_a_gateway_that_missed_a_verifiers_theft_believes_its_peer_in_an_outage(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, WITH_CHEATER.replace("auditors = 1", "auditors = 1\ngateways = 2")) as pool:
+        late, latest, own = pool.nodes["gateway:1"], pool.cluster["pool"], pool.files / "own.toml"
+        pool.kill("gateway:1")
+        shutil.copy(latest, own)
+        late["command"] = [word.replace(latest, str(own)) for word in late["command"]]
+        replace(pool, "verifier:0")
+        second = pool.gateways.pop()
+        pool.catch_cheater()
+        eventually(lambda: pool.get(f"/v1/volunteers/{CHEATER}")["standing"] == "flagged", "the peer has the flag")
+        pool.kill(*pool.named("verifier"))
+        pool.start("gateway:1")
+        eventually(
+            lambda: fetch(late["url"] + "/v1/pool.toml") and second.call("GET", "/v1/usage").status_code != 503,
+            "it has caught up",
+        )
+        assert "replace its key" not in pool.log("gateway:1").read_text()

@@ -8,10 +8,11 @@
 //! - Only gateways can call every other node. If the one that gave a record goes, a gateway that carries it takes its
 //!   place, and any other carrier gives it to a gateway.
 //! - A gateway gives its bans to all, so that they outlive a restore of the ledger.
+//! - What a node declines is offered again, unless it is a finding: that node may only lack the latest pool file.
 //! - A hit that the ledger has refused goes to a gateway, since no other node can repair it. Its carrier keeps it
 //!   until the ledger has the hit, since that gateway may lose its disk.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use hearthmesh_protocol::{Carried, NodeStart, Parcel, Record, RecordId};
 
@@ -66,6 +67,8 @@ pub(super) struct Carrier {
     heard: Option<(NodeStart, u64)>,
     /// So many of the first bans it has been given in that start.
     bans_given: usize,
+    /// The bans and the news of answers that it has declined in that start.
+    declined: BTreeSet<RecordId>,
     /// Whether no taint waits there, by its last word. None if it has to be asked anew.
     is_clear: Option<bool>,
     rests_until_ms: u64,
@@ -89,6 +92,7 @@ impl Carrier {
             heard: None,
             is_clear: None,
             bans_given: 0,
+            declined: BTreeSet::new(),
             rests_until_ms: 0,
             visit_ms: 0,
             under_way: None,
@@ -123,6 +127,7 @@ impl Outbox {
         match load {
             Load::Bans(given) => {
                 self.note_holder(now_ms, (peer, start), &[]);
+                declined.into_iter().for_each(|id| self.note_declined(now_ms, peer, id));
                 // Unless it has started anew since it was given the earlier ones.
                 if self.carriers[peer].bans_given == given.start {
                     self.carriers[peer].bans_given = given.end;
@@ -134,10 +139,22 @@ impl Outbox {
                 self.note_holder(now_ms, (peer, start), &taken);
                 taken.into_iter().for_each(|id| self.note_repair_asked(now_ms, id));
                 for id in left {
-                    self.held_mut(id).map(|held| held.declined_by.insert(peer));
+                    self.note_declined(now_ms, peer, id);
                     self.adopt(id);
                 }
             }
+        }
+    }
+
+    fn note_declined(&mut self, now_ms: u64, peer: usize, id: RecordId) {
+        let Some(held) = self.held_mut(id) else { return };
+        held.declined_by.insert(peer);
+        if held.record().finding().is_none() {
+            let carrier = &mut self.carriers[peer];
+            if carrier.declined.is_empty() {
+                carrier.visit_ms = now_ms + VISIT_EVERY_MS;
+            }
+            carrier.declined.insert(id);
         }
     }
 
@@ -161,9 +178,11 @@ impl Outbox {
         let carrier = &mut self.carriers[peer];
         if carrier.heard.replace((start, now_ms)).is_some_and(|(earlier, _)| earlier != start) {
             carrier.bans_given = 0;
+            carrier.declined.clear();
             self.forget_copies_at(peer);
         }
         for id in ids {
+            self.carriers[peer].declined.remove(id);
             self.held_mut(*id).map(|held| held.holders.insert(peer));
         }
     }
@@ -238,6 +257,12 @@ impl Outbox {
         }
         let carrier = &mut self.carriers[peer];
         carrier.visit_ms = now_ms + VISIT_EVERY_MS;
+        carrier.declined.retain(|id| self.places.contains_key(id));
+        let places = carrier.declined.iter().map(|id| &self.places[id]);
+        let declined = load_of(places.filter_map(|it| self.waiting.get(it).or(self.kept.get(it))));
+        if declined.is_some() {
+            return declined;
+        }
         let mut all = self.waiting.values().chain(self.kept.values());
         let is_watched = self.kind == NodeKind::Gateway || all.any(|it| it.holders.contains(&peer));
         let was_just_heard = carrier.is_clear.is_some()
