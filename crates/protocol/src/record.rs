@@ -158,10 +158,10 @@ impl<T: Statement> FromRun<T> {
         gateway.is_some_and(|it| it.key.verify(&digest, &self.signature).is_ok())
     }
 
-    /// Whether a key signed it that `pool` has replaced as a routine, and that was no auditor's.
+    /// Whether a gateway's key signed it that `pool` has replaced as a routine.
     pub fn is_from_retired(&self, pool: &Pool) -> bool {
         let digest = digest_of(T::CONTEXT, &(self.author, &self.body));
-        let mut retired = pool.routine_keys.iter().filter(|it| !pool.former_auditors.contains(it));
+        let mut retired = pool.routine_keys.iter().filter(|it| pool.is_retired_gateway(**it));
         usize::from(self.author.gateway) < pool.gateways.len()
             && retired.any(|key| key.verify(&digest, &self.signature).is_ok())
     }

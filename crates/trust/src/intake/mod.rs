@@ -12,7 +12,7 @@ mod deadlines;
 mod rechecks;
 mod runs;
 
-use std::{cell::LazyCell, collections::BTreeMap};
+use std::{borrow::Cow, cell::LazyCell, collections::BTreeMap};
 
 use hearthmesh_judge::{Judge, Verdict, must_wait, vet};
 use hearthmesh_protocol::{
@@ -218,7 +218,13 @@ impl Intake {
                     && (it.body.is_attested(&pool)
                         || judge.rules() == Rules::V3 && it.body.is_attested_by_retired(&pool)) =>
             {
-                (it.author, self.read_finding(judge, it, &mut verdicts))
+                let mut finding = Cow::Borrowed(it);
+                // A key that is out of use is not guarded, and false counts would shield a cheater for good.
+                if !it.is_from(&pool) {
+                    let subjects = finding.to_mut().body.subjects.iter_mut().flatten();
+                    subjects.for_each(|it| it.begun = None);
+                }
+                (it.author, self.read_finding(judge, &finding, &mut verdicts))
             }
             Record::Counts(it) if it.is_from(&pool) => {
                 let run = (it.author.gateway, it.author.run);

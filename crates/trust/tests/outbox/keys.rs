@@ -155,3 +155,56 @@ fn a_silence_outlives_its_gateways_disk_and_key_unless_that_was_stolen() {
         assert_eq!(ledger.judge.tally().hits, 0, "a hit has to be recomputed first");
     }
 }
+
+#[test]
+fn a_retired_verifiers_key_signs_no_finding() {
+    let mut ledger = Ledger::new();
+    let mut run = Run::new(&ledger, 0, 7);
+    run.gather(vec![begun(1), silence(1)]);
+    ledger.publish(|pool| {
+        let old = std::mem::replace(&mut pool.verifiers[0], peer(NEW_KEY)).key;
+        for keys in [&mut pool.former_keys, &mut pool.former_verifiers, &mut pool.routine_keys] {
+            keys.push(old);
+        }
+    });
+    let before = ledger.judge.clone();
+    let FromRun { author, body, .. } = run.records()[0].finding().unwrap().clone();
+    ledger.take(&Record::Finding(FromRun::sign(author, body, &key(VERIFIER)).into()));
+    assert!(ledger.judge == before);
+}
+
+#[test]
+fn a_retired_gateways_key_shields_no_cheater_with_its_counts() {
+    let evidence_after = |claimed_hops| {
+        let mut ledger = Ledger::new();
+        let (mut finder, mut honest) = (Run::new(&ledger, 0, 7), Run::new(&ledger, 1, 8));
+        ledger.publish(|pool| {
+            let old = std::mem::replace(&mut pool.gateways[0], peer(NEW_KEY)).key;
+            pool.routine_keys.push(old);
+        });
+        honest.gather(vec![begun(1), hit(1)]);
+        finder.gather(vec![begun(claimed_hops), silence(9)]);
+        honest.records().iter().chain(&finder.records()).for_each(|it| ledger.take(it));
+        honest.gather(vec![begun(2), hit(2), hit(3)]);
+        honest.records().iter().for_each(|it| ledger.take(it));
+        ledger.blamed()
+    };
+    assert!(evidence_after(1).is_some() && evidence_after(1_000_000) == evidence_after(1));
+}
+
+#[test]
+fn a_ban_that_a_node_has_declined_for_want_of_the_latest_pool_file_is_offered_again() {
+    let member = Ledger::new().member(PAIR[0]).unwrap().clone();
+    let flag = Record::Ban(Ban::Flag(Flag::new(&key(NEW_KEY), member.holder(), member.key)));
+    let mut outbox = Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), [NodeKind::Other]);
+    outbox.add(flag.clone());
+    let mut offers = 0;
+    for now_ms in (0..10_000).step_by(100) {
+        let Some(call) = outbox.poll_copy(now_ms) else { continue };
+        offers += call.parcels.len();
+        let declined = Vec::from_iter((offers <= 2).then(|| flag.id()));
+        let reply = Carried { start: NodeStart(0), declined, is_clear: true };
+        outbox.handle_copied(now_ms, 0, Some(reply));
+    }
+    assert_eq!(offers, 3);
+}
