@@ -61,6 +61,5 @@ An integer that was written `5.0` or `1.5e3` is shown as `5` or `1500`.
 
 ## Still banned, though valid
 
-- In an object with more than about 60 required keys, the later ones keep their order.
-- Unlisted keys before the required ones, once the model has had to be led.
+- Unlisted keys before the required ones, and required ones beyond about 60 out of their order, once the model has had to be led.
 - A number of over 64 characters that is not plainly within its bounds, and unlisted arguments of a tool that lists its own.

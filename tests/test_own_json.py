@@ -30,8 +30,8 @@ SCRIPTS = {
 }
 # For a second model, since one with more scripts is less sure of each.
 SLIPS = {
-    "N": ['<tool_call>\n{"name', '":"'],
-    "O": ['":', ' "go", "arguments": ', '{"q"', ": 3}}\n</tool_call>"],
+    "N": ['<tool_call>{"name', '":"', 'go","arguments":', '{"q"', ": 3}}</tool_call>"],
+    "O": ['<tool_call>\n{"name": "', "delete_f", "ile", '", "arguments": ', '{"path": "/a"}}\n</tool_call>'],
     "P": ['{"to": "Hello', "!!", '"}'],
     "Q": ['{"to": "Price 1.500', ", ", 'or less"}'],
     "R": ['{"ids": [', ' "'],
@@ -125,14 +125,25 @@ def test_what_fits_is_kept_and_what_does_not_leaves_no_trace(
     assert pool.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"
 
 
-@pytest.mark.parametrize(("script", "arguments"), [("F", '{"to": 1}'), ("G", "{}")])
-def test_a_tool_that_lists_nothing_gets_arguments_only_from_a_model_that_meant_to_call(
-    pool: Pool, script: str, arguments: str
+@pytest.mark.parametrize(("script", "schema"), [("B", {"b": {"maximum": 1}}), ("D", {"age": {"type": "integer"}})])
+def test_an_answer_that_is_cut_short_on_trial_has_the_models_own_tokens(pool: Pool, script: str, schema: Any) -> None:
+    for count in range(1, len(SCRIPTS[script])):
+        [answer] = chat(pool, asking(script, **schema) | {"max_tokens": count}).json()["choices"]
+        assert (answer["message"]["content"], answer["finish_reason"]) == ("".join(SCRIPTS[script][:count]), "length")
+
+
+@pytest.mark.parametrize("script", ["F", "G"])
+@pytest.mark.parametrize(
+    ("parameters", "arguments"), [({"type": "object"}, {"to": 1}), ({"properties": {}}, {}), (None, {})]
+)
+def test_a_tool_that_takes_any_object_gets_the_models_arguments_even_if_it_was_led_to_call(
+    pool: Pool, script: str, parameters: Any, arguments: Any
 ) -> None:
-    tools = [{"type": "function", "function": {"name": "go", "parameters": {"type": "object"}}}]
-    more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord('"'): 30}}
+    tools = [{"type": "function", "function": {"name": "go", "parameters": parameters}}]
+    biases = OTHERWISE | {ID['{"to"']: 35}
+    more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": biases}
     [call] = chat(pool, asking(script) | more).json()["choices"][0]["message"]["tool_calls"]
-    assert json.loads(call["function"]["arguments"]) == json.loads(arguments)
+    assert json.loads(call["function"]["arguments"]) == arguments
 
 
 @pytest.mark.parametrize("choice", ["auto", "required"])
@@ -168,18 +179,47 @@ def test_a_number_in_a_string_counts_in_full_towards_its_length(slipping: Pool) 
     assert answer["choices"][0]["message"]["content"] == '{"to": "Price 1.500"}'
 
 
+def test_a_forced_call_that_lacks_the_templates_blanks_has_the_models_own_tokens(slipping: Pool) -> None:
+    tools = [{"type": "function", "function": {"name": "go", "parameters": {"type": "object"}}}]
+    [answer] = chat(slipping, asking("N") | {"tools": tools, "tool_choice": "required"}).json()["choices"]
+    assert answer["token_ids"] == [SLIP_ID[it] for it in [*SLIPS["N"], "<|im_end|>"]]
+    assert [json.loads(it["function"]["arguments"]) for it in answer["message"]["tool_calls"]] == [{"q": 3}]
+
+
+def offering(*names: str, **more: Any) -> list[dict[str, Any]]:
+    return [{"type": "function", "function": {"name": it, "parameters": {"type": "object"}} | more} for it in names]
+
+
+def only(name: str, mode: str) -> dict[str, Any]:
+    return {"type": "allowed_tools", "allowed_tools": {"mode": mode, "tools": offering(name)}}
+
+
 @pytest.mark.parametrize(
-    "second",
+    ("script", "more", "called"),
     [
-        SLIP_ID['":'],
-        pytest.param(ord('"'), marks=pytest.mark.xfail(strict=True, reason="bug 2407: it is led through the frame")),
+        ("O", {}, "delete_file"),
+        ("O", {"tools": offering("delete_folder", strict=True)}, None),
+        ("O", {"tool_choice": "required"}, None),
+        ("O", {"tools": offering("delete_file", "delete_folder"), "tool_choice": only("delete_folder", "auto")}, None),
+        # These ask for a call to that tool, whatever the model would do.
+        ("O", {"tool_choice": {"type": "function", "function": {"name": "delete_folder"}}}, "delete_folder"),
+        ("O", {"tool_choice": only("delete_folder", "required")}, "delete_folder"),
+        ("P", {"tool_choice": "required"}, "delete_folder"),
     ],
 )
-def test_a_call_that_lacks_a_blank_keeps_its_arguments(slipping: Pool, second: int) -> None:
-    tools = [{"type": "function", "function": {"name": "go", "parameters": {"type": "object"}}}]
-    more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False}
-    answer = chat(slipping, asking("N") | more | {"logit_bias": {second: 30, ord("}"): 20}}).json()
-    assert json.loads(answer["choices"][0]["message"]["tool_calls"][0]["function"]["arguments"]) == {"q": 3}
+def test_a_call_to_a_tool_that_is_not_on_offer_keeps_its_name_or_is_refused_by_it(
+    slipping: Pool, script: str, more: dict[str, Any], called: str | None
+) -> None:
+    asked = asking(script) | {"tools": offering("delete_folder"), "max_tokens": 120} | more
+    reply = slipping.gateways[0].call("POST", "/v1/chat/completions", json=asked)
+    if called:
+        [answer] = reply.json()["choices"]
+        assert [it["function"]["name"] for it in answer["message"]["tool_calls"]] == [called]
+        assert answer["finish_reason"] == "tool_calls"
+        return
+    assert (reply.status_code, reply.json()["error"]["code"]) == (400, "invalid_schema")
+    last = chat(slipping, asked | {"stream": True}).text.split("data: ")[-1]
+    assert all("`delete_file`" in it["error"]["message"] for it in (reply.json(), json.loads(last)))
 
 
 def test_a_list_is_not_closed_because_the_model_would_quote_its_numbers(slipping: Pool) -> None:

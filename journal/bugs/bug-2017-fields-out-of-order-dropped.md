@@ -11,3 +11,5 @@
 **Test.** `a_document_passes_in_any_order_and_spelling_if_and_only_if_it_fits`, a seeded property over 400 schemas and 8,000 documents. Also `a_tool_that_lists_no_properties_takes_any_object`.
 
 **Cost.** Fields no longer come in the schema's order. See [the design](../json-spellings.md).
+
+**Later.** A rule has 64 bits, so required keys beyond about 60 were counted, and kept their order. The model may now write those in any order of its own accord, with the object on trial. `very_many_required_keys_may_come_in_any_order` shows it.

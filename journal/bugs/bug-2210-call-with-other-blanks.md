@@ -10,4 +10,4 @@
 
 **Test.** `a_model_that_may_call_is_free_until_it_begins_to`.
 
-**Cost.** None measured. A call that is bare JSON, as Llama 3.1's, must still begin as the template's does, since nothing else tells it from an answer in JSON.
+**Cost.** None measured. Calls that are bare JSON, as Llama 3.1's, were left to [bug 2409](bug-2409-llamas-call-came-back-as-words.md).

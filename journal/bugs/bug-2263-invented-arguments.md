@@ -11,3 +11,5 @@
 **Test.** `test_a_tool_that_lists_nothing_gets_arguments_only_from_a_model_that_meant_to_call`.
 
 **Cost.** A model that would have answered in words, and is forced to call such a tool, gives it no arguments, as in version 2.
+
+**Undone,** since that cost was [bug 2407](bug-2407-arguments-lost-over-a-blank.md).

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_string_keeps_the_value_that_the_model_gave_it` and `test_a_tool_that_is_not_strict_is_read_as_its_author_meant_it`.
 
-**Cost.** A validator that keeps to RFC 3339 refuses such a duration. Still open: a call to a tool that is not on offer is led to one that is, as `known_issue_a_call_to_a_tool_that_is_not_on_offer_goes_to_one_that_is` shows.
+**Cost.** A validator that keeps to RFC 3339 refuses such a duration. The same test found [bug 2275](bug-2275-a-call-went-to-another-tool.md).

@@ -12,6 +12,8 @@
 //! - A tool that is not strict fails no answer. Its schema is followed as far as it can be: whole, in
 //!   outline, or, if even that ends the process, not at all.
 
+#[cfg(test)]
+mod calls;
 mod follower;
 mod numerals;
 #[cfg(test)]
@@ -55,7 +57,7 @@ use self::follower::Follower;
 pub(super) use self::follower::{Admission, Respelling};
 use super::{
     Completions,
-    json::{self, Lark, Subject},
+    json::{self, Lark},
     loosening::{any_object, outline, read_as_meant},
     unusual::Unusual,
     validation::{Validation, has_held_numbers, naming},
@@ -106,7 +108,7 @@ pub struct Masks {
 }
 
 /// What is worked out once for a vocabulary. After the model's tokens, the parser has one for each byte of
-/// text, and one for the [mark](json::MARK_RULE).
+/// text, one for the [mark](json::MARK_RULE) of a member, and one for that of a call's own way.
 struct Tokens {
     /// How many the model has.
     count: u32,
@@ -394,7 +396,7 @@ impl Tokens {
     fn new((mut words, ends): (Vec<Vec<u8>>, Vec<u32>)) -> Result<Self> {
         let count = words.len() as u32;
         words.extend((0..SPECIAL).map(|byte| vec![byte]));
-        words.push([&[SPECIAL][..], b"<mark>"].concat());
+        words.extend(["<mark>", "<own way>"].map(|it| [&[SPECIAL], it.as_bytes()].concat()));
         let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, ends[0]), &words);
         let tokens: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(&ends)));
         let mut factory = ParserFactory::new_simple(&tokens)?;
@@ -420,9 +422,13 @@ impl Tokens {
         self.of_byte(SPECIAL)
     }
 
+    fn own_way(&self) -> u32 {
+        self.mark() + 1
+    }
+
     /// Leaves only the model's own in `tokens`.
     fn drop_the_parsers(&self, tokens: &mut SimpleVob) {
-        (self.count..=self.mark()).for_each(|it| tokens.disallow_token(it));
+        (self.count..=self.own_way()).for_each(|it| tokens.disallow_token(it));
     }
 }
 
@@ -517,14 +523,17 @@ fn compile(tokens: &Tokens, format: &CallFormat, allowed: &mut Allowed) -> Resul
         let (frame, mut schemas) =
             (format.grammar(allowed).context("it is any text")?, Lark::default());
         if let Some(schema) = allowed.schema.as_ref().filter(|_| !allowed.must_call) {
-            json::define(&mut schemas, "answer", schema, Subject::Answer)?;
+            json::define(&mut schemas, "answer", schema, true)?;
         }
         for (index, tool) in allowed.tools.iter().enumerate() {
-            let subject = Subject::Arguments { is_strict: tool.is_strict };
-            json::define(&mut schemas, &format!("arguments{index}"), &tool.schema, subject)?;
+            json::define(&mut schemas, &format!("arguments{index}"), &tool.schema, tool.is_strict)?;
         }
-        let lark =
-            format!("{frame}\n{}: <[{}]>{}", json::MARK_RULE, tokens.mark(), schemas.into_text());
+        if !allowed.tools.is_empty() {
+            json::define(&mut schemas, "any_arguments", &any_object(), false)?;
+        }
+        let (mark, own_way) = (tokens.mark(), tokens.own_way());
+        let marks = format!("{}: <[{mark}]>\nown_way: <[{own_way}]>", json::MARK_RULE);
+        let lark = format!("{frame}\n{marks}{}", schemas.into_text());
         tokens.factory.create_parser(TopLevelGrammar::from_lark(lark))
     };
     for tool in allowed.tools.iter_mut().filter(|it| !it.is_strict) {
@@ -700,13 +709,11 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "is led to another")]
-    async fn known_issue_a_call_to_a_tool_that_is_not_on_offer_goes_to_one_that_is() {
+    async fn a_call_to_a_tool_that_is_not_on_offer_keeps_its_name() {
         let tools = vec![Tool::new("charge", &Value::Null, false).unwrap()];
         let allowed = Allowed { tools, ..Allowed::default() };
-        read(&shared().model.text, &allowed, &call("refund", "{}"))
-            .await
-            .expect("it is led to another");
+        let given = read(&shared().model.text, &allowed, &call("refund", "{}")).await;
+        assert_eq!(given.as_deref(), Some("|refund{}"));
     }
 
     #[tokio::test]

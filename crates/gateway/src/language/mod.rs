@@ -15,6 +15,8 @@ mod look_up;
 mod loosening;
 mod openings;
 mod patterns;
+#[cfg(test)]
+pub(crate) mod published;
 mod scores;
 mod short_prompts;
 mod template;

@@ -68,9 +68,14 @@ impl Validation {
                     validator.as_ref().map_or(Ok(()), |it| fits(it, &tool.schema, arguments));
                 kept.with_context(|| naming(tool))
             });
-            found
-                .reduce(Result::or)
-                .unwrap_or_else(|| bail!("the answer called a tool that there is not"))?;
+            found.reduce(Result::or).unwrap_or_else(|| {
+                let may = self.allowed.takes_other_tools();
+                ensure!(
+                    may,
+                    "the model called `{name}`, which is not among the tools that it may call"
+                );
+                Ok(())
+            })?;
         }
         match self.schema.as_ref().zip(self.allowed.schema.as_ref()) {
             _ if !calls.is_empty() => Ok(()),

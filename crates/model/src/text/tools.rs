@@ -14,13 +14,15 @@ use serde_json::{Value, json};
 use super::{
     Decoder, Template, channels,
     decoder::Words,
-    spacing::{Found, Opening, loosely, pieces_of, without_blanks},
+    spacing::{Found, ID, JOINT_RULE, Opening, loosely, pieces_of, plainly},
     thinking::{BLANKS_RULE, Span, SpanKind, Splitter, Thinking},
 };
 
 const NAME: &str = "probe_name";
 const ARGUMENTS: &str = r#"{"probe_key": 1}"#;
 const SAID: &str = "probe_text";
+/// What a model may call a tool that is not on offer: letters of any script, digits and `_-./:`.
+const OTHER_NAME_RULE: &str = r"/[A-Za-z0-9_.\/:\x{80}-\x{10ffff}-]{1,128}/";
 /// The blanks after thinking where the answer has a form. With more, a model could fill it with them.
 const GAP_RULE: &str = r"/[ \n]{1,4}/";
 
@@ -44,6 +46,8 @@ pub struct Allowed {
     pub tools: Vec<Tool>,
     /// It has to call one.
     pub must_call: bool,
+    /// The request has picked those tools by name, perhaps from among more that the model is shown.
+    pub are_picked: bool,
     /// It may call several.
     pub parallel: bool,
     /// If it calls none, it is JSON of this schema.
@@ -54,8 +58,13 @@ pub struct Allowed {
 
 impl Allowed {
     /// Whether any text will do.
-    fn is_free(&self) -> bool {
+    pub fn is_free(&self) -> bool {
         !self.must_call && self.schema.is_none()
+    }
+
+    /// Whether its user is to get a call to a tool that is not on offer. Other requests rely on the names.
+    pub fn takes_other_tools(&self) -> bool {
+        !self.must_call && !self.are_picked && !self.tools.iter().any(|it| it.is_strict)
     }
 
     /// Whether nothing stands before its words or its JSON, but for thinking.
@@ -126,7 +135,7 @@ impl CallFormat {
         let function = json!({ "name": NAME, "description": "Any.", "parameters": parameters });
         let tools = json!([{ "type": "function", "function": function }]);
         let call = json!({ "name": NAME, "arguments": { "probe_key": 1 } });
-        let call = json!({ "id": "a1b2c3d4e", "type": "function", "function": call });
+        let call = json!({ "id": ID, "type": "function", "function": call });
         let render = |turn: Value| {
             let messages = json!([{ "role": "user", "content": "Hello" }, turn]);
             let asked =
@@ -176,14 +185,20 @@ impl CallFormat {
         self.is_bare() && allowed.is_free()
     }
 
+    /// All that stands before the arguments of a call to `tool`.
+    fn head(&self, tool: &Tool) -> String {
+        format!("{}{}{}", self.open, tool.name, self.middle)
+    }
+
     /// With what stands before the first name: after the opening, or in it if it has that name.
     fn opening(&self, allowed: &Allowed) -> (Opening, &str) {
-        if !self.opens_with_name(allowed) {
-            return Opening::of(&self.open, self.is_bare());
+        if self.opens_with_name(allowed) {
+            (Opening::any_of(allowed.tools.iter().map(|it| self.head(it))), &self.open)
+        } else if self.is_bare() {
+            (Opening::any_of([self.open.clone()]), "")
+        } else {
+            Opening::of(&self.open)
         }
-        let openings =
-            allowed.tools.iter().map(|it| format!("{}{}{}", self.open, it.name, self.middle));
-        (Opening::any_of(openings), &self.open)
     }
 
     /// Whether a call may follow text. If not, only an answer that begins as a call is one.
@@ -205,7 +220,8 @@ impl CallFormat {
     }
 
     /// The grammar of what is `allowed`, in llguidance's Lark. None if that is any text. It lacks the
-    /// rules of the schemas: `answer`, and `arguments0` and so on for the tools.
+    /// rules of the schemas: `answer`, `arguments0` and so on for the tools, and `any_arguments`. It also lacks
+    /// `own_way`, which no text fits. That stands before a spelling or a name that no model is to be led into.
     pub fn grammar(&self, allowed: &Allowed) -> Option<String> {
         let Allowed { tools, must_call, schema, thinking, .. } = allowed;
         if tools.is_empty() && schema.is_none() {
@@ -231,24 +247,17 @@ impl CallFormat {
             later.push("GAP? json");
         }
         if !tools.is_empty() && self.opens_with_name(allowed) {
-            rules.extend(self.call_rules(allowed, is_free));
-            for (name, lead) in [("first_call", ""), ("later_call", "BLANKS")] {
-                let openings = self.opening(allowed).0.rules().into_iter().enumerate();
-                rules.extend(openings.map(|(at, it)| format!("{name}{at}[lazy]: {lead} {it}")));
-                let calls =
-                    (0..tools.len()).map(|at| format!("{name}{at} {GAP_RULE}? arguments{at}"));
-                rules.push(format!("{name}: {}", calls.format(" | ")));
-            }
+            rules.extend(self.call_rules(allowed));
+            let heads = tools.iter().map(|it| Opening::any_of([self.head(it)]).rule(BLANKS_RULE));
+            rules.extend(heads.enumerate().map(|(at, it)| format!("head{at}[lazy]: {it}")));
+            let calls = (0..tools.len()).map(|at| format!("head{at} {GAP_RULE}? arguments{at}"));
+            rules.push(format!("first_call: {}", calls.format(" | ")));
             first.push("first_call further_calls");
-            later.push("later_call further_calls");
+            later.push("first_call further_calls");
         } else if !tools.is_empty() {
-            rules.extend(self.call_rules(allowed, is_free));
+            rules.extend(self.call_rules(allowed));
             // What may come before the first call, with no thinking and after it.
-            let (lead, later_lead) = match (self.follows_text(allowed), is_free) {
-                (true, _) => ("TEXT", "TEXT"),
-                (false, true) => ("", "BLANKS"),
-                (false, false) => ("", "GAP?"),
-            };
+            let (lead, later_lead) = if is_free { ("TEXT", "TEXT") } else { ("", "GAP?") };
             let unless_thinking = match thinking {
                 Thinking::Optional(marks) => format!("& ~(BLANKS {} TEXT)", quote(marks.open())),
                 _ => String::new(),
@@ -258,7 +267,7 @@ impl CallFormat {
                     format!("({})", channels::CALL_OPENINGS.map(quote).join(" | ")),
                     format!("| {}", quote(channels::FIRST_CALL_OPENING)),
                 ),
-                false if is_free => (self.opening(allowed).0.rules().join(" | "), String::new()),
+                false if is_free => (self.opening(allowed).0.rule(BLANKS_RULE), String::new()),
                 false => (quote(&self.open), String::new()),
             };
             rules.push(format!("OPEN: ({lead} {open} {or_first}) {unless_thinking}"));
@@ -266,6 +275,12 @@ impl CallFormat {
             rules.push(format!("later_open[lazy]: {later_lead} {open}"));
             first.push("open calls");
             later.push("later_open calls");
+            if !is_free && !thinking.has_channels() {
+                let (opening, rest) = self.opening(allowed);
+                rules.push(format!("OWN_OPEN: {} {}", opening.rule(JOINT_RULE), loosely(rest)));
+                first.push("own_way OWN_OPEN calls");
+                later.push("GAP? own_way OWN_OPEN calls");
+            }
         }
         let (mut starts, opening, marks) = match thinking {
             Thinking::None => {
@@ -288,41 +303,49 @@ impl CallFormat {
     }
 
     /// The rules `calls`, for all that follows their opening, and `further_calls`, for all that follows the first
-    /// one's arguments. A model that `is_free` to call or not has
-    /// begun in its own way, and may go on so. Any other is led through the template's own spelling.
-    fn call_rules(&self, allowed: &Allowed, is_free: bool) -> Vec<String> {
-        let has_channels = allowed.thinking.has_channels();
+    /// one's arguments. Unless any text will do, a model is led through the template's own spelling.
+    fn call_rules(&self, allowed: &Allowed) -> Vec<String> {
+        let (is_free, has_channels) = (allowed.is_free(), allowed.thinking.has_channels());
         let mut rules = Vec::new();
-        let mut terminal = |name: &'static str, mark: &str, is_loose: bool, sequel: &str| {
+        let mut terminal = |name: &'static str, mark: &str, sequel: &str| {
             if mark.is_empty() {
                 return "";
             }
-            let body =
-                if is_loose && !mark.trim().is_empty() { loosely(mark) } else { quote(mark) };
+            let body = if mark.trim().is_empty() { quote(mark) } else { loosely(mark) };
             rules.push(format!("{name}: {body} {sequel}"));
             name
         };
-        let lead =
-            terminal("LEAD", if is_free { self.opening(allowed).1 } else { "" }, is_free, "");
-        let middle = if has_channels {
+        let lead = terminal("LEAD", if is_free { self.opening(allowed).1 } else { "" }, "");
+        let any_middle = if has_channels {
             channels::AFTER_NAME_RULE
         } else {
-            terminal("MIDDLE", &self.middle, is_free, "")
+            terminal("MIDDLE", &self.middle, "")
         };
+        let middle = if is_free || has_channels { any_middle } else { "middle" };
         // Every further call is the model's own choice.
         let between = self.between.as_deref().filter(|_| allowed.parallel);
-        let more = between
-            .map_or(String::new(), |it| format!("({} call)*", terminal("BETWEEN", it, true, "")));
+        let more =
+            between.map_or(String::new(), |it| format!("({} call)*", terminal("BETWEEN", it, "")));
         // Words may begin as the mark of one does, as `<tool_response>`. So the answer may end inside that.
         let mark = between.and_then(|it| it.strip_prefix(&self.close)?.split('{').next());
         let letters = mark.unwrap_or_default().trim().chars().rev();
         let false_start =
             letters.fold(String::new(), |rest, it| format!("({} {rest})?", quote(&it.to_string())));
-        let close = terminal("CLOSE", &self.close, is_free || between.is_some(), &false_start);
+        let close = terminal("CLOSE", &self.close, &false_start);
+        rules.push(format!("middle: {} | own_way {any_middle}", quote(&self.middle)));
         let calls = allowed.tools.iter().enumerate();
-        let calls =
-            calls.map(|(index, it)| format!("{} {middle} arguments{index}", quote(&it.name)));
-        rules.push(format!("calls: {lead} call further_calls\ncall: {}", calls.format(" | ")));
+        let mut calls = Vec::from_iter(
+            calls.map(|(index, it)| format!("{} {middle} arguments{index}", quote(&it.name))),
+        );
+        // With only the names on offer, `delete_file` would become `delete_folder`. A request that forces
+        // a call to the tools that it picks has asked for that.
+        if !(allowed.must_call && allowed.are_picked) {
+            let names = allowed.tools.iter().map(|it| quote(&it.name)).format(" | ");
+            rules.push(format!("OTHER_NAME: {OTHER_NAME_RULE} & ~({names})"));
+            let own = if is_free { "" } else { "own_way" };
+            calls.push(format!("{own} OTHER_NAME {any_middle} any_arguments"));
+        }
+        rules.push(format!("calls: {lead} call further_calls\ncall: {}", calls.join(" | ")));
         rules.push(format!("further_calls: \"\" {more} {close}"));
         rules
     }
@@ -535,8 +558,7 @@ impl CallReader {
     fn name_in_held(&self, is_first: bool) -> Option<String> {
         let before =
             if is_first { &self.before_first_name } else { self.format.between.as_ref()? };
-        let [held, before, after] =
-            [&self.held, before, &self.format.middle].map(|it| without_blanks(it));
+        let [held, before, after] = [&self.held, before, &self.format.middle].map(|it| plainly(it));
         Some(held.strip_prefix(&before)?.strip_suffix('{')?.strip_suffix(&after)?.into())
     }
 }

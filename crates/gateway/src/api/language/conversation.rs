@@ -191,6 +191,7 @@ impl Conversation {
                 return refuse(&format!("`{name:.128}` is not among the `tools`"));
             }
             allowed.tools.retain(|it| names.contains(&it.name));
+            allowed.are_picked = true;
         }
         allowed.must_call = must_call;
         if must_call && allowed.tools.is_empty() {

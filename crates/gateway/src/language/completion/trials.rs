@@ -43,7 +43,8 @@ pub(super) struct Trials {
 impl Trials {
     /// Takes a released `piece`, and gives those that the reader may now have.
     pub(super) fn release(&mut self, mut piece: Piece) -> Vec<Piece> {
-        let Standing::Admitted(Admission { is_on_trial, ref respellings }) = piece.standing else {
+        let Standing::Admitted(Admission { is_on_trial, ref respellings, .. }) = piece.standing
+        else {
             self.held.push(piece);
             return Vec::new();
         };
@@ -73,11 +74,14 @@ impl Completion {
             admission.is_on_trial = grammar.reply().await.is_ok_and(|it| it.is_on_trial);
             if let Some((token, logprob)) = own
                 && let Some(admitted) = grammar.admission(token).await
+                // A model that had to be led to its call has chosen no tool, nor any spelling.
+                && !(admitted.leaves_the_frame && self.trials.led_from.is_some())
             {
                 (pick, admission) = (Pick { token, logprob, banned: None, ..pick }, admitted);
             }
-            let is_last = place + 1 >= self.settings.max_tokens;
-            is_lost = admission.is_on_trial && (pick.banned.is_some() || is_last);
+            is_lost = admission.is_on_trial && pick.banned.is_some();
+            // An answer that is cut short is unfinished anyway, and keeps the model's own tokens.
+            admission.is_on_trial &= place + 1 < self.settings.max_tokens;
         }
         self.take(pick, if is_lost { Standing::Refuted } else { Standing::Admitted(admission) })
             .await

@@ -5,7 +5,8 @@
 //! keys. Such a beginning is *on trial* until that is known.
 //!
 //! Invariant: the parser is given a text that fits its grammar if and only if the answer fits its schema.
-//! It gets each number plainly written, and a mark before each key that only the model itself may choose.
+//! It gets each number plainly written, and a mark before each key, or part of a call, that only the model
+//! itself may choose.
 
 use anyhow::Result;
 use llguidance::{Matcher, toktrie::SimpleVob};
@@ -15,8 +16,12 @@ use super::{Tokens, numerals};
 
 /// Any double can be written with far fewer, and a model can add digits without end.
 const NUMBER_BYTES_MAX: usize = 64;
+/// llguidance follows no `multipleOf` that has more.
+const STEP_DECIMALS_MAX: usize = 9;
 /// Before an answer in JSON. With more, a model could fill the answer with them.
 const FIRST_BLANKS_MAX: usize = 8;
+/// No tool's name is longer, nor what a template writes on either side of it.
+const FRAME_BYTES_MAX: usize = 128;
 /// So many tokens are refused only after a pass over the whole answer.
 const THOROUGH_REFUSALS: usize = 4;
 const BLANKS: [u8; 4] = *b" \t\r\n";
@@ -26,6 +31,8 @@ const BLANKS: [u8; 4] = *b" \t\r\n";
 pub struct Admission {
     /// It is not yet known whether the answer can keep it.
     pub is_on_trial: bool,
+    /// It spells a call otherwise than the template does, or names a tool that is not on offer.
+    pub leaves_the_frame: bool,
     /// Of the integers that it ends, in order.
     pub respellings: Vec<Respelling>,
 }
@@ -73,6 +80,8 @@ struct State {
     object: Option<Nesting>,
     /// For the latest token: where each integer's point or exponent was, its length, and what stands for it.
     integers: Vec<(usize, usize, String)>,
+    /// That token has begun a part of a call in the model's own way.
+    leaves_the_frame: bool,
 }
 
 /// Where a text is, counted from the members of one object.
@@ -135,7 +144,8 @@ impl<'a> Follower<'a> {
                 plain: plain.clone(),
             };
             let respellings = self.state.integers.iter().map(respell).collect();
-            Admission { is_on_trial: self.is_on_trial(), respellings }
+            let leaves_the_frame = self.state.leaves_the_frame;
+            Admission { is_on_trial: self.is_on_trial(), leaves_the_frame, respellings }
         });
         let kept = before.given.iter().zip(&self.state.given).take_while(|(a, b)| a == b).count();
         self.go_back_to(kept)?;
@@ -149,7 +159,11 @@ impl<'a> Follower<'a> {
     pub(super) fn push(&mut self, token: u32) -> Result<bool> {
         let trie = self.tokens.trie();
         self.state.integers.clear();
+        self.state.leaves_the_frame = false;
         if trie.eos_tokens().contains(&token) {
+            if self.state.number.is_none() && !self.matcher.is_accepting()? {
+                self.try_number(b' ')?;
+            }
             return Ok(self.end_number()? && self.matcher.is_accepting()?);
         }
         for byte in trie.token(token) {
@@ -184,7 +198,9 @@ impl<'a> Follower<'a> {
         if !was_in_number && self.try_number(byte)? {
             return self.read(byte);
         }
-        Ok(self.try_key(byte)? || (self.mark_all()? && self.read(byte)?))
+        Ok(self.try_key(byte)?
+            || self.try_own_way(byte)?
+            || (self.mark_all()? && self.read(byte)?))
     }
 
     fn is_a_first_blank(&self, byte: u8) -> bool {
@@ -254,6 +270,13 @@ impl<'a> Follower<'a> {
         if !(self.give(&digits)? || (self.mark_all()? && self.give(&digits)?)) {
             return Ok(false);
         }
+        // llguidance wants a multiple of 0.75 to have both decimals or none.
+        for _ in 0..if plain.contains('.') { STEP_DECIMALS_MAX } else { 0 } {
+            let may_end = self.takes(b'\n')? || self.matcher.is_accepting()?;
+            if may_end || !self.give(&[self.tokens.of_byte(b'0')])? {
+                break;
+            }
+        }
         if !plain.contains('.') && !self.takes(b'.')? {
             let written = &self.state.said[start..];
             let whole = written.iter().take_while(|it| !b".eE".contains(it)).count();
@@ -299,6 +322,20 @@ impl<'a> Follower<'a> {
                 return Ok(true);
             }
             self.give(&member)?;
+        }
+        Ok(false)
+    }
+
+    /// Marks the part of a call's frame that has this `byte`, if the model may write that in a way of its own.
+    fn try_own_way(&mut self, byte: u8) -> Result<bool> {
+        let latest = self.go_back_to(self.state.given.len().saturating_sub(FRAME_BYTES_MAX))?;
+        let own_way = [self.tokens.own_way()];
+        for at in 0..=latest.len() {
+            if self.give(&[&own_way, &latest[at..], &[self.tokens.of_byte(byte)]].concat())? {
+                self.state.leaves_the_frame = true;
+                return Ok(true);
+            }
+            self.give(latest.get(at..=at).unwrap_or_default())?;
         }
         Ok(false)
     }

@@ -17,8 +17,9 @@ use serde_json::{Map, Value, json};
 
 use super::{Follower, Tokens, compile, vocabulary};
 
-static TEXT: LazyLock<Text> = LazyLock::new(|| Text::new(&tiny().metadata).unwrap());
-static TOKENS: LazyLock<Tokens> = LazyLock::new(|| Tokens::new(vocabulary(&TEXT)).unwrap());
+pub(super) static TEXT: LazyLock<Text> = LazyLock::new(|| Text::new(&tiny().metadata).unwrap());
+pub(super) static TOKENS: LazyLock<Tokens> =
+    LazyLock::new(|| Tokens::new(vocabulary(&TEXT)).unwrap());
 
 const NUMBERS: &str = "[0, 1, -1, 2, 7, 10, 99, -100, 1500, 65536, 9007199254740991, \
     0.1, 0.25, 0.5, -0.5, 0.9, 0.99, 1.5, 99.9, 99.99, -0.1, 1e-5, 2.5e-7, -3e-300, 0.1234567890123456]";
@@ -71,7 +72,7 @@ fn passes(fresh: &Matcher, said: &str) -> bool {
 
 /// Whether each mask has the next token of `said`, and the last one an end. If the model `is_free`, a token
 /// may be admitted instead.
-fn follows(fresh: &Matcher, said: &str, is_free: bool) -> bool {
+pub(super) fn follows(fresh: &Matcher, said: &str, is_free: bool) -> bool {
     let mut follower = Follower::new(&TOKENS, fresh.clone(), true);
     for token in TEXT.encode(said).unwrap().into_iter().chain([TEXT.ends()[0]]) {
         let is_allowed = follower.mask().expect(said).is_allowed(token);
@@ -84,12 +85,12 @@ fn follows(fresh: &Matcher, said: &str, is_free: bool) -> bool {
     true
 }
 
-struct Maker {
-    rng: StdRng,
+pub(super) struct Maker {
+    pub(super) rng: StdRng,
 }
 
 impl Maker {
-    fn one_of<T: Clone>(&mut self, options: &[T]) -> T {
+    pub(super) fn one_of<T: Clone>(&mut self, options: &[T]) -> T {
         options.choose(&mut self.rng).unwrap().clone()
     }
 
@@ -112,7 +113,7 @@ impl Maker {
         sure
     }
 
-    fn schema(&mut self, depth: usize) -> Value {
+    pub(super) fn schema(&mut self, depth: usize) -> Value {
         let least = self.rng.random_range(0..3);
         let (sure, unsure) = match self.rng.random_range(0..if depth < 2 { 11 } else { 5 }) {
             0 | 1 => (
@@ -155,7 +156,7 @@ impl Maker {
     }
 
     /// A value that often fits `schema`.
-    fn value(&mut self, schema: &Value) -> Value {
+    pub(super) fn value(&mut self, schema: &Value) -> Value {
         if let Some(options) = schema["anyOf"].as_array().or(schema["allOf"].as_array()) {
             let option = self.one_of(options);
             return self.value(&option);
@@ -189,7 +190,7 @@ impl Maker {
     }
 
     /// `value`, with its keys in any order, and any blanks, escapes and exponents.
-    fn spell(&mut self, value: &Value) -> String {
+    pub(super) fn spell(&mut self, value: &Value) -> String {
         let blanks = self.one_of(&["", " ", "\n    ", "\r\n\t"]);
         let list =
             |parts: Vec<String>| format!("{blanks}{}{blanks}", parts.join(&format!(",{blanks}")));
@@ -388,14 +389,6 @@ fn no_model_is_led_into_what_only_its_own_choice_makes_right() {
         let matcher = matcher_of(&schema).unwrap();
         assert!(passes(&matcher, said) && !follows(&matcher, said, false), "{said}");
     }
-    let tools = vec![Tool::new("go", &json!({ "type": "object" }), false).unwrap()];
-    let matcher = matcher(Allowed { tools, ..Allowed::default() }).unwrap();
-    let call = |arguments| {
-        format!("<tool_call>{{\"name\": \"go\", \"arguments\": {arguments}}}</tool_call>")
-    };
-    assert!(
-        follows(&matcher, &call("{}"), false) && !follows(&matcher, &call(r#"{"a": 1}"#), false)
-    );
 }
 
 #[test]
@@ -405,12 +398,57 @@ fn digits_in_a_string_are_no_number() {
 }
 
 #[test]
-#[should_panic(expected = "is banned")]
-fn known_issue_very_many_required_keys_keep_some_of_their_order() {
-    let names = (0..100).map(|it| format!("k{it}"));
-    let matcher = matcher_of(&json!({ "required": names.clone().collect_vec() })).unwrap();
-    assert!(
-        passes(&matcher, &Value::from_iter(names.rev().map(|it| (it, 1))).to_string()),
-        "it is banned"
-    );
+fn very_many_required_keys_may_come_in_any_order() {
+    for (seed, count) in (0..12).zip([58, 64, 70, 100].into_iter().cycle()) {
+        let mut maker = Maker { rng: StdRng::seed_from_u64(seed) };
+        let names = (0..count).map(|it| format!("k{it}"));
+        let each = |value: Value| Value::from_iter(names.clone().map(|it| (it, value.clone())));
+        let schema = json!({
+            "properties": each(json!({ "type": "integer" })),
+            "required": names.clone().collect_vec(),
+            "additionalProperties": seed % 3 == 0,
+        });
+        let (matcher, mut value) = (matcher_of(&schema).unwrap(), each(1.into()));
+        assert!(passes(&matcher, &maker.spell(&value)), "seed {seed}");
+        value.as_object_mut().unwrap().remove(&format!("k{}", count - 2));
+        assert!(!passes(&matcher, &maker.spell(&value)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_number_passes_in_any_spelling_if_and_only_if_it_is_a_multiple_of_its_step() {
+    for seed in 0..300 {
+        let mut maker = Maker { rng: StdRng::seed_from_u64(seed) };
+        // In thousandths, since in binary 0.3 is no multiple of 0.1.
+        let step: i32 =
+            maker.one_of(&[3, 12, 30, 60, 75, 125, 150, 300, 750, 1250, 1500, 3000, 7000]);
+        let (most, of) = (maker.one_of(&[10, 20, 40]) * step, |it: i32| f64::from(it) / 1000.0);
+        let [low, high] = [["minimum", "exclusiveMinimum"], ["maximum", "exclusiveMaximum"]]
+            .map(|it| maker.one_of(&it));
+        let bounds = json!({ low: of(-most), high: of(most) });
+        let number = maker.with_some(json!({ "type": "number", "multipleOf": of(step) }), bounds);
+        let matcher =
+            matcher_of(&json!({ "anyOf": [number, { "type": "array", "items": number }] }))
+                .unwrap();
+        for _ in 0..12 {
+            let random = maker.rng.random_range(-most..most);
+            let value = maker.one_of(&[
+                random,
+                random / step * step,
+                random / step / 2 * step * 2,
+                most,
+                -most,
+            ]);
+            let value_or_list = maker.one_of(&[json!(of(value)), json!([of(value), of(value)])]);
+            let said = maker.spell(&value_or_list);
+            let is_barred = |keyword: &str| number[keyword] == of(value);
+            assert_eq!(
+                passes(&matcher, &said),
+                value % step == 0
+                    && !is_barred("exclusiveMinimum")
+                    && !is_barred("exclusiveMaximum"),
+                "seed {seed}: {said} under {number}"
+            );
+        }
+    }
 }

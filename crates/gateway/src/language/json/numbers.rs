@@ -3,6 +3,7 @@
 //!
 //! A positive number is compared by the *place* of its first digit that is not 0, and then by its digits.
 
+use itertools::Itertools;
 use serde_json::{Number, Value, json};
 
 use super::{cases::Case, lark::Lark, screening};
@@ -89,7 +90,13 @@ pub(super) fn within(lark: &mut Lark, case: &Case) -> Option<String> {
         } else {
             ""
         };
-        return Some(lark.rule(&format!("%json {schema}")) + zeros);
+        let mut body = format!("%json {schema} {zeros}");
+        let missed = near_bounds(&bounds, &steps).filter(|_| !is_integer).unwrap_or_default();
+        if !missed.is_empty() {
+            let spellings = missed.iter().map(|it| constant(it, false)).collect();
+            body += &format!(" | {}", lark.any_sequence(spellings));
+        }
+        return Some(lark.rule(&body));
     };
 
     let mut options = Vec::new();
@@ -105,6 +112,26 @@ pub(super) fn within(lark: &mut Lark, case: &Case) -> Option<String> {
         options.push(if is_integer { "/0/".into() } else { format!("/{ZERO}/") });
     }
     (!options.is_empty()).then(|| lark.terminal(options.join(" | ")))
+}
+
+/// The multiples of all `steps` within `bounds` that are less than 1 from a bound or from 0, if those are few.
+/// llguidance misses some of them: it writes the multiple 0.3 of 0.15 as `0.30`, and does not take that as above 0.
+fn near_bounds(bounds: &[Bound], steps: &[Size]) -> Option<Vec<Number>> {
+    let place = steps.iter().map(Size::last_place).min().filter(|it| (-9..0).contains(it))?;
+    let in_units = |it: &Size| it.digits_at(it.place, place).parse::<i64>().ok();
+    let steps: Vec<_> = steps.iter().map(in_units).collect::<Option<_>>()?;
+    let (one, step) = (10_i64.pow(place.unsigned_abs()), *steps.iter().max()?);
+    let reach = Some(one / step + 1).filter(|it| *it as u64 <= ENDINGS_MAX)?;
+    let centres = bounds.iter().flat_map(|it| [0.0, it.value]).filter(|it| it.abs() < 1e6);
+    let counts = centres.map(|it| (it * one as f64) as i64 / step).unique();
+    let units = counts.flat_map(|it| it - reach..=it + reach).map(|it| it * step);
+    let multiples = units.filter(|it| steps.iter().all(|step| it % step == 0));
+    let keeps = |value: f64, bound: &Bound| match value == bound.value {
+        true => !bound.is_exclusive,
+        false => bound.is_upper == (value < bound.value),
+    };
+    let values = multiples.map(|it| it as f64 / one as f64);
+    values.filter(|it| bounds.iter().all(|bound| keeps(*it, bound))).map(Number::from_f64).collect()
 }
 
 fn bounds(case: &Case) -> Vec<Bound> {

@@ -84,13 +84,6 @@ impl Compiler<'_> {
         Ok(Some(self.in_any_order(&members, least.saturating_sub(required).min(COUNTED_MAX), most)))
     }
 
-    /// Any object, though a mask allows only the empty one.
-    pub(super) fn object_of_own_members(&mut self) -> Result<String> {
-        let member = self.members(&Case::default())?.unwrap_or_default().unlisted.join(" | ");
-        let [open, comma, close] = [r"\{ ", " , ", r" \}"].map(|it| self.punctuation(it));
-        Ok(format!("{open} ({MARK_RULE} {member} ({comma} {member})*)? {close}"))
-    }
-
     /// None if nothing fits a required one.
     fn members(&mut self, case: &Case) -> Result<Option<Members>> {
         let keys_of = |keyword| {
@@ -149,10 +142,11 @@ impl Compiler<'_> {
         let mut bits = Bits::default();
         let count = bits.counter(counted);
 
-        let (mut listed_steps, mut is_whole) = required_steps(required, &mut bits, &next);
+        let (mut listed_steps, mut marked_steps, mut is_whole) =
+            self.required_steps(required, &mut bits, &next);
         let flags = bits.flags(optional.len());
         listed_steps.extend(optional_steps(optional, &flags, most, &next));
-        let (mut unlisted_steps, mut marked_steps) = (Vec::new(), Vec::new());
+        let mut unlisted_steps = Vec::new();
         if !unlisted.is_empty() {
             let member = self.lark.rule(&unlisted.join(" | "));
             if most.is_none() {
@@ -208,28 +202,38 @@ impl Compiler<'_> {
         }
         format!("{open} {first}::0")
     }
-}
 
-/// A step for each of `members`, and the conditions that hold once all have come. Those for which
-/// there is no flag left are counted, and so keep their order among themselves.
-fn required_steps(members: &[String], bits: &mut Bits, next: &str) -> (Vec<Step>, Vec<String>) {
-    let count = (members.len() > bits.left()).then(|| bits.counter(members.len() as u64));
-    let flags = bits.flags(members.len());
-    let (flagged, counted) = members.split_at(flags.len());
-    let mut steps = optional_steps(flagged, &flags, None, next);
-    let mut have_come = Vec::new();
-    if !flagged.is_empty() {
-        have_come.push(format!("is_ones({})", field(&flags)));
+    /// The steps for the required `members`, those that need a mark, and the conditions that hold once all have
+    /// come. Those for which there is no flag left are counted, so a mask has them in their order. The model
+    /// itself may write them in any, and only validation then sees one that comes twice.
+    fn required_steps(
+        &mut self,
+        members: &[String],
+        bits: &mut Bits,
+        next: &str,
+    ) -> (Vec<Step>, Vec<Step>, Vec<String>) {
+        let count = (members.len() > bits.left()).then(|| bits.counter(members.len() as u64));
+        let flags = bits.flags(members.len());
+        let (flagged, counted) = members.split_at(flags.len());
+        let mut steps = optional_steps(flagged, &flags, None, next);
+        let (mut marked, mut have_come) = (Vec::new(), Vec::new());
+        if !flagged.is_empty() {
+            have_come.push(format!("is_ones({})", field(&flags)));
+        }
+        if let Some(count) = count {
+            let step = |member, condition| Step {
+                member,
+                then: format!("{next}::incr({count})"),
+                condition,
+            };
+            let in_order = counted.iter().cloned().enumerate();
+            steps.extend(in_order.map(|(place, it)| step(it, format!("eq({count}, {place})"))));
+            let any = self.lark.rule(&counted.join(" | "));
+            marked.push(step(any, format!("lt({count}, {})", counted.len())));
+            have_come.push(format!("eq({count}, {})", counted.len()));
+        }
+        (steps, marked, have_come)
     }
-    if let Some(count) = count {
-        steps.extend(counted.iter().enumerate().map(|(place, member)| Step {
-            member: member.clone(),
-            then: format!("{next}::incr({count})"),
-            condition: format!("eq({count}, {place})"),
-        }));
-        have_come.push(format!("eq({count}, {})", counted.len()));
-    }
-    (steps, have_come)
 }
 
 /// A step for each of `members`, of which `most` may come. Those beyond the `flags` can come twice.

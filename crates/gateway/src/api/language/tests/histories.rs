@@ -1,7 +1,5 @@
 //! All that a client sends reaches the prompt, by each API, on the published template of each family.
 
-use std::{path::Path, process::Command};
-
 use hearthmesh_host::http::Problem;
 use hearthmesh_model::{
     language::tiny,
@@ -10,7 +8,10 @@ use hearthmesh_model::{
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::{Value, json};
 
-use crate::api::language::Endpoint::{self, Chat, Messages, Responses};
+use crate::{
+    api::language::Endpoint::{self, Chat, Messages, Responses},
+    language::published::{published, with_template},
+};
 
 const FAMILIES: [&str; 17] = [
     "deepseek_r1_distill",
@@ -33,26 +34,6 @@ const FAMILIES: [&str; 17] = [
 ];
 const TOOL: &str = "look_up";
 const DESCRIPTION: &str = "Finds a record.";
-
-fn output_of(command: &mut Command) -> String {
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
-fn published(name: &str) -> Text {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/fetch-models");
-    let archive = output_of(Command::new(script).arg("templates"));
-    let read = "import sys, zipfile; sys.stdout.buffer.write(zipfile.ZipFile(sys.argv[1]).read(sys.argv[2]))";
-    let member = format!("trl/chat_templates/{name}.jinja");
-    with_template(&output_of(Command::new("python3").args(["-c", read, archive.trim(), &member])))
-}
-
-fn with_template(source: &str) -> Text {
-    let mut metadata = tiny().metadata;
-    metadata.set_text("tokenizer.chat_template", source);
-    Text::new(&metadata).unwrap()
-}
 
 /// The prompt's text, and whether the answer is taken to begin with thinking.
 fn prompt(
