@@ -142,9 +142,8 @@ def test_a_crash_and_a_lost_disk_keep_what_was_settled_and_every_taint(pool):
     shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
     pool.restart("gateway:0")
     assert [own.status(answer, pool.ada) for answer in (fine, bad)] == [before, "tainted"]
-    # How many of the lost disk's the list has back depends on which had been copied. It must not say that it has all.
-    listed = set(tainted(other, pool.ada, complete=False))
-    assert {it["receipt"] for it in pool.answers[1::2] if it in pool.bad} <= listed <= {it["receipt"] for it in pool.bad}
+    # It must not say that it has all: the last answers before the crash may not have been copied.
+    assert sorted(tainted(other, pool.ada, complete=False)) == sorted(it["receipt"] for it in pool.bad)
     assert {own.status(answer, pool.ada) for answer in pool.bad} == {"tainted"}
     whole_ms = other.get("/v1/tainted", pool.ada)["complete_from_ms"]
     assert whole_ms > own.get(f"/v1/receipts/{fine['receipt']}", pool.ada)["time_ms"]

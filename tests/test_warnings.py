@@ -201,17 +201,6 @@ def test_an_auditor_that_gets_pings_and_no_jobs_does_not_count(tmp_path: Path) -
             time.sleep(0.1)
 
 
-@pytest.mark.xfail(strict=False, reason="K9: only its own gateway's disk says which answers are a user's")
-def test_a_list_keeps_the_taints_of_a_gateway_that_has_lost_its_disk(tmp_path: Path) -> None:
-    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
-        gateway, spoilt = pool.gateways[0], undrawn_wrong_answer(pool)
-        gateway.call("POST", f"/v1/receipts/{spoilt['receipt']}/check")
-        eventually(lambda: first_word(gateway, spoilt)["status"] == "tainted", "its check finds the hit", 60)
-        come_back(pool, "empty")
-        first_word(gateway, spoilt)
-        assert spoilt["receipt"] in [it["receipt"] for it in gateway.get("/v1/tainted")["answers"]]
-
-
 def lose_the_taint_but_for(pool: Pool, disk: str, *away: str) -> list[dict[str, object]]:
     """Gives two answers, of which one was tainted in an outage. Only the nodes that stay `away` still hold that."""
     answers, trusted = taint_in_an_outage(pool, PEER), pool.named("verifier", "auditor", "gateway")

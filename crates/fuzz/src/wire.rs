@@ -64,6 +64,7 @@ pub fn decoders() -> Vec<Decoder> {
         message(&[Question::Tainted(UserId(1), 2)], drop),
         message(&[briefing], drop),
         message::<UsagePage>(&[], drop),
+        message::<hearthmesh_gateway::answers::Page>(&[], drop),
         message(&[answers], |it| it.rows.bad_news().merge(&it.rows)),
         message::<List>(&[], drop),
         message::<Result<(), CheckRefusal>>(&[], drop),

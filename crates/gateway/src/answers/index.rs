@@ -1,10 +1,12 @@
-//! The receipts that this gateway has given, by date and user. It only proposes answers for lists: no label rests
-//! on it, so an old, damaged or lost file costs a list its completeness and nothing else.
+//! The receipts that this gateway has given, by date and user, and [copies] of another's. It only proposes answers
+//! for lists: no label rests on it.
 //!
 //! Invariants:
 //! - It lacks no answer that began after its [last loss](Index::last_loss). Each start counts as one.
 //! - No list has an answer whose user has yet to get its receipt. It is saved all the same, ahead of a crash.
-//! - A disk that hangs holds one thread that writes and one that reads, and no caller for long.
+//! - A disk that hangs holds one thread that reads, one for each source of lines, and no caller for long.
+
+mod copies;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,9 +26,13 @@ use parking_lot::Mutex;
 use redb::{Builder, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 use tokio::{
+    sync::Notify,
     task::spawn_blocking,
     time::{sleep, timeout},
 };
+
+use self::copies::Changes;
+pub use self::copies::{Cursor, Keeper, Page};
 
 /// The second in which an answer began, its user, its run and its number. So writes stay near the end of the file,
 /// and a list skips from second to second past other users' answers.
@@ -34,7 +40,7 @@ type Key = (u64, u64, u64, u64);
 
 const LINES: TableDefinition<Key, &[u8]> = TableDefinition::new("lines");
 const CACHE_BYTES: usize = 4 << 20;
-/// What a crash can cost the lists.
+/// What a crash can cost the lists, if no other gateway has copies.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 const HUNG_AFTER: Duration = Duration::from_secs(10);
@@ -79,6 +85,7 @@ pub struct Index {
     /// Held while saving, so that no earlier line overtakes a later one.
     save_turn: Mutex<()>,
     scan_turn: Arc<tokio::sync::Mutex<()>>,
+    changed: Notify,
 }
 
 struct Memory {
@@ -86,6 +93,7 @@ struct Memory {
     unsaved: BTreeMap<Key, Option<Line>>,
     /// The answers whose users have yet to get their receipts.
     unseen: BTreeSet<Key>,
+    changes: Changes,
     last_loss: Instant,
     /// When the save that is under way began.
     saving_since: Option<Instant>,
@@ -100,15 +108,17 @@ fn key_of(Receipt { time_ms, user, id, .. }: &Receipt) -> Key {
 impl Index {
     pub fn new(dir: &Path) -> Arc<Self> {
         let (unsaved, unseen, saving_since, has_failed, was_opened) = Default::default();
-        let last_loss = Instant::now();
-        let memory = Memory { unsaved, unseen, last_loss, saving_since, has_failed, was_opened };
-        let (file, save_turn, scan_turn) = Default::default();
+        let (changes, last_loss) = (Changes::new(), Instant::now());
+        let memory =
+            Memory { unsaved, unseen, changes, last_loss, saving_since, has_failed, was_opened };
+        let (file, save_turn, scan_turn, changed) = Default::default();
         Arc::new(Self {
             path: dir.join("index.redb"),
             memory: memory.into(),
             file,
             save_turn,
             scan_turn,
+            changed,
         })
     }
 
@@ -120,12 +130,24 @@ impl Index {
 
     /// Replaces an answer's `later` volunteers.
     pub fn put(&self, receipt: Receipt, later: Vec<Holder>) {
-        self.change(key_of(&receipt), Some(Line { receipt, later }));
+        let (key, line) = (key_of(&receipt), Line { receipt, later });
+        self.change(key, Some(line.clone()));
+        let mut memory = self.memory.lock();
+        if !memory.unseen.contains(&key) {
+            memory.changes.push(line);
+            self.changed.notify_waiters();
+        }
     }
 
     /// Its user gets its receipt. Says whether that is news.
-    pub fn reveal(&self, receipt: &Receipt) -> bool {
-        self.memory.lock().unseen.remove(&key_of(receipt))
+    pub fn reveal(&self, line: &Line) -> bool {
+        let mut memory = self.memory.lock();
+        let is_news = memory.unseen.remove(&key_of(&line.receipt));
+        if is_news {
+            memory.changes.push(line.clone());
+            self.changed.notify_waiters();
+        }
+        is_news
     }
 
     /// Removes an answer, unless it was revealed.
@@ -192,10 +214,17 @@ impl Index {
         limit: usize,
         is_wanted: impl Fn(&Line) -> bool + Send + 'static,
     ) -> Option<Vec<Line>> {
+        self.in_turn(move |it| it.read(user, from_ms, limit, is_wanted)).await
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Option<T> {
         let (index, turn) = (self.clone(), self.scan_turn.clone());
         let scanning = async move {
             let turn = turn.lock_owned().await;
-            spawn_blocking(move || (index.read(user, from_ms, limit, is_wanted), turn).0).await
+            spawn_blocking(move || (read(&index), turn).0).await
         };
         timeout(SCAN_WAIT_MAX, scanning).await.ok()?.ok()?.ok()
     }
@@ -225,9 +254,49 @@ impl Index {
         (memory.saving_since, memory.has_failed) = (None, written.is_err());
     }
 
-    /// Adds any number of `lines`, and syncs them.
+    /// Adds any number of this gateway's own `lines`, and syncs them. Its keeper then reads all again.
     pub fn import(&self, lines: &[Line]) -> Result<()> {
-        self.write(lines.iter().map(|it| (key_of(&it.receipt), Some(it))))
+        self.merge(lines)?;
+        self.memory.lock().changes = Changes::new();
+        Ok(())
+    }
+
+    /// Adds what is new in `lines`, and syncs that. A line that it has gains later volunteers, and loses none.
+    fn merge(&self, lines: &[Line]) -> Result<()> {
+        if lines.is_empty() {
+            return Ok(());
+        }
+        self.with_file(|file| {
+            let transaction = file.begin_write()?;
+            let (mut table, mut has_news) = (transaction.open_table(LINES)?, false);
+            for line in lines {
+                let key = key_of(&line.receipt);
+                let saved = table.get(key)?.and_then(|it| unpack::<Line>(it.value()));
+                let mut merged = saved.clone().unwrap_or_else(|| line.clone());
+                let later =
+                    Vec::from_iter(line.later.iter().filter(|it| !merged.later.contains(it)));
+                merged.later.extend(later);
+                if saved.as_ref() != Some(&merged) {
+                    table.insert(key, &*pack(&merged))?;
+                    has_news = true;
+                }
+            }
+            drop(table);
+            if has_news {
+                transaction.commit()?;
+            }
+            Ok(())
+        })
+    }
+
+    /// What memory says of the keys that `is_wanted` picks, in place of the file. Take it before the file is read, so that
+    /// a line which is being saved is seen in one place or the other.
+    fn overrides(&self, is_wanted: impl Fn(&Key) -> bool) -> BTreeMap<Key, Option<Line>> {
+        let memory = self.memory.lock();
+        let unsaved = memory.unsaved.iter().filter(|(key, _)| is_wanted(key));
+        let mut overrides = BTreeMap::from_iter(unsaved.map(|(key, line)| (*key, line.clone())));
+        overrides.extend(memory.unseen.iter().filter(|key| is_wanted(key)).map(|key| (*key, None)));
+        overrides
     }
 
     fn write<'a>(&self, lines: impl Iterator<Item = (Key, Option<&'a Line>)>) -> Result<()> {
@@ -268,14 +337,7 @@ impl Index {
     ) -> Result<Vec<Line>> {
         let is_listed =
             |it: &Line| it.receipt.user == user && it.receipt.time_ms >= from_ms && is_wanted(it);
-        // Memory first, so that a line which is being saved is seen in one place or the other.
-        let mut unsaved = {
-            let memory = self.memory.lock();
-            let mut unsaved = memory.unsaved.clone();
-            unsaved.extend(memory.unseen.iter().map(|key| (*key, None)));
-            unsaved
-        };
-        unsaved.retain(|key, _| key.1 == user);
+        let unsaved = self.overrides(|key| key.1 == user);
         let mut found = Vec::new();
         self.with_file(|file| {
             let (table, mut from_s) = (file.begin_read()?.open_table(LINES)?, from_ms / 1_000);
@@ -336,7 +398,7 @@ impl Index {
     }
 
     fn set_aside(&self) -> Result<()> {
-        tracing::error!("the index of answers is damaged; lists will lack the earlier ones");
+        tracing::error!("the index of answers is damaged; only another gateway's copies are left");
         Ok(fs::rename(&self.path, self.path.with_extension("corrupt"))?)
     }
 }

@@ -22,7 +22,9 @@ use hearthmesh_host::{Keyring, Trusted, date_ms, keyring::RoleSecrets, operator:
 use hearthmesh_protocol::{
     Flag, Holder, Identity, LedgerTime, RoleSecret, Roster, SignedAnswers, digest_of,
 };
-use hearthmesh_trust::{AnswerId, Answers, Book, BookOptions, Commit, Fact, Label, Receipt, RunId};
+use hearthmesh_trust::{
+    AnswerId, Answers, Book, BookOptions, Commit, Fact, Label, Receipt, RunId, flagged_among,
+};
 use parking_lot::Mutex;
 use rand::{TryRngCore, rngs::OsRng};
 use tokio::{
@@ -30,7 +32,8 @@ use tokio::{
     time::{sleep, timeout_at},
 };
 
-use self::index::Index;
+pub use self::index::{Cursor, Keeper, Page};
+use self::index::{Index, Line};
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// When a failure moves thousands of answers, they share few records.
@@ -55,7 +58,7 @@ pub(crate) struct AnswerBook {
     started: Instant,
     /// The index's last loss, with the date that lists have given for it.
     told_loss: Mutex<Option<(Instant, u64)>>,
-    /// How many answers were tainted already when lists first could have them.
+    /// How often answers were tainted already when lists first could have them.
     late_taints: AtomicU64,
     record_due: Notify,
     bad_news_due: Notify,
@@ -86,9 +89,10 @@ impl Entry {
 
     /// Its user is about to get its receipt, so lists may have it from now on.
     pub fn reveal(&self) {
-        if self.book.index.reveal(&self.receipt) && self.book.peek(&self.receipt) == Label::Tainted
-        {
-            self.book.late_taints.fetch_add(1, SeqCst);
+        let later = self.book.with(|book, _| book.row(self.receipt.id).later);
+        let line = Line { receipt: self.receipt, later };
+        if self.book.index.reveal(&line) {
+            self.book.note_listable(&[line]);
         }
     }
 }
@@ -219,6 +223,29 @@ impl AnswerBook {
             book.flags().len() as u64 + book.taints().map(|(_, it)| it.len()).sum::<u64>()
         });
         self.run.0.wrapping_add(known + self.late_taints.load(SeqCst))
+    }
+
+    /// Lists can have these `lines` from now on. Streams have to look again if any is tainted already.
+    fn note_listable(&self, lines: &[Line]) {
+        let is_tainted = |it: &Line| {
+            let book = self.book.lock();
+            book.peek(&it.receipt) == Label::Tainted
+                || !flagged_among(&it.later, book.flags()).is_empty()
+        };
+        if lines.iter().any(is_tainted) {
+            self.late_taints.fetch_add(1, SeqCst);
+        }
+    }
+
+    /// Keeps copies of the lines of a `peer` that this gateway should have, for ever. See [`Index::follow`].
+    pub async fn follow_index<F: Future<Output = Option<Page>>>(
+        &self,
+        peer: u16,
+        ask: impl Fn(Keeper, Cursor) -> F,
+    ) {
+        let keeper =
+            || Keeper { seat: self.gateway, gateways: self.keyring.pool().gateways.len() as u16 };
+        self.index.follow((keeper, peer), ask, |lines| self.note_listable(lines)).await;
     }
 
     pub fn sign(&self, record: &Answers) -> SignedAnswers {

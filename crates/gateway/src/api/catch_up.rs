@@ -49,7 +49,7 @@ pub async fn hold_back(api: Shared, request: Request, next: Next) -> Response {
 }
 
 impl Peers {
-    /// Catches up, and keeps the copies of users' usage, for ever.
+    /// Catches up, and keeps the copies of users' usage and of receipts, for ever.
     pub async fn keep(self: Arc<Self>, data_dir: PathBuf) {
         let catch_up = async {
             let from_ledger = async {
@@ -73,8 +73,14 @@ impl Peers {
         let (this, usage) = (&self, &self.admission.usage);
         let follow_usage =
             |peer| usage.follow(peer, move |after| this.ask(peer, Question::Usage(after)));
+        let follow_index = |peer| {
+            this.book.follow_index(peer, move |keeper, after| {
+                this.ask(peer, Question::Lines(keeper, after))
+            })
+        };
         tokio::join!(
             self.with_each_other(follow_usage),
+            self.with_each_other(follow_index),
             usage.keep(&data_dir, usize::from(self.gateways()) - 1),
             catch_up,
             self.feed.witness.keep(&self.core)

@@ -72,12 +72,12 @@ pub struct Listed {
     pub is_committed: bool,
 }
 
-/// One gateway's tainted answers.
+/// The tainted answers in one gateway's index.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct List {
     /// The earliest: one more than fit a page, if there are so many.
     pub answers: Vec<Listed>,
-    /// None that began from this time on is missing. `u64::MAX` if there is no telling.
+    /// None of its own that began from this time on is missing. `u64::MAX` if there is no telling.
     pub complete_from_ms: u64,
     /// Whether it takes in every verdict that was saved when the question was asked.
     pub is_current: bool,
@@ -177,7 +177,7 @@ impl LookUps {
         decode(&page.body).ok().filter(|_| page.status == 200)
     }
 
-    /// The earliest `limit` of the tainted answers that `user` began to get here from `from_ms` on, if the disk
+    /// The earliest `limit` of the tainted answers in this index that `user` began to get from `from_ms` on, if the disk
     /// works, and they do not end in that very millisecond: the next page would skip the rest of it.
     /// The pool has so many `gateways` now.
     pub(super) async fn tainted(
@@ -214,7 +214,7 @@ impl LookUps {
             Listed { receipt, reading, is_committed }
         });
         let answers = join_all(listed).await;
-        // Nobody has the index of a gateway that has been taken out of the pool file.
+        // Nobody can say that the copies are whole, of a gateway that has been taken out of the pool file.
         let has_any_left = seats.last().is_some_and(|seat| *seat >= gateways);
         let complete_from_ms =
             if has_any_left { u64::MAX } else { book.complete_from_ms(founded_ms) };

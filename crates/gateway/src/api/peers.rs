@@ -22,7 +22,10 @@ use super::{
     look_up::LookUps,
     usage::Cursor,
 };
-use crate::{answers::AnswerBook, core::Gateway};
+use crate::{
+    answers::{self, AnswerBook, Keeper},
+    core::Gateway,
+};
 
 pub const BEHIND: &str = "this gateway is catching up after a start, and needs a majority of verifiers \
                           or a running gateway for that; try another, or again shortly";
@@ -50,6 +53,8 @@ pub enum Question {
     Usage(Cursor),
     /// The reply is the JSON list of items that this id of the user's stands for, as an `Option<String>`.
     Response(UserId, String),
+    /// The reply is a [`Page`](answers::Page) of the index's lines that this keeper should have.
+    Lines(Keeper, answers::Cursor),
 }
 
 impl Question {
@@ -62,6 +67,7 @@ impl Question {
             | Self::Roster(_)
             | Self::Usage(_)
             | Self::Response(..)
+            | Self::Lines(..)
             | Self::Updates(_) => Duration::from_secs(8),
         }
     }
@@ -130,6 +136,9 @@ impl Peers {
                         timeout(LOADING_WAIT, shelf.loaded()).await.ok()?;
                     }
                     encode(&shelf.recall(&id).as_deref())
+                }
+                Question::Lines(keeper, after) => {
+                    encode(&self.book.index.page(keeper, after).await)
                 }
                 Question::Roster(version) => encode(&self.brief(version)),
                 Question::Updates(version) => {

@@ -1,5 +1,7 @@
 //! Receipts and lists of them, as look-ups and streams show them.
 
+use std::cmp::Reverse;
+
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_host::{date_ms, operator::UserId};
 use hearthmesh_protocol::Holder;
@@ -36,7 +38,11 @@ impl Page {
         let latest_ms = current.iter().map(|it| it.complete_from_ms).max();
         let complete_from_ms = latest_ms.filter(|it| are_all && *it < u64::MAX);
         let mut answers = Vec::from_iter(lists.into_iter().flatten().flat_map(|it| it.answers));
-        answers.sort_by_key(|it| it.receipt.time_ms);
+        // Two gateways have each answer. The one that knows more comes first.
+        answers.sort_by_key(|Listed { receipt, reading, is_committed }| {
+            (receipt.time_ms, receipt.id, Reverse((*is_committed, label(receipt, reading))))
+        });
+        answers.dedup_by_key(|it| it.receipt.id);
 
         // A list ends between two milliseconds, so that the next neither repeats nor skips an answer.
         let first_left_out = answers.get(ANSWERS_PER_LIST);

@@ -26,6 +26,7 @@ use futures::{
 };
 use hearthmesh_host::{http::Problem, operator::UserId};
 use hearthmesh_trust::AnswerId;
+use parking_lot::Mutex;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 
 use super::{
@@ -41,6 +42,9 @@ const STREAMS_MAX: usize = 8;
 /// As often as a user may ask for the list.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
+/// Shared by a stream's sources, since two gateways have each answer.
+type Told = Arc<Mutex<HashSet<AnswerId>>>;
+
 struct Follower {
     api: Arc<Api>,
     /// The request's, whose token may be revoked meanwhile.
@@ -49,10 +53,11 @@ struct Follower {
     from_ms: u64,
     /// One for each gateway.
     sources: SelectAll<BoxStream<'static, Listed>>,
+    told: Told,
     _place: Place,
 }
 
-/// The user's tainted answers of one gateway.
+/// The user's tainted answers in one gateway's index.
 struct Source {
     api: Arc<Api>,
     gateway: u16,
@@ -63,7 +68,7 @@ struct Source {
     count: Option<u64>,
     /// Where the scan that is under way goes on.
     next_from_ms: Option<u64>,
-    told: HashSet<AnswerId>,
+    told: Told,
     waiting: VecDeque<Listed>,
 }
 
@@ -79,8 +84,15 @@ pub fn open(
             "you may follow your taints in {STREAMS_MAX} streams at a time"
         ))
     })?;
-    let follower =
-        Follower { api, headers, user, from_ms, sources: SelectAll::new(), _place: place };
+    let follower = Follower {
+        api,
+        headers,
+        user,
+        from_ms,
+        sources: SelectAll::new(),
+        told: Told::default(),
+        _place: place,
+    };
     let events = stream::unfold(follower, async |mut it| Some((it.next().await?, it)));
     let events = Sse::new(events).keep_alive(KeepAlive::default());
     // Without this header, nginx holds the events back.
@@ -92,7 +104,7 @@ impl Follower {
     async fn next(&mut self) -> Option<Result<Event, axum::Error>> {
         loop {
             for gateway in self.sources.len() as u16..self.api.peers.gateways() {
-                let source = Source::new(self.api.clone(), gateway, self.user, self.from_ms);
+                let source = Source::new(self, gateway);
                 self.sources.push(
                     stream::unfold(source, async |mut it| Some((it.next().await, it))).boxed(),
                 );
@@ -108,18 +120,18 @@ impl Follower {
 }
 
 impl Source {
-    fn new(api: Arc<Api>, gateway: u16, user: UserId, from_ms: u64) -> Self {
+    fn new(follower: &Follower, gateway: u16) -> Self {
         let mut ticks = interval(ASK_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
-            api,
+            api: follower.api.clone(),
             gateway,
-            user,
-            from_ms,
+            user: follower.user,
+            from_ms: follower.from_ms,
             ticks,
             count: None,
             next_from_ms: None,
-            told: HashSet::new(),
+            told: follower.told.clone(),
             waiting: VecDeque::new(),
         }
     }
@@ -154,9 +166,10 @@ impl Source {
         }
         let page = Page::of(vec![list], from_ms);
         let horizon_ms = page.answers.iter().map(|it| it.reading.horizon_ms).min().unwrap_or(0);
-        self.told.retain(|it| it.expires_ms >= horizon_ms);
+        let mut told = self.told.lock();
+        told.retain(|it| it.expires_ms >= horizon_ms);
         self.next_from_ms = page.next_from_ms;
-        let is_new = |it: &Listed| it.is_committed && self.told.insert(it.receipt.id);
+        let is_new = |it: &Listed| it.is_committed && told.insert(it.receipt.id);
         self.waiting.extend(page.answers.into_iter().filter(is_new));
     }
 }
