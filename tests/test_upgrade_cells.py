@@ -70,3 +70,5 @@ def test_its_backup_is_restored_with_every_verdict_and_taint(upgraded: Upgraded)
     assert gateway.get("/v1/verdicts")["verdicts"] == BEFORE["verdicts"]
     tainted = [it for it, was in BEFORE["receipts"].items() if was["status"] == "tainted"]
     assert {sample.look_up(gateway, it, notes["token"])["status"] for it in tainted} == {"tainted"}
+    # Some are later than the backup, and format 2 had left them in no outbox. A verdict would miss those.
+    await_routes(pool, BEFORE["receipts"])

@@ -48,4 +48,9 @@ async fn import(
         old.import(book, &gateway.roster(), |record| gateway.ledger.commit(record)).await;
     }
     book.is_imported.send_replace(true);
+    let keep = |records: Vec<_>| {
+        records.iter().for_each(|it| gateway.ledger.keep_in_outbox(it));
+        gateway.ledger.courier.until(|outbox, _| outbox.is_all_written())
+    };
+    book.keep_old_routes(&node.data_dir, keep).await;
 }

@@ -299,6 +299,18 @@ impl Index {
         overrides
     }
 
+    /// The saved lines that have later volunteers.
+    pub fn moved(&self) -> Result<Vec<Line>> {
+        self.with_file(|file| {
+            let mut moved = Vec::new();
+            for saved in file.begin_read()?.open_table(LINES)?.iter()? {
+                let line = unpack::<Line>(saved?.1.value());
+                moved.extend(line.filter(|it| !it.later.is_empty()));
+            }
+            Ok(moved)
+        })
+    }
+
     fn write<'a>(&self, lines: impl Iterator<Item = (Key, Option<&'a Line>)>) -> Result<()> {
         self.with_file(|file| {
             let transaction = file.begin_write()?;

@@ -6,6 +6,7 @@
 mod format1;
 mod ids;
 mod index;
+mod old_routes;
 
 use std::{
     fmt,
