@@ -184,6 +184,15 @@ def test_the_only_verifier_can_move(tmp_path: Path, publishes_again: bool) -> No
         eventually(lambda: "new edition" in pool.log("auditor:0").read_text(), "so does the auditor")
 
 
+def test_the_verifier_that_leads_can_move(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path) as pool:
+        desk, url = desk_of(pool), pool.nodes[pool.leader()]["url"]
+        moved = url.rsplit(":", 1)[0] + ":8311"
+        edit_and_publish(desk, url, moved)
+        eventually(lambda: fetch(moved + "/readyz") is not None, "it is at its new port")
+        hearthmesh("rotate", "gateway-0", cwd=desk)
+
+
 def test_volunteers_follow_a_relay_that_moves(tmp_path: Path) -> None:
     with Pool.by_hand(tmp_path, relay=True, options=["--stages", 2]) as pool:
         volunteers = [pool.volunteer(f"stage-{it}", pool.invite(it), "--class", "exact") for it in (1, 2)]

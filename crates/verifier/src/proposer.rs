@@ -33,6 +33,7 @@ pub struct Proposer {
 impl Proposer {
     /// Asks the others for a later pool file whenever it is out of touch, for ever. The ledger has that
     /// file too, but a verifier that has missed some new keys may know too few peers to rejoin.
+    /// The leader asks too: the operator cannot hand it a file that moves it.
     pub async fn follow_pool_file(&self) -> ! {
         let ask = async |seat| {
             let call = ToPeer::PoolAfter(self.keyring.pool().edition);
@@ -43,7 +44,7 @@ impl Proposer {
         };
         loop {
             sleep(ASK_FOR_POOL_EVERY).await;
-            if !self.ledger.is_in_touch() {
+            if !self.ledger.is_in_touch() || self.ledger.leading(Duration::MAX).is_some() {
                 let seats = 0..self.keyring.pool().verifiers.len();
                 join_all(seats.filter(|seat| *seat != self.seat).map(ask)).await;
             }
