@@ -1,13 +1,16 @@
 """What a stolen key file is still good for once `rotate` has replaced it, and what its heirs keep."""
 
 import shutil
+import time
 import tomllib
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from common import BINARY, eventually, fetch, get, hearthmesh
 from pool import CHEATER, WITH_CHEATER, Pool, small
+from pool.gateway import Gateway
 from test_admission import JOINED, JOINED_OR_REFUSED, REFUSED, join_and_switch_off, restore
 
 TWO_GATEWAYS = small(3).replace("gateways = 1", "gateways = 2")
@@ -52,6 +55,20 @@ def test_every_gateway_reads_old_and_new_receipts_and_the_thief_only_old_ones(tm
         pool.restart("gateway:1")
         for gateway in pool.gateways:
             assert [gateway.get(f"/v1/receipts/{it}")["receipt"] for it in (old, new)] == [old, new]
+
+
+def test_a_gateway_whose_key_was_just_replaced_calls_no_receipt_unknown(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TWO_GATEWAYS) as pool:
+        stays, replaced = pool.gateways
+        pool.command("rotate", "gateway-1")
+
+        def look_up(receipt: str) -> int:
+            return int(Gateway(replaced.url, pool.token).call("GET", f"/v1/receipts/{receipt}").status_code)
+
+        # One look-up can outlast its lease, so they do not wait for each other.
+        with ThreadPoolExecutor(40) as users:
+            receipts = (time.sleep(0.05) or stays.answer()["receipt"] for _ in range(40))
+            assert 404 not in set(users.map(look_up, receipts))
 
 
 def test_cheaters_are_caught_and_evidence_holds_across_new_secrets(tmp_path: Path) -> None:

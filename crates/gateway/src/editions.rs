@@ -3,13 +3,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use hearthmesh_host::{Keyring, ask_for_edition};
-use hearthmesh_protocol::SignedPool;
+use axum::http::StatusCode;
+use hearthmesh_host::{Keyring, ask_for_edition, operator::Role};
+use hearthmesh_protocol::{PublicKey, SignedPool};
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::core::Gateway;
 
+const SAVED_POOL: &str = "/v1/saved-pool";
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// Asks a verifier for the ledger's file whenever no roster shows that this gateway's own will do, for ever.
@@ -34,7 +36,19 @@ pub(crate) async fn keep_to_the_ledgers(gateway: Arc<Gateway>, keyring: Arc<Keyr
     }
 }
 
+/// Takes the ledger's file, if that is later. False if the ledger cannot be read, or has replaced the gateway's own `key`.
+pub(crate) async fn catch_up(gateway: &Gateway, keyring: &Keyring, key: PublicKey) -> bool {
+    let Ok(page) = gateway.ledger.read(SAVED_POOL.into()).await else { return false };
+    // A new ledger has saved none.
+    let is_answer = page.status == StatusCode::OK || page.status == StatusCode::NOT_FOUND;
+    parse(page.body).inspect(|saved| keyring.adopt_saved(saved));
+    is_answer && keyring.seat(Role::Gateway, key).is_some()
+}
+
 async fn read_saved(gateway: &Gateway) -> Option<SignedPool> {
-    let page = gateway.ledger.read("/v1/saved-pool".into()).await.ok()?;
-    String::from_utf8(page.body.into()).ok()?.try_into().ok()
+    parse(gateway.ledger.read(SAVED_POOL.into()).await.ok()?.body)
+}
+
+fn parse(body: impl Into<Vec<u8>>) -> Option<SignedPool> {
+    String::from_utf8(body.into()).ok()?.try_into().ok()
 }

@@ -13,6 +13,7 @@ use axum::{
 };
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_host::{
+    Trusted,
     http::{Path, Problem, Query},
     operator::Rights,
 };
@@ -29,6 +30,7 @@ use super::{
     state::{Api, Shared},
     taint_stream,
 };
+use crate::editions;
 
 const CHECK_POLL: Duration = Duration::from_millis(25);
 
@@ -82,7 +84,7 @@ async fn look_up(
     id: Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, Refusal> {
-    let receipt = own_receipt(&api, &id.0, &headers)?;
+    let receipt = own_receipt(&api, &id.0, &headers).await?;
     Ok(Json(signed(&api, &receipt, &api.peers.look_ups.look_up(&receipt).await?)))
 }
 
@@ -92,7 +94,7 @@ async fn check_in_full(
     id: Path<String>,
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Value>), Refusal> {
-    let receipt = own_receipt(&api, &id.0, &headers)?;
+    let receipt = own_receipt(&api, &id.0, &headers).await?;
     let body = match api.peers.look_ups.look_up(&receipt).await {
         Ok(mut reading) => {
             let is_decided = matches!(label(&receipt, &reading), Label::Checked | Label::Tainted);
@@ -185,20 +187,29 @@ async fn tainted(
 }
 
 /// No receipt's id is shorter.
-pub(super) const ID_CHARS_MIN: usize = 40;
+const ID_CHARS_MIN: usize = 40;
+
+/// The receipt, if this pool made `id`. Fails if another gateway may have, with a secret that this one lacks.
+pub(super) async fn read_id(api: &Api, id: &str) -> Result<Option<Receipt>, Problem> {
+    let receipt = api.book.key.decrypt(id);
+    if receipt.is_some() || id.len() < ID_CHARS_MIN {
+        return Ok(receipt);
+    }
+    let Trusted { keyring, identity, .. } = &api.node;
+    if api.core.has_lease() && editions::catch_up(&api.core, keyring, identity.public_key()).await {
+        return Ok(api.book.key.decrypt(id));
+    }
+    Err(Problem::unavailable(
+        "this receipt is unknown here, and no majority of verifiers can be reached",
+    ))
+}
 
 /// Another user's receipt gets the same refusal as one that never existed.
-fn own_receipt(api: &Api, id: &str, headers: &HeaderMap) -> Result<Receipt, Problem> {
+async fn own_receipt(api: &Api, id: &str, headers: &HeaderMap) -> Result<Receipt, Problem> {
     let grant = api.caller(headers)?;
     let user = grant.user_id();
     api.admission.pace(Meter::Lookups, user, grant.requests_per_s)?;
-    let receipt = api.book.key.decrypt(id);
-    if receipt.is_none() && id.len() >= ID_CHARS_MIN && !api.core.has_lease() {
-        // Another gateway may have made it with a secret that this one has yet to hear of.
-        return Err(Problem::unavailable(
-            "this receipt is unknown here, and no majority of verifiers can be reached",
-        ));
-    }
+    let receipt = read_id(api, id).await?;
     let receipt =
         receipt.filter(|receipt| receipt.user == user.0 || grant.rights == Rights::Operator);
     receipt

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::Shelf;
 use crate::{
-    api::{peers::Question, receipts::ID_CHARS_MIN, state::Api},
+    api::{peers::Question, receipts::read_id, state::Api},
     language::Completions,
 };
 
@@ -58,13 +58,16 @@ pub async fn fetch(
 /// What the gateway that gave `id` has under it, which may be this gateway. None if that cannot be told now.
 async fn ask_giver(api: &Api, shelf: &Shelf, id: &str) -> Option<Option<String>> {
     // An item's id is its kind, its index and its response's, which is a receipt.
-    let of_item = || api.book.key.decrypt(id.splitn(3, '_').nth(2)?);
-    match api.book.key.decrypt(id).or_else(of_item) {
+    let is_items =
+        |index: &str| index.parse::<usize>().is_ok() && api.book.key.decrypt(id).is_none();
+    let receipt = match Vec::from_iter(id.splitn(3, '_'))[..] {
+        [_, index, receipt] if is_items(index) => receipt,
+        _ => id,
+    };
+    match read_id(api, receipt).await.ok()? {
         Some(it) if it.user == shelf.user.0 && it.gateway < api.peers.gateways() => {
             api.peers.ask(it.gateway, Question::Response(shelf.user, id.into())).await
         }
-        // Another gateway may have made it with a secret that this one has yet to hear of.
-        None if id.len() >= ID_CHARS_MIN && !api.core.has_lease() => None,
         _ => Some(None),
     }
 }
