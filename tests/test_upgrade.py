@@ -96,3 +96,5 @@ def test_a_number_that_is_raised_by_hand_makes_no_file_a_later_one(upgraded: Upg
     copy = pool.files / "copy.toml"
     copy.write_text(Path(pool.cluster["pool"]).read_text().replace("\nedition = ", "\nedition = 9"))
     assert "the pool has no edition 9" in hearthmesh("publish", "--pool", copy, expect=2).stderr
+    hearthmesh("publish", "--pool", copy, "--offline")
+    assert "the pool has no edition 9" in hearthmesh("publish", "--pool", copy, expect=2).stderr

@@ -6,9 +6,9 @@
 
 **Cause.** Steps that format 2 took between two editions are held to fewer rules, and a raised number passed for such steps.
 
-**Fix.** `publish` and `rotate` sign no file that claims more editions of format 2 than the verifiers have.
+**Fix.** No command sends a file that claims more editions of format 2 than the verifiers have, even one that was signed with `--offline`.
 
-**What is left.** With `--offline` there is nobody to ask, so such a file is signed, and then taken.
+**What is left.** A verifier that is started by hand from such a file takes it. It cannot tell that from a file whose editions its ledger has missed, as after a restore.
 
 **Test.** `test_a_number_that_is_raised_by_hand_makes_no_file_a_later_one` in `tests/test_upgrade.py`.
 

@@ -125,14 +125,6 @@ impl Args {
             init::rows_limit(Some(edited.max_rows), &Model::open(folder)?)?;
         }
         let held = if self.offline { Vec::new() } else { register::held_files(&edited) };
-        // A number that was raised by hand would pass for editions of format 2, which are held to fewer rules.
-        if let Some((url, latest)) = held.iter().max_by_key(|(_, it)| it.edition) {
-            ensure!(
-                edited.last_edition_before_format_3() <= latest.edition,
-                "the pool has no edition {}. Nothing was changed; put {url} in the place of yours, and leave `edition` as it is",
-                edited.edition
-            );
-        }
         if let Some((_, unedited)) = held.iter().find(|(_, it)| edited.is_edit_of(it)) {
             edited.retire_dropped_nodes(unedited);
         }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_host::{
     http::{Resource, get, put},
     operator::Issuer,
@@ -69,6 +69,14 @@ fn files_at(nodes: &[Peer], pool: &Pool) -> Vec<(String, SignedPool)> {
 /// it had caught up.
 pub fn check_succession(next: &Pool) -> Result<()> {
     let answers = held_files(next);
+    // A number that was raised by hand would pass for editions of format 2, which are held to fewer rules.
+    if let Some((url, latest)) = answers.iter().max_by_key(|(_, it)| it.edition) {
+        let claimed = next.last_edition_before_format_3();
+        ensure!(
+            claimed <= latest.edition,
+            "the pool has no edition {claimed}. Nothing was changed; put {url} in the place of yours, and leave `edition` as it is"
+        );
+    }
     let others = answers.iter().filter(|(_, held)| held.text != next.text);
     let refusals: Vec<_> =
         others.filter_map(|(url, held)| Some((url, next.check_succession(held).err()?))).collect();
