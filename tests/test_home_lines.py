@@ -5,6 +5,7 @@ import re
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import IO
 
@@ -122,3 +123,21 @@ def test_its_cap_holds_while_it_shows_tensors_to_an_auditor(home: IO[str], tmp_p
                 rates_kbit.append((sent_kbit() - before) / (time.monotonic() - began))
         checked.result()
         assert max(rates_kbit) < 1.1 * cap_kbit
+
+
+@pytest.mark.no_canaries("its one answer must come from volunteers")
+def test_under_a_high_cap_too_it_sends_no_burst_of_tensors(home: IO[str], tmp_path: Path) -> None:
+    sh("nft -f -", input=COUNT_AND_BLOCK_UDP)
+    with Pool.by_hand(tmp_path, POOL_HOST, options=["--model", "tiny", "--stages", 2, "--weights", "w8"]) as pool:
+        by_word(pool, "first", 1, "--class", "q8").says(JOINED)
+        with inside(home):
+            by_word(pool, "machine", 2, "--class", "q8", "--upload-kbit", 10_000).says(JOINED)
+
+        def is_checked(receipt: str) -> bool:
+            return bool(pool.gateways[0].status({"receipt": receipt}) == "checked")
+
+        for word in range(10, 14):
+            receipt, before = complete(pool, [word] * 2000).json()["id"], sent_kbit()
+            assert pool.gateways[0].call("POST", f"/v1/receipts/{receipt}/check").ok
+            eventually(partial(is_checked, receipt), "it is checked", 60)
+            assert sent_kbit() - before < 500

@@ -83,8 +83,11 @@ pub async fn keep_told(node: &Node, link: &Link) {
 }
 
 fn line(config: &Config, bytes_per_s: f64) -> Line {
+    // Tensors for an auditor cannot wait for the pacer, so only a line that is slower than a cap holds them to that.
+    let is_capped = config.upload_bytes_per_s.is_some_and(|cap| bytes_per_s >= USED_SHARE * cap);
     // Only in integers does one hop in `exact` spare its whole route the showing of tensors.
-    let needs_exact = bytes_per_s < OPENING_BYTES_PER_S && config.exact_element == Element::Int8;
+    let needs_exact =
+        (is_capped || bytes_per_s < OPENING_BYTES_PER_S) && config.exact_element == Element::Int8;
     let class = if needs_exact { Class::Exact } else { config.class };
     let row_bytes = config.element(class).row_bytes(config.pool.width);
     let row_bytes = with_headers((row_bytes as f64 * padding(config)) as usize) as f64;
