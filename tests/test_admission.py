@@ -200,6 +200,18 @@ def test_a_restore_keeps_the_volunteers_of_an_issuer_that_the_file_does_not_name
     assert member.says(JOINED) == name
 
 
+def test_a_revocation_by_an_issuer_that_the_file_does_not_name_outlasts_a_restore(pool: Pool) -> None:
+    _, name = join_and_switch_off(pool, "unwanted", pool.invite(1))
+    pool.command("backup", pool.folder / "backup")
+    pool.command("revoke", "invitation", name)
+    file = Path(pool.cluster["pool"])
+    old = tomllib.loads(file.read_text())["issuer"]
+    file.write_text(file.read_text().replace(f'issuer = "{old}"', f'issuer = "{"7" * 64}"\nformer_keys = ["{old}"]'))
+    pool.command("publish")
+    restore(pool)
+    eventually(lambda: pool.get(f"/v1/volunteers/{name}").get("standing") == "revoked", "the ledger has it again")
+
+
 def test_a_restore_revives_no_issuer_though_a_freed_seat_has_gone_to_another_cell(tmp_path: Path) -> None:
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
         pool.command("publish")

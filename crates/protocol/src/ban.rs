@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Binding, Flag, Notice, Pool, Serial, Signature};
+use crate::{Binding, Flag, Notice, Pool, Register, Rules, Serial, Signature};
 
 /// The pool must not forget one, though its ledger is restored from a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,5 +26,12 @@ impl Ban {
             }
             Self::Spent(binding) => pool.evidence_keys().any(|key| binding.is_from(key)),
         }
+    }
+
+    /// Whether it is a revocation by an issuer that format 2 has replaced, and that only this `register` knows as one.
+    pub fn is_from_unnamed_issuer(&self, register: &Register) -> bool {
+        let Self::Revocation(serial, signature) = self else { return false };
+        let has_signed = |key: &_| Notice::is_revocation_by(*key, *serial, signature);
+        register.rules == Rules::V3 && register.unnamed_issuers.iter().any(has_signed)
     }
 }

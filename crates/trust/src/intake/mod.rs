@@ -230,7 +230,11 @@ impl Intake {
                 let run = (it.author.gateway, it.author.run);
                 (it.author, vec![self.merge_counts(judge, run, &it.body)])
             }
-            Record::Ban(ban) if ban.is_from(&pool) => return judge.apply_ban(*ban),
+            Record::Ban(ban)
+                if ban.is_from(&pool) || ban.is_from_unnamed_issuer(&judge.roster().register) =>
+            {
+                return judge.apply_ban(*ban);
+            }
             _ => return verdicts,
         };
         // The id takes in a signature that no volunteer ever sees, so it is as good as a fresh secret.
