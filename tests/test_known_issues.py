@@ -27,13 +27,13 @@ def test_no_public_evidence_names_a_canary(with_a_verdict: Pool) -> None:
     assert not {"canary", "user"} & set(pool.command("evidence", "check", file, "--model", pool.model).split())
 
 
-@pytest.mark.xfail(reason="K47: `cached_tokens` answers a guess at a prompt that was sent with the same token")
+@pytest.mark.xfail(strict=True, reason="the rest of K47: nothing tells apart those who share a token and name no user")
 def test_whoever_shares_a_token_learns_nothing_of_its_prompts(tmp_path: Path) -> None:
     with Pool.up(tmp_path, TINY) as pool:
         asked = {"prompt": list(range(40, 240)), "max_tokens": 1}
         clients = [Gateway(pool.url, pool.token) for _ in range(2)]
         answers = all_from_volunteers(
-            lambda: [it.call("POST", "/v1/completions", json=asked | {"user": str(id(it))}).json() for it in clients],
+            lambda: [it.call("POST", "/v1/completions", json=asked).json() for it in clients],
             lambda it: it["hearthmesh"],
         )
         assert answers[1]["usage"]["prompt_tokens_details"]["cached_tokens"] == 0

@@ -10,4 +10,4 @@
 
 **Test.** `test_with_no_seed_each_prompt_of_a_list_has_its_own_draw`.
 
-**Cost.** Sending a whole list again with the seed that was drawn for it repeats only its first prompt's answers.
+**Cost.** Sending a whole list again with the seed that was drawn for it repeated only its first prompt's answers, until [bug 2276](bug-2276-a-lists-seed-repeated-one-answer.md) was fixed.

@@ -13,6 +13,9 @@ An independent test of that then flipped a bit in the table of which tokens are 
 
 The chat template is compiled anew for each prompt, from a source that has a checksum too.
 
-**Not covered:** the marks of calls, and the copy of the vocabulary in the process that makes grammars. An answer under a strict schema is still validated.
+The marks of calls have a checksum too. The process that makes grammars has two copies of each token's bytes, and fails an answer whose token differs in them.
+A flip in its tree of tokens gives a wrong mask. But a model's own token is judged apart from the mask, byte by byte, and so is each token that the mask lets through.
 
-**Tests.** The two in `crates/model/src/text/tokenizer.rs`, and those in `mod.rs` and `template.rs` beside it.
+**Not covered:** such a flip can change which fitting token a model is led to.
+
+**Tests.** The two in `crates/model/src/text/tokenizer.rs`, and those in `mod.rs` and `template.rs` beside it, and `a_flipped_bit_in_a_grammars_vocabulary_fails_the_answers_that_have_that_token`.

@@ -36,9 +36,8 @@ pub struct Settings {
     pub prompt: Arc<[u32]>,
     /// How its tokens are picked.
     pub sampling: Sampling,
-    /// Its user gave the seed, so each prompt of a list gets the answers that it would get alone.
-    /// Otherwise every choice of the request has a draw of its own.
-    pub prompts_share_seed: bool,
+    /// One for each of its request's choices, in place of the one from which each prompt's choices draw theirs.
+    pub seeds: Option<Arc<[u64]>>,
     /// It ends with so many tokens.
     pub max_tokens: usize,
     /// Nothing else ends it until it has so many.
@@ -260,8 +259,11 @@ impl Completion {
     }
 
     pub(super) fn sampling(&self) -> Sampling {
-        let Settings { sampling, prompts_share_seed, choices, .. } = *self.settings;
-        sampling.of_choice(if prompts_share_seed { self.choice % choices } else { self.choice })
+        let Settings { sampling, ref seeds, choices, .. } = *self.settings;
+        match seeds {
+            Some(seeds) => Sampling { seed: seeds[self.choice], ..sampling },
+            None => sampling.of_choice(self.choice % choices),
+        }
     }
 
     /// A token from the last row of `output`, and its row for the first stage.

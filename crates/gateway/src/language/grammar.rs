@@ -114,6 +114,9 @@ struct Tokens {
     count: u32,
     factory: ParserFactory,
     unusual: Unusual,
+    /// A second copy of each token's bytes. A mask with a flipped bit is put right by admissions, or fails its
+    /// answer, but only if those bytes are right.
+    words: Vec<Vec<u8>>,
 }
 
 /// Starts the process from which the others are forked when it is first needed, and again if it ends.
@@ -407,7 +410,14 @@ impl Tokens {
         limits.max_grammar_size *= LIMITS_FACTOR;
         limits.max_items_in_row *= LIMITS_FACTOR;
         limits.step_max_items *= LIMITS_FACTOR;
-        Ok(Self { count, factory, unusual: Unusual::new(&trie) })
+        Ok(Self { count, factory, unusual: Unusual::new(&trie), words })
+    }
+
+    fn spelling(&self, token: u32) -> Result<&[u8]> {
+        let bytes = self.trie().token(token);
+        let why = "the gateway's vocabulary is damaged in memory; its operator should restart it";
+        ensure!(bytes == self.words[token as usize], why);
+        Ok(bytes)
     }
 
     fn trie(&self) -> &TokTrie {
@@ -617,7 +627,7 @@ mod tests {
     use super::*;
     use crate::{
         generator::Generator,
-        language::{Completion, Completions, Finish, Settings},
+        language::{Completion, Completions, Finish, Settings, published::published},
     };
 
     /// On a thread, since a test's program cannot serve grammars.
@@ -672,6 +682,23 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_flipped_bit_in_a_grammars_vocabulary_fails_the_answers_that_have_that_token() {
+        let text = &shared().model.text;
+        let (mut tokens, seven) =
+            (Tokens::new(vocabulary(text)).unwrap(), text.encode("7").unwrap()[0]);
+        tokens.words[seven as usize][0] ^= 1;
+        let mut allowed =
+            Allowed { schema: Some(json!({ "type": "integer" })), ..Allowed::default() };
+        let mut follower = Follower::new(
+            &tokens,
+            Matcher::new(compile(&tokens, text.calls(), &mut allowed)),
+            true,
+        );
+        assert!(follower.push(text.encode("1").unwrap()[0]).unwrap());
+        assert!(follower.push(seven).unwrap_err().to_string().contains("damaged"));
+    }
+
     #[tokio::test]
     async fn a_model_that_may_call_is_free_until_it_begins_to() {
         let (shared, schema) =
@@ -714,6 +741,30 @@ mod tests {
         let allowed = Allowed { tools, ..Allowed::default() };
         let given = read(&shared().model.text, &allowed, &call("refund", "{}")).await;
         assert_eq!(given.as_deref(), Some("|refund{}"));
+    }
+
+    #[tokio::test]
+    async fn a_call_in_a_format_that_cannot_be_read_is_refused_by_name() {
+        let tools = vec![Tool::new("go", &Value::Null, false).unwrap()];
+        for (family, start) in [
+            ("qwen3_coder", "<tool_call>\n<function=go"),
+            ("qwen3_coder", "I will.\n<function=go"),
+            ("qwen3_coder_next", "<tool_call>\n<function=go"),
+            ("minicpm5", "<function name=\"go"),
+            ("glm4moe", "<tool_call>go"),
+        ] {
+            let text = published(family);
+            let allowed =
+                Allowed { tools: tools.clone(), thinking: text.thinking(""), ..Allowed::default() };
+            let mut grammar = grammar(&text, &allowed);
+            grammar.ask(&text.encode(&format!("{start}>")).unwrap()).await;
+            let refusal = grammar.reply().await.expect_err(family);
+            assert!(refusal.contains(start.lines().last().unwrap()), "{refusal}");
+
+            let of_no_tool = format!("{start}ne>");
+            assert_eq!(read(&text, &allowed, &of_no_tool).await, Some(of_no_tool));
+            assert_eq!(read(&text, &allowed, &call("go", "{}")).await.as_deref(), Some("|go{}"));
+        }
     }
 
     #[tokio::test]

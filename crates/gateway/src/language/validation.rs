@@ -48,17 +48,25 @@ impl Validation {
 
     /// Says why the model may not end with what it has `said`, though its grammar lets it.
     pub(super) fn check(&self, said: &str) -> Result<()> {
-        let mut calls = Vec::new();
+        let (mut calls, mut words) = (Vec::new(), String::new());
         if self.format.may_call_in(said) {
             for part in CallReader::new(&self.format, &self.allowed).push(said, true) {
                 match part {
-                    Part::Thought(_) | Part::Words(_) => {}
+                    Part::Thought(_) => {}
+                    Part::Words(more) => words += &more,
                     Part::Call(name) => calls.push((name, String::new())),
                     Part::Argument(letter) => {
                         calls.last_mut().expect("it has begun").1.push(letter)
                     }
                 }
             }
+        }
+        if let Some(start) =
+            self.format.unread_call(&words, &self.allowed.tools).filter(|_| self.allowed.is_free())
+        {
+            bail!(
+                "the model began a call as `{start}`, in a format that cannot be read; force a call with `tool_choice`"
+            );
         }
         for (name, arguments) in &calls {
             let named =

@@ -99,6 +99,7 @@ pub struct Text {
     /// Why that cannot be used, if it cannot. The model still serves other conversations.
     tool_template_fault: Option<TextError>,
     calls: CallFormat,
+    calls_seal: Seal,
     /// What is done to a history that the template refuses.
     fits: BTreeSet<Fit>,
     /// None if the model does not think.
@@ -161,12 +162,15 @@ impl Text {
             tool_template,
             tool_template_fault,
             calls,
+            calls_seal: Seal::default(),
             fits: BTreeSet::new(),
             marks,
             chat_stops,
         };
         text.chat(&[Message { role: "user", content: "Hello".into() }])?;
         text.learn_fits();
+        // That seals them.
+        text.calls();
         Ok(text)
     }
 
@@ -214,6 +218,7 @@ impl Text {
 
     /// How the model writes calls to tools.
     pub fn calls(&self) -> &CallFormat {
+        self.calls_seal.assert_holds(self.calls.marks().map(str::as_bytes));
         &self.calls
     }
 
@@ -283,6 +288,15 @@ mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use super::*;
+
+    #[test]
+    fn a_changed_mark_of_calls_is_noticed() {
+        let mut text = Text::new(&crate::language::tiny().metadata).unwrap();
+        let written = serde_json::to_string(text.calls()).unwrap();
+        text.calls =
+            serde_json::from_str(&written.replacen("<tool_call>", "<tool_calm>", 1)).unwrap();
+        assert!(catch_unwind(AssertUnwindSafe(|| text.calls().is_native)).is_err());
+    }
 
     #[test]
     fn a_flipped_bit_that_would_hide_a_token_or_move_an_end_is_noticed() {

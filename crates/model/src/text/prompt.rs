@@ -49,7 +49,7 @@ impl Text {
         let has_tools = !tools.is_empty() || messages.iter().any(of_tools);
         let setting = Setting { tools: &tools, variables: &variables, time_s };
         let spelt_out = || {
-            let messages = self.calls.spell_out(&messages, &tools);
+            let messages = self.calls().spell_out(&messages, &tools);
             self.render_whole(&messages, Setting { tools: &[], ..setting })
         };
         let native = || match self.render_whole(&messages, setting) {

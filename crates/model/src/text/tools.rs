@@ -37,6 +37,9 @@ pub struct CallFormat {
     close: String,
     /// The template lists tools and writes calls itself.
     pub is_native: bool,
+    /// What stands just before a name in the template's calls, if it writes them in a way that cannot be read.
+    /// The model is told of the plain format, but may keep to its own.
+    unread_mark: Option<String>,
 }
 
 /// What an answer may be.
@@ -117,19 +120,26 @@ impl CallFormat {
         // Its template writes a call's header in another order than the model does.
         if channels::are_in(template.source()) {
             let [open, middle] = channels::CALL.map(String::from);
-            return Self { open, middle, between: None, close: String::new(), is_native: true };
+            let (between, close, unread_mark) = Default::default();
+            return Self { open, middle, between, close, is_native: true, unread_mark };
         }
+        let [one, two] = Self::samples(template).unwrap_or_default();
+        let before_name = one.as_deref().and_then(|it| it.split_once(NAME)?.0.lines().last());
+        // A bracket alone is as likely to begin a link.
+        let unread_mark = before_name.filter(|it| it.trim().len() > 1).map(String::from);
         let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
-        Self::probe(template).unwrap_or(Self {
+        one.and_then(|one| Self::learn(&one, two)).unwrap_or(Self {
             open: open.into(),
             middle: "\", \"arguments\": ".into(),
             between: Some(format!("{close}\n{open}")),
             close: close.into(),
             is_native: false,
+            unread_mark,
         })
     }
 
-    fn probe(template: &Template) -> Option<Self> {
+    /// What a `template` that lists tools writes for one call, and for two.
+    fn samples(template: &Template) -> Option<[Option<String>; 2]> {
         let properties = json!({ "probe_key": { "type": "integer", "description": "Any." } });
         let parameters = json!({ "type": "object", "properties": properties, "required": [] });
         let function = json!({ "name": NAME, "description": "Any.", "parameters": parameters });
@@ -149,22 +159,47 @@ impl CallFormat {
             let text = render(json!({ "role": "assistant", "content": "", "tool_calls": calls }))?;
             Some(text.strip_prefix(head.trim_end())?.strip_suffix(tail)?.trim().to_owned())
         };
-        let one = calls(1)?;
+        Some([calls(1), calls(2)])
+    }
+
+    fn learn(one: &str, two: Option<String>) -> Option<Self> {
         let (open, rest) = one.split_once(NAME)?;
         let (middle, close) = rest.split_once(ARGUMENTS)?;
-        let between = calls(2).and_then(|two| {
+        let between = two.and_then(|two| {
             let (_, rest) = two.split_once(ARGUMENTS)?;
             Some(rest.split_once(NAME)?.0.to_owned()).filter(|it| !it.is_empty())
         });
         let [open, middle, close] = [open, middle, close].map(str::to_owned);
         let is_readable = !open.is_empty() && !middle.is_empty();
-        is_readable.then_some(Self { open, middle, between, close, is_native: true })
+        is_readable.then_some(Self {
+            open,
+            middle,
+            between,
+            close,
+            is_native: true,
+            unread_mark: None,
+        })
+    }
+
+    pub(super) fn marks(&self) -> impl Iterator<Item = &str> {
+        let marks = [&self.open, &self.middle, &self.close].into_iter();
+        marks.chain(&self.between).chain(&self.unread_mark).map(String::as_str)
+    }
+
+    /// The start of a call to one of `tools` in the model's own format, if `words` have one that cannot be read.
+    pub fn unread_call<'a>(&self, words: &'a str, tools: &[Tool]) -> Option<&'a str> {
+        let mark = self.unread_mark.as_deref()?;
+        words.match_indices(mark).find_map(|(at, _)| {
+            let rest = &words[at + mark.len()..];
+            let name =
+                &rest[..rest.find(|it: char| !it.is_alphanumeric() && !"_-.".contains(it))?];
+            tools.iter().any(|it| it.name == name).then(|| &words[at..at + mark.len() + name.len()])
+        })
     }
 
     /// Whether calls are written with this token.
     pub(super) fn uses(&self, token: &str) -> bool {
-        let marks = [&self.open, &self.middle, &self.close].into_iter().chain(&self.between);
-        marks.into_iter().any(|mark| mark.contains(token))
+        self.marks().any(|mark| mark.contains(token))
     }
 
     /// Whether a call is JSON with no mark before it, so that an answer in JSON could pass for one.
@@ -175,6 +210,7 @@ impl CallFormat {
     /// False if `answer` surely has no call. Far cheaper than reading it.
     pub fn may_call_in(&self, answer: &str) -> bool {
         match self.open == channels::CALL[0] {
+            _ if self.unread_mark.as_ref().is_some_and(|it| answer.contains(it)) => true,
             true => answer.contains(channels::FIRST_CALL_OPENING),
             false => pieces_of(&self.open).first().is_none_or(|it| answer.contains(it)),
         }

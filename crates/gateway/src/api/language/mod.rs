@@ -74,7 +74,10 @@ const ANSWERS: [(&str, Endpoint); 4] = [
 ];
 const COMPARISONS: [(&str, Endpoint); 2] =
     [("/v1/chat/comparisons", Endpoint::Chat), ("/v1/comparisons", Endpoint::Text)];
-const COUNT: &str = "/v1/messages/count_tokens";
+const COUNTS: [(&str, Endpoint); 2] = [
+    ("/v1/messages/count_tokens", Endpoint::Messages),
+    ("/v1/responses/input_tokens", Endpoint::Responses),
+];
 const MODELS: &str = "/v1/models";
 const ONE_MODEL: &str = "/v1/models/{*id}";
 
@@ -94,8 +97,8 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
     };
     let Some(completions) = completions else {
         let why = "this pool serves no language model: POST /v2/models/hearthmesh/infer";
-        let paths = ANSWERS.into_iter().chain(COMPARISONS).map(|(path, _)| path);
-        let paths = paths.chain([COUNT, MODELS, ONE_MODEL]);
+        let paths = ANSWERS.into_iter().chain(COMPARISONS).chain(COUNTS).map(|(path, _)| path);
+        let paths = paths.chain([MODELS, ONE_MODEL]);
         return paths.fold(Router::new(), |routes, path| routes.route(path, absent(why)));
     };
     api.peers
@@ -115,8 +118,12 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         };
         routes = routes.route(path, post(compare));
     }
-    let count =
-        async |this: State<Service>, request| reply(COUNT, this.count(request).await.map(Json));
+    for (path, endpoint) in COUNTS {
+        let count = async move |this: State<Service>, request| {
+            reply(path, this.count(endpoint, request).await.map(Json))
+        };
+        routes = routes.route(path, post(count));
+    }
     let list = async |this: State<Service>, headers: HeaderMap| {
         let listed = |model| Json(json!({ "object": "list", "data": [model], "has_more": false }));
         reply(MODELS, this.describe(&headers, MODEL).map(listed))
@@ -125,9 +132,8 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         reply(MODELS, this.describe(&headers, &id).map(Json))
     };
     let why = "this call is not supported; /v1/chat/completions and /v1/responses give text";
-    let not_kept = "a response cannot be fetched again; GET /v1/receipts/{id} gives its label";
+    let not_kept = "a response cannot be fetched again, changed or compacted; GET /v1/receipts/{id} gives its label";
     routes
-        .route(COUNT, post(count))
         .route(MODELS, get(list))
         .route(ONE_MODEL, get(one))
         .with_state(Service {
@@ -176,20 +182,29 @@ impl Service {
         }))
     }
 
-    /// Counts the tokens of a request for a message. Its user pays for the time that this takes.
-    async fn count(&self, request: Request) -> Result<Value, Problem> {
-        let count = async |this: Self, slot: Slot, _turn: Turn, body: bytes::Bytes| {
+    /// Counts the tokens of a request's prompt. Its user pays for the time that this takes.
+    async fn count(&self, endpoint: Endpoint, request: Request) -> Result<Value, Problem> {
+        let count = async move |this: Self, slot: Slot, _turn: Turn, body: bytes::Bytes| {
             let (context, shelf) = (this.completions.context, this.store.shelf(slot.user));
+            if endpoint == Endpoint::Responses {
+                responses::fetch((&this.api, &this.completions), &shelf, body.clone(), BODY_BYTES)
+                    .await?;
+            }
             let (count, took) = this
                 .completions
                 .aside(move |model| {
                     let began = Instant::now();
-                    let read = prepare::read(Endpoint::Messages, &body, (model, context), &shelf);
+                    let read = prepare::read(endpoint, &body, (model, context), &shelf);
                     (read.and_then(|(it, _)| it.count(&model.text, context)), began.elapsed())
                 })
                 .await;
             slot.settle(0, in_tokens(took));
-            Ok(json!({ "input_tokens": count? }))
+            Ok(match endpoint {
+                Endpoint::Responses => {
+                    json!({ "object": "response.input_tokens", "input_tokens": count? })
+                }
+                _ => json!({ "input_tokens": count? }),
+            })
         };
         self.in_turn(self.receive(request).await?, count).await
     }

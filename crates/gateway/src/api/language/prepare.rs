@@ -236,7 +236,7 @@ pub(super) async fn finish(grammars: Vec<Grammar>) -> (usize, Result<(), Problem
     let (mut cpu, mut kept) = (Duration::ZERO, Ok(()));
     for mut grammar in grammars {
         if let Err(why) = grammar.reply().await {
-            let why = format!("the schema of the answer or of a tool cannot be used: {why:.400}");
+            let why = format!("the answer cannot be held to its schema or its tools: {why:.400}");
             kept = Err(Problem { code: Some("invalid_schema"), ..Problem::bad_request(why) });
         }
         cpu += grammar.cpu;

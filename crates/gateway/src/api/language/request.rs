@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::UNIX_EPOCH};
 use hearthmesh_host::http::Problem;
 use hearthmesh_model::text::{Allowed, Text, Thinking};
 use serde::Deserialize;
+use serde_json::json;
 
 use super::{
     Endpoint, conversation::Conversation, examples, fields::Fields, form::Form, plain::Plain,
@@ -50,8 +51,9 @@ pub(super) struct Manner {
     pub assurance: Assurance,
     /// Seconds since 1970. A template that writes the date is given this.
     pub created: u64,
-    /// A hash of its `prompt_cache_key`.
+    /// A hash of its `prompt_cache_key`, or else of whom an application says that it asks for.
     pub cache_key: u128,
+    pub has_cache_key: bool,
     /// Some part of it has a `cache_control`.
     pub asks_to_cache: bool,
     /// Its system prompt and its tools, if it has either of the above. Known once it is fitted.
@@ -111,11 +113,13 @@ impl Request {
             choices: 1,
             ..Settings::default()
         };
+        let (given_key, end_user) = (fields.take::<String>("prompt_cache_key")?, fields.end_user());
         let manner = Manner {
             streams: fields.take("stream")?.unwrap_or(false),
             assurance: fields.take("hearthmesh")?.unwrap_or_default(),
             created: now_s(),
-            cache_key: fields.take::<String>("prompt_cache_key")?.as_deref().map_or(0, hash_key),
+            has_cache_key: given_key.is_some(),
+            cache_key: given_key.or(end_user).as_deref().map_or(0, hash_key),
             asks_to_cache: false,
             declared: None,
         };
@@ -152,13 +156,16 @@ impl Request {
             mut answer,
             mut manner,
             form,
+            mut wishes,
             ..
         } = self;
         let is_chat = endpoint != Endpoint::Text;
-        settings.sampling = self.wishes.over(text.sampling());
-        settings.prompts_share_seed = self.wishes.seed.is_some();
         if let Some(given) = &mut answer {
-            given.can_replay = self.wishes.seed.is_some() || settings.sampling.temperature == 0.0;
+            given.choice = wishes.keep_seed_of(given.choice)?;
+        }
+        settings.sampling = wishes.over(text.sampling());
+        if let Some(given) = &mut answer {
+            given.can_replay = wishes.has_seed() || settings.sampling.temperature == 0.0;
             let count = given.token_ids.len();
             if count == 0
                 || given.logprobs.as_ref().map_or(!given.can_replay, |it| it.len() != count)
@@ -174,11 +181,12 @@ impl Request {
         let given = answer.as_ref().map_or(&[][..], |it| &it.token_ids);
         let time_s = answer.as_ref().map_or(Some(manner.created), |it| it.created.map(u64::from));
         let opening = match &prompts {
-            Prompts::Chat(chat) if manner.asks_to_cache || manner.cache_key != 0 => chat.opening(),
+            Prompts::Chat(chat) if manner.asks_to_cache || manner.has_cache_key => chat.opening(),
             _ => None,
         };
         let (prompts, thinking) = prompts.render(text, time_s, endpoint)?;
         settings.allowed.thinking = thinking;
+        settings.seeds = wishes.seeds(prompts.len(), settings.choices)?;
         if let (Some(schema), [Plain::Text(prompt)]) = (&mut settings.allowed.schema, &prompts[..])
         {
             examples::invite_unlisted_keys(schema, prompt);
@@ -290,6 +298,13 @@ fn check_settings(text: &Text, settings: &Settings) -> Result<(), Problem> {
 }
 
 impl Fields<'_> {
+    /// Whom an application asks for, in a form that no `prompt_cache_key` is likely to have.
+    fn end_user(&self) -> Option<String> {
+        let ids =
+            [self.peek("safety_identifier"), self.peek("user"), &self.peek("metadata")["user_id"]];
+        ids.iter().any(|it| !it.is_null()).then(|| format!("\0{}", json!(ids)))
+    }
+
     fn biases(&mut self) -> Result<Vec<(u32, f32)>, Problem> {
         let biases: BTreeMap<u32, f32> = self.take("logit_bias")?.unwrap_or_default();
         if biases.len() > BIASES_MAX || biases.values().any(|bias| bias.abs() > 100.0) {

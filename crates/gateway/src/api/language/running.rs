@@ -59,6 +59,7 @@ impl Running {
         let Fitted { settings, manner, form, .. } = fitted;
         let answer = Answer::new(service.completions.model.clone(), &settings, manner.created);
         let sampling = settings[0].sampling;
+        let seed = settings[0].seeds.as_deref().map_or(json!(sampling.seed), |it| json!(it));
         let prompts =
             answer.choices.iter().map(|it| (rows[it.prompt_index].clone(), it.prompt.clone()));
         let prompts = Vec::from_iter(prompts);
@@ -102,7 +103,7 @@ impl Running {
             routes.settle(&api.admission, served.as_ref().map_or(picked, further));
             let served = served?;
             api.tally.answered(api.book.peek(&served.entry.receipt), started.elapsed());
-            let mut more = json!({ "seed": sampling.seed, CACHED: served.cached_tokens });
+            let mut more = json!({ "seed": seed, CACHED: served.cached_tokens });
             if checks {
                 more["check"] = await_check(&api, served.entry.receipt).await;
                 if more["check"] != failure(CheckError::Unable) {

@@ -1,5 +1,7 @@
 //! What a request says of how its tokens are picked. The model's file says the rest. No I/O.
 
+use std::sync::Arc;
+
 use hearthmesh_host::http::Problem;
 use hearthmesh_model::text::Sampling;
 
@@ -9,7 +11,7 @@ use super::fields::Fields;
 const SEEDS: u64 = 1 << 53;
 
 /// The fields of a [`Sampling`] that a request has given.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Wishes {
     temperature: Option<f32>,
     top_p: Option<f32>,
@@ -20,13 +22,17 @@ pub(super) struct Wishes {
     frequency_penalty: Option<f32>,
     presence_penalty: Option<f32>,
     repetition_penalty: Option<f32>,
-    pub seed: Option<u64>,
+    seed: Option<u64>,
+    /// The seed of each choice, if it gave a list.
+    seeds: Option<Arc<[u64]>>,
     /// Each API asks for these in its own way.
     pub logprobs: Option<usize>,
 }
 
 impl Wishes {
     pub fn read(fields: &mut Fields) -> Result<Self, Problem> {
+        let is_list = fields.peek("seed").is_array();
+        let seeds = if is_list { fields.take::<Vec<u64>>("seed")?.map(Arc::from) } else { None };
         let seed = fields.within("seed", i128::from(i64::MIN)..=u64::MAX.into())?;
         // llama.cpp's name for it.
         let repeat_penalty = fields.within("repeat_penalty", 0.01..=2.0)?;
@@ -41,12 +47,41 @@ impl Wishes {
             repetition_penalty: fields.within("repetition_penalty", 0.01..=2.0)?.or(repeat_penalty),
             // As in vLLM and llama.cpp, -1 asks for a random one.
             seed: seed.filter(|it| *it != -1).map(|it| it as u64),
+            seeds,
             logprobs: None,
         })
     }
 
+    pub fn has_seed(&self) -> bool {
+        self.seed.is_some() || self.seeds.is_some()
+    }
+
+    /// The seed of each choice, for so many `prompts` with so many `choices` each. None if one seed will do.
+    /// It will not where a list has none, since each prompt would then have the same draws.
+    pub fn seeds(&self, prompts: usize, choices: usize) -> Result<Option<Arc<[u64]>>, Problem> {
+        let count = prompts * choices;
+        match &self.seeds {
+            Some(seeds) if seeds.len() != count => {
+                let why = format_args!("a list must have one for each of the {count} choices");
+                Err(Problem::invalid("seed", why))
+            }
+            None if self.seed.is_none() && prompts > 1 => {
+                Ok(Some((0..count).map(|_| rand::random_range(0..SEEDS)).collect()))
+            }
+            given => Ok(given.clone()),
+        }
+    }
+
+    /// Keeps only the seed of one `choice`, if it has a list. Gives that choice's place among the draws from it.
+    pub fn keep_seed_of(&mut self, choice: usize) -> Result<usize, Problem> {
+        let Some(seeds) = self.seeds.take() else { return Ok(choice) };
+        let missing = || Problem::invalid("seed", "the list has none for the answer's `choice`");
+        self.seed = Some(*seeds.get(choice).ok_or_else(missing)?);
+        Ok(0)
+    }
+
     /// The model's `usual` sampling, changed as wished. Without a seed, one is drawn.
-    pub fn over(self, usual: Sampling) -> Sampling {
+    pub fn over(&self, usual: Sampling) -> Sampling {
         let window = self.repetition_window.map(|it| it.try_into().ok());
         Sampling {
             temperature: self.temperature.unwrap_or(usual.temperature),

@@ -166,7 +166,7 @@ impl<'a> Follower<'a> {
             }
             return Ok(self.end_number()? && self.matcher.is_accepting()?);
         }
-        for byte in trie.token(token) {
+        for byte in self.tokens.spelling(token)? {
             if !self.read(*byte)? {
                 return Ok(false);
             }

@@ -1,7 +1,9 @@
 //! From the body of a request for a message to what is asked.
 
+use std::iter::from_fn;
+
 use hearthmesh_host::http::Problem;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::api::language::{
     Endpoint,
@@ -50,7 +52,7 @@ pub fn read(fields: &mut Fields) -> Result<Request, Problem> {
         text_of(&thinking, "type").map_err(|why| Problem::invalid("thinking", why))?;
     }
     chat.set_thinking(!thinking.is_null() && thinking["type"] != "disabled");
-    take_prefill(&mut chat)?;
+    take_prefill(&mut chat, &messages)?;
 
     let prompts = Prompts::Chat(chat.finish(fields, "messages")?.into());
     let mut request = Request::new(Endpoint::Messages, fields, prompts, Form::Messages)?;
@@ -130,17 +132,27 @@ fn configure(chat: &mut Conversation, config: &Value, older_format: &Value) -> R
     chat.set_effort(&config["effort"])
 }
 
-/// If the assistant has the last word, the answer goes on from there.
-fn take_prefill(chat: &mut Conversation) -> Result<(), Problem> {
-    let Some(last) = chat.messages.pop_if(|it| it["role"] == "assistant") else { return Ok(()) };
+/// If the assistant has the last word of the `messages`, the answer goes on from there. That may have come in
+/// parts, each of which ends where `max_tokens` cut it.
+fn take_prefill(chat: &mut Conversation, messages: &[Value]) -> Result<(), Problem> {
+    let is_assistants = |message: &Value| message["role"] == "assistant";
+    let turns = Vec::from_iter(from_fn(|| chat.messages.pop_if(|it| is_assistants(it))));
+    if turns.is_empty() {
+        return Ok(());
+    }
     let refuse = |why| Err(Problem::invalid("messages", why));
-    if !last["tool_calls"].is_null() {
+    if turns.iter().any(|it| !it["tool_calls"].is_null()) {
         return refuse("a `tool_use` must be followed by its `tool_result`");
     }
     if chat.allowed.schema.is_some() || chat.allowed.must_call {
         return refuse("the last cannot be the assistant's, with a format or a forced call");
     }
-    chat.prefill = last["content"].as_str().unwrap_or_default().into();
+    let says_nothing = |it: &Value| it["role"] == "system" && it["content"] == json!([]);
+    let parts = messages.rsplit(|it| !is_assistants(it) && !says_nothing(it)).next();
+    for content in parts.into_iter().flatten().map(|it| &it["content"]) {
+        let texts = content.as_array().into_iter().flatten().filter(|it| it["type"] == "text");
+        chat.prefill.extend(texts.map(|it| &it["text"]).chain([content]).filter_map(Value::as_str));
+    }
     chat.set_thinking(false);
     Ok(())
 }

@@ -268,6 +268,24 @@ fn a_prefill_is_words_unless_it_opens_the_thinking_itself() {
     }
 }
 
+#[test]
+fn a_prefill_that_comes_in_parts_is_one() {
+    let (text, block) = (published("smollm2"), |it| json!({ "type": "text", "text": it }));
+    let after = |parts: &[Value]| {
+        let turns = parts.iter().map(|it| json!({ "role": "assistant", "content": it }));
+        let messages =
+            Value::from_iter([json!({ "role": "user", "content": "Hi" })].into_iter().chain(turns));
+        prompt(&text, Messages, &json!({ "messages": messages })).unwrap().0
+    };
+    for parts in [
+        vec![json!("They"), json!("'re")],
+        vec![json!([block("They")]), json!([block("'re")])],
+        vec![json!([block("Th"), block("ey")]), json!("'re")],
+    ] {
+        assert_eq!(after(&parts), after(&[json!("They're")]));
+    }
+}
+
 fn greeting_with(tool: Value) -> Value {
     json!({ "messages": [{ "role": "user", "content": "Hi" }], "tools": [tool] })
 }
