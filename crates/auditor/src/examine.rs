@@ -71,7 +71,7 @@ impl Auditor {
         let residual = last_error.filter(|it| it.0.position() + 1 == own.end).map(|it| it.1);
         let inferred = gathered.tensor(own.end).filter(|_| !has_last_output).cloned();
         let baton = self.hand_on(job, expected, Baton { residual, inferred, ..Baton::default() });
-        Some((findings, PartEnd { baton, cached_rows: 0 }))
+        Some((findings, PartEnd { baton, cached_rows: 0, lost: gathered.lost }))
     }
 
     /// What the hashes alone say of a hop in `exact` that was not shown. Where all earlier hops are in

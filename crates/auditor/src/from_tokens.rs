@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_model::{Tensor, Tokens};
 use hearthmesh_protocol::{
-    Digest, Finding, Findings, Outcome, Reading, Stage, Trail,
+    Digest, Finding, Findings, Outcome, Reading, Stage, StageSet, Trail,
     message::{AuditJob, AuditReply, PartEnd},
 };
 
@@ -45,7 +45,7 @@ impl Auditor {
                     }
                 };
                 let findings = Findings { hops, divergence, ..Findings::default() };
-                Some((findings, PartEnd { baton, cached_rows: cached_rows as u32 }))
+                Some((findings, PartEnd { baton, cached_rows: cached_rows as u32, lost: StageSet::NONE }))
             }
             Run::Hit(hit) => {
                 let before = job.scope.hops.iter().filter(|stage| *stage < hit.stage);

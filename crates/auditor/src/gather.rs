@@ -40,6 +40,8 @@ pub(super) struct Gathered {
     pub(super) unopened: StageSet,
     pub(super) withheld: StageSet,
     pub(super) late: StageSet,
+    /// See [`PartEnd::lost`](hearthmesh_protocol::message::PartEnd::lost).
+    pub(super) lost: StageSet,
 }
 
 impl Gathered {
@@ -130,9 +132,10 @@ pub(super) async fn gather(
             }
         }
     }
+    let mut lost = StageSet::NONE;
     if scope.is_recheck() {
-        let missing = (1..=ran).filter(|at| !gathering.has_tensor(*at));
-        redo::fill_in(volunteers, job, (&mut tensors, missing.collect()), (silent, limit)).await;
+        let missing = (1..=ran).filter(|at| !gathering.has_tensor(*at)).collect();
+        lost = redo::fill_in(volunteers, job, (&mut tensors, missing), (silent, limit)).await;
         (0..=ran).filter(|at| tensors[*at].is_some()).for_each(|at| gathering.handle_tensor(at));
     }
     let has_consequences = scope.due || scope.patient;
@@ -144,7 +147,8 @@ pub(super) async fn gather(
         return None;
     }
     tensors.iter_mut().flatten().for_each(|tensor| tensor.rewinds = ticket.rewinds.clone());
-    Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld(), late })
+    let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
+    Some(Gathered { tensors, unopened, withheld, late, lost })
 }
 
 fn time_to_open(ticket: &Ticket, padding: f64) -> Duration {

@@ -26,7 +26,7 @@ impl Auditor {
     /// Findings on no hop. With no reply, the gateway would take this auditor for unfit for any job.
     pub(super) fn pass_over(&self, job: &AuditJob) -> AuditReply {
         let baton = Baton::default().seal(&self.baton_key, job);
-        Some((Findings::default(), PartEnd { baton, cached_rows: 0 }))
+        Some((Findings::default(), PartEnd { baton, ..PartEnd::default() }))
     }
 
     /// A session can be longer than `max_rows` is now. Its hits may then be more than a gateway takes, and count as withheld.

@@ -77,6 +77,9 @@ pub struct Findings {
     /// Whether an auditor had the first rows in its cache. For the gateway's forecasts alone.
     #[serde(skip)]
     pub was_cached: bool,
+    /// See [`PartEnd::lost`](crate::message::PartEnd::lost). For the gateway alone.
+    #[serde(skip)]
+    pub lost: StageSet,
 }
 
 /// An auditor's signature on one finding.
@@ -207,7 +210,9 @@ impl Findings {
             attestations,
             witnessed,
             was_cached,
+            lost,
         } = later;
+        self.lost = self.lost.union(lost);
         self.was_cached |= was_cached;
         self.attestations.extend(attestations);
         self.witnessed.extend(witnessed);

@@ -321,6 +321,8 @@ pub struct PartEnd {
     pub baton: Bytes,
     /// The first rows that it took from its cache of prefixes.
     pub cached_rows: u32,
+    /// In a recheck: the stages whose outputs were sought, and were neither shown nor computed again.
+    pub lost: StageSet,
 }
 
 /// One auditor's share of an audit. The parts are done in order, from the first stage on.

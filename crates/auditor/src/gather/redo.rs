@@ -3,7 +3,8 @@
 //! Invariants:
 //! - A volunteer is sent only the input that it signed for, and its result counts only with the digest that it signed.
 //!   So one that altered its hop either shows a hit, or still withholds.
-//! - Nobody is waited for who has been silent already, and all together have as long as one that is away.
+//! - Nobody is waited for who has been silent already. Each other one has as long as one that is away, whatever those
+//!   before it have taken.
 
 use std::time::Duration;
 
@@ -21,24 +22,24 @@ use super::{
 use crate::volunteers::Volunteers;
 
 /// Adds what it can of the `missing` ones, in order, to `tensors`. A volunteer has `limit` to show that it is there.
+/// Gives the stages whose outputs it has sought in vain.
 pub(super) async fn fill_in(
     volunteers: &Volunteers,
     job: &AuditJob,
     (tensors, missing): (&mut [Option<Tensor>], Vec<usize>),
     (silent, limit): (StageSet, Duration),
-) {
-    let all = async {
-        let mut spent = silent;
-        for at in missing {
-            // The audit may be of this hop alone, though those before it were lost too.
-            let known = tensors[..at].iter().rposition(Option::is_some).unwrap_or(0);
-            for stage in StageSet::at(known..at).without(spent).iter() {
-                spent.insert(stage);
-                fetch_output(volunteers, job, tensors, stage, limit).await;
-            }
+) -> StageSet {
+    let mut sought = StageSet::NONE;
+    for at in missing {
+        // The audit may be of this hop alone, though those before it were lost too.
+        let known = tensors[..at].iter().rposition(Option::is_some).unwrap_or(0);
+        for stage in StageSet::at(known..at).without(sought).without(silent).iter() {
+            let output = fetch_output(volunteers, job, tensors, stage, limit);
+            _ = timeout(Duration::from_millis(ABSENCE_MAX_MS), output).await;
         }
-    };
-    _ = timeout(Duration::from_millis(ABSENCE_MAX_MS), all).await;
+        sought = sought.union(StageSet::at(known..at));
+    }
+    sought.iter().filter(|stage| tensors[stage.position() + 1].is_none()).collect()
 }
 
 /// As `stage` has kept it, or else from its input.

@@ -1,6 +1,7 @@
 //! A real auditor on loopback, with the test in the place of the gateway and the volunteers.
 
 mod from_tokens;
+mod redo;
 
 use std::{net::TcpListener, sync::Arc, time::Duration};
 
@@ -115,8 +116,12 @@ impl Rig {
     }
 
     async fn dial(&mut self, identity: Identity, shows: Opening) -> Link {
+        self.dial_as(identity, Shows(shows, self.delay)).await
+    }
+
+    async fn dial_as(&mut self, identity: Identity, handler: impl Handler) -> Link {
         let endpoint = Endpoint::bind(Config::new(identity, Listen::Nowhere)).await.unwrap();
-        endpoint.serve(Arc::new(Shows(shows, self.delay)));
+        endpoint.serve(Arc::new(handler));
         self.endpoints.push(endpoint.clone());
         let auditor = &self.node.pool.auditors[0];
         for _ in 0..300 {
@@ -129,11 +134,15 @@ impl Rig {
     }
 
     async fn join(&mut self, identity: Identity, shows: Opening) {
+        self.join_as(identity, Shows(shows, self.delay)).await;
+    }
+
+    async fn join_as(&mut self, identity: Identity, handler: impl Handler) {
         let terms =
             Terms { serial: rand::random(), stage: Stage::FIRST, index: None, formerly: None };
         let (issuer, root) = (self.node.secret.signer(), self.node.pool.root);
         let hello = ToAuditor::Hello(Invitation::issue(&issuer, root, terms, u64::MAX));
-        self.dial(identity, shows).await.call(encode(&hello), LONG).await.unwrap();
+        self.dial_as(identity, handler).await.call(encode(&hello), LONG).await.unwrap();
     }
 
     async fn join_route(&mut self, tensors: &[Tensor]) {

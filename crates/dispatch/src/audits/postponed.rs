@@ -3,6 +3,8 @@
 //! Invariants:
 //! - A hop is *withheld* only if a recheck lacks it while its volunteer and both neighbours, as far as they
 //!   were silent too, are there to be asked. While one is away the recheck waits, however long that takes.
+//! - Holders that are there wait for one that is away, whose output they need to compute theirs again. That ends after
+//!   [`ABSENCE_MAX_MS`], or one accomplice could leave and save any number of pairs from their stops.
 //! - Only a withheld hop of a drawn attempt taints. Any other that stays missing leaves its answer unverified.
 //! - Playing dead gains nothing. The holders' term began with their first silence, their past is doubted
 //!   after [`ABSENCE_MAX_MS`], and they can come back and go again only [`RETURNS_MAX`] times.
@@ -32,6 +34,8 @@ struct Waiting {
     recheck: Recheck,
     /// It is repeated as soon as any of these is there.
     awaited: StageSet,
+    /// See [`Missing::is_deferred`](super::Missing::is_deferred). It is then repeated if they stay away, too.
+    is_deferred: bool,
 }
 
 impl Postponed {
@@ -41,7 +45,7 @@ impl Postponed {
         now_ms: u64,
         order: &AuditOrder,
         mut recheck: Recheck,
-        awaited: StageSet,
+        (awaited, is_deferred): (StageSet, bool),
     ) {
         if recheck.patience == Patience::Unused {
             recheck.patience = Patience::Until(now_ms + ABSENCE_MAX_MS);
@@ -49,7 +53,8 @@ impl Postponed {
         if self.0.len() == WAITING_MAX {
             self.0.pop_front();
         }
-        self.0.push_back(Waiting { serial: order.serial, scope: order.scope, recheck, awaited });
+        let AuditOrder { serial, scope, .. } = *order;
+        self.0.push_back(Waiting { serial, scope, recheck, awaited, is_deferred });
     }
 
     /// Their attempts.
@@ -66,12 +71,15 @@ impl Postponed {
         attempts: &mut Log<Ended>,
         volunteers: &Volunteers,
     ) {
-        self.0.retain(|Waiting { serial, scope, recheck, awaited }| {
+        self.0.retain(|Waiting { serial, scope, recheck, awaited, is_deferred }| {
             let Some(Ended { departure, audits, .. }) = attempts.get(*serial) else { return false };
             let members = volunteers.on(&departure.route, |_, _| true);
             let there = volunteers.on(&departure.route, |_, it| it.reachable);
-            if awaited.intersection(there).is_empty() || queue.is_half_full(Kind::Recheck) {
-                return !awaited.intersection(members).is_empty();
+            let have_left = awaited.intersection(members).is_empty();
+            let is_due = !awaited.intersection(there).is_empty()
+                || *is_deferred && (have_left || recheck.patience == Patience::Spent);
+            if !is_due || queue.is_half_full(Kind::Recheck) {
+                return is_due || !have_left;
             }
             let are_all_back = recheck.reported.without(audits.cleared).without(there).is_empty();
             let returns = recheck.returns.saturating_add(are_all_back.into());

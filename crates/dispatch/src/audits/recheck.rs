@@ -30,13 +30,57 @@ pub(super) enum Patience {
     Spent,
 }
 
-/// The hops that a recheck has ended without.
+/// What a recheck has ended without, and who was not there for it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lack {
+    /// The hops that it could not judge.
+    pub(crate) unseen: StageSet,
+    /// See [`Findings::lost`](hearthmesh_protocol::Findings::lost).
+    pub(crate) lost: StageSet,
+    /// Those on the route who were away, and may yet come back.
+    pub(crate) absent: StageSet,
+    /// Those who failed to show a hop that is still undecided.
+    pub(crate) silent: StageSet,
+    /// Whether holders that are there still wait for the inputs from which they could compute their hops again.
+    pub(crate) awaits_inputs: bool,
+}
+
+/// Why those hops are missing.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Missing {
     /// Everybody who could show them was there.
     pub(crate) withheld: StageSet,
-    /// The volunteers who may yet show the others.
+    /// The volunteers who may yet show the others, or give their holders an input.
     pub(crate) away: StageSet,
+    /// Some would be withheld, but that their holders wait for an input.
+    pub(crate) is_deferred: bool,
+}
+
+impl Lack {
+    /// On a route of so many `stages`.
+    pub(crate) fn explain(self, stages: usize) -> Missing {
+        let Self { unseen, lost, absent, silent, awaits_inputs } = self;
+        let away = absent.intersection(silent).intersection(unseen.union(neighbours(unseen, stages)));
+        let mut withheld = unseen.without(away).without(neighbours(away, stages));
+        // A neighbour that is away excuses only the tensor that it holds.
+        for sender in lost.iter().filter(|it| it.next(stages).is_some()) {
+            let holders = StageSet::at(sender.position()..sender.position() + 2);
+            if holders.without(unseen.without(absent)).is_empty() {
+                withheld = withheld.union(holders);
+            }
+        }
+        let mut missing = Missing { withheld, away, is_deferred: false };
+        for stage in withheld.iter().filter(|_| awaits_inputs) {
+            // A lost hop can be computed again only once the one before it has been.
+            let earlier = std::iter::successors(stage.previous(), |it| it.previous());
+            let awaited = absent.intersection(earlier.take_while(|it| lost.contains(*it)).collect());
+            if !awaited.is_empty() {
+                missing.withheld = missing.withheld.without(StageSet::only(stage));
+                (missing.away, missing.is_deferred) = (missing.away.union(awaited), true);
+            }
+        }
+        missing
+    }
 }
 
 impl Recheck {
@@ -54,10 +98,10 @@ impl Recheck {
         self.origin != Cause::Asked
     }
 
-    /// Why the `unseen` ones among the hops that it asked for are missing.
+    /// Why the `unseen` ones among the hops that it asked for are missing, now that those outputs are `lost`.
     pub(crate) fn missing(
         &self,
-        unseen: StageSet,
+        (unseen, lost): (StageSet, StageSet),
         attempt: &Ended,
         volunteers: &Volunteers,
     ) -> Missing {
@@ -66,22 +110,17 @@ impl Recheck {
         let was_away = volunteers.on(route, |_, it| {
             self.returns < RETURNS_MAX && (!it.reachable || it.changed_ms > since_ms)
         });
-        let holders = unseen.union(neighbours(unseen, route.len()));
-        let silent = self.reported.intersection(holders).without(attempt.audits.cleared);
         // A cheater that has been flagged never returns.
         let is_all_exact = attempt.departure.exact == StageSet::first(route.len());
         let useless = if is_all_exact { attempt.audits.hits } else { StageSet::NONE };
-        let away = silent.intersection(was_away).without(useless);
-        let mut excused = away.union(neighbours(away, route.len()));
-        // A lost hop can be computed again only once the one before it has been.
-        let mut is_blocked = false;
-        for stage in Stage::all(route.len()).filter(|_| !is_all_exact) {
-            is_blocked = unseen.contains(stage) && (is_blocked || away.contains(stage));
-            if is_blocked {
-                excused.insert(stage);
-            }
-        }
-        Missing { withheld: unseen.without(excused), away }
+        let lack = Lack {
+            unseen,
+            lost,
+            absent: was_away.without(useless),
+            silent: self.reported.without(attempt.audits.cleared),
+            awaits_inputs: self.patience != Patience::Spent,
+        };
+        lack.explain(route.len())
     }
 }
 

@@ -107,7 +107,7 @@ impl Dispatcher {
         if let Some(recheck) = order.recheck
             && !self.queue.push(order, &mut self.attempts)
         {
-            self.postponed.push(now_ms, &order, recheck, recheck.reported);
+            self.postponed.push(now_ms, &order, recheck, (recheck.reported, false));
             self.write_off_one(order.serial);
         }
     }
@@ -125,7 +125,9 @@ impl Dispatcher {
             return StageSet::NONE;
         };
         let unseen = findings.map_or(order.scope.hops, unseen).without(attempt.audits.cleared);
-        let Missing { withheld, away } = recheck.missing(unseen, attempt, &self.volunteers);
+        let lost = findings.map_or(StageSet::NONE, |it| it.lost);
+        let Missing { withheld, away, is_deferred } =
+            recheck.missing((unseen, lost), attempt, &self.volunteers);
         // With no auditor, nobody was asked.
         let withheld = findings.map_or(StageSet::NONE, |_| withheld);
         conclusion.tainted |= recheck.taints() && !withheld.is_empty();
@@ -134,7 +136,7 @@ impl Dispatcher {
             self.write_off_one(order.serial);
         }
         if !away.is_empty() {
-            self.postponed.push(now_ms, order, recheck, away);
+            self.postponed.push(now_ms, order, recheck, (away, is_deferred));
         }
         if recheck.stops() { withheld.intersection(recheck.reported) } else { StageSet::NONE }
     }

@@ -2,13 +2,13 @@
 //! term for silence is undone or published just as it would have been.
 
 use hearthmesh_protocol::{
-    Findings, LostRecheck, Recheck, Report, RequestId, StageSet, VolunteerId, encode,
+    ABSENCE_MAX_MS, Findings, LostRecheck, Recheck, Report, RequestId, StageSet, VolunteerId, encode,
     message::AuditJob,
 };
 use rustc_hash::FxHashMap;
 
 use super::Dispatcher;
-use crate::audits::{AuditOrder, RETURNS_MAX, neighbours};
+use crate::audits::{AuditOrder, Lack, Missing, RETURNS_MAX, neighbours};
 
 /// The latest try at each.
 #[derive(Debug, Default)]
@@ -19,6 +19,16 @@ struct Try {
     began_ms: u64,
     /// How many have begun with all of the holders there.
     returns: u8,
+    /// When the first began.
+    first_ms: u64,
+    /// Those that are away, if holders that are there wait for them.
+    awaited: StageSet,
+}
+
+impl Try {
+    fn awaits_inputs(&self, now_ms: u64) -> bool {
+        now_ms < self.first_ms + ABSENCE_MAX_MS
+    }
 }
 
 impl Dispatcher {
@@ -56,7 +66,7 @@ impl Dispatcher {
         ids
     }
 
-    /// Whether to have a `lost` recheck made now: it has not been, or a holder has come back since. It then has to
+    /// Whether to have a `lost` recheck made now: it has not been, or the wait for somebody is over. It then has to
     /// come to [`end_lost_recheck`](Self::end_lost_recheck).
     pub fn begin_lost_recheck(&mut self, lost: &LostRecheck) -> bool {
         let last = self.lost_rechecks.0.get(&lost.recheck.request).copied();
@@ -64,14 +74,18 @@ impl Dispatcher {
         let back = self.volunteers.on(&lost.route, |_, it| {
             it.reachable && last.is_none_or(|last| it.changed_ms >= last.began_ms)
         });
-        if !self.has_auditor || back.intersection(lost.unshown).is_empty() {
-            return false;
-        }
-        let are_all_there = lost.unshown.without(there).is_empty();
-        let returns = last.unwrap_or_default().returns.saturating_add(are_all_there.into());
         // A volunteer's coming and going is dated by the last progress report.
         let began_ms = self.settlement.asked_at_ms();
-        self.lost_rechecks.0.insert(lost.recheck.request, Try { began_ms, returns });
+        let last = last.unwrap_or(Try { first_ms: began_ms, ..Try::default() });
+        let is_due = !back.intersection(lost.unshown.union(last.awaited)).is_empty()
+            || !last.awaited.is_empty() && !last.awaits_inputs(began_ms);
+        if !self.has_auditor || !is_due {
+            return false;
+        }
+        let are_all_there = lost.unshown.union(last.awaited).without(there).is_empty();
+        let returns = last.returns.saturating_add(are_all_there.into());
+        let next = Try { began_ms, returns, awaited: StageSet::NONE, ..last };
+        self.lost_rechecks.0.insert(lost.recheck.request, next);
         true
     }
 
@@ -84,8 +98,7 @@ impl Dispatcher {
         findings: Option<Findings>,
     ) -> bool {
         let LostRecheck { route, unshown, recheck } = lost;
-        let Some((findings, &Try { began_ms, returns })) =
-            findings.zip(self.lost_rechecks.0.get(&recheck.request))
+        let Some((findings, this)) = findings.zip(self.lost_rechecks.0.get_mut(&recheck.request))
         else {
             self.lost_rechecks.0.remove(&recheck.request);
             return false;
@@ -99,15 +112,22 @@ impl Dispatcher {
         for stage in hits.iter() {
             self.outbox.push(now_ms, Report::Erased(route[stage.position()]));
         }
-        let was_away = self.volunteers.on(route, |_, it| {
-            returns <= RETURNS_MAX && (!it.reachable || it.changed_ms >= began_ms)
+        let absent = self.volunteers.on(route, |_, it| {
+            this.returns <= RETURNS_MAX && (!it.reachable || it.changed_ms >= this.began_ms)
         });
-        let away = was_away.intersection(*unshown).without(cleared);
+        let lack = Lack {
+            unseen: recheck.hops.without(findings.recomputed()),
+            lost: findings.lost,
+            absent,
+            silent: unshown.without(cleared),
+            awaits_inputs: this.awaits_inputs(this.began_ms),
+        };
+        let Missing { withheld, away, is_deferred } = lack.explain(route.len());
+        this.awaited = if is_deferred { away } else { StageSet::NONE };
         // The other holder of an end's outer tensor was the gateway that has gone.
         let ends = StageSet::at(0..1).union(StageSet::at(route.len() - 1..route.len()));
         let lack_only_that = ends.intersection(neighbours(findings.recomputed(), route.len()));
-        let excused = away.union(neighbours(away, route.len())).union(lack_only_that);
-        let withheld = recheck.hops.without(findings.recomputed()).without(excused);
+        let withheld = withheld.without(lack_only_that);
         let stopped = if recheck.stops { withheld.intersection(*unshown) } else { StageSet::NONE };
         for stage in stopped.iter() {
             self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));

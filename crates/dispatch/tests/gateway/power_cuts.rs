@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{
-    ABSENCE_MAX_MS, Finding, Findings, LostRecheck, Outcome, Recheck, Report, RequestId, Stage,
+    ABSENCE_MAX_MS, Change, Finding, Findings, LostRecheck, Outcome, Recheck, Report, RequestId, Stage,
     StageSet, VolunteerId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -52,6 +52,9 @@ impl Street {
                     findings.doubt_pair(sender, 8);
                 }
             }
+        }
+        if order.scope.is_recheck() {
+            findings.lost = Stage::all(8).filter(|it| is_lost(*it)).collect();
         }
         findings
     }
@@ -201,6 +204,72 @@ fn those_who_have_lost_their_hops_wait_for_the_one_before_them_to_compute_its_ow
     assert!(street.checked.contains(&serial) && street.in_a_term().is_empty());
 }
 
+/// Stage 2 goes, and the three behind it are there and show nothing.
+fn behind_an_absent_one() -> (Street, u64) {
+    let mut street = Street::new(1);
+    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+    street.blank = StageSet::at(2..5);
+    street.set_away(StageSet::only(stage(2)));
+    street.audit();
+    street.wait(ABSENCE_MAX_MS - 1_000);
+    assert!(street.tainted.is_empty() && street.withheld().is_empty());
+    (street, serial)
+}
+
+#[test]
+fn an_accomplice_that_stays_away_saves_no_pair_behind_it_from_its_stop() {
+    let (mut street, serial) = behind_an_absent_one();
+    (0..3).for_each(|_| street.wait(1_000));
+    assert_eq!(street.tainted, [serial].into());
+    assert_eq!(street.withheld(), [3, 4, 5].map(|it| seat(it, 0)));
+}
+
+#[test]
+fn nor_does_one_that_the_pool_forgets() {
+    let (mut street, serial) = behind_an_absent_one();
+    street.pool.roster.apply(Change::Seat(stage(2), Default::default(), None));
+    street.pool.roster.apply(Change::Forget(seat(2, 0)));
+    (0..3).for_each(|_| street.wait(100));
+    assert_eq!(street.tainted, [serial].into());
+}
+
+/// The tensor between stages 3 and 4 is shown, so the second pair lacks nothing to compute its own again.
+#[test]
+fn a_pair_that_has_its_input_waits_for_nobody() {
+    let mut street = Street::new(1);
+    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+    street.blank = StageSet::at(2..5);
+    street.set_away(StageSet::only(stage(2)));
+    let order = street.pool.gateways[0].poll_audit().unwrap();
+    let findings = street.findings(&order);
+    street.pool.gateways[0].handle_findings(0, &order, Some(findings));
+    let recheck = street.pool.gateways[0].poll_audit().unwrap();
+    let lost = [stage(2), stage(4)].into_iter().collect();
+    let findings = Findings { lost, ..street.findings(&recheck) };
+    assert_eq!(recheck.serial, serial);
+    assert!(street.pool.gateways[0].handle_findings(0, &recheck, Some(findings)).tainted);
+    street.audit();
+    assert_eq!(street.withheld(), [seat(4, 0), seat(5, 0)]);
+}
+
+/// Its own hop was judged, or was not asked for. The pair needs its output all the same.
+#[test]
+fn an_honest_pair_waits_for_an_input_from_one_that_was_never_reported() {
+    let mut street = Street::new(1);
+    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+    street.blank = pair();
+    let order = street.pool.gateways[0].poll_audit().unwrap();
+    let findings = street.findings(&order);
+    street.pool.gateways[0].handle_findings(0, &order, Some(findings));
+    street.set_away(StageSet::only(stage(2)));
+    street.audit();
+    assert!(street.tainted.is_empty() && street.withheld().is_empty());
+    street.blank = StageSet::NONE;
+    street.set_away(StageSet::NONE);
+    street.audit();
+    assert!(street.checked.contains(&serial) && street.in_a_term().is_empty());
+}
+
 #[test]
 fn no_pair_that_is_there_hides_behind_another_that_is_away() {
     let mut street = Street::new(1);
@@ -289,8 +358,10 @@ impl Street {
             false => Outcome::Within(Default::default()),
         };
         let hops = hops.iter().map(|stage| Finding { stage, outcome: outcome.clone() }).collect();
-        let taints =
-            gateway.end_lost_recheck(0, &lost, Some(Findings { hops, ..Findings::default() }));
+        let silent = self.away.union(self.blank);
+        let senders = silent.iter().filter(|it| it.next(8).is_some_and(|it| silent.contains(it)));
+        let findings = Findings { hops, lost: senders.collect(), ..Findings::default() };
+        let taints = gateway.end_lost_recheck(0, &lost, Some(findings));
         let reports = gateway.poll_batch(u64::MAX, 0).map_or(Vec::new(), |it| it.reports);
         assert_eq!(taints, matches!(reports[..], [Report::Withheld(_), Report::Withheld(_)]));
         Some(reports)
@@ -308,6 +379,25 @@ fn the_heir_of_a_recheck_waits_for_both_holders_and_then_clears_or_stops_them() 
         street.set_away(fourth);
         assert_eq!([street.inherit(), street.inherit()], [Some(Vec::new()), None]);
         street.set_away(StageSet::NONE);
+        assert_eq!([street.inherit(), street.inherit()], [Some(expected.into()), None]);
+    }
+}
+
+#[test]
+fn an_heir_too_waits_ten_minutes_for_one_whose_output_the_pair_needs() {
+    let pair = [seat(3, 0), seat(4, 0)];
+    for comes_back in [true, false] {
+        let mut street = Street { blank: StageSet::at(2..4), ..Street::new(1) };
+        street.set_away(StageSet::only(stage(2)));
+        assert_eq!([street.inherit(), street.inherit()], [Some(Vec::new()), None]);
+        let expected = if comes_back {
+            street.blank = StageSet::NONE;
+            street.set_away(StageSet::NONE);
+            pair.map(|id| Report::Shown(id, RequestId([7; 16])))
+        } else {
+            street.pool.now_ms += ABSENCE_MAX_MS;
+            pair.map(Report::Withheld)
+        };
         assert_eq!([street.inherit(), street.inherit()], [Some(expected.into()), None]);
     }
 }

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use hearthmesh_host::{Client, Keyring, Trusted, operator::Role, stage_files};
 use hearthmesh_model::{STAGES_MAX, Tensor, Tokens};
 use hearthmesh_protocol::{
-    Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
+    ABSENCE_MAX_MS, Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
     digest_of, encode,
     message::{AuditJob, AuditorState, Part, PartEnd, Scope, Shown, ToAuditor, Vouchers},
 };
@@ -303,9 +303,9 @@ impl Auditors {
                     ..job.clone()
                 }))
             };
-            let ((found, PartEnd { baton: next, cached_rows }), end, seat) =
+            let ((found, PartEnd { baton: next, cached_rows, lost }), end, seat) =
                 self.ask_by(choice, among, start, call).await?;
-            findings.append(Findings { was_cached: cached_rows > 0, ..found });
+            findings.append(Findings { was_cached: cached_rows > 0, lost, ..found });
             seats.push(seat);
             (start, baton) = (end, next);
         }
@@ -394,7 +394,9 @@ impl Auditors {
                 })?;
             let mut held = ready.subscribe();
             let stages = held.borrow().run_from(start);
-            let (message, is_prompt, work) = self.weigh(call(stages.clone()));
+            let call = call(stages.clone());
+            let waiting = time_for_volunteers(&call);
+            let (message, is_prompt, work) = self.weigh(call);
             let began = Instant::now();
             self.open.lock()[seat].insert(began);
             scopeguard::defer!(_ = self.open.lock()[seat].remove(&began));
@@ -404,7 +406,7 @@ impl Auditors {
                 _ = held.wait_for(|held| !held.contains(first)) => continue,
                 () = self.hung(seat, HUNG_AFTER + work), if is_prompt => None,
                 () = self.hung_on_probes(seat, HUNG_AFTER + work), if !is_prompt => None,
-                () = sleep(SHARE_WAIT_MAX + work), if !is_prompt => return None,
+                () = sleep(SHARE_WAIT_MAX + work + waiting), if !is_prompt => return None,
             };
             if let Some(Ok(Some(answer))) = reply.map(|reply| decode(&reply)) {
                 self.latest.lock()[seat] = Latest::Replied(Instant::now());
@@ -462,6 +464,17 @@ impl Auditors {
 
     fn is_shunned(&self, seat: usize) -> bool {
         matches!(self.latest.lock()[seat], Latest::Hung(at) if at.elapsed() < SHUNNED_FOR)
+    }
+}
+
+/// How long volunteers can keep an auditor waiting in a `call` that is a recheck. Each in turn may seem to send a
+/// tensor, and then to compute it again. If the call failed meanwhile, none of them would be stopped.
+fn time_for_volunteers(call: &ToAuditor) -> Duration {
+    match call {
+        ToAuditor::Audit(job) if job.scope.is_recheck() => {
+            Duration::from_millis(2 * ABSENCE_MAX_MS * job.trail.signed_hops.len() as u64)
+        }
+        _ => Duration::ZERO,
     }
 }
 
