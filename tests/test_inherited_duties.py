@@ -12,7 +12,7 @@ from common import eventually
 from pool import Pool, ailments
 from test_hung_disks import hang_on
 from test_moved_turns import cached, words
-from test_power_cuts import POOL, cases, complete, lose_hops, route, stream, undrawn
+from test_power_cuts import POOL, cases, change_class, complete, lose_hops, route, stream, undrawn
 
 TWO_PIPELINES = POOL.replace("pipelines = 1", "pipelines = 2")
 
@@ -100,6 +100,7 @@ def test_a_tensor_that_is_withheld_after_a_restart_taints_its_answer(tmp_path: P
         pool.restart("gateway:0")
         lose_hops(pool, *pair)
         for name in pair:
+            change_class(pool, name, "q8", "bf16")
             pool.start(name)
         eventually(lambda: "stopped" in [it["kind"] for it in pool.ledger()], "they are stopped", 90)
         eventually(lambda: gateway.status(answer) == "tainted", "the answer is tainted", 15)

@@ -109,6 +109,29 @@ def test_neighbours_that_lose_power_compute_their_hops_again_and_lose_nothing(
         assert set(map(gateway.status, earlier)) <= {"audited", "checked"}
 
 
+@pytest.mark.parametrize(("weights", "stages"), [("original", slice(2)), ("original", slice(3)), ("w8", slice(2))])
+def test_they_lose_nothing_though_their_gateway_loses_power_and_its_disk_too(
+    tmp_path: Path, weights: str, stages: slice
+) -> None:
+    with Pool.up(tmp_path, POOL.replace("pipelines = 1", f'pipelines = 2\nweights = "{weights}"') % "q8") as pool:
+        gateway = pool.gateways[0]
+        eventually(lambda: complete(pool)["integrity"] == "audited", "it audits")
+        with stream(pool) as broken_off:
+            cut = route(pool, broken_off)[stages]
+            pool.kill(*cut)
+            lose_hops(pool, *cut)
+            eventually(lambda: cases(pool) == set(cut), "they are in quarantine")
+        eventually(lambda: "findings_waiting 0" in gateway.call("GET", "/metrics", pool.operator).text, "all is saved")
+        pool.kill("gateway:0")
+        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        pool.restart("gateway:0")
+        for name in cut:
+            pool.start(name)
+        eventually(lambda: pool.ledger() or not cases(pool), "their terms are undone, or published")
+        assert not pool.ledger()
+        assert gateway.status(broken_off) != "tainted"
+
+
 def test_those_that_cannot_repeat_lost_hops_taint_no_earlier_answer_and_serve_terms_in_exact(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL % "q8") as pool:
         gateway, earlier = pool.gateways[0], undrawn(pool, 40)
@@ -152,6 +175,7 @@ def test_a_gateways_restart_does_not_let_an_absent_pair_keep_its_past(tmp_path: 
         pool.kill("gateway:0")
         pool.restart("gateway:0")
         for name in pair:
+            change_class(pool, name, "q8", "bf16")
             pool.start(name)
         eventually(lambda: pool.get("/v1/status")["reachable"] == [2] * 3, "all are back")
         eventually(lambda: set(map(gateway.status, theirs)) == {"unverified"}, "their past is doubted")
@@ -171,6 +195,8 @@ def test_a_recheck_outlives_its_gateway_and_undoes_the_term_or_publishes_it(tmp_
         if hops == "lost":
             pool.kill(*pair)
             lose_hops(pool, *pair)
+            for name in pair:
+                change_class(pool, name, "q8", "bf16")
         for name in pair:
             pool.start(name) if hops == "lost" else pool.signal(name, signal.SIGCONT)
         pool.restart("auditor:0", "gateway:0")

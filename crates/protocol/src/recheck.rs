@@ -12,6 +12,8 @@ pub const ABSENCE_MAX_MS: u64 = 600_000;
 impl Recheck {
     /// A volunteer that is there has at least this long once there is an auditor to ask it.
     pub const TIME_TO_ASK_MS: u64 = 120_000;
+    /// The log keeps no longer [`job`](Self::job). It is above the trail of any route.
+    pub const JOB_BYTES_MAX: usize = 32 << 10;
 }
 
 /// All that it takes to make one.
@@ -23,7 +25,8 @@ pub struct Recheck {
     pub hops: StageSet,
     /// Whether a hop that stays away stops its volunteer.
     pub stops: bool,
-    /// An encoded [`AuditJob`](crate::message::AuditJob), with signed hashes and nothing of the conversation.
+    /// An encoded [`AuditJob`](crate::message::AuditJob), with signed hashes. Its first input, if it has one, is
+    /// sealed with the gateways' secret.
     pub job: Bytes,
 }
 

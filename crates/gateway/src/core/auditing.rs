@@ -7,6 +7,7 @@ use hearthmesh_protocol::{Finding, Outcome};
 
 use super::{
     confirm, liveness,
+    lost_rechecks::job_for_log,
     records::Job,
     state::{Core, State, Work},
 };
@@ -46,7 +47,8 @@ impl Core {
                 counters.hops_recomputed +=
                     findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
                 records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
-                dispatcher.keep_recheck(now_ms, &order, || records.job_for_recheck(&order));
+                let job = |is_canary| Some(job_for_log(&self.node, records.job_for_recheck(&order)?, is_canary));
+                dispatcher.keep_recheck(now_ms, &order, job);
             });
         })
     }

@@ -50,6 +50,8 @@ pub(super) struct Transcript {
     output: Vec<Tensor>,
     /// What is left of the input once it has been dropped, if it was made of tokens. Wrong guesses are among them.
     tokens: Option<Tokens>,
+    /// Its first row may then be no token's.
+    is_canary: bool,
     /// The first row from which a token was picked.
     answer_from: Option<u32>,
 }
@@ -80,7 +82,8 @@ impl Transcript {
     pub(super) fn drop_tensors(&mut self) {
         let rows = self.trail.as_ref().map_or(0, |trail| trail.ticket.rows as usize);
         if self.input.first().is_some_and(|step| step.tokens().is_some()) {
-            self.tokens = Tensor::join(&self.input, 0..rows).and_then(|all| Tokens::of(&all, true));
+            let all = Tensor::join(&self.input, 0..rows);
+            self.tokens = all.and_then(|all| Tokens::of(&all, self.is_canary));
         }
         (self.input, self.output) = Default::default();
     }
@@ -113,7 +116,8 @@ impl Exchange {
     pub(super) fn new(departure: Departure, contacts: Vec<Contact>) -> Self {
         let mac_keys = contacts.iter().map(|contact| contact.mac_key).collect();
         let dithers = contacts.iter().map(|it| it.mac_key.dither(departure.first)).collect();
-        let transcript = Transcript { mac_keys, dithers, ..Transcript::default() };
+        let is_canary = departure.payload.canary;
+        let transcript = Transcript { mac_keys, dithers, is_canary, ..Transcript::default() };
         let (serial, has_released, begun, input_digest, output_digest, out) = Default::default();
         Self {
             departure,

@@ -1,5 +1,7 @@
 //! Sees through what gateways that have gone had begun: their rechecks, and the audits of their draws.
 
+mod first_input;
+
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
@@ -10,6 +12,7 @@ use hearthmesh_protocol::{
 };
 use tokio::time::sleep;
 
+pub(super) use self::first_input::job_for_log;
 use super::{
     auditing::ABSENT_AFTER,
     confirm,
@@ -47,6 +50,7 @@ impl Ledger {
         }
         job.scope = Scope { patient: true, ..Scope::new(hops, hops, false) };
         liveness::ping(core, &lost.route, ABSENT_AFTER);
+        job.input = first_input::of_logged(&core.node, &job).await;
         let stakes = Stakes::of(&job);
         let turn = lost.recheck.request.0[0].into();
         let findings = confirm::audit(&core.node, &core.auditors, turn, job).await;

@@ -274,7 +274,7 @@ impl Language {
         self.input(tokens).unpack()
     }
 
-    /// The same as the first stage is sent it. A converted model's remembers its [tokens](Tensor::tokens).
+    /// The same as the first stage is sent it. It remembers its [tokens](Tensor::tokens).
     pub fn input(&self, tokens: &[u32]) -> Tensor {
         self.try_input(tokens).expect("some of the vocabulary's tokens")
     }
@@ -288,12 +288,12 @@ impl Language {
         tokens
             .iter()
             .all(|it| (*it as usize) < ends.vocabulary())
-            .then(|| ends.embed(tokens).into())
+            .then(|| Tensor::from(ends.embed(tokens)).with_tokens(tokens))
     }
 
     /// The input that `tokens` stand for. None if they are not of this model.
     pub fn input_of(&self, tokens: &Tokens) -> Option<Tensor> {
-        tokens.to_input(|ids| self.embedding().expect("the model's ends")?.embed(ids))
+        tokens.to_input(|ids| self.try_input(ids))
     }
 
     /// See [`Ends::logits`].

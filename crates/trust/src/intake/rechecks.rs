@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 
 /// For each gateway. Beyond that the oldest is given up, and if its gateway goes, its volunteers serve their terms.
 const KEPT_MAX: usize = 1_024;
-/// Above the trail of any route.
-const JOB_BYTES_MAX: usize = 32 << 10;
 /// Stands for a run that has gone. Real ones are random.
 const NO_RUN: u64 = u64::MAX;
 /// So many are given out at a time.
@@ -28,7 +26,7 @@ struct Kept {
 
 impl Rechecks {
     pub fn add(&mut self, (gateway, run): (u16, u64), route: Route, recheck: Recheck) {
-        if recheck.job.len() <= JOB_BYTES_MAX {
+        if recheck.job.len() <= Recheck::JOB_BYTES_MAX {
             let all = self.0.entry(gateway).or_default();
             all.drain(..all.len().saturating_sub(KEPT_MAX - 1));
             all.push_back(Kept { run, route, recheck });
