@@ -328,7 +328,7 @@ impl Moves {
         prompt: &[u32],
     ) -> Result<Given, Unmoved> {
         let mut turns = self.core.turns.lock();
-        let serial = turns.find(owner, prompt).and_then(|it| it.parked.exchange.serial);
+        let serial = turns.find(owner, prompt).and_then(|it| it.parked.serial_to_follow());
         let turn = dispatcher.give_turn(self.core.now_ms(), serial.ok_or(Unmoved::Never)?)?;
         let (mut parked, rows) = turns.take(owner, prompt).ok_or(Unmoved::Never)?;
         let exchange = &mut parked.exchange;

@@ -7,6 +7,7 @@
 //! - A cache goes to one later turn. One that is given up here is closed at its volunteers.
 //! - No tensors and no caches are kept for an attempt that is too old for a later turn. A tainted one's are
 //!   kept as long, or a cheater would learn of its hit.
+//! - A turn whose caches cannot be used is still followed, so that a canary's conversation goes on as a real one does.
 //! - When room is short, the user who has most gives way, with its oldest.
 
 use std::{
@@ -69,6 +70,11 @@ impl Drop for Parked {
 }
 
 impl Parked {
+    /// The dispatcher's number for it, if a later turn may take over its caches.
+    pub(super) fn serial_to_follow(&self) -> Option<u64> {
+        self.exchange.serial.filter(|_| !self.exchange.transcript.taint.is_set())
+    }
+
     /// Whether auditors have lost caches that its next turn's floor would count on.
     fn has_just_lost_caches(&self) -> bool {
         !self.is_unknown_to_auditors && self.kept.as_ref().is_some_and(|it| it.is_lost())
@@ -161,9 +167,8 @@ impl Turns {
         let matches = candidates.filter_map(|&(_, number)| {
             let (parked, _) = &self.all[&number];
             let rows = common_start(&parked.tokens, prompt);
-            let is_sound = parked.user == owner && !parked.exchange.transcript.taint.is_set();
             let found = Match { parked, rows: rows as u32, number };
-            (is_sound && rows >= parked.rows_to_match).then_some(found)
+            (parked.user == owner && rows >= parked.rows_to_match).then_some(found)
         });
         matches.max_by_key(|it| (it.rows, it.number))
     }
@@ -171,13 +176,17 @@ impl Turns {
     /// Takes that attempt away, and gives those rows too.
     pub(super) fn take(&mut self, owner: Owner, prompt: &[u32]) -> Option<(Parked, u32)> {
         let Match { rows, number, .. } = self.find(owner, prompt)?;
-        Some((self.remove(number)?, rows))
+        let mut parked = self.remove(number)?;
+        if parked.serial_to_follow().is_none() {
+            (parked.exchange.serial, parked.kept) = (None, None);
+        }
+        Some((parked, rows))
     }
 
     /// Those rows, if the reference would have them too had that attempt been a canary.
     pub(super) fn reusable_rows(&self, owner: Owner, prompt: &[u32]) -> usize {
         let is_kept =
-            |it: &Match| it.parked.exchange.serial.is_some() && !it.parked.is_unknown_to_auditors;
+            |it: &Match| it.parked.serial_to_follow().is_some() && !it.parked.is_unknown_to_auditors;
         self.find(owner, prompt).filter(is_kept).map_or(0, |it| it.rows as usize)
     }
 
@@ -370,6 +379,21 @@ mod tests {
         turns.own_rows_max = 40 * Booking::Paged.planned_rows();
         (0..50).for_each(|token| _ = park(&mut turns, 1, token));
         assert!((0..50).all(|token| has(&turns, 1, token) == (token >= 10)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_taint_a_canarys_conversation_is_sent_again_whole_as_a_real_one_is() {
+        let (reference, _) = open(400, 0.02);
+        let mut turns = Turns::new(Some(usize::MAX), Booking::Paged, [0; 32]);
+        park(&mut turns, 0, 0);
+        let (parked, _) = turns.all.get_mut(&0).unwrap();
+        parked.made_up = Some((vec![1; REUSED_ROWS_MIN], Matrix::zeros(1, 32).into()));
+        parked.kept = Some(seat(&reference, 0, 400).keep());
+        parked.exchange.transcript.taint.set();
+        let (earlier, reusable) = turns.take_with_caches((0, 0), &[0; 99], reference.losses());
+        let (earlier, _) = earlier.expect("it begins anew, with another coin");
+        assert!(earlier.made_up.is_some() && earlier.kept.is_none());
+        assert_eq!((earlier.exchange.serial, reusable), (None, 0));
     }
 
     #[tokio::test(start_paused = true)]
