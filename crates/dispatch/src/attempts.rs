@@ -194,7 +194,7 @@ impl Departure {
     pub(crate) fn is_outdated(&self, volunteers: &Volunteers) -> bool {
         volunteers.on(&self.route, |_, it| it.serving || it.is_away)
             != StageSet::first(self.route.len())
-            || !volunteers.exact(&self.route).without(self.exact).is_empty()
+            || !volunteers.exact(&self.route, self.payload.user).without(self.exact).is_empty()
     }
 
     /// Whether somebody on its route would rather be rid of it.

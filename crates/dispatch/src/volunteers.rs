@@ -330,11 +330,11 @@ impl Volunteers {
         self.on(route, |id, it| !it.serving && (it.is_barred || self.roster.is_flagged(id)))
     }
 
-    /// The stages of `route` that serve in `exact` even where a user has not asked for it. One that
+    /// The stages of `route` that serve in `exact` even where this `user` has not asked for it. One that
     /// is only looked into for a coarse hit is not among them, or it would know to lie low.
-    pub(crate) fn exact(&self, route: &Route) -> StageSet {
+    pub(crate) fn exact(&self, route: &Route, user: Option<u64>) -> StageSet {
         let own = self
-            .on(route, |_, it| it.declares_exact || it.needs_exact || it.orders.is_held_in_exact());
+            .on(route, |_, it| it.declares_exact || it.needs_exact || it.orders.is_exact_for(user));
         if self.keeps_classes_apart && !own.is_empty() { StageSet::first(route.len()) } else { own }
     }
 

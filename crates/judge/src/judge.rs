@@ -12,7 +12,7 @@
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Attachment, Audit, Batch, BatchId, Cause, Change, Finding, Hops, Identity, Name, Notice,
-    Orders, Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Rules, Stage, VolunteerId,
+    Orders, Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Rules, Stage, VolunteerId, Whose,
     placed::PROBATION_HOPS,
 };
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,6 @@ use crate::{
     clock::Clock,
     hits::{Hit, Run},
     places::{self, TURN_HOPS},
-    quarantine::Claim,
     record::Records,
     watch,
 };
@@ -397,6 +396,7 @@ impl Judge {
     }
 
     fn act_on_signs(&mut self) {
+        let rules = self.rules();
         let notable = (self.records.open()).flat_map(|(id, it)| {
             it.signs.notable().map(move |(sign, e_value)| (e_value, (id, sign)))
         });
@@ -408,8 +408,11 @@ impl Judge {
                 record.quarantine.look_backs += 1;
                 continue;
             };
-            let claim = Claim { is_widely_seen: users.are_several() };
-            self.tally.terms += u64::from(record.quarantine.send_to_exact(claim, self.hops_begun));
+            let seen_on = match users.chiefly() {
+                Whose::Only(_) if rules == Rules::V2 => Whose::Nobodys,
+                users => users,
+            };
+            self.tally.terms += u64::from(record.quarantine.send_to_exact(seen_on, self.hops_begun));
         }
     }
 

@@ -4,10 +4,10 @@
 //! - Only requests that were checked and clean shorten anything. Stalling or leaving never does.
 //! - A cheater that behaves in `exact` can be convicted only in its own class. So a term in `exact`
 //!   does not begin while hits come at the pace of promise 2.
-//! - A term that several users' requests led to is in `exact` even while it waits for a place, so
-//!   filling the places shelters no push.
+//! - While a term waits for a place, it is in `exact` for the users whose requests led to it, and for all if those are
+//!   several. So filling the places shelters no push, and one user sends nobody's requests there but its own.
 
-use hearthmesh_protocol::{Audit, Cause, Orders, RequestId};
+use hearthmesh_protocol::{Audit, Cause, Orders, RequestId, Whose};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -70,7 +70,8 @@ struct Case {
 /// A term in `exact`, running or waiting for a place.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Term {
-    claim: Claim,
+    /// The requests on which its signs showed.
+    seen_on: Whose,
     /// When it last joined the queue for places, in hops of the whole pool.
     queued_at: u64,
     /// Likewise when its turn began, while it has a place.
@@ -79,7 +80,7 @@ struct Term {
 }
 
 /// What a term is for. The greater gets a place first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Claim {
     /// It showed on the requests of several users, so no one user made it up.
     pub is_widely_seen: bool,
@@ -154,12 +155,15 @@ impl Quarantine {
     }
 
     /// Calls for a term in `exact`. Returns whether it is a new one.
-    pub fn send_to_exact(&mut self, claim: Claim, now: u64) -> bool {
+    pub fn send_to_exact(&mut self, seen_on: Whose, now: u64) -> bool {
         let is_new = self.term.is_none();
         let requests_left = if is_new { self.next_term() } else { 0 };
         let term =
             self.term.get_or_insert(Term { queued_at: now, requests_left, ..Term::default() });
-        term.claim.is_widely_seen |= claim.is_widely_seen;
+        term.seen_on = match seen_on {
+            Whose::Everybodys => seen_on,
+            _ => seen_on.few().iter().fold(term.seen_on, Whose::with),
+        };
         self.look_backs += u32::from(is_new);
         if is_new {
             self.stops.exact = Stop { is_due: true, is_witnessed: false };
@@ -182,7 +186,7 @@ impl Quarantine {
         if term.placed_at.is_some_and(|at| now - at >= turn) {
             (term.queued_at, term.placed_at) = (now, Some(now));
         }
-        Some((term.queued_at, term.claim))
+        Some((term.queued_at, Claim { is_widely_seen: term.seen_on == Whose::Everybodys }))
     }
 
     pub fn handle_place(&mut self, has_place: bool, now: u64) {
@@ -197,9 +201,17 @@ impl Quarantine {
             self.term.as_ref().is_some_and(|it| it.placed_at.is_some());
     }
 
+    /// Whose requests it serves in `exact`.
+    fn exact_on(&self) -> Whose {
+        match &self.term {
+            Some(term) if term.placed_at.is_some() => Whose::Everybodys,
+            Some(term) if !self.is_delayed() => term.seen_on,
+            _ => Whose::Nobodys,
+        }
+    }
+
     fn is_exact(&self) -> bool {
-        let waits_there = |term: &Term| term.claim.is_widely_seen && !self.is_delayed();
-        self.term.as_ref().is_some_and(|term| term.placed_at.is_some() || waits_there(term))
+        self.exact_on() == Whose::Everybodys
     }
 
     fn is_delayed(&self) -> bool {
@@ -241,6 +253,7 @@ impl Quarantine {
             quarantined: withheld || has_place || self.case.is_some(),
             withheld,
             exact: self.is_exact(),
+            exact_for: self.exact_on().few(),
             drawn: self.case.is_some(),
             answers: false,
             hits: 0,

@@ -20,6 +20,7 @@ mod identity;
 mod invitation;
 pub mod message;
 mod names;
+mod orders;
 pub mod placed;
 mod pool;
 mod prefix;
@@ -64,7 +65,8 @@ pub use register_update::RegisterUpdate;
 pub use report::{
     AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, PassedCheck, Report,
 };
-pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
+pub use orders::{FewUsers, Orders, UserTag, Whose};
+pub use roster::{Change, Member, Roster, RosterUpdate, Standing};
 pub use row_proof::{Attachment, BadRowProof, RowProof};
 pub use rules::Rules;
 pub use seats::Seats;

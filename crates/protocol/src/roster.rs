@@ -10,7 +10,7 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Binding, Flag, Holder, Name, Pipeline, PublicKey, Register, Serial, Signature,
+    Address, Binding, Flag, Holder, Name, Orders, Pipeline, PublicKey, Register, Serial, Signature,
     SignedPool, Stage, VolunteerId,
 };
 
@@ -84,33 +84,6 @@ pub enum Standing {
     Revoked,
     /// A verdict blames it. Final.
     Flagged,
-}
-
-/// How gateways are to treat a volunteer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Orders {
-    /// It is in quarantine: each of its hops is recomputed, and an answer that is not streamed waits for that.
-    pub quarantined: bool,
-    /// That is for a tensor that it did not show, and is served in `exact`.
-    pub withheld: bool,
-    /// It serves in `exact`, whatever it declared: in quarantine, or while it waits for a place there.
-    pub exact: bool,
-    /// Every hop of it is drawn. That holds no answer back.
-    pub drawn: bool,
-    /// With each of those the answer is tested too, since some that passed it have moved.
-    pub answers: bool,
-    /// Its hits so far, erased ones too. Each gave it another try at the draw, so more of its hops are drawn.
-    pub hits: u32,
-    /// Whenever this grows, every gateway audits all of its hops that it still has a trail for.
-    pub look_backs: u32,
-}
-
-impl Orders {
-    /// Whether it is to serve in `exact` for any reason. A hop in `exact` is judged by its hash, so a
-    /// volunteer that withholds tensors can hide nothing there.
-    pub fn is_held_in_exact(&self) -> bool {
-        self.exact || self.withheld
-    }
 }
 
 /// One step from a roster to the next.

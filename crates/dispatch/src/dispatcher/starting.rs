@@ -76,7 +76,7 @@ impl Dispatcher {
         let asked = StageSet::first(if payload.exact { route.len() } else { 0 });
         let asked = asked.union(self.router.reunited(&self.volunteers, &route));
         let (request, exact) =
-            (RequestId(self.rng.random()), asked.union(self.volunteers.exact(&route)));
+            (RequestId(self.rng.random()), asked.union(self.volunteers.exact(&route, user)));
         // Only the first attempt tries the caches. If they are gone, the next replays on the same route.
         let earlier = earlier.filter(|it| {
             history.latest.is_none() && !is_too_early && (it.route, it.exact) == (route, exact)

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_dispatch::Departure;
+use hearthmesh_dispatch::{Departure, Payload};
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{StageSet, VolunteerId};
+use hearthmesh_protocol::{FewUsers, StageSet, UserTag, VolunteerId};
 
 use crate::pool::{ComeBack, Pool, REAL, seat};
 
@@ -36,6 +36,19 @@ fn with_one_coarse_volunteer_in_twenty_every_route_is_exact_and_everybody_has_it
     }
     assert_eq!(hops.len(), 160);
     assert!(hops.values().all(|count| (150..250).contains(count)), "{hops:?}");
+}
+
+#[test]
+fn one_that_is_held_in_exact_for_one_user_serves_the_others_in_its_own_class() {
+    let mut pool = Pool::new(1, 1, 1);
+    let exact_for = FewUsers::default().with(UserTag::of(7)).unwrap();
+    pool.amend(seat(3, 0), |it| it.orders.exact_for = exact_for);
+    pool.sync_all();
+    let exact = [7, 8].map(|user| {
+        let mut payload = Payload { user: Some(user), ..REAL };
+        pool.gateways[0].start(pool.now_ms, &mut payload, &[]).unwrap().exact
+    });
+    assert_eq!(exact, [StageSet::at(2..3), StageSet::NONE]);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::mem::take;
 
-use hearthmesh_protocol::Audit;
+use hearthmesh_protocol::{Audit, FewUsers, UserTag, Whose};
 use serde::{Deserialize, Serialize};
 
 /// The expected share of the watch list that is there by chance alone.
@@ -27,7 +27,7 @@ pub(super) struct Monitor {
 
 /// Whose requests something last showed on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Users([Option<u32>; 4]);
+pub(crate) struct Users([Option<UserTag>; 4]);
 
 impl Monitor {
     /// Bets on `odds`, which under the null have an expectation of at most 1.
@@ -65,12 +65,19 @@ impl Users {
     pub fn note(&mut self, audit: &Audit) {
         let user = audit.user.unwrap_or(u128::from_le_bytes(audit.request.0) as u64);
         self.0.rotate_right(1);
-        self.0[0] = Some((user ^ user >> 32) as u32);
+        self.0[0] = Some(UserTag::of(user));
     }
 
-    /// Whether no one user sent more than two of the last four.
-    pub fn are_several(&self) -> bool {
-        let is_new = |at: &usize| self.0[*at].is_some() && !self.0[..*at].contains(&self.0[*at]);
-        (0..self.0.len()).filter(is_new).count() >= 3
+    /// Everybody's if no one user sent more than two of the last four, and else those who sent the most. An honest
+    /// volunteer wins a bet now and then, so the other may have come in by chance.
+    pub fn chiefly(&self) -> Whose {
+        let users = || self.0.into_iter().flatten();
+        if users().try_fold(FewUsers::default(), FewUsers::with).is_none() {
+            return Whose::Everybodys;
+        }
+        let count = |user: &UserTag| users().filter(|it| it == user).count();
+        let most = users().map(|it| count(&it)).max();
+        let chief = users().filter(|it| Some(count(it)) == most);
+        chief.fold(Whose::Nobodys, Whose::with)
     }
 }

@@ -124,7 +124,7 @@ impl Bench {
         let findings = Findings { hops: hops.collect(), ..Findings::default() };
         Audit {
             exact: match self.judge.roster().members.get(&volunteer) {
-                Some(member) if member.orders.exact || member.class == Class::Exact => {
+                Some(member) if self.is_exact(volunteer) || member.class == Class::Exact => {
                     StageSet::only(stage_of(volunteer))
                 }
                 _ => StageSet::NONE,
@@ -286,8 +286,13 @@ impl Bench {
         let Some(cause) = self.draw(volunteer) else {
             return self.submit(vec![Report::Begun([(volunteer, requests(1))].into())]);
         };
-        let outcome = find(self, self.orders(volunteer).exact);
+        let outcome = find(self, self.is_exact(volunteer));
         self.report(volunteer, cause, outcome);
+    }
+
+    /// Whether its term has it serve the present user in `exact`.
+    pub fn is_exact(&self, volunteer: VolunteerId) -> bool {
+        Orders { withheld: false, ..self.orders(volunteer) }.is_exact_for(self.user)
     }
 
     /// A made-up hit in `exact`, or in the volunteer's own class.

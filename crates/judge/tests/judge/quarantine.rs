@@ -207,6 +207,8 @@ fn one_user_who_frames_everybody_fills_a_few_places_and_shelters_nobody() {
     }
     let held = (0..160).filter(|id| bench.orders(VolunteerId(*id)).quarantined).count();
     assert_eq!((in_exact(&bench).len(), held), (6, 6));
+    let exact_for_others = (0..160).filter(|id| bench.orders(VolunteerId(*id)).is_exact_for(Some(8)));
+    assert_eq!(exact_for_others.count(), 6);
     bench.user = None;
     raise_sign(&mut bench, cheater);
     for _ in 0..100 {
@@ -285,23 +287,26 @@ fn hits_too_sparse_to_convict_do_not_put_off_a_later_flag() {
 
 #[test]
 fn a_pusher_is_held_in_exact_though_accomplices_seek_every_place() {
-    push_beside_accomplices(None);
+    push_beside_accomplices(&[]);
 }
 
 #[test]
-#[should_panic(expected = "altered")]
-fn known_issue_37_a_push_on_one_users_requests_is_held_only_in_its_turns() {
-    push_beside_accomplices(Some(7));
+fn so_is_one_that_pushes_on_one_users_requests_or_goes_from_one_to_the_next() {
+    push_beside_accomplices(&[7]);
+    push_beside_accomplices(&[7, 8]);
+    push_beside_accomplices(&Vec::from_iter(0..100));
 }
 
-/// They raise signs on several users' requests, and never serve their terms out.
-fn push_beside_accomplices(user: Option<u64>) {
+/// They raise signs on several users' requests, and never serve their terms out. It pushes on the first of its
+/// `victims` that it serves in its own class, or with none, on everybody.
+fn push_beside_accomplices(victims: &[u64]) {
     let (mut bench, pusher) = (Bench::with(Budget::LANGUAGE, 20, Class::Q8, 1), VolunteerId(159));
     (0..30).for_each(|accomplice| raise_sign(&mut bench, VolunteerId(accomplice)));
-    bench.user = user;
     let mut altered = 0;
-    for number in 1..=20_000 {
-        altered += u32::from(!bench.orders(pusher).exact);
+    for number in 1..=100_000 {
+        let (orders, users) = (bench.orders(pusher), || victims.iter().copied());
+        bench.user = users().find(|it| !orders.is_exact_for(Some(*it))).or(users().next());
+        altered += u32::from(!bench.is_exact(pusher));
         bench.request(pusher, |_, _| Outcome::Within(STEADY));
         if number % 512 == 0 {
             let_a_turn_pass(&mut bench);
