@@ -53,7 +53,7 @@ def test_a_faint_sign_of_canaries_is_found_among_enough_of_them() -> None:
     assert classify(seen)[1] is False
 
 
-def test_underflow_is_excused_only_in_fp16_and_only_on_the_tiny_row() -> None:
+def test_underflow_is_not_excused() -> None:
     """The weights are fixed, since they decide how much an error in that row grows."""
     rng = np.random.default_rng(1)
     stages = [[it.astype("f8") for it in draw_weights(rng, WIDTH).values()] for _ in range(8)]
@@ -70,8 +70,7 @@ def test_underflow_is_excused_only_in_fp16_and_only_on_the_tiny_row() -> None:
     def passes(y: Any, declared: str) -> bool:
         return reference.excess(y, [declared] * len(stages)) <= 1
 
+    assert not passes(honest, "fp16")
+    honest[1] = reference.right[1]
     assert passes(honest, "fp16")
     assert not passes(honest * [[1.03], [1]], "fp16") and not passes(honest * [[1], [1.5]], "fp16")
-    in_tf32 = reference.excess(honest, ["tf32"] * len(stages))
-    reference.underflows[:] = 0
-    assert not passes(honest, "fp16") and reference.excess(honest, ["tf32"] * len(stages)) == in_tf32

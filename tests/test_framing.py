@@ -104,6 +104,8 @@ def test_a_neighbour_cannot_frame_a_real_volunteer(pool):
 def test_a_user_cannot_frame_a_real_volunteer(pool):
     hostile = lambda: np.concatenate([normal(1) * 1e-7, *(make() for make in FRAMINGS.values())])
     attack(pool, pool.victims, hostile)
+    # A tiny row takes its request to `exact`, where no backend is used.
+    attack(pool, pool.victims, lambda: (x := hostile())[np.abs(x).max(axis=1) > 1e-3])
 
 
 @pytest.mark.parametrize("model", ["stand-in", "tiny"])

@@ -3,14 +3,12 @@
 from pathlib import Path
 
 import numpy as np
-import pytest
-from common import normal
+from common import WIDTH, normal
 from pool import Pool
 
 POOL = "pool = { pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = { fp16 = 1 } }"
 
 
-@pytest.mark.xfail(strict=True, reason="K29: fp16 hops underflow on a tiny row")
 def test_an_honest_fp16_route_answers_tiny_rows_rightly(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL) as pool:
         for channel in range(20):
@@ -18,3 +16,13 @@ def test_an_honest_fp16_route_answers_tiny_rows_rightly(tmp_path: Path) -> None:
             x[0, channel] = 3.56e-6
             right = pool.reference(x)
             assert np.linalg.norm(pool.infer(x)[0] - right) < 0.03 * np.linalg.norm(right)
+
+
+def test_only_a_request_with_a_tiny_row_is_served_in_exact_and_the_least_other_rows_are_right(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL) as pool:
+        x = np.concatenate([np.eye(WIDTH, dtype="f4")[:60] / 1024, np.zeros_like(normal(1))])
+        right, (y, about) = pool.reference(x), pool.infer(x)
+        assert (np.linalg.norm(y - right, axis=1) <= 0.03 * np.linalg.norm(right, axis=1)).all()
+        assert pool.gateways[0].get(f"/v1/receipts/{about['receipt']}")["exact"] == (not about["route"])
+        x[0] *= 0.99
+        assert pool.gateways[0].get(f"/v1/receipts/{pool.infer(x)[1]['receipt']}")["exact"]

@@ -36,19 +36,6 @@ def reference(stages, x):
     return x
 
 
-def underflows(stages, x, rng):
-    """For each stage and row, what is left in the answer if each of that stage's values is off by one step of the smallest fp16 numbers."""
-    def blur(values): return values + rng.choice([-2 ** -24, 2 ** -24], values.shape)
-    found, y = [], reference(stages, x)
-    for at, (gate, up, down) in enumerate(stages):
-        n = blur(blur(x) / np.sqrt(np.mean(x * x, axis=1, keepdims=True) + 1e-6))
-        g = blur(n @ gate)
-        blurred = blur(x + blur(g / (1 + np.exp(-g)) * blur(n @ up)) @ down)
-        found.append(np.linalg.norm(reference(stages[at + 1:], blurred) - y, axis=1) / (np.linalg.norm(y, axis=1) + 1e-30))
-        x = forward(stages[at], x)
-    return np.array(found)
-
-
 def binary_request(x):
     """A request's body in the Open Inference Protocol, and the length of its JSON part, as a header's value."""
     given = {"name": "x", "datatype": "FP32", "shape": x.shape, "parameters": {"binary_data_size": x.nbytes}}

@@ -51,14 +51,13 @@ class Reference:
     def __init__(self, stages, x, rng):
         self.right = stand_in.reference(stages, x)
         self.gains = gains(stages, x.astype("f8"), rng)
-        self.underflows = stand_in.underflows(stages, x.astype("f8"), rng)
 
     def excess(self, y, classes):
         """The worst row's error, as a multiple of what honest hops of those classes allow."""
         right = self.right
         if y.shape != right.shape or not np.isfinite(y).all():
             return float("inf")
-        allowed = np.array([NOISE[it] for it in classes]) @ np.maximum(self.gains, 1) + np.array([it.startswith("fp16") for it in classes]) @ self.underflows
+        allowed = np.array([NOISE[it] for it in classes]) @ np.maximum(self.gains, 1)
         return float(np.max(np.linalg.norm(y - right, axis=1) / norms(right) / allowed))
 
 

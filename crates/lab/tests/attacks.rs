@@ -155,19 +155,20 @@ fn honest_answers_pass_and_skipped_or_misdelivered_ones_fail() {
 }
 
 #[test]
-fn honest_answers_to_rows_of_denormals_pass_and_altered_ones_fail() {
+fn honest_answers_to_the_least_rows_that_are_not_tiny_pass_and_altered_ones_fail() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     for (seed, class) in (0..200).zip([Class::Fp16, Class::Fp16Acc16].into_iter().cycle()) {
         let (mut x, classes) = (Matrix::zeros(1, MODEL.width()), [class; STAGES_DEFAULT]);
         x.values_mut()[seed] = rng.random_range(1e-5..1e-4);
+        assert!(x.has_tiny_row());
+        x.values_mut()[seed] = 1.0 / 1024.0;
+        assert!(!x.has_tiny_row());
         let mut y = (0..STAGES_DEFAULT).fold(x.clone(), |x, at| {
             MODEL.block(at).run_dithered(&x, &Arithmetic::draw(class, rng), rng)
         });
         assert!(answer_error(&MODEL, &classes, &x, &y) <= 1.0, "{class} {seed}");
         y.values_mut().reverse();
-        // Sums in `f16` leave nothing of a smaller row, in honest machines too.
-        let is_lost = class == Class::Fp16Acc16 && x.values()[seed] < 5e-5;
-        assert!(is_lost || answer_error(&MODEL, &classes, &x, &y) > 1.0, "{class} {seed}");
+        assert!(answer_error(&MODEL, &classes, &x, &y) > 1.0, "{class} {seed}");
     }
 }
 

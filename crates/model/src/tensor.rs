@@ -15,6 +15,9 @@ use crate::{
     int8,
 };
 
+/// Sixteen times the least normal value of `f16`.
+const TINY: f32 = 1.0 / 1024.0;
+
 /// The values do not fill whole rows.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 #[error("the values do not fill one or more whole rows")]
@@ -43,6 +46,12 @@ impl Matrix {
     pub fn zeros(rows: usize, width: usize) -> Self {
         assert!(rows > 0 && width > 0, "a matrix has at least one value");
         Self { width, values: vec![0.0; rows * width], rewinds: Rewinds::default() }
+    }
+
+    /// Whether some row is so small that underflow in `f16` would cost it more than rounding does. Zeros lose nothing.
+    pub fn has_tiny_row(&self) -> bool {
+        let largest = |row: &[f32]| row.iter().fold(0f32, |most, it| most.max(it.abs()));
+        self.values.chunks(self.width).map(largest).any(|it| it > 0.0 && it < TINY)
     }
 
     /// The number of rows (tokens).

@@ -107,7 +107,7 @@ impl Bench {
         else {
             return false;
         };
-        if answer.exact {
+        if answer.exact || x.unpack().has_tiny_row() {
             let right =
                 (0..self.model.stages()).fold(x.unpack(), |x, at| self.model.reference(at, &x));
             return Tensor::round(&right, Element::F32).bytes() == y.bytes();

@@ -3,12 +3,8 @@
 //! How much a hop's noise grows on the way depends on the input: where the first stage's branches
 //! cancel, it swamps everything after. So the tolerance is measured, by following a second copy of
 //! each row that errs by a whole noise bound at every hop.
-//!
-//! That takes every error to be relative, which among denormals it is not. So a row of the stand-in that
-//! seems wrong is also run through honest machines of those classes, to see how far they are off.
 
 use hearthmesh_audit::Calibrated;
-use hearthmesh_emulator::{Arithmetic, Emulate};
 use hearthmesh_model::{Class, Matrix, Model};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,8 +16,6 @@ const HEADROOM: f64 = 2.0;
 /// Its errors can also cancel by chance, where a few large values carry them. So each hop's bound
 /// counts by itself too: this much covers that hop's rounding and ours.
 const EACH_HOP: f64 = 1.5;
-/// The honest routes through which a doubted row is run.
-const ROUTES: usize = 16;
 
 /// The worst row's distance from the reference, as a multiple of what honest hops of `classes`, in
 /// stage order, can reach. Above 1 is a wrong answer. It costs two audits of each hop.
@@ -50,14 +44,7 @@ pub fn answer_error(model: &Model, classes: &[Class], x: &Matrix, y: &Matrix) ->
     let mut worst = 0f32;
     for (row, bounds) in bounds.into_iter().enumerate() {
         let off = |y: &[f32]| norm(&difference(y, both.row(row)));
-        let mut tolerance = HEADROOM * off(both.row(x.rows() + row)) + EACH_HOP * bounds;
-        if off(y.row(row)) > tolerance && worst <= 1.0 && model.language().is_none() {
-            let seen = (0..ROUTES)
-                .map(|_| off(honest(model, classes, x.slice(row..row + 1), &mut rng).values()));
-            tolerance = seen
-                .filter(|it| it.is_finite())
-                .fold(tolerance, |most, it| most.max(HEADROOM * it));
-        }
+        let tolerance = HEADROOM * off(both.row(x.rows() + row)) + EACH_HOP * bounds;
         let error = off(y.row(row)) / tolerance;
         // The classes themselves overflow on such a row, so any answer to it is right.
         worst = worst.max(match (tolerance.is_finite(), error.is_nan()) {
@@ -67,13 +54,4 @@ pub fn answer_error(model: &Model, classes: &[Class], x: &Matrix, y: &Matrix) ->
         });
     }
     worst
-}
-
-/// What some honest machines of `classes` make of `x`.
-fn honest(model: &Model, classes: &[Class], x: Matrix, rng: &mut impl Rng) -> Matrix {
-    classes.iter().enumerate().fold(x, |x, (at, class)| {
-        let machine =
-            if rng.random() { Arithmetic::draw(*class, rng) } else { Arithmetic::noisiest(*class) };
-        model.block(at).run_dithered(&x, &machine, rng)
-    })
 }

@@ -67,14 +67,16 @@ async fn infer(api: &Api, request: Request) -> Result<Response, Problem> {
     let (input, form) = decoded.map_err(Problem::bad_request)?;
 
     let (started, bytes) = (Instant::now(), input.bytes().len());
-    let rows = input.rows() * if form.exact { EXACT_PRICE } else { 1 };
+    // Later stages enlarge a tiny row, and with it what an honest `fp16` hop has lost of it.
+    let exact = form.exact || input.unpack().has_tiny_row();
+    let rows = input.rows() * if exact { EXACT_PRICE } else { 1 };
     let work = (rows * LARGEST_WORK / shape.max_rows).clamp(1, LARGEST_WORK);
     let answer = [(Resource::AnswerBytes, bytes / size_of::<f32>() * BYTES_A_NUMBER)];
     let needs = Needs { work, rows: None, input_bytes: bytes };
     slot.start(&slot.turn(bytes).await?, &answer, (1, needs)).await?;
     let caller = Caller {
         user: slot.user,
-        exact: form.exact,
+        exact,
         streams: false,
         check: false,
         cache_key: 0,
