@@ -1,9 +1,11 @@
-"""The stand-in's users choose their own rows, and `f16` cannot hold them all."""
+"""The stand-in's users choose their own rows, as cheaters do, and `f16` cannot hold them all."""
 
 from pathlib import Path
 
 import numpy as np
-from common import WIDTH, normal
+from attacks.hostile import complete, join
+from common import WIDTH, eventually, normal
+from models.llama import Llama
 from pool import Pool
 
 POOL = "pool = { pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = { fp16 = 1 } }"
@@ -26,3 +28,18 @@ def test_only_a_request_with_a_tiny_row_is_served_in_exact_and_the_least_other_r
         assert pool.gateways[0].get(f"/v1/receipts/{about['receipt']}")["exact"] == (not about["route"])
         x[0] *= 0.99
         assert pool.gateways[0].get(f"/v1/receipts/{pool.infer(x)[1]['receipt']}")["exact"]
+
+
+def test_one_whose_rows_overflow_two_stages_later_is_flagged(tmp_path: Path) -> None:
+    """No attempt through it comes back whole, so the draw never meets one."""
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 3]) as pool:
+        stage, factor = Llama(pool, 1), 1.0
+        cheater, *_ = join(pool, [(1, "fp32", lambda x, _: stage(x) * factor), (2, "fp32", None), (3, "fp16", None)])
+        factor = 1e7
+
+        def is_flagged() -> bool:
+            complete(pool, [5, 6, 7])
+            return bool(pool.blamed())
+
+        eventually(is_flagged, "it is flagged", 60)
+        assert pool.blamed() == {cheater}

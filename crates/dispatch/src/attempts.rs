@@ -210,7 +210,7 @@ pub enum Ending {
     Complete,
     /// It failed, was replaced or was cancelled. Its steps up to then came back signed.
     BrokenOff,
-    /// With values that are not finite.
+    /// With values that are not finite, or too large for the next stage.
     NotFinite {
         /// The stages that signed for its last step.
         ran: usize,

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Element;
+use crate::{Element, Tensor};
 
 /// A value above this share of the largest finite one may overflow, since it has errors of its own.
 const NEAR_OVERFLOW: f32 = 0.8;
@@ -62,6 +62,12 @@ impl Class {
             Self::Fp16 | Self::Fp16Acc16 => Element::F16,
             Self::Bf16 => Element::Bf16,
         }
+    }
+
+    /// Whether `input` has a value so large that the class's stored type may not hold the output. A stage adds to its
+    /// input only what it makes of normalised rows, so nobody can bring that about with smaller ones.
+    pub fn may_overflow_on(self, input: &Tensor) -> bool {
+        self.element() == Element::F16 && input.unpack().values().iter().any(|it| it.abs() >= 32_768.0)
     }
 
     /// Rounds `values` to the class's stored type.

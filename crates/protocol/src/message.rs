@@ -122,7 +122,7 @@ pub enum ToGateway {
     /// `Result<Welcome, Refusal>`.
     Hello(Hello),
     /// From the last stage, or from any that was given a tensor which matches its signed hop but is
-    /// not finite: that one sends back all that it was given, from the session's first row.
+    /// not finite, or too large for its class: that one sends back all that it was given, from the session's first row.
     Return(Return),
     /// The attempt ends here. This is only the sender's word, so it is never blame.
     Failure(RequestId, Failure),

@@ -328,7 +328,7 @@ impl Worker<'_> {
     }
 
     /// Keeps what was `computed`, or says why not. None if the session cannot go on.
-    fn conclude(&self, task: &Task, computed: Option<Computed>) -> Option<(Option<Hop>, Tensor)> {
+    fn conclude(&self, task: &Task, mut computed: Option<Computed>) -> Option<(Option<Hop>, Tensor)> {
         let Node { config, membership, .. } = &*self.node;
         let ticket = task.ticket();
         // The digests run over every row, so one that was passed over would shift all after it.
@@ -337,6 +337,12 @@ impl Worker<'_> {
             membership.report(ticket, Failure::BadHop);
             return None;
         }
+        let is_too_large = |computed: &mut Computed| {
+            config.pool.verification
+                && matches!(computed, Err(BackendError::Declined(_)))
+                && task.session.class.may_overflow_on(&task.arrival.job.input)
+        };
+        computed.take_if(is_too_large);
         let Some(computed) = computed else {
             self.refuse(task.arrival.clone());
             return None;
@@ -407,7 +413,7 @@ impl Worker<'_> {
         self.node.config.conduct.closed(session.request);
     }
 
-    /// Sends back an input that is not finite. Whether that is overflow or cheating is for an auditor
+    /// Sends back an input that is not finite, or too large for its class. Whether that is overflow or cheating is for an auditor
     /// to say. All rows so far go with it, since only those together match the signed hash.
     fn refuse(&self, arrival: Arc<Arrival>) {
         let Ticket { request, position, .. } = arrival.job.ticket.ticket;

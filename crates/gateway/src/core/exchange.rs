@@ -109,6 +109,8 @@ pub(super) struct Exchange {
     rewinds: Rewinds,
     /// How many of the last of those are guesses that the session has not asked for.
     guessed: usize,
+    /// What came back last was of no use to a next stage.
+    has_overflowed: bool,
     trips: Trips,
 }
 
@@ -132,6 +134,7 @@ impl Exchange {
             rows: departure.reused,
             rewinds: Rewinds::default(),
             guessed: 0,
+            has_overflowed: false,
             trips: Trips::default(),
         }
     }
@@ -180,10 +183,10 @@ impl Exchange {
 
     /// Its rows, if it gave a token and they are enough to keep for a later turn.
     pub(super) fn rows_to_park(&self) -> Option<usize> {
-        let Transcript { trail, answer_from, output, .. } = &self.transcript;
+        let Transcript { trail, answer_from, .. } = &self.transcript;
         let rows = answer_from.and(trail.as_ref())?.ticket.rows as usize;
         let rows = rows.min(self.rewinds.unbroken(self.rows as usize - self.guessed));
-        (rows >= REUSED_ROWS_MIN && output.last()?.is_finite()).then_some(rows)
+        (rows >= REUSED_ROWS_MIN && !self.has_overflowed).then_some(rows)
     }
 
     /// Gives up its transcript, but for what a later turn needs: the gateway holds the output again then.
@@ -297,7 +300,10 @@ impl Exchange {
     ) -> Option<Event> {
         let (Return { request, signed_hops, output }, stages) = (returned, self.contacts.len());
         let failed = |stage| Some(Event::Failed(request, Some(stage)));
-        let is_finite = output.is_finite();
+        let is_too_large = || {
+            signed_hops.len() < stages && pool.verification && self.contacts[from.position()].waypoint.class.may_overflow_on(&output)
+        };
+        let is_finite = output.is_finite() && !is_too_large();
         // A refusal overtakes the steps that are still further on. It has all rows up to its own step's end.
         let may_be_refusal = !is_finite && signed_hops.len() < stages;
         let overtaken = self.out.iter().position(|it| may_be_refusal && it.0.fits(&output));
@@ -313,7 +319,7 @@ impl Exchange {
         }
         let ran = if pool.verification { signed_hops.len() } else { stages };
         let is_whole = ran == stages && from.position() + 1 == stages && ticket.fits_step(&output);
-        // Only a tensor that is not finite may come back early, from the stage that refused it.
+        // Only a tensor that is not finite, or too large, may come back early, from the stage that refused it.
         let is_refused = !is_finite && ran == from.position() && ticket.fits(&output);
         if !is_whole && !is_refused {
             return failed(from);
@@ -335,6 +341,7 @@ impl Exchange {
         transcript.input.extend(overtaken.into_iter().chain([input]));
         transcript.output.push(output);
         transcript.trail = Some(Trail { ticket, signed_hops });
+        self.has_overflowed = !is_finite;
         Some(if is_finite { Event::Returned(request) } else { Event::NotFinite(request, ran) })
     }
 
