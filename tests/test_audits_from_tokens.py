@@ -1,6 +1,8 @@
 """Routes in integers are audited from their tokens. Volunteers are asked only about the hops behind a hit."""
 
+import json
 import re
+import signal
 from pathlib import Path
 
 import pytest
@@ -71,6 +73,30 @@ def test_one_that_hides_its_input_together_with_the_cheater_before_it_is_stopped
         eventually(lambda: len(pool.verdicts()) > 1, "the second is stopped")
         assert pool.verdicts() == {"s2-0": "flagged", "s3-0": "stopped"}
         assert cases(pool) - {"s2-0"} == {"s3-0"}
+
+
+def stored_bytes(pool: Pool, name: str) -> int:
+    hops = Path(pool.nodes[name]["data_dir"]) / "hops"
+    return sum(file.stat().st_size for folder in (hops, hops / "ram") for file in folder.glob("*.hops"))
+
+
+@pytest.mark.parametrize(("declared", "bytes_a_value"), [("exact", 1.2), ("q8", 4.1)])
+def test_every_stage_stores_two_tensors_a_hop_and_no_more(tmp_path: Path, declared: str, bytes_a_value: float) -> None:
+    """docs/volunteer.md has the same figures. A canary has as many rows as the request that it displaces."""
+    with Pool.up(tmp_path, (POOL % len(ALL)).replace("exact =", f"{declared} =")) as pool:
+        rows, width = 400, json.loads(Path(pool.model).read_text())["width"]
+        before = {name: stored_bytes(pool, name) for name in ALL}
+
+        def added() -> list[int]:
+            return [stored_bytes(pool, name) - before[name] for name in ALL]
+
+        complete(pool, 1, prompt=[5] * rows)
+        eventually(lambda: min(added()) > 2 * rows * width, "every stage has stored its hop")
+        # A clean stop writes all that is left.
+        for name in ALL:
+            pool.signal(name, signal.SIGTERM)
+        eventually(lambda: not any((Path(pool.nodes[it]["data_dir"]) / "hops/ram").is_symlink() for it in ALL), "they stop")
+        assert max(added()) < 2 * rows * width * bytes_a_value
 
 
 def test_a_power_cut_of_a_whole_route_taints_nothing_and_gives_nobody_a_term(tmp_path: Path) -> None:
