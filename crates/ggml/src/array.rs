@@ -15,6 +15,7 @@ pub struct Array {
     pub(crate) borrowed: Option<Bytes>,
     /// What multiplies by it, if its bytes are in an order that ggml does not know.
     pub(crate) kernel: Option<sys::Kernel>,
+    pub(crate) is_on_cpu: bool,
 }
 
 // SAFETY: it owns what its pointers lead to, and is not `Sync`.
@@ -23,7 +24,7 @@ unsafe impl Send for Array {}
 impl Array {
     /// All zeros.
     pub fn zeros(device: &Device, kind: Type, shape: Shape) -> Result<Self, Error> {
-        let mut array = Self::described(kind, shape)?;
+        let mut array = Self::described(device, kind, shape)?;
         // SAFETY: the context holds one tensor, which has no memory yet.
         unsafe {
             array.buffer = sys::ggml_backend_alloc_ctx_tensors(array.context, device.backend);
@@ -46,7 +47,7 @@ impl Array {
             unsafe { sys::ggml_backend_tensor_set(array.tensor, bytes.as_ptr(), 0, bytes.len()) };
             return Ok(array);
         }
-        let mut array = Self::described(kind, shape)?;
+        let mut array = Self::described(device, kind, shape)?;
         // SAFETY: as above, and the array keeps `bytes` alive.
         unsafe {
             array.buffer = sys::ggml_backend_cpu_buffer_from_ptr(bytes.as_ptr(), bytes.len());
@@ -72,13 +73,14 @@ impl Array {
         Self::new(device, kind, shape, bytes)
     }
 
-    fn described(kind: Type, shape: Shape) -> Result<Self, Error> {
+    fn described(device: &Device, kind: Type, shape: Shape) -> Result<Self, Error> {
         kind.bytes(shape).filter(|bytes| *bytes > 0).ok_or(Error::Malformed)?;
         let context = context(sys::ggml_tensor_overhead());
         let [n0, n1, n2] = shape.map(|length| length as i64);
         // SAFETY: the context has room for one tensor's description.
         let tensor = unsafe { sys::ggml_new_tensor_3d(context, kind.0, n0, n1, n2) };
-        Ok(Self { tensor, context, buffer: ptr::null_mut(), borrowed: None, kernel: None })
+        let (buffer, is_on_cpu) = (ptr::null_mut(), device.is_cpu);
+        Ok(Self { tensor, context, buffer, borrowed: None, kernel: None, is_on_cpu })
     }
 }
 

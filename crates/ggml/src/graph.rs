@@ -27,6 +27,8 @@ pub struct Node<'g> {
     writable: bool,
     /// That of the [`Array`] that it is.
     kernel: Option<sys::Kernel>,
+    /// Whether it comes of an array that is.
+    is_on_cpu: bool,
     graph: PhantomData<&'g ()>,
 }
 
@@ -42,8 +44,9 @@ impl<'a> Graph<'a> {
 
     /// The array's values, as they are after the writes that were added before they are used.
     pub fn array(&self, array: &'a Array) -> Node<'_> {
-        let (writable, kernel) = (array.borrowed.is_none(), array.kernel);
-        Node { context: self.context, tensor: array.tensor, writable, kernel, graph: PhantomData }
+        let (&Array { tensor, kernel, is_on_cpu, .. }, writable) =
+            (array, array.borrowed.is_none());
+        Node { context: self.context, tensor, writable, kernel, is_on_cpu, graph: PhantomData }
     }
 
     /// Values from outside.
@@ -68,7 +71,8 @@ impl<'a> Graph<'a> {
             tensor
         };
         self.inputs.borrow_mut().push((tensor, bytes));
-        Node { context: self.context, tensor, writable: false, kernel: None, graph: PhantomData }
+        let (writable, kernel, is_on_cpu) = Default::default();
+        Node { context: self.context, tensor, writable, kernel, is_on_cpu, graph: PhantomData }
     }
 
     /// Copies `from` over `to`, which is part of an array, converting the values to its type.
@@ -135,6 +139,8 @@ impl Drop for Graph<'_> {
 
 /// The values in a block of the types that ggml calls K and IQ.
 const WIDE_BLOCK: usize = 256;
+/// For fewer rows, ggml has another product on a processor, which adds up in another order.
+const BATCH_ROWS_MIN: usize = if cfg!(target_arch = "x86_64") { 2 } else { 4 };
 
 /// The node that a ggml operation makes of `$node` and further arguments.
 macro_rules! apply {
@@ -178,7 +184,8 @@ impl Node<'_> {
         apply!(ggml_concat, self, other.tensor, axis)
     }
 
-    /// The dot product of each of this one's rows with each of `other`'s, summed in `f32`.
+    /// The dot product of each of this one's rows with each of `other`'s, summed in `f32`. If this is an array on a
+    /// processor, a row's result has the same bits whatever rows come with it, so a lost hop can be computed again.
     ///
     /// For weights in blocks of 256, ggml rounds `other` to 8 bits with one step for so many values,
     /// which is too coarse. So there, what that rounding loses is multiplied too.
@@ -225,6 +232,26 @@ impl Node<'_> {
                 nothing
             );
         }
+        let ([width, rows, batches], outputs) = (other.shape(), self.shape()[1]);
+        if self.is_on_cpu && self.has_wide_blocks() && batches == 1 {
+            // With each row in a batch of its own, ggml keeps to one product.
+            return self.ggmls_product(other.reshape([width, 1, rows])).reshape([outputs, rows, 1]);
+        }
+        if self.is_on_cpu && rows < BATCH_ROWS_MIN && !self.has_one_order() {
+            let padded =
+                (1..BATCH_ROWS_MIN.div_ceil(rows)).fold(other, |all, _| all.concat(other, 1));
+            return self.ggmls_product(padded).slice([0..outputs, 0..rows, 0..batches]);
+        }
+        self.ggmls_product(other)
+    }
+
+    /// Whether ggml's two products on a processor give the same bits for its type.
+    fn has_one_order(self) -> bool {
+        let kinds = [Type::Q4_0, Type::Q4_1, Type::Q5_0, Type::Q5_1, Type::Q8_0];
+        cfg!(target_arch = "x86_64") && kinds.contains(&Type(self.raw().kind))
+    }
+
+    fn ggmls_product(self, other: Self) -> Self {
         let product = apply!(ggml_mul_mat, self, other.tensor);
         // SAFETY: it is a matrix product of this graph.
         unsafe { sys::ggml_prec_set_acc(product.tensor, sys::PRECISION_F32) };
@@ -296,5 +323,30 @@ impl Mul for Node<'_> {
 
     fn mul(self, other: Self) -> Self {
         apply!(ggml_mul, self, other.tensor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_has_the_same_product_whatever_rows_come_with_it() {
+        let (mut device, shape @ [width, outputs, _]) = (Device::cpu().unwrap(), [512, 32, 1]);
+        let noise =
+            |at: usize| ((at as u64 + 1).pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
+        let x = Vec::from_iter((0..20 * width).map(|at| f32::from(noise(at)) / 100.0 - 1.2));
+        for kind in [0, 1, 2, 3, 6, 7, 8, 10, 11, 12, 13, 14, 20, 23, 30].map(Type) {
+            // With that bit clear, no value or step is infinite.
+            let bytes = Vec::from_iter((0..kind.bytes(shape).unwrap()).map(|at| noise(at) & 0xbf));
+            let weights = Array::weights(&device, kind, shape, bytes.into()).unwrap();
+            let [alone, others @ ..] = [1, 2, 3, 7, 8, 20].map(|rows| {
+                let graph = Graph::new(64);
+                let y =
+                    graph.array(&weights).dot(graph.input([width, rows, 1], &x[..rows * width]));
+                graph.run(&mut device, 1 + rows % 3, Some(y)).unwrap()[..outputs].to_vec()
+            });
+            assert!(others.iter().all(|it| *it == alone), "type {}", kind.0);
+        }
     }
 }

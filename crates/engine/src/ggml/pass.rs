@@ -15,8 +15,8 @@ use super::{
 };
 
 /// Upper limits on the nodes that one layer adds to a graph.
-const NODES_PER_LAYER: usize = 192;
-const NODES_PER_PIECE: usize = 32;
+const NODES_PER_LAYER: usize = 256;
+const NODES_PER_PIECE: usize = 48;
 
 /// Consecutive rows of one session.
 pub struct Piece<'a> {

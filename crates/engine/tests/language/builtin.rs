@@ -61,6 +61,29 @@ fn a_stage_of_gemma_matches_the_reference_beyond_its_window() {
     every_class_is_inside_its_bound(&model, 1, &[9, 560]);
 }
 
+/// A hop that is lost has to be computed again to the bit, alone, and maybe in other steps.
+fn assert_same_bits_in_any_batch(model: &Model, position: usize) {
+    let sessions =
+        [40, 9, 20, 21, 22, 23, 24, 25, 26].map(|it| input(model, position, it, it as u64));
+    for class in classes(model) {
+        let first = |sessions: &[Matrix], tokens, threads| {
+            let options = Options { threads: Some(threads), ..Options::default() };
+            interleaved(&*open(model, position, class, &options).unwrap(), sessions, tokens)
+                .remove(0)
+        };
+        let alone = first(&sessions[..1], 8, 1);
+        assert!(first(&sessions, 8, 2) == alone, "{class}, beside others");
+        assert!(first(&sessions[..1], 2, 1) == alone, "{class}, in other steps");
+    }
+}
+
+#[test]
+fn a_sessions_bits_depend_neither_on_its_batch_nor_on_its_steps() {
+    assert_same_bits_in_any_batch(&Model::tiny(8), 3);
+    assert_same_bits_in_any_batch(&real("smol"), 2);
+    assert_same_bits_in_any_batch(&real("gemma"), 1);
+}
+
 #[test]
 fn threads_and_whole_sessions_give_the_same_rows() {
     let model = Model::tiny(2);
