@@ -23,7 +23,7 @@ use crate::{attempts::Ended, log::Log, volunteers::Volunteers};
 /// So many rechecks may wait. Beyond that the oldest is given up, and its volunteers serve their terms.
 const WAITING_MAX: usize = 1 << 15;
 
-/// The rechecks that wait for a volunteer to be back, or for room among the audits. Oldest first.
+/// The rechecks that wait for a volunteer or an auditor to be back, or for room among the audits. Oldest first.
 #[derive(Debug, Default)]
 pub(crate) struct Postponed(VecDeque<Waiting>);
 
@@ -78,12 +78,16 @@ impl Postponed {
             let have_left = awaited.intersection(members).is_empty();
             let is_due = !awaited.intersection(there).is_empty()
                 || *is_deferred && (have_left || recheck.patience == Patience::Spent);
-            if !is_due || queue.is_half_full(Kind::Recheck) {
+            let is_paused = recheck.paused_until_ms.is_some_and(|ms| now_ms < ms);
+            if !is_due || is_paused || queue.is_half_full(Kind::Recheck) {
                 return is_due || !have_left;
             }
             let are_all_back = recheck.reported.without(audits.cleared).without(there).is_empty();
-            let returns = recheck.returns.saturating_add(are_all_back.into());
-            let recheck = Recheck { repeated_ms: Some(now_ms), returns, ..*recheck };
+            // An auditor's failure is no return of theirs.
+            let has_returned = are_all_back && recheck.paused_until_ms.is_none();
+            let mut recheck = *recheck;
+            recheck.returns = recheck.returns.saturating_add(has_returned.into());
+            (recheck.repeated_ms, recheck.paused_until_ms) = (Some(now_ms), None);
             let answer = scope.answer && !audits.answer_passed && !audits.is_tainted;
             let hops = scope.hops.without(audits.cleared);
             !queue.push(AuditOrder::recheck_of(*serial, hops, answer, recheck), attempts)

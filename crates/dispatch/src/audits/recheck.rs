@@ -1,11 +1,16 @@
 //! One recheck: why it was ordered, and what its missing hops mean.
 
-use hearthmesh_protocol::{Cause, Stage, StageSet};
+use hearthmesh_protocol::{Cause, StageSet};
 
 use crate::{attempts::Ended, volunteers::Volunteers};
 
 /// So often a recheck may begin with all its volunteers back, and still be excused by their absence.
 pub(crate) const RETURNS_MAX: u8 = 3;
+
+/// So often one is made again that no auditor could end. The job itself may be what they fail on.
+const FAILURES_MAX: u8 = 10;
+/// The pause before that, which doubles each time.
+const FIRST_PAUSE_MS: u64 = 1_000;
 
 /// What a recheck knows of the silence that led to it.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +24,9 @@ pub(crate) struct Recheck {
     /// How often that was with all of them back.
     pub(super) returns: u8,
     pub(super) patience: Patience,
+    /// How often no auditor could end it, and when it may be made again after that.
+    failures: u8,
+    pub(super) paused_until_ms: Option<u64>,
 }
 
 /// How far the gateway is with waiting for volunteers that are away.
@@ -60,7 +68,8 @@ impl Lack {
     /// On a route of so many `stages`.
     pub(crate) fn explain(self, stages: usize) -> Missing {
         let Self { unseen, lost, absent, silent, awaits_inputs } = self;
-        let away = absent.intersection(silent).intersection(unseen.union(neighbours(unseen, stages)));
+        let away =
+            absent.intersection(silent).intersection(unseen.union(neighbours(unseen, stages)));
         let mut withheld = unseen.without(away).without(neighbours(away, stages));
         // A neighbour that is away excuses only the tensor that it holds.
         for sender in lost.iter().filter(|it| it.next(stages).is_some()) {
@@ -73,7 +82,8 @@ impl Lack {
         for stage in withheld.iter().filter(|_| awaits_inputs) {
             // A lost hop can be computed again only once the one before it has been.
             let earlier = std::iter::successors(stage.previous(), |it| it.previous());
-            let awaited = absent.intersection(earlier.take_while(|it| lost.contains(*it)).collect());
+            let awaited =
+                absent.intersection(earlier.take_while(|it| lost.contains(*it)).collect());
             if !awaited.is_empty() {
                 missing.withheld = missing.withheld.without(StageSet::only(stage));
                 (missing.away, missing.is_deferred) = (missing.away.union(awaited), true);
@@ -85,7 +95,19 @@ impl Lack {
 
 impl Recheck {
     pub(crate) fn new(reported: StageSet, origin: Cause) -> Self {
-        Self { reported, origin, repeated_ms: None, returns: 0, patience: Patience::Unused }
+        let (repeated_ms, returns, failures, paused_until_ms) = Default::default();
+        let patience = Patience::Unused;
+        Self { reported, origin, repeated_ms, returns, patience, failures, paused_until_ms }
+    }
+
+    /// What is to be made again, now that no auditor could end it. None once that is given up.
+    pub(crate) fn after_failure(self, now_ms: u64) -> Option<Self> {
+        let paused_until_ms = Some(now_ms + (FIRST_PAUSE_MS << self.failures));
+        (self.failures < FAILURES_MAX).then(|| Self {
+            failures: self.failures + 1,
+            paused_until_ms,
+            ..self
+        })
     }
 
     /// Whether a withheld hop taints the answer. Promise 2 asks for that only where the draw fell.

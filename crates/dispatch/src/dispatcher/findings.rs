@@ -129,13 +129,16 @@ impl Dispatcher {
         let Missing { withheld, away, is_deferred } =
             recheck.missing((unseen, lost), attempt, &self.volunteers);
         // With no auditor, nobody was asked.
+        let awaited = recheck.reported.without(attempt.audits.cleared);
         let withheld = findings.map_or(StageSet::NONE, |_| withheld);
         conclusion.tainted |= recheck.taints() && !withheld.is_empty();
         attempt.audits.is_tainted |= conclusion.tainted;
         if !unseen.is_empty() && !attempt.audits.is_tainted {
             self.write_off_one(order.serial);
         }
-        if !away.is_empty() {
+        if let Some(again) = recheck.after_failure(now_ms).filter(|_| findings.is_none()) {
+            self.postponed.push(now_ms, order, again, (awaited, false));
+        } else if !away.is_empty() {
             self.postponed.push(now_ms, order, recheck, (away, is_deferred));
         }
         if recheck.stops() { withheld.intersection(recheck.reported) } else { StageSet::NONE }

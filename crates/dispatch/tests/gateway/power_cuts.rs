@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{
-    ABSENCE_MAX_MS, Change, Finding, Findings, LostRecheck, Outcome, Recheck, Report, RequestId, Stage,
-    StageSet, VolunteerId,
+    ABSENCE_MAX_MS, Change, Finding, Findings, LostRecheck, Outcome, Recheck, Report, RequestId,
+    Stage, StageSet, VolunteerId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -429,4 +429,49 @@ fn the_auditors_absence_is_not_counted_as_the_pairs() {
     street.set_away(StageSet::NONE);
     (0..2).for_each(|_| street.wait(ABSENCE_MAX_MS));
     assert_eq!(street.absent(), [], "their past is doubted");
+}
+
+impl Street {
+    /// Has the pair reported, and then so many rechecks end with no auditor's word. Gives their attempt.
+    fn fail_rechecks(&mut self, count: usize) -> u64 {
+        let serial = self.pool.attempt(0, CANARY).unwrap().serial;
+        self.blank = pair();
+        let order = self.pool.gateways[0].poll_audit().unwrap();
+        let findings = self.findings(&order);
+        self.pool.gateways[0].handle_findings(0, &order, Some(findings));
+        for failures in 0..count {
+            let recheck = self.pool.gateways[0].poll_audit().expect("it is dropped");
+            self.pool.gateways[0].handle_findings(self.pool.now_ms, &recheck, None);
+            self.pool.sync_all();
+            assert!(self.pool.gateways[0].poll_audit().is_none(), "auditors get no rest");
+            self.pool.now_ms += 1_000 << failures;
+            self.pool.sync_all();
+        }
+        serial
+    }
+}
+
+#[test]
+fn a_recheck_that_no_auditor_could_end_is_made_again_and_stops_or_clears_its_pair() {
+    for blank in [pair(), StageSet::NONE] {
+        let mut street = Street::new(1);
+        let serial = street.fail_rechecks(5);
+        street.blank = blank;
+        street.audit();
+        assert_eq!(street.tainted.contains(&serial), blank == pair());
+        assert_eq!([street.withheld().len(), street.in_a_term().len()], [blank.iter().count(); 2]);
+    }
+}
+
+#[test]
+fn auditors_failures_use_up_none_of_a_pairs_returns_and_do_not_go_on_for_ever() {
+    let mut street = Street::new(1);
+    street.fail_rechecks(5);
+    street.set_away(pair());
+    street.audit();
+    assert!(street.tainted.is_empty() && street.withheld().is_empty());
+
+    let mut street = Street::new(1);
+    street.fail_rechecks(11);
+    assert!(street.pool.gateways[0].poll_audit().is_none());
 }
