@@ -4,12 +4,13 @@ import json
 import shutil
 import signal
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 import pytest
-from common import eventually
+from common import eventually, normal
 from pool import Pool
 
 POOL = """
@@ -53,6 +54,10 @@ def route(pool: Pool, answer: Answer) -> list[str]:
 
 def cases(pool: Pool) -> set[str]:
     return {it["volunteer"] for it in pool.gateways[0].get("/v1/cases", pool.operator)["cases"]}
+
+
+def has_none(pool: Pool, metric: str) -> bool:
+    return f"{metric} 0" in pool.gateways[0].call("GET", "/metrics", pool.operator).text
 
 
 def lose_hops(pool: Pool, *names: str) -> None:
@@ -121,7 +126,7 @@ def test_they_lose_nothing_though_their_gateway_loses_power_and_its_disk_too(
             pool.kill(*cut)
             lose_hops(pool, *cut)
             eventually(lambda: cases(pool) == set(cut), "they are in quarantine")
-        eventually(lambda: "findings_waiting 0" in gateway.call("GET", "/metrics", pool.operator).text, "all is saved")
+        eventually(lambda: has_none(pool, "findings_waiting"), "all is saved")
         pool.kill("gateway:0")
         shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
         pool.restart("gateway:0")
@@ -130,6 +135,47 @@ def test_they_lose_nothing_though_their_gateway_loses_power_and_its_disk_too(
         eventually(lambda: pool.ledger() or not cases(pool), "their terms are undone, or published")
         assert not pool.ledger()
         assert gateway.status(broken_off) != "tainted"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_nor_does_a_pair_of_the_stand_in_whose_gateway_has_dropped_its_tensors(tmp_path: Path, restarts: bool) -> None:
+    scenario = POOL.replace('model = "tiny"\n', "").replace("pipelines = 1", "pipelines = 2") % "bf16"
+    # The last stage's delay leaves time to cut two that have passed an attempt on.
+    slow = "".join(f'[[quirk]]\nvolunteer = "s3-{it}"\nat_s = 0\nchange = "slow"\nstep_ms = 20\n' for it in range(2))
+    with Pool.up(tmp_path, scenario + slow) as pool, ThreadPoolExecutor(16) as users:
+        gateway, cut, rows = pool.gateways[0], ("s1-0", "s2-0"), normal(64)
+        eventually(lambda: pool.infer(rows)[1]["integrity"] == "audited", "it audits")
+
+        def ask(_: int) -> None:
+            gateway.call("POST", "/v2/models/hearthmesh/infer", json=body)
+
+        def is_cut_under_a_draw() -> bool:
+            eventually(lambda: pool.get("/v1/status")["reachable"] == [2] * 3, "all are there")
+            asked = [users.submit(ask, number) for number in range(64)]
+            asked[24].result()
+            pool.kill(*cut)
+            lose_hops(pool, *cut)
+            wait(asked)
+            eventually(lambda: cases(pool) or has_none(pool, "audits_pending"), "the audits end")
+            eventually(lambda: has_none(pool, "findings_waiting"), "all is saved")
+            if cases(pool) == set(cut):
+                return True
+            for name in cut:
+                pool.start(name)
+            return False
+
+        body = {"inputs": [{"name": "x", "datatype": "FP32", "shape": rows.shape, "data": rows.ravel().tolist()}]}
+        eventually(is_cut_under_a_draw, "a drawn hop is lost", 240)
+        if restarts:
+            pool.kill("gateway:0")
+            pool.restart("gateway:0")
+        else:
+            # Twice what the gateway keeps of finished attempts' tensors.
+            list(users.map(ask, range(600)))
+        for name in cut:
+            pool.start(name)
+        eventually(lambda: pool.ledger() or not cases(pool), "their terms are undone, or published")
+        assert not pool.ledger()
 
 
 def test_those_that_cannot_repeat_lost_hops_taint_no_earlier_answer_and_serve_terms_in_exact(tmp_path: Path) -> None:

@@ -1,10 +1,13 @@
 //! Sees one audit through, from the dispatcher's order to its findings.
 
+mod recheck_inputs;
+
 use std::{sync::Arc, time::Duration};
 
 use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{Finding, Outcome};
 
+pub(super) use self::recheck_inputs::RecheckInputs;
 use super::{
     confirm, liveness,
     lost_rechecks::job_for_log,
@@ -32,7 +35,8 @@ impl Core {
             }
             let findings = match job {
                 Some(job) => {
-                    let job = job.with_input(&self.node.model).await;
+                    let mut job = job.with_input(&self.node.model).await;
+                    job.input = job.input.or_else(|| self.lock().recheck_inputs.get(order.serial));
                     confirm::audit(&self.node, &self.auditors, order.serial, job).await
                 }
                 None => None,
@@ -43,12 +47,19 @@ impl Core {
                     tracing::debug!(%key, request = %hex::encode(request), "a hit is confirmed");
                 }
             }
-            self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
+            self.decide(|State { dispatcher, records, counters, recheck_inputs, .. }, now_ms| {
                 counters.hops_recomputed +=
                     findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
                 records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
-                let job = |is_canary| Some(job_for_log(&self.node, records.job_for_recheck(&order)?, is_canary));
-                dispatcher.keep_recheck(now_ms, &order, job);
+                let mut input = None;
+                dispatcher.keep_recheck(now_ms, &order, |is_canary| {
+                    let job = records.job_for_recheck(&order)?;
+                    input = job.input.clone().filter(|_| self.node.model.language().is_none());
+                    Some(job_for_log(&self.node, job, is_canary))
+                });
+                if let Some(input) = input {
+                    recheck_inputs.keep(order.serial, &input, |it| dispatcher.remembers(it));
+                }
             });
         })
     }

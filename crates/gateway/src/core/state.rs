@@ -18,7 +18,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
-    auditors::Auditors, flights::Flights, presence::Presences, records::Records, turns::Turns,
+    auditing::RecheckInputs, auditors::Auditors, flights::Flights, presence::Presences,
+    records::Records, turns::Turns,
 };
 use crate::{answers::AnswerBook, date_ms, served::Counters};
 
@@ -63,6 +64,7 @@ pub(super) struct State {
     pub(super) dispatcher: Dispatcher,
     pub(super) presences: Presences,
     pub(super) records: Records,
+    pub(super) recheck_inputs: RecheckInputs,
     pub(super) flights: Arc<Flights>,
     pub(super) counters: Counters,
     /// Not after a start, nor once it has taken a peer's: changes would leave what is false in those.
@@ -107,6 +109,7 @@ impl Core {
             dispatcher,
             presences,
             records,
+            recheck_inputs: RecheckInputs::default(),
             flights: flights.clone(),
             counters,
             has_ledgers_roster: false,
