@@ -16,3 +16,13 @@ So it was honest rounding, which the class allows ("underflow as in `f16`"), and
 **Test.** `tests/test_tiny_answers.py`.
 
 **Checked independently.** By reading: the new allowance is only for tiny rows on a route with `fp16`, and its test plants an error on each kind of row.
+
+## The answer itself (K29, K110)
+
+The wider allowance left the user with the wrong answer. A volunteer cannot mend it: its bound lies around the result for the input as `fp16` stores it, so the right answer could be a hit.
+
+**Fix.** A request is served in `exact` if the largest value of some row is under 1/1024 and not zero. Both checkers have lost their allowance for underflow, and the lab's demands the reference's bits for such a request.
+
+**Tests.** `tests/test_rows_beyond_f16.py`; `test_underflow_is_not_excused` in `tests/test_checker.py`; `honest_answers_to_the_least_rows_that_are_not_tiny_…` in `crates/lab/tests/attacks.rs`. The test of framing by a user now also sends its rows without the tiny ones, which no longer reach a backend.
+
+**Cost.** Such a request counts as one in `exact` at admission.

@@ -15,8 +15,26 @@ The result counts only with the hash that was signed, so a cheater shows a hit o
 
 **What is left.** A pair is in quarantine from its silence until the recheck passes. It is still stopped if it cannot repeat its bits:
 
-- It returns with another class or kernel, or its kernel's bits depend on the batch, as a GPU's may.
+- It returns with another class or kernel, or its kernel's bits depend on the batch, as a GPU's may ([2643](bug-2643-the-built-in-engine-could-not-repeat-a-batched-hop.md)).
 - Its self-check had replaced a step, and the steps were not the usual ones, as in a later turn or with guesses.
-- The gateway has restarted too, since the log keeps no conversation.
+- The gateway has restarted too, and the first input was too long for the log.
+- One before it has lost its hop too, and stays away for ten minutes ([2644](bug-2642-one-absent-or-stalling-volunteer-decided-a-recheck.md)).
 
 A cheater that altered its hop, and pleads any of these, leaves the same record, and promise 2 demands its stop.
+
+## With the gateway
+
+**How it showed.** A pair that included the first stage lost power, and its gateway restarted before it was back. The pair was stopped, and since the fix of K7 the answer was tainted too.
+
+**Cause.** Only the gateway's memory had the first input, from which the lost hops follow.
+
+**Fix.** The log keeps that input with the recheck: the tokens, or the stand-in's rows, sealed with the gateways' secret. An unconverted model's inputs now remember their tokens too, so wrong guesses no longer keep a gateway from making them again.
+To excuse the pair instead would have let any cheater in the first stage outwait a restart.
+
+**Test.** `test_they_lose_nothing_though_their_gateway_loses_power_and_its_disk_too` in `tests/test_power_cuts.py`. Three older tests demanded a stop or a doubt after a restart. They keep their demands, with volunteers that return in another class.
+
+**Cost.** A gateway's thief can read the conversations of rechecks that wait. The log's limit for a recheck rises from 32 to 96 KiB, which is some 30,000 tokens, or 90 rows of the stand-in.
+
+## K13
+
+The share of 21% came of such terms. What is left of it is the list above: a pool of a few pipelines in which one pair cannot repeat its bits has more than 1% in quarantine for 2,000 requests, as promise 2 demands for that record.

@@ -11,3 +11,5 @@
 **Test.** `test_one_that_alone_hides_its_input_right_behind_a_cheater_is_flagged` in `tests/test_audits_from_tokens.py`. The test that demanded the smaller store has gone.
 
 **Cost.** Hops in integers take twice the room that they did, about half of what coarse ones do. The first stage keeps its own again.
+
+**The store's size** is bounded again, for every stage, by `test_every_stage_stores_two_tensors_a_hop_and_no_more` in the same file.

@@ -1,20 +1,0 @@
-# Bugs 2640 to 2642: one absent or stalling volunteer decided others' rechecks
-
-**Found by** a reading of the fix of K12, which has lost hops computed again.
-
-**How it showed.**
-
-- **2640.** A pair withheld a drawn tensor, and an accomplice before them withheld too and left. Nobody was ever published as `stopped`, and the answer was not tainted.
-- **2641.** An honest pair lost its hops, and needed the output of one that was away. If that one's own hop had not been asked for, or the recheck was an heir's, the pair was stopped at once.
-- **2642.** A volunteer seemed to compute for ten minutes. An honest pair further on was then never asked, and was stopped.
-
-**Cause.** The gateway guessed who waits for whom from the hops that were not judged, and set no limit on that wait. All volunteers of a recheck shared one limit for computing.
-
-**Fix.** The auditor says which outputs it has sought in vain. A holder waits for just those absent volunteers whose outputs it needs, and for ten minutes at most. Heirs go by the same function.
-A neighbour that is away excuses only the tensor that it holds. Each volunteer has its own ten minutes to compute, and the gateway waits for all of them.
-
-**Why ten minutes.** Three honest neighbours lose power, and the first stays off. Or two withhold, and an accomplice before them leaves. The pool sees the same, and promise 2 demands the stop in the second history.
-
-**Tests.** `an_accomplice_that_stays_away_saves_no_pair_behind_it_from_its_stop` and the four others on inputs in `crates/dispatch/tests/gateway/power_cuts.rs`; `one_that_stalls_takes_no_time_from_an_honest_pair_behind_it` in `crates/auditor/tests/auditor/redo.rs`.
-
-**Cost.** An auditor's reply has two more bytes. Each accomplice can drag a recheck out by ten minutes, in quarantine. An honest pair in the same recheck is cleared only at its end, and its past is doubted after ten minutes.
