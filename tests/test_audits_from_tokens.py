@@ -95,7 +95,8 @@ def test_every_stage_stores_two_tensors_a_hop_and_no_more(tmp_path: Path, declar
         # A clean stop writes all that is left.
         for name in ALL:
             pool.signal(name, signal.SIGTERM)
-        eventually(lambda: not any((Path(pool.nodes[it]["data_dir"]) / "hops/ram").is_symlink() for it in ALL), "they stop")
+        in_memory = [Path(pool.nodes[name]["data_dir"]) / "hops/ram" for name in ALL]
+        eventually(lambda: not any(it.is_symlink() for it in in_memory), "they stop")
         assert max(added()) < 2 * rows * width * bytes_a_value
 
 

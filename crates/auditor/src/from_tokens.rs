@@ -45,7 +45,10 @@ impl Auditor {
                     }
                 };
                 let findings = Findings { hops, divergence, ..Findings::default() };
-                Some((findings, PartEnd { baton, cached_rows: cached_rows as u32, lost: StageSet::NONE }))
+                Some((
+                    findings,
+                    PartEnd { baton, cached_rows: cached_rows as u32, lost: StageSet::NONE },
+                ))
             }
             Run::Hit(hit) => {
                 let before = job.scope.hops.iter().filter(|stage| *stage < hit.stage);

@@ -142,6 +142,11 @@ impl Departure {
         self.stepped_ms = at_ms;
     }
 
+    /// Whether a canary has taken the place of its user's input.
+    pub fn is_canary(&self) -> bool {
+        self.payload.canary
+    }
+
     /// Whether every hop is in `exact`.
     pub(crate) fn is_exact(&self) -> bool {
         self.exact == StageSet::first(self.route.len())

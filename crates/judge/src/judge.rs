@@ -12,8 +12,8 @@
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Attachment, Audit, Batch, BatchId, Cause, Change, Finding, Hops, Identity, Name, Notice,
-    Orders, Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Rules, Stage, VolunteerId, Whose,
-    placed::PROBATION_HOPS,
+    Orders, Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Rules, Stage, VolunteerId,
+    Whose, placed::PROBATION_HOPS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -412,7 +412,8 @@ impl Judge {
                 Whose::Only(_) if rules == Rules::V2 => Whose::Nobodys,
                 users => users,
             };
-            self.tally.terms += u64::from(record.quarantine.send_to_exact(seen_on, self.hops_begun));
+            self.tally.terms +=
+                u64::from(record.quarantine.send_to_exact(seen_on, self.hops_begun));
         }
     }
 

@@ -53,6 +53,7 @@ pub use hop_signature::HopSignature;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};
 pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
+pub use orders::{FewUsers, Orders, UserTag, Whose};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, PoolModel, Relay, RoleSecret, SignedPool};
 pub use prefix::{PrefixCall, PrefixHop};
 pub use recheck::{ABSENCE_MAX_MS, LostRecheck, Recheck};
@@ -65,7 +66,6 @@ pub use register_update::RegisterUpdate;
 pub use report::{
     AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, PassedCheck, Report,
 };
-pub use orders::{FewUsers, Orders, UserTag, Whose};
 pub use roster::{Change, Member, Roster, RosterUpdate, Standing};
 pub use row_proof::{Attachment, BadRowProof, RowProof};
 pub use rules::Rules;

@@ -110,7 +110,8 @@ struct StoredOrders {
 
 impl From<Orders> for StoredOrders {
     fn from(orders: Orders) -> Self {
-        let Orders { quarantined, withheld, exact, exact_for, drawn, answers, hits, look_backs } = orders;
+        let Orders { quarantined, withheld, exact, exact_for, drawn, answers, hits, look_backs } =
+            orders;
         let exact = match exact {
             true => Whose::Everybodys,
             false if exact_for == FewUsers::default() => Whose::Nobodys,
@@ -122,7 +123,8 @@ impl From<Orders> for StoredOrders {
 
 impl From<StoredOrders> for Orders {
     fn from(stored: StoredOrders) -> Self {
-        let StoredOrders { quarantined, withheld, exact, drawn, answers, hits, look_backs } = stored;
+        let StoredOrders { quarantined, withheld, exact, drawn, answers, hits, look_backs } =
+            stored;
         let (exact, exact_for) = (exact == Whose::Everybodys, exact.few());
         Self { quarantined, withheld, exact, exact_for, drawn, answers, hits, look_backs }
     }

@@ -252,7 +252,10 @@ impl Register {
 impl Orders {
     /// Whether another name would be a way out of something.
     pub fn is_marked(&self) -> bool {
-        self.quarantined || self.is_held_in_exact() || self.exact_for.iter().next().is_some() || self.hits > 0
+        self.quarantined
+            || self.is_held_in_exact()
+            || self.exact_for.iter().next().is_some()
+            || self.hits > 0
     }
 }
 

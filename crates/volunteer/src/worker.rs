@@ -328,7 +328,11 @@ impl Worker<'_> {
     }
 
     /// Keeps what was `computed`, or says why not. None if the session cannot go on.
-    fn conclude(&self, task: &Task, mut computed: Option<Computed>) -> Option<(Option<Hop>, Tensor)> {
+    fn conclude(
+        &self,
+        task: &Task,
+        mut computed: Option<Computed>,
+    ) -> Option<(Option<Hop>, Tensor)> {
         let Node { config, membership, .. } = &*self.node;
         let ticket = task.ticket();
         // The digests run over every row, so one that was passed over would shift all after it.

@@ -2,7 +2,8 @@
 //! term for silence is undone or published just as it would have been.
 
 use hearthmesh_protocol::{
-    ABSENCE_MAX_MS, Findings, LostRecheck, Recheck, Report, RequestId, StageSet, VolunteerId, encode, message::AuditJob,
+    ABSENCE_MAX_MS, Findings, LostRecheck, Recheck, Report, RequestId, StageSet, VolunteerId,
+    encode, message::AuditJob,
 };
 use rustc_hash::FxHashMap;
 
@@ -33,12 +34,18 @@ impl Try {
 impl Dispatcher {
     /// If the findings of `order` have just called for a recheck, has the log keep that, with its [`job`](Recheck::job).
     /// That is told whether the attempt is a canary's.
-    pub fn keep_recheck(&mut self, now_ms: u64, order: &AuditOrder, job: impl FnOnce(bool) -> Option<AuditJob>) {
+    pub fn keep_recheck(
+        &mut self,
+        now_ms: u64,
+        order: &AuditOrder,
+        job: impl FnOnce(bool) -> Option<AuditJob>,
+    ) {
         if let Some((hops, stops)) = self.new_recheck.take()
             && let Some(attempt) = self.attempts.get(order.serial)
             && let Some(job) = job(attempt.departure.payload.canary)
         {
-            let recheck = Recheck { request: attempt.departure.request, hops, stops, job: encode(&job) };
+            let recheck =
+                Recheck { request: attempt.departure.request, hops, stops, job: encode(&job) };
             self.outbox.push(now_ms, Report::Recheck(attempt.departure.route, recheck));
         }
     }

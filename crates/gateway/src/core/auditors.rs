@@ -13,8 +13,8 @@ use futures::future::join_all;
 use hearthmesh_host::{Client, Keyring, Trusted, operator::Role, stage_files};
 use hearthmesh_model::{STAGES_MAX, Tensor, Tokens};
 use hearthmesh_protocol::{
-    ABSENCE_MAX_MS, Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
-    digest_of, encode,
+    ABSENCE_MAX_MS, Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage,
+    StageSet, decode, digest_of, encode,
     message::{AuditJob, AuditorState, Part, PartEnd, Scope, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::Endpoint;

@@ -118,7 +118,7 @@ impl Exchange {
     pub(super) fn new(departure: Departure, contacts: Vec<Contact>) -> Self {
         let mac_keys = contacts.iter().map(|contact| contact.mac_key).collect();
         let dithers = contacts.iter().map(|it| it.mac_key.dither(departure.first)).collect();
-        let is_canary = departure.payload.canary;
+        let is_canary = departure.is_canary();
         let transcript = Transcript { mac_keys, dithers, is_canary, ..Transcript::default() };
         let (serial, has_released, begun, input_digest, output_digest, out) = Default::default();
         Self {
@@ -301,7 +301,9 @@ impl Exchange {
         let (Return { request, signed_hops, output }, stages) = (returned, self.contacts.len());
         let failed = |stage| Some(Event::Failed(request, Some(stage)));
         let is_too_large = || {
-            signed_hops.len() < stages && pool.verification && self.contacts[from.position()].waypoint.class.may_overflow_on(&output)
+            signed_hops.len() < stages
+                && pool.verification
+                && self.contacts[from.position()].waypoint.class.may_overflow_on(&output)
         };
         let is_finite = output.is_finite() && !is_too_large();
         // A refusal overtakes the steps that are still further on. It has all rows up to its own step's end.

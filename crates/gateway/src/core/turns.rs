@@ -185,8 +185,9 @@ impl Turns {
 
     /// Those rows, if the reference would have them too had that attempt been a canary.
     pub(super) fn reusable_rows(&self, owner: Owner, prompt: &[u32]) -> usize {
-        let is_kept =
-            |it: &Match| it.parked.serial_to_follow().is_some() && !it.parked.is_unknown_to_auditors;
+        let is_kept = |it: &Match| {
+            it.parked.serial_to_follow().is_some() && !it.parked.is_unknown_to_auditors
+        };
         self.find(owner, prompt).filter(is_kept).map_or(0, |it| it.rows as usize)
     }
 

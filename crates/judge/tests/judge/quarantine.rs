@@ -207,7 +207,8 @@ fn one_user_who_frames_everybody_fills_a_few_places_and_shelters_nobody() {
     }
     let held = (0..160).filter(|id| bench.orders(VolunteerId(*id)).quarantined).count();
     assert_eq!((in_exact(&bench).len(), held), (6, 6));
-    let exact_for_others = (0..160).filter(|id| bench.orders(VolunteerId(*id)).is_exact_for(Some(8)));
+    let exact_for_others =
+        (0..160).filter(|id| bench.orders(VolunteerId(*id)).is_exact_for(Some(8)));
     assert_eq!(exact_for_others.count(), 6);
     bench.user = None;
     raise_sign(&mut bench, cheater);

@@ -5,6 +5,7 @@
 //! each row that errs by a whole noise bound at every hop.
 
 use hearthmesh_audit::Calibrated;
+use hearthmesh_emulator::Emulate;
 use hearthmesh_model::{Class, Matrix, Model};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
