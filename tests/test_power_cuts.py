@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -140,41 +139,33 @@ def test_they_lose_nothing_though_their_gateway_loses_power_and_its_disk_too(
 @pytest.mark.parametrize("restarts", [False, True])
 def test_nor_does_a_pair_of_the_stand_in_whose_gateway_has_dropped_its_tensors(tmp_path: Path, restarts: bool) -> None:
     scenario = POOL.replace('model = "tiny"\n', "").replace("pipelines = 1", "pipelines = 2") % "bf16"
-    # The last stage's delay leaves time to cut two that have passed an attempt on.
-    slow = "".join(f'[[quirk]]\nvolunteer = "s3-{it}"\nat_s = 0\nchange = "slow"\nstep_ms = 20\n' for it in range(2))
-    with Pool.up(tmp_path, scenario + slow) as pool, ThreadPoolExecutor(16) as users:
-        gateway, cut, rows = pool.gateways[0], ("s1-0", "s2-0"), normal(64)
-        eventually(lambda: pool.infer(rows)[1]["integrity"] == "audited", "it audits")
+    with Pool.up(tmp_path, scenario) as pool:
+        gateway, rows = pool.gateways[0], normal(64)
 
-        def ask(_: int) -> None:
-            gateway.call("POST", "/v2/models/hearthmesh/infer", json=body)
+        def unaudited() -> Answer | None:
+            answer = pool.infer(rows)[1]
+            eventually(lambda: has_none(pool, "audits_pending"), "the audits end")
+            return answer if answer["route"] and gateway.status(answer) == "audited" else None
 
-        def is_cut_under_a_draw() -> bool:
-            eventually(lambda: pool.get("/v1/status")["reachable"] == [2] * 3, "all are there")
-            asked = [users.submit(ask, number) for number in range(64)]
-            asked[24].result()
-            pool.kill(*cut)
-            lose_hops(pool, *cut)
-            wait(asked)
-            eventually(lambda: cases(pool) or has_none(pool, "audits_pending"), "the audits end")
-            eventually(lambda: has_none(pool, "findings_waiting"), "all is saved")
-            if cases(pool) == set(cut):
-                return True
-            for name in cut:
-                pool.start(name)
-            return False
-
-        body = {"inputs": [{"name": "x", "datatype": "FP32", "shape": rows.shape, "data": rows.ravel().tolist()}]}
-        eventually(is_cut_under_a_draw, "a drawn hop is lost", 240)
+        answer = eventually(unaudited, "one is not drawn")
+        cut = route(pool, answer)[:2]
+        for name in cut:
+            pool.signal(name, signal.SIGSTOP)
+        assert gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check").ok
+        eventually(lambda: cases(pool) == set(cut), "they are in quarantine", 90)
+        pool.kill(*cut)
+        lose_hops(pool, *cut)
+        eventually(lambda: has_none(pool, "findings_waiting"), "all is saved")
         if restarts:
             pool.kill("gateway:0")
             pool.restart("gateway:0")
         else:
-            # Twice what the gateway keeps of finished attempts' tensors.
-            list(users.map(ask, range(600)))
+            # More than the gateway keeps of finished attempts' tensors.
+            for _ in range(400):
+                pool.infer(rows)
         for name in cut:
             pool.start(name)
-        eventually(lambda: pool.ledger() or not cases(pool), "their terms are undone, or published")
+        eventually(lambda: not cases(pool), "their terms are undone", 60)
         assert not pool.ledger()
 
 
