@@ -13,6 +13,7 @@ import pytest
 import requests
 from common import eventually, normal
 from pool import Pool, ailments
+from pool.gateway import Gateway
 from pool.wrong_answer import undrawn_wrong_answer
 from test_date_steps import pool_with_a_date
 from test_gateway_disks import (
@@ -221,19 +222,17 @@ def test_a_taint_whose_every_copy_is_destroyed_before_it_is_saved_leaves_no_list
         assert not pool.gateways[0].get("/v1/tainted")["complete"]
 
 
-OLD_DISK = pytest.param("old", marks=pytest.mark.xfail(strict=False, reason="K2: it looks just like a restart"))
-
-
-@pytest.mark.parametrize("disk", ["empty", OLD_DISK])
+@pytest.mark.parametrize("disk", ["empty", "old"])
 def test_a_gateway_that_has_lost_its_outbox_does_not_vouch_with_the_auditors_away(tmp_path: Path, disk: str) -> None:
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         owner, [spoilt, _] = pool.gateways[0], lose_the_taint_but_for(pool, disk, "auditor:0")
 
-        def names_the_cause() -> bool:
-            reply = look_up(owner, spoilt)
+        def names_the_cause(gateway: Gateway) -> bool:
+            reply = look_up(gateway, spoilt)
             assert reply.json().get("status") != "audited"
             return bool(reply.ok or "any auditor" in reply.text)
 
-        eventually(names_the_cause, "the look-up is refused", 60)
+        eventually(lambda: names_the_cause(owner), "the look-up is refused", 60)
+        eventually(lambda: names_the_cause(pool.gateways[1]), "its peer does not take its word", 60)
         pool.start("auditor:0")
         eventually(lambda: first_word(owner, spoilt)["status"] == "tainted", "its holder delivers it")

@@ -4,7 +4,8 @@
 //! - A label rests on one linearizable read of the ledger, which began after the question. No gateway is asked.
 //! - What this gateway knows of the answer is committed before that read. Otherwise there is a refusal.
 //! - After an outage or a start, another gateway's answer is called `audited` only once that gateway or an auditor has
-//!   said that no taint waits there. The same goes for its own earlier answers, if it has lost its outbox.
+//!   said that no taint waits there. A gateway that has started, on whatever disk, is no such witness of its earlier
+//!   answers until an auditor has said so.
 //! - A refusal warns of any taint or flag that is known here.
 
 use std::{
@@ -117,7 +118,8 @@ impl LookUps {
                 && receipt.begun_in != BegunIn::Format1
                 && asked.elapsed() < END_WAIT_MAX;
             let would_hold_its_taint = receipt.gateway == self.book.gateway
-                && (receipt.id.run == self.book.run || self.core.ledger.courier.has_past());
+                && (receipt.id.run == self.book.run
+                    || !self.core.ledger.courier.look(|it| it.may_have_lost_taints()));
             let may_miss_a_taint = said == Label::Audited
                 && !would_hold_its_taint
                 && self.core.ledger.courier.may_miss_taints_of(receipt.gateway);

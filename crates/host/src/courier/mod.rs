@@ -8,11 +8,7 @@ mod writing;
 
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc,
-    },
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -62,8 +58,6 @@ pub struct Courier {
     started: Instant,
     changed: watch::Sender<()>,
     is_read: watch::Sender<bool>,
-    /// Whether it has found records of an earlier start. A gateway that has served has at least its volunteers' bindings.
-    has_past: AtomicBool,
     write_due: mpsc::SyncSender<()>,
     disk: Mutex<DiskState>,
     calls: Arc<Semaphore>,
@@ -93,7 +87,6 @@ impl Courier {
             started: Instant::now(),
             changed: watch::Sender::default(),
             is_read: watch::Sender::default(),
-            has_past: AtomicBool::new(false),
             write_due,
             disk: DiskState::Idle.into(),
             calls: Semaphore::new(CALLS_MAX).into(),
@@ -155,11 +148,6 @@ impl Courier {
         };
         let mut holders = (0..self.peers.len()).filter(|peer| would_have_it(&self.peers[*peer]));
         self.look(|outbox| !holders.any(|peer| outbox.is_peer_clear(peer)))
-    }
-
-    /// Whether its outbox has outlived the last start.
-    pub fn has_past(&self) -> bool {
-        self.has_past.load(Relaxed)
     }
 
     /// The name, meaning and value of the outbox's gauge.

@@ -67,7 +67,6 @@ impl Courier {
         let is_foreign = |it: &Record| matches!(it, Record::Ban(ban @ Ban::Revocation(..)) if !ban.is_from(&pool));
         let records = all.iter().map(|it| &it.parcel.record).chain(&imported);
         records.filter(|it| !is_foreign(it)).for_each(|it| self.heed(it));
-        self.has_past.store(!all.is_empty(), Relaxed);
         self.change(|outbox, _| {
             outbox.handle_read(all);
             imported.into_iter().for_each(|record| _ = outbox.add(record));

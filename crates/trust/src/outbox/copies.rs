@@ -124,6 +124,7 @@ impl Outbox {
             return self.handle_failure(now_ms, peer);
         };
         self.carriers[peer].is_clear = Some(is_clear);
+        self.has_heard_auditor |= is_clear && self.carriers[peer].kind == NodeKind::Other;
         match load {
             Load::Bans(given) => {
                 self.note_holder(now_ms, (peer, start), &[]);

@@ -75,6 +75,8 @@ pub struct Outbox {
     /// When expired records are next looked for.
     tidy_ms: u64,
     roster_version: u64,
+    /// Whether an auditor has said that it is clear, since this node's start.
+    has_heard_auditor: bool,
 }
 
 /// What the disk has of one record.
@@ -121,6 +123,7 @@ impl Outbox {
             ask_epoch_ms: 0,
             tidy_ms: 0,
             roster_version: 0,
+            has_heard_auditor: false,
         }
     }
 
@@ -232,12 +235,20 @@ impl Outbox {
         &self.bans
     }
 
+    /// Whether a gateway's disk may lack a taint that it once had. An old copy of it looks just like its own, so
+    /// only an auditor can rule that out.
+    pub fn may_have_lost_taints(&self) -> bool {
+        self.kind == NodeKind::Gateway && !self.has_heard_auditor
+    }
+
     /// Whether the ledger is known to have every taint that has been due.
     pub fn is_clear(&self, now_ms: u64) -> bool {
         let mut taints = self.waiting.values().filter(|it| it.content == Content::Taints);
-        taints.all(|it| {
-            it.is_spread_by_giver && matches!(it.step, Step::Delivery(due_ms) if now_ms < due_ms)
-        })
+        !self.may_have_lost_taints()
+            && taints.all(|it| {
+                it.is_spread_by_giver
+                    && matches!(it.step, Step::Delivery(due_ms) if now_ms < due_ms)
+            })
     }
 
     /// How many findings are on its disk, and not known to be in the ledger.
