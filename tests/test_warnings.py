@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 import requests
-from common import eventually, normal
-from pool import Pool, ailments
+from common import eventually, hearthmesh, normal
+from pool import CHEATER, WITH_CHEATER, Pool, ailments
 from pool.gateway import Gateway
 from pool.wrong_answer import undrawn_wrong_answer
 from test_date_steps import pool_with_a_date
@@ -236,3 +236,30 @@ def test_a_gateway_that_has_lost_its_outbox_does_not_vouch_with_the_auditors_awa
         eventually(lambda: names_the_cause(pool.gateways[1]), "its peer does not take its word", 60)
         pool.start("auditor:0")
         eventually(lambda: first_word(owner, spoilt)["status"] == "tainted", "its holder delivers it")
+
+
+def test_after_a_restore_a_gateway_with_no_disk_takes_no_taint_back_while_its_holder_is_away(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, WITH_CHEATER) as pool:
+        gateway, backup, verifiers = pool.gateways[0], tmp_path / "backup", pool.named("verifier")
+        pool.command("backup", backup)
+        spoilt = next(it for it in pool.catch_cheater() if CHEATER in it["route"].split(","))
+        assert gateway.status(spoilt) == "tainted"
+        # Time for a gateway to hear of the flag, and to give it to the auditor.
+        time.sleep(4)
+        pool.kill(OWNER, PEER, "auditor:0", *verifiers)
+        for pin in pool.files.rglob("*.pin"):
+            pin.unlink()
+        for name in verifiers:
+            shutil.rmtree(pool.nodes[name]["data_dir"])
+            hearthmesh("restore", backup, "--data-dir", pool.nodes[name]["data_dir"])
+        pool.restart(*verifiers)
+        come_back(pool, "empty")
+
+        def names_the_cause() -> bool:
+            reply = look_up(gateway, spoilt)
+            assert reply.status_code == 503, reply.text
+            return "any auditor" in reply.text
+
+        eventually(names_the_cause, "the look-up is refused", 60)
+        pool.start("auditor:0")
+        assert first_word(gateway, spoilt)["status"] == "tainted"

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerTime, Record, RecordId};
+use crate::{Epoch, LedgerTime, Record, RecordId};
 
 /// The reply to an offer of records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,8 +53,10 @@ pub struct Carried {
     pub start: NodeStart,
     /// Those that it has not taken, since they do not count under its pool file.
     pub declined: Vec<RecordId>,
-    /// Whether the ledger has every taint that this node should have delivered by now.
+    /// Whether the ledger has all that taints an answer, and that this node should have delivered by now.
     pub is_clear: bool,
+    /// In which epoch that is so, unless it keeps nothing for a restored ledger.
+    pub delivered_in: Option<Epoch>,
 }
 
 /// A call from one trusted node's outbox to another's. Each reply is a `Result<_, Unavailable>`.

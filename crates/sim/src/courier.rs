@@ -139,12 +139,8 @@ async fn carry(node: &Node, giver: &Node, records: Vec<Record>) -> Option<Carrie
         unreachable!("no proof here is large enough to travel in pieces");
     };
     node.until(|| ids.iter().all(|id| node.outbox.borrow().is_written(*id))).await;
-    let is_clear = node.outbox.borrow().is_clear(node.now_ms());
-    Some(Carried {
-        start: node.start,
-        is_clear,
-        declined: declined.iter().map(Record::id).collect(),
-    })
+    let declined = declined.iter().map(Record::id).collect();
+    Some(node.outbox.borrow().reply(node.now_ms(), node.start, declined))
 }
 
 /// Acts on a record that this process has not made itself.

@@ -56,17 +56,24 @@ pub struct Reading {
     pub remembers_from_ms: u64,
 }
 
+impl Reading {
+    /// The epoch that the answer with this `receipt` belongs to, if that is known.
+    pub fn epoch_of(&self, receipt: &Receipt) -> Option<Epoch> {
+        match (receipt.begun_in, self.voucher) {
+            (BegunIn::Epoch(epoch), _) => Some(epoch),
+            (BegunIn::Format1, Voucher::Gateway(imported_in)) => imported_in,
+            // Its gateway may yet import it.
+            (BegunIn::Format1, _) => self.epoch,
+            (BegunIn::Unknown, _) => None,
+        }
+    }
+}
+
 /// The label of the answer that has this `receipt`. The first line that applies decides.
 pub fn label(receipt: &Receipt, reading: &Reading) -> Label {
     let Reading { row, voucher, flagged, stopped_at, epoch, horizon_ms, remembers_from_ms } =
         reading;
-    let own_epoch = match (receipt.begun_in, *voucher) {
-        (BegunIn::Epoch(epoch), _) => Some(epoch),
-        (BegunIn::Format1, Voucher::Gateway(imported_in)) => imported_in,
-        // Its gateway may yet import it.
-        (BegunIn::Format1, _) => *epoch,
-        (BegunIn::Unknown, _) => None,
-    };
+    let own_epoch = reading.epoch_of(receipt);
     // A restored ledger may have lost a taint, and a thief can sign anything.
     let is_disowned = own_epoch.is_none() || own_epoch != *epoch || *voucher == Voucher::Thief;
     // `expired` says that nobody on the route is flagged, which takes the whole route.

@@ -6,6 +6,7 @@
 //! - After an outage or a start, another gateway's answer is called `audited` only once that gateway or an auditor has
 //!   said that no taint waits there. A gateway that has started, on whatever disk, is no such witness of its earlier
 //!   answers until an auditor has said so.
+//! - An answer from before a restore gets no label but `tainted` until an auditor has given back the taints it keeps.
 //! - A refusal warns of any taint or flag that is known here.
 
 use std::{
@@ -57,7 +58,7 @@ pub(super) enum Obstacle {
     #[error("the verifiers have not yet saved what is known of this answer")]
     Unsaved,
     #[error(
-        "neither the disk of this answer's gateway nor any auditor can be reached, and they may hold a taint that is not saved yet"
+        "there is no word yet from any auditor, and one may hold a taint of this answer that the verifiers lack"
     )]
     HoldersAway,
 }
@@ -120,9 +121,17 @@ impl LookUps {
             let would_hold_its_taint = receipt.gateway == self.book.gateway
                 && (receipt.id.run == self.book.run
                     || !self.core.ledger.courier.look(|it| it.may_have_lost_taints()));
-            let may_miss_a_taint = said == Label::Audited
-                && !would_hold_its_taint
-                && self.core.ledger.courier.may_miss_taints_of(receipt.gateway);
+            let courier = &self.core.ledger.courier;
+            let may_miss_a_taint = match said {
+                Label::Tainted => false,
+                _ if reading.epoch_of(receipt).is_some_and(|it| Some(it) != reading.epoch) => {
+                    !courier.look(|it| it.is_an_auditor_clear_in(reading.epoch))
+                }
+                Label::Audited => {
+                    !would_hold_its_taint && courier.may_miss_taints_of(receipt.gateway)
+                }
+                _ => false,
+            };
             let is_committed =
                 match self.book.with(|book, _| book.handle_reading(receipt, &reading)) {
                     Next::Show if may_miss_a_taint && asked.elapsed() > HOLDERS_WAIT_MAX => {

@@ -216,8 +216,9 @@ impl Courier {
         let written = self.until(|outbox, _| ids.iter().all(|id| outbox.is_written(*id)));
         timeout(WRITE_WAIT, written).await.ok()?;
         let declined = declined.iter().map(Record::id).collect();
-        let is_clear = *self.is_read.borrow() && self.look(|it| it.is_clear(self.now_ms()));
-        Some(Offered::Taken(Carried { start: self.start, declined, is_clear }))
+        let is_read = *self.is_read.borrow();
+        let reply = self.look(|it| it.reply(self.now_ms(), self.start, declined));
+        Some(Offered::Taken(Carried { is_clear: is_read && reply.is_clear, ..reply }))
     }
 
     /// Acts on a record that this start of the node has not made itself.

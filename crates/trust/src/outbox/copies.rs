@@ -2,7 +2,8 @@
 //!
 //! - A gateway's findings, taints and later volunteers go to two, if any are in reach, so that they outlive its disk.
 //! - One copy of later volunteers is on no verifier, since a restore is what they are kept for.
-//! - Taints go to all, so that no gateway shows a better label while one waits.
+//! - Taints go to all, so that no gateway shows a better label while one waits. So do later volunteers, once one of
+//!   them is flagged.
 //! - No copy is taken on trust for long. Nodes that share records ask each other for their starts, and one that has
 //!   started anew or fallen silent counts as having none. So its copies are made again.
 //! - Only gateways can call every other node. If the one that gave a record goes, a gateway that carries it takes its
@@ -14,7 +15,7 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use hearthmesh_protocol::{Carried, NodeStart, Parcel, Record, RecordId};
+use hearthmesh_protocol::{Carried, Epoch, NodeStart, Parcel, Record, RecordId};
 
 use super::{
     Origin, Outbox,
@@ -71,6 +72,8 @@ pub(super) struct Carrier {
     declined: BTreeSet<RecordId>,
     /// Whether no taint waits there, by its last word. None if it has to be asked anew.
     is_clear: Option<bool>,
+    /// The epoch of that word, unless it is true of any.
+    delivered_in: Option<Epoch>,
     rests_until_ms: u64,
     visit_ms: u64,
     under_way: Option<Load>,
@@ -91,6 +94,7 @@ impl Carrier {
             kind,
             heard: None,
             is_clear: None,
+            delivered_in: None,
             bans_given: 0,
             declined: BTreeSet::new(),
             rests_until_ms: 0,
@@ -120,10 +124,12 @@ impl Outbox {
     /// The call to `peer` has ended, with this `reply` if it has not failed.
     pub fn handle_copied(&mut self, now_ms: u64, peer: usize, reply: Option<Carried>) {
         let load = self.carriers[peer].under_way.take();
-        let Some((load, Carried { start, declined, is_clear })) = load.zip(reply) else {
+        let Some((load, Carried { start, declined, is_clear, delivered_in })) = load.zip(reply)
+        else {
             return self.handle_failure(now_ms, peer);
         };
         self.carriers[peer].is_clear = Some(is_clear);
+        self.carriers[peer].delivered_in = delivered_in;
         self.has_heard_auditor |= is_clear && self.carriers[peer].kind == NodeKind::Other;
         match load {
             Load::Bans(given) => {
@@ -217,9 +223,15 @@ impl Outbox {
         }
     }
 
-    /// Whether `peer` has said since then that it [is clear](Self::is_clear), and nothing else afterwards.
+    /// Whether `peer` has said since then that it [is clear](Carried::is_clear), and nothing else afterwards.
     pub fn is_peer_clear(&self, peer: usize) -> bool {
         self.carriers[peer].is_clear == Some(true)
+    }
+
+    /// Whether some auditor has given the ledger of this `epoch` all the taints that it keeps.
+    pub fn is_an_auditor_clear_in(&self, epoch: Option<Epoch>) -> bool {
+        let mut auditors = self.carriers.iter().filter(|it| it.kind == NodeKind::Other);
+        auditors.any(|it| it.is_clear == Some(true) && it.delivered_in.or(epoch) == epoch)
     }
 
     /// Whether every peer has all bans, or has just failed to take them.
@@ -282,7 +294,7 @@ impl Outbox {
                 return willing.next() == Some(peer);
             }
             _ if held.is_spread_by_giver || !needs_copies(now_ms, held) => return false,
-            NodeKind::Gateway if held.content == Content::Taints => usize::MAX,
+            NodeKind::Gateway if held.taints() => usize::MAX,
             NodeKind::Gateway => COPIES_WANTED,
             NodeKind::Other | NodeKind::Verifier => 1,
         };

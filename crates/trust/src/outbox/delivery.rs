@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use hearthmesh_protocol::{Ban, Delivered, Flag, Parcel, Record};
+use hearthmesh_protocol::{Delivered, Parcel, Record};
 
 use super::{
     Outbox,
     held::{Content, Held, Step, signed_anew},
     one_call,
 };
-use crate::{Answers, flagged_among};
 
 /// A node that keeps records asks this often whether the ledger has been restored.
 const ASK_EPOCH_EVERY_MS: u64 = 1_000;
@@ -100,16 +99,12 @@ impl Outbox {
 
     /// Deletes the later volunteers of expired answers that there is no room for, unless one of them is flagged.
     fn forget_oldest_expired(&mut self, horizon_ms: u64) {
-        let flags = Vec::from_iter(self.bans.iter().filter_map(|ban| match ban {
-            Ban::Flag(flag) => Some(*flag),
-            _ => None,
-        }));
         let (mut bytes, mut surplus) = (0, Vec::new());
         for held in self.kept.values().rev() {
             if matches!(held.content, Content::LaterVolunteers { expires_ms } if expires_ms < horizon_ms)
             {
                 bytes += held.bytes();
-                if bytes > EXPIRED_BYTES_MAX && !names_any_of(held.record(), &flags) {
+                if bytes > EXPIRED_BYTES_MAX && !held.is_blamed {
                     surplus.push(held.id);
                 }
             }
@@ -118,11 +113,4 @@ impl Outbox {
             self.remove(id);
         }
     }
-}
-
-/// Whether any of these `flags` is against a later volunteer in `record`.
-fn names_any_of(record: &Record, flags: &[Flag]) -> bool {
-    let Record::Answers(signed) = record else { return false };
-    let Some(answers) = Answers::unchecked(signed) else { return false };
-    answers.rows.moves().any(|(_, later)| !flagged_among(&later, flags).is_empty())
 }

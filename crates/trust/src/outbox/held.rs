@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use hearthmesh_protocol::{FromRun, Identity, Record, RecordId, encode};
+use hearthmesh_protocol::{Ban, Flag, FromRun, Holder, Identity, Record, RecordId, encode};
 
 use super::{Origin, Stored};
 use crate::Answers;
@@ -15,6 +15,10 @@ pub(super) struct Held {
     /// Without its pieces.
     pub record_bytes: usize,
     pub content: Content,
+    /// The later volunteers that it names, each once.
+    pub later: BTreeSet<Holder>,
+    /// Whether a flag is known against one of them.
+    pub is_blamed: bool,
     pub step: Step,
     /// The peers that have it on their disks.
     pub holders: BTreeSet<usize>,
@@ -75,7 +79,14 @@ impl Held {
     /// One that is to be delivered from `due_ms` on.
     pub fn new(stored: Stored, due_ms: u64) -> Self {
         let record = &stored.parcel.record;
+        let answers = match record {
+            Record::Answers(signed) => Answers::unchecked(signed),
+            _ => None,
+        };
+        let later = answers.iter().flat_map(|it| it.rows.moves()).flat_map(|(_, later)| later);
         Self {
+            later: later.collect(),
+            is_blamed: false,
             id: record.id(),
             record_bytes: encode(record).len(),
             content: Content::of(record),
@@ -94,6 +105,18 @@ impl Held {
 
     pub fn has_hit(&self) -> bool {
         self.record().finding().is_some_and(|it| it.body.hits().next().is_some())
+    }
+
+    /// Takes in that this `flag` is known.
+    pub fn heed(&mut self, flag: &Flag) {
+        self.is_blamed |= self.later.iter().any(|it| flag.blames(it));
+    }
+
+    /// Whether some answer is tainted by it, as far as this node knows.
+    pub fn taints(&self) -> bool {
+        self.content == Content::Taints
+            || self.is_blamed
+            || matches!(self.record(), Record::Ban(Ban::Flag(_)))
     }
 
     pub fn is_of_later_volunteers(&self) -> bool {

@@ -24,14 +24,14 @@ use std::{
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Ban, Epoch, Identity, NodeStart, Offered, Parcel, Pool, Record, RecordId,
+    Ban, Carried, Epoch, Flag, Identity, NodeStart, Offered, Parcel, Pool, Record, RecordId,
 };
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::repair::{bare_hit, of_stage};
 use self::{
     copies::Carrier,
-    held::{Content, Held, Room, Step, signed_anew},
+    held::{Held, Room, Step, signed_anew},
     pieces::Pieces,
 };
 pub use self::{
@@ -62,6 +62,8 @@ pub struct Outbox {
     next_place: u64,
     /// In the order in which they came.
     bans: Vec<Ban>,
+    /// Those among them.
+    flags: Vec<Flag>,
     /// What each room holds.
     bytes: BTreeMap<Room, usize>,
     arrived: Pieces,
@@ -114,6 +116,7 @@ impl Outbox {
             places: BTreeMap::new(),
             next_place: 0,
             bans: Vec::new(),
+            flags: Vec::new(),
             bytes: BTreeMap::new(),
             arrived: Pieces::default(),
             unwritten: Changes::new(),
@@ -170,7 +173,7 @@ impl Outbox {
         has_room.then_some(Offered::Taken(ids))
     }
 
-    fn hold(&mut self, held: Held) -> bool {
+    fn hold(&mut self, mut held: Held) -> bool {
         if self.places.contains_key(&held.id) {
             return true;
         }
@@ -180,6 +183,11 @@ impl Outbox {
         }
         *bytes += held.bytes();
         self.bans.extend(held.record().ban());
+        if let Record::Ban(Ban::Flag(flag)) = held.record() {
+            self.flags.push(*flag);
+            self.waiting.values_mut().chain(self.kept.values_mut()).for_each(|it| it.heed(flag));
+        }
+        self.flags.iter().for_each(|flag| held.heed(flag));
         self.places.insert(held.id, self.next_place);
         self.unwritten.insert(held.id, Some(held.stored.clone()));
         self.waiting.insert(self.next_place, held);
@@ -241,9 +249,17 @@ impl Outbox {
         self.kind == NodeKind::Gateway && !self.has_heard_auditor
     }
 
-    /// Whether the ledger is known to have every taint that has been due.
-    pub fn is_clear(&self, now_ms: u64) -> bool {
-        let mut taints = self.waiting.values().filter(|it| it.content == Content::Taints);
+    /// What this `start` of the node replies to an offer of which it has `declined` some.
+    pub fn reply(&self, now_ms: u64, start: NodeStart, declined: Vec<RecordId>) -> Carried {
+        let delivered_in = self.epoch.filter(|_| !self.kept.is_empty());
+        // A restored ledger has no epoch at first.
+        let is_clear = self.is_clear(now_ms) && (self.kept.is_empty() || self.epoch.is_some());
+        Carried { start, declined, is_clear, delivered_in }
+    }
+
+    /// Whether the ledger is known to have all that taints an answer, and has been due.
+    fn is_clear(&self, now_ms: u64) -> bool {
+        let mut taints = self.waiting.values().filter(|it| it.taints());
         !self.may_have_lost_taints()
             && taints.all(|it| {
                 it.is_spread_by_giver

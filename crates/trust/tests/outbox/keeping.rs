@@ -56,8 +56,7 @@ impl Nodes {
             let records = parcels.iter().map(|it| it.record.clone()).collect();
             let giver = (from == GATEWAY).then_some((0, self.starts[from]));
             self.outboxes[to].handle_offer(self.now_ms, giver, records).unwrap();
-            let is_clear = self.outboxes[to].is_clear(self.now_ms);
-            let reply = Carried { start: self.starts[to], declined: Vec::new(), is_clear };
+            let reply = self.outboxes[to].reply(self.now_ms, self.starts[to], Vec::new());
             self.outboxes[from].handle_copied(self.now_ms, peer, Some(reply));
         }
     }
@@ -189,7 +188,8 @@ fn a_record_that_a_peer_declines_goes_to_another() {
         while let Some(Consignment { peer, parcels }) = outbox.poll_copy(0) {
             asked.extend((!parcels.is_empty()).then_some(peer));
             let declined = Vec::from_iter((peer == 0).then(|| record.id()));
-            let reply = Carried { start: NodeStart(0), declined, is_clear: true };
+            let reply =
+                Carried { start: NodeStart(0), declined, is_clear: true, delivered_in: None };
             outbox.handle_copied(0, peer, Some(reply));
         }
         assert_eq!(asked, expected);
@@ -243,9 +243,51 @@ fn later_volunteers_that_went_to_two_verifiers_also_go_to_the_auditor_once_it_is
         while let Some(Consignment { peer, parcels }) = outbox.poll_copy(now_ms) {
             let is_up = peer > 0 || now_ms > 0;
             holders.extend((is_up && !parcels.is_empty()).then_some(peer));
-            let reply = Carried { start: NodeStart(0), declined: Vec::new(), is_clear: true };
+            let reply = Carried {
+                start: NodeStart(0),
+                declined: Vec::new(),
+                is_clear: true,
+                delivered_in: None,
+            };
             outbox.handle_copied(now_ms, peer, is_up.then_some(reply));
         }
     }
     assert_eq!(holders, [1, 2, 0]);
+}
+
+#[test]
+fn later_volunteers_go_to_every_node_once_one_of_them_is_flagged() {
+    let flag = flag_of(&Ledger::new(), PAIR[0]);
+    let (record, ban) = (moved(0, vec![flag.holder]), Record::Ban(Ban::Flag(flag)));
+    for (added, copies) in [(vec![&record], 2), (vec![&record, &ban], 4), (vec![&ban, &record], 4)]
+    {
+        let mut outbox = Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), [NodeKind::Other; 4]);
+        let (mut ledger, mut given) = (Ledger::new(), 0);
+        for (now_ms, next) in (0..).step_by(5_000).zip(added) {
+            outbox.add(next.clone());
+            ledger.serve(now_ms, &mut outbox);
+            while let Some(Consignment { peer, parcels }) = outbox.poll_copy(now_ms) {
+                given += parcels.iter().filter(|it| it.record == record).count();
+                let reply = empty_outbox(1).reply(now_ms, NodeStart(0), Vec::new());
+                outbox.handle_copied(now_ms, peer, Some(reply));
+            }
+        }
+        assert_eq!(given, copies);
+    }
+}
+
+#[test]
+fn an_auditor_that_has_yet_to_notice_a_restore_is_no_witness_of_it() {
+    let (mut ledger, mut nodes) = (Ledger::new(), Nodes::new());
+    let mut restored = ledger.restored();
+    nodes.outboxes[GATEWAY].add(Record::Ban(Ban::Flag(flag_of(&ledger, PAIR[0]))));
+    nodes.pass_five_seconds();
+    nodes.outboxes.iter_mut().for_each(|it| ledger.serve(nodes.now_ms, it));
+    nodes.pass_five_seconds();
+    let is_clear_in =
+        |nodes: &Nodes, it: &Ledger| nodes.outboxes[GATEWAY].is_an_auditor_clear_in(Some(it.epoch));
+    assert!(is_clear_in(&nodes, &ledger) && !is_clear_in(&nodes, &restored));
+    restored.serve(nodes.now_ms, &mut nodes.outboxes[1]);
+    nodes.pass_five_seconds();
+    assert!(is_clear_in(&nodes, &restored));
 }
