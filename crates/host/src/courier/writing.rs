@@ -1,7 +1,7 @@
 //! The thread that makes the disk follow the outbox. A disk that hangs holds this thread, and nothing else.
 
 use std::{
-    sync::{Weak, atomic::Ordering::Relaxed, mpsc},
+    sync::{Weak, mpsc},
     thread,
     time::{Duration, Instant},
 };
