@@ -173,6 +173,9 @@ def test_a_taint_that_was_shown_while_all_disks_hung_is_not_forgotten_by_a_start
         assert look_up(owner, spoilt).status_code == 503
         pool.restart(*pool.named("verifier"))
         assert first_word(owner, spoilt)["status"] == "tainted"
+        # For all that it can tell, its disk has lost a taint of the other too, which an auditor holds.
+        assert look_up(owner, other).json().get("status") != "audited"
+        pool.start("auditor:0")
         assert first_word(owner, other)["status"] in ("audited", "unverified")
 
 
