@@ -132,6 +132,12 @@ def test_an_answer_that_is_cut_short_on_trial_has_the_models_own_tokens(pool: Po
         assert (answer["message"]["content"], answer["finish_reason"]) == ("".join(SCRIPTS[script][:count]), "length")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2277: it is led to a value that fits")
+def test_a_value_that_breaks_its_schema_is_given_or_refused_and_never_changed(pool: Pool) -> None:
+    reply = pool.gateways[0].call("POST", "/v1/chat/completions", json=asking("A", a={"type": "number", "maximum": 5}))
+    assert not reply.ok or json.loads(reply.json()["choices"][0]["message"]["content"]) == {"a": 9.51}
+
+
 @pytest.mark.parametrize("script", ["F", "G"])
 @pytest.mark.parametrize(
     ("parameters", "arguments"), [({"type": "object"}, {"to": 1}), ({"properties": {}}, {}), (None, {})]
