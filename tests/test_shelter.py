@@ -99,12 +99,14 @@ def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_che
         [pool.start(it) for it in [*verifiers, "gateway:0"]]
         profile = lambda: pool.gateways[0].get(f"/v1/cases/{cheater}", pool.operator) or {}
         # Its heir counts the hits of those draws that it takes over.
-        is_caught = lambda: profile().get("hits") or pool.verdicts()
-        eventually(lambda: pool.get("/v1/status").get("auditing") and (complete(pool, [5, 6, 7]) or is_caught()), "it audits again", 60)
-        before = profile().get("clean_hops")
-        assert all(complete(pool, [5, 6, 7]) for _ in range(100)) or is_caught()
-        eventually(lambda: is_caught() or profile().get("clean_hops", 0) >= before + 100, "every hop is checked", 30)
-        assert not profile().get("quarantined") or is_caught()
+        is_flagged = lambda: pool.verdicts() == {cheater: "flagged"}
+        eventually(lambda: pool.get("/v1/status").get("auditing") and (complete(pool, [5, 6, 7]) or is_flagged()), "it audits again", 60)
+        before = eventually(lambda: profile() or is_flagged() and {"clean_hops": 0}, "the ledger answers")["clean_hops"]
+        if not all(complete(pool, [5, 6, 7]) for _ in range(100)):
+            eventually(is_flagged, "only a flag may fail a request")
+        eventually(lambda: is_flagged() or profile().get("clean_hops", 0) >= before + 100, "every hop is checked", 30)
+        case = profile()
+        assert is_flagged() or case["quarantined"] == (case["hits"] > 0), case
         assert pool.verdicts() in ({}, {cheater: "flagged"})
 
 
