@@ -208,6 +208,6 @@ No difference shows. Each bug's file has its own cost, and these are the largest
 | [Caches are booked at each volunteer](booking-caches.md) | A stream can pause, and new requests wait or are refused. |
 | [2025](bugs/bug-2025-a-damaged-vocabulary.md), [K20](bugs/bug-k20-an-auditors-gpu-had-no-guard.md) | A prompt is tokenised twice. An auditor's GPU has half its speed. |
 | K18, K35 | A verdict on a language model often takes one more hit. Hops in integers take twice the room. |
-| [K53](bugs/bug-k53-short-prompts-wait-over-30-s.md) | In an overload busy users get many more 429s. In one rig 46% of requests were served, against 89% by a build that was also better optimised. |
+| [K53](bugs/bug-k53-short-prompts-wait-over-30-s.md) | In an overload busy users get many more 429s. [Side by side](bugs/bug-2278-slower-links-pass-for-an-overload.md#what-k53s-limit-costs), 50% of requests were served against 83%, and as many in each second. |
 | K79, K80, K82 | A turn that adds up to 16 tokens leaves 20 ms later. With more gateways than auditors, bursts wait longer. |
 | [A model's own spelling of JSON](json-spellings.md) | A stream pauses while a value is on trial, and taking one back is a further session. On SmolLM2, 36 of 256 answers run to `max_tokens`, where 42 did, and one ends with `invalid_schema`, where none did. |

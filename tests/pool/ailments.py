@@ -55,14 +55,15 @@ extern "C" int pthread_create(pthread_t *thread, const pthread_attr_t *how, void
     return ((decltype(&pthread_create))dlsym(RTLD_NEXT, "pthread_create"))(thread, how, is_serving ? late : run, is_serving ? start : with);
 }
 """
-# Connections to each of the ports in CASES go to another.
+# Connections to each of the addresses in CASES go to another port.
 DETOUR = """
+#include <arpa/inet.h>
 extern "C" int connect(int socket, const sockaddr *address, socklen_t size) {
-    int to;
-    switch (address->sa_family == AF_INET ? ntohs(((sockaddr_in *)address)->sin_port) : 0) {
-        CASES
-        default: return syscall(SYS_connect, socket, address, size);
-    }
+    int to = 0;
+    auto far = (sockaddr_in *)address;
+    auto is = [=](const char *host, int port) { return address->sa_family == AF_INET && far->sin_addr.s_addr == inet_addr(host) && far->sin_port == htons(port); };
+    CASES
+    if (!to) return syscall(SYS_connect, socket, address, size);
     sockaddr_in other = {AF_INET, htons(to), {htonl(INADDR_LOOPBACK)}};
     return syscall(SYS_connect, socket, &other, sizeof other);
 }
@@ -114,7 +115,7 @@ def cut_volunteers_off_from_auditor(pool):
 
 def detours(ports):
     """Sends a node to the port that is given for an address."""
-    return DETOUR.replace("CASES", "".join(f"case {address.rsplit(':', 1)[1]}: to = {port}; break;" for address, port in ports.items()))
+    return DETOUR.replace("CASES", "".join('if (is("{}", {})) to = {};'.format(*address.rsplit(":", 1), port) for address, port in ports.items()))
 
 
 def line_to_verifier(pool, gateway):

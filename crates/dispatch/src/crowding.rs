@@ -7,15 +7,23 @@
 //! Invariants:
 //! - There is no limit until most tokens have been slow for seconds. A stall and a few slow volunteers set none.
 //! - A token is slow only beside what its own volunteers have been seen to do, so long links set none either.
+//! - Links that have become long since look like a crowd. So a limit is soon put on [`Trial`], and goes unless
+//!   further sessions slow the tokens.
+
+mod trial;
 
 use std::time::Duration;
 
 use hearthmesh_protocol::VolunteerId;
 use rustc_hash::FxHashMap;
 
+use self::trial::Trial;
+
 /// A token may take so many times its route's quickest, by when larger batches gain little, and at least so long.
 const ALLOWED_IN_QUICKEST: u32 = 8;
 const ALLOWED_MIN: Duration = Duration::from_millis(500);
+/// After a trial, it may take so many times what it took then. That is less, since a trial can err.
+const ALLOWED_IN_TRIED: u32 = 3;
 const PERIOD_MS: u64 = 1_000;
 /// A period is busy if this share of its tokens took over half of what they may.
 const SLOW_SHARE: f64 = 0.75;
@@ -27,6 +35,18 @@ const STEP: f64 = 0.25;
 const KEPT_MS: u64 = 10_000;
 /// If as few as these are slow, the pool itself has become slower.
 const SESSIONS_MIN: usize = 64;
+/// Users' first sessions may come to so many times what the pool carries, or those who were there first would shut
+/// the others out for as long as their answers take.
+const FIRST_SESSIONS_IN_CARRIED: usize = 8;
+
+/// How many sessions a crowded pool is to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Carried {
+    /// Users share so many.
+    pub shared: usize,
+    /// One who has none still gets one, until there are so many.
+    pub most: usize,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Crowding {
@@ -35,6 +55,7 @@ pub(crate) struct Crowding {
     period: Period,
     busy_periods: u32,
     limit: Option<Limit>,
+    trial: Trial,
 }
 
 #[derive(Debug, Default)]
@@ -42,7 +63,8 @@ struct Period {
     began_ms: u64,
     tokens: u32,
     slow_tokens: u32,
-    /// The sum of what they might have taken.
+    /// The sums of what they took, and of what they might have.
+    took: Duration,
     allowed: Duration,
 }
 
@@ -72,27 +94,40 @@ impl Crowding {
         }
         self.period.tokens += 1;
         self.period.slow_tokens += u32::from(took > allowed / 2);
+        self.period.took += took;
         self.period.allowed += allowed;
     }
 
     /// None unless the pool has lately been given all that it can compute.
-    pub(crate) fn sessions_max(&self, now_ms: u64) -> Option<usize> {
+    pub(crate) fn sessions_max(&self, now_ms: u64) -> Option<Carried> {
         let limit = self.limit.filter(|it| now_ms < it.until_ms)?;
-        Some(SESSIONS_MIN.max(limit.sessions as usize))
+        let (carried, tried) = (SESSIONS_MIN.max(limit.sessions as usize), self.trial.sessions());
+        let most = tried.max(FIRST_SESSIONS_IN_CARRIED.saturating_mul(carried));
+        Some(Carried { shared: tried.max(carried), most })
     }
 
     fn end_period(&mut self, now_ms: u64, sessions: usize) {
         let next = Period { began_ms: now_ms, ..Period::default() };
-        let Period { began_ms, tokens, slow_tokens, allowed } =
+        let Period { began_ms, tokens, slow_tokens, took, allowed } =
             std::mem::replace(&mut self.period, next);
         let carried = allowed.div_duration_f64(Duration::from_millis(now_ms - began_ms));
         let is_busy = f64::from(slow_tokens) > SLOW_SHARE * f64::from(tokens);
         self.busy_periods = if is_busy { self.busy_periods + 1 } else { 0 };
         self.limit.take_if(|it| now_ms >= it.until_ms);
+        if self.limit.is_none() && self.busy_periods <= 1 {
+            self.trial = Trial::default();
+        }
+        let took = took / tokens.max(1);
+        let is_slow_anyway = self.trial.handle_period(now_ms, sessions, took);
         let until_ms = now_ms + KEPT_MS;
         match &mut self.limit {
             _ if self.busy_periods >= BUSY_PERIODS && sessions <= SESSIONS_MIN => {
                 self.quickest.clear();
+            }
+            _ if self.busy_periods >= BUSY_PERIODS && is_slow_anyway => {
+                let least = took * ALLOWED_IN_TRIED / ALLOWED_IN_QUICKEST;
+                self.quickest.values_mut().for_each(|it| *it = least.max(*it));
+                (self.limit, self.busy_periods) = (None, 0);
             }
             Some(limit) if is_busy => {
                 limit.sessions += STEP * (carried - limit.sessions);
@@ -108,65 +143,4 @@ impl Crowding {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// One pipeline, whose tokens take `trip_ms` until there are more than it computes.
-    struct Pipeline {
-        crowding: Crowding,
-        now_ms: u64,
-        trip_ms: u64,
-        tokens_per_s: u64,
-    }
-
-    impl Pipeline {
-        fn new(trip_ms: u64, tokens_per_s: u64) -> Self {
-            let mut new = Self { crowding: Crowding::default(), now_ms: 0, trip_ms, tokens_per_s };
-            new.run(1, 1);
-            new
-        }
-
-        /// Runs as many of the `wanted` sessions as it admits, and gives its limit after so many `seconds`.
-        fn run(&mut self, wanted: usize, seconds: u64) -> Option<usize> {
-            let end_ms = self.now_ms + 1_000 * seconds;
-            while self.now_ms < end_ms {
-                let sessions =
-                    self.crowding.sessions_max(self.now_ms).unwrap_or(wanted).min(wanted);
-                let took_ms = self.trip_ms.max(1_000 * sessions as u64 / self.tokens_per_s);
-                self.now_ms += took_ms;
-                for _ in 0..sessions {
-                    let took = Duration::from_millis(took_ms);
-                    self.crowding.handle_token(self.now_ms, &[VolunteerId(0)], took, sessions);
-                }
-            }
-            self.crowding.sessions_max(self.now_ms)
-        }
-    }
-
-    #[test]
-    fn the_limit_follows_what_the_pool_computes_and_goes_with_the_overload() {
-        let mut pipeline = Pipeline::new(20, 1_000);
-        assert_eq!(pipeline.run(200, 60), None);
-        assert!((495..=505).contains(&pipeline.run(5_000, 60).unwrap()));
-        pipeline.tokens_per_s = 800;
-        assert!((395..=405).contains(&pipeline.run(5_000, 20).unwrap()));
-        assert_eq!(pipeline.run(100, 12), None);
-    }
-
-    #[test]
-    fn neither_long_links_nor_a_stall_set_a_limit() {
-        let mut pipeline = Pipeline::new(900, 100_000);
-        assert_eq!(pipeline.run(5_000, 60), None);
-        for trip_ms in [8_000, 900, 900, 900] {
-            pipeline.trip_ms = trip_ms;
-            assert_eq!(pipeline.run(5_000, 1), None);
-        }
-    }
-
-    #[test]
-    fn a_pool_whose_links_have_become_long_is_not_held_to_few_sessions_for_good() {
-        let mut pipeline = Pipeline::new(20, 100_000);
-        pipeline.trip_ms = 2_000;
-        assert_eq!(pipeline.run(5_000, 90), None);
-    }
-}
+mod tests;

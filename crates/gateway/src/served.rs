@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hearthmesh_dispatch::Payload;
+use hearthmesh_dispatch::{Carried, Payload};
 use hearthmesh_host::operator::UserId;
 use hearthmesh_protocol::Name;
 use hearthmesh_transport::Traffic;
@@ -76,7 +76,7 @@ pub struct Health {
     /// The sessions that they have KV caches for.
     pub sessions_max: usize,
     /// How many the pool keeps moving, while it computes all that it can.
-    pub sessions_carried: Option<usize>,
+    pub sessions_carried: Option<Carried>,
     /// Batches that the ledger has yet to save.
     pub batches_waiting: usize,
 }

@@ -10,6 +10,7 @@ use crate::{
     attempts::{Departure, History, Payload, Retention, Sent},
     audits::Kind,
     cache::Need,
+    crowding::Carried,
     routing::{NoRoute, Wish},
     settlement::Pressure,
     uplink::Booked,
@@ -192,7 +193,7 @@ impl Dispatcher {
     }
 
     /// How many sessions the pool keeps moving. None unless it has lately been given all that it can compute.
-    pub fn sessions_carried(&self, now_ms: u64) -> Option<usize> {
+    pub fn sessions_carried(&self, now_ms: u64) -> Option<Carried> {
         self.crowding.sessions_max(now_ms)
     }
 

@@ -20,7 +20,9 @@ mod line;
 use std::{sync::Arc, time::Duration};
 
 use axum::http::StatusCode;
-use hearthmesh_dispatch::{LIKELY_ANSWER_ROWS, SHORT_SESSION_ROWS, SessionError::Overloaded};
+use hearthmesh_dispatch::{
+    Carried, LIKELY_ANSWER_ROWS, SHORT_SESSION_ROWS, SessionError::Overloaded,
+};
 use hearthmesh_engine::{Booking, PLANNED_ROWS};
 use hearthmesh_host::{
     http::{Problem, keep_open, kept_open_max},
@@ -39,9 +41,6 @@ use super::usage::{Tab, Usage};
 
 /// A user may hold so much of a resource for each unit that stays free: four fifths, if alone.
 const HELD_FOR_EACH_FREE: usize = 4;
-/// Users' first sessions may come to so many times what the pool carries, or those who were there first would shut
-/// the others out for as long as their answers take.
-const FIRST_SESSIONS_IN_CARRIED: usize = 8;
 /// A user may have so many sessions of up to so many rows that book no caches. Where others hold all of
 /// those, the seconds that a volunteer can sit on a step would otherwise hold up all of a user's requests.
 const SHORT_SESSIONS: usize = 64;
@@ -139,7 +138,7 @@ pub struct Room {
     /// The sessions of the planned length that the tightest stage has caches for.
     pub sessions: usize,
     /// The sessions that the pool keeps moving, while it computes all that it can.
-    pub sessions_carried: Option<usize>,
+    pub sessions_carried: Option<Carried>,
     /// What that length is, and what any other counts for.
     pub booking: Booking,
     /// The bytes of the largest input that the model takes.
@@ -162,12 +161,9 @@ impl Room {
                 (2_048, kept_open_max().min(sessions.saturating_add(WAITING_MAX)))
             }
             Resource::BodyBytes => (64 << 20, 512 << 20),
-            Resource::Sessions => (
-                ANY,
-                self.sessions_carried.map_or(sessions, |it| {
-                    sessions.min(FIRST_SESSIONS_IN_CARRIED.saturating_mul(it))
-                }),
-            ),
+            Resource::Sessions => {
+                (ANY, self.sessions_carried.map_or(sessions, |it| sessions.min(it.most)))
+            }
             Resource::InputBytes => memory((REQUESTS_IN_MEMORY * self.input_bytes).max(2 << 30)),
             Resource::AnswerBytes => memory(2 << 30),
             // Few grammars come near their limits.
@@ -445,7 +441,7 @@ impl Slot {
             let (mine, more) = if what == Resource::BodyBytes { (held[at], 0) } else { (0, more) };
             let (own, free) = (own[at] - mine, all.saturating_sub(used[at] - mine));
             let shared = match (what, room.sessions_carried) {
-                (Resource::Sessions, Some(carried)) => free.min(carried.saturating_sub(used[at])),
+                (Resource::Sessions, Some(it)) => free.min(it.shared.saturating_sub(used[at])),
                 _ => free,
             };
             let share = shared.saturating_sub(more).saturating_mul(HELD_FOR_EACH_FREE);
@@ -745,7 +741,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_pool_admits_what_it_carries_and_then_only_users_who_have_nothing() {
-        let room = Room { sessions: 100_000, sessions_carried: Some(100), ..ROOM };
+        let room = Room {
+            sessions: 100_000,
+            sessions_carried: Some(Carried { shared: 100, most: 800 }),
+            ..ROOM
+        };
         let admission = Admission::new(true, move || room);
         let running = Vec::from_iter((0..1_000).map(|user| grab(&admission, user, (1, 1, 12))));
         assert_eq!([0, 1, 2, 3, 500, 999].map(|user| running[user].len()), [80, 16, 3, 1, 1, 0]);
