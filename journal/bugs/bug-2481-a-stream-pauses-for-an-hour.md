@@ -12,7 +12,4 @@
 
 **Cost.** A replay and an audit for each turn, while caches are that short.
 
-## Bug 2480, which is left
-
-Gateways do not see each other's reservations. A session that needs more than its gateway's share waits for as long as the others keep that volunteer full, and breaks off once it has used up its attempts, after a quarter of an hour or more.
-A fix needs volunteers to keep the line. The test is `known_issue_2480_…` in the same file.
+Between gateways the same was [bug 2480](bug-2480-other-gateways-keep-a-volunteer-full.md).

@@ -6,8 +6,11 @@
 //! - A short session waits for no reservation, and new requests leave an eighth of the rows free for such.
 //! - A volunteer's word that it is full takes work from nobody but itself.
 
-use hearthmesh_protocol::StageSet;
+use hearthmesh_protocol::{StageSet, VolunteerId};
+use serde::{Deserialize, Serialize};
 
+/// How often a gateway tells the others of its [claims](CacheClaim).
+pub const CLAIMS_EVERY_MS: u64 = 1_000;
 /// New requests leave one part in so many free.
 const KEPT_PART: u32 = 8;
 
@@ -71,6 +74,15 @@ pub(crate) struct Need {
     pub(crate) rests_until_ms: u64,
 }
 
+/// Rows of one volunteer for which an answer that has begun is waiting, as other gateways hear of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CacheClaim {
+    /// That answer's, in its own gateway's line.
+    pub(crate) number: u64,
+    pub(crate) volunteer: VolunteerId,
+    pub(crate) rows: u64,
+}
+
 /// The rows of one attempt, or of all at one volunteer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct CacheRows {
@@ -111,8 +123,8 @@ impl Cache {
         self.booked.long = self.booked.long.saturating_sub(before.long) + now.long;
     }
 
-    pub(crate) fn reserve(&mut self, need: &Need) {
-        self.reserved.push((need.place, need.rows.all()));
+    pub(crate) fn reserve(&mut self, place: Place, rows: u64) {
+        self.reserved.push((place, rows));
     }
 
     pub(crate) fn cancel(&mut self, place: Place) {

@@ -27,7 +27,7 @@ mod volunteers;
 pub use attempts::{CheckError, Departure, Ending, Payload};
 pub use audits::{Ask, AuditOrder, Conclusion, Gathering, Passes};
 pub use backlog::Backlog;
-pub use cache::CacheSizes;
+pub use cache::{CLAIMS_EVERY_MS, CacheClaim, CacheSizes};
 pub use clock::{ABSENCES_EVERY_MS, Clock, GIVE_UP_MS, MAJORITY_LEASE_MS};
 pub use crowding::Carried;
 pub use dispatcher::{Config, Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Release, Unmoved};

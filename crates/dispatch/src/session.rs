@@ -170,6 +170,7 @@ impl Session {
         if self.unrouted.is_none() {
             self.cancel_reservation(dispatcher);
         }
+        self.review_claims(dispatcher);
         self.keep_leavers(dispatcher);
         self.book(dispatcher);
         self.attempts.retain(|attempt| attempt.phase != Phase::Over);
@@ -232,6 +233,7 @@ impl Session {
             dispatcher.abandon(&attempt.departure);
         }
         self.state = State::Done;
+        self.review_claims(dispatcher);
     }
 
     fn rows(&self) -> u32 {

@@ -3,8 +3,11 @@
 //! Invariant: a session that waits has rows reserved at one volunteer of each stage, which nobody behind it
 //! may book. So the first in line waits only for attempts that are under way.
 
+mod claims;
+
 use hearthmesh_protocol::{Route, Stage, StageSet, VolunteerId};
 
+use self::claims::Claims;
 use super::Dispatcher;
 use crate::{
     cache::{CacheRows, CacheSizes, Need, Place},
@@ -17,6 +20,7 @@ use crate::{
 pub(super) struct CacheLine {
     numbers_given: u64,
     reservations: usize,
+    claims: Claims,
 }
 
 /// Rows that are kept for a session. It has to come to [`Dispatcher::cancel`].
@@ -94,7 +98,7 @@ impl Dispatcher {
         if volunteers.iter().all(has_room) {
             return None;
         }
-        self.volunteers.update(&volunteers, |_, it| it.cache.reserve(need));
+        self.volunteers.update(&volunteers, |_, it| it.cache.reserve(need.place, need.rows.all()));
         self.cache_line.reservations += 1;
         Some(Reservation { place: need.place, volunteers })
     }

@@ -4,12 +4,13 @@
 //! - An answer that has begun waits for room, where a new request would be refused, and goes ahead of those.
 //! - An answer that outgrows its booking takes no rows that another has booked, or has paused for. It pauses behind
 //!   those, and is replayed. So answers that do not fit together take turns of [`LIKELY_ANSWER_ROWS`] tokens.
+//! - One that keeps finding volunteers full claims its rows there from the other gateways, until it has its next token.
 //! - A volunteer that is leaving stays for a session that has paused, and keeps one that no other could hold.
 //! - No session waits for long on rows that its own attempts hold.
 
 use hearthmesh_protocol::{Route, Stage};
 
-use super::{Phase, Session, SessionError};
+use super::{Phase, Session, SessionError, State};
 use crate::{
     attempts::Ending,
     cache::{CacheRows, Need, Place},
@@ -31,6 +32,8 @@ const OVERFLOW_HOLDS_MS: [u64; 2] = [1_000, 32_000];
 const OVERFLOWS_IF_TOO_LONG: u32 = 5;
 /// After more than so many, a session rests between its attempts, or many full volunteers would soon use those up.
 const OVERFLOWS_WITHOUT_REST: u32 = 4;
+/// A rest lasts at least one part in so many of the wait so far, so that the attempts last for the longest pause.
+const WAIT_IN_RESTS: u64 = 4;
 /// Longer than the turns of the answers that it may be waiting for.
 const PAUSE_MAX_MS: u64 = 3_600_000;
 /// A session that waits looks for a route at least so often.
@@ -46,7 +49,11 @@ pub(super) struct Waiting {
     reservation: Option<Reservation>,
     /// How often a volunteer was full since a token was last released.
     pub(super) overflows: u32,
+    /// When that first happened.
+    full_since_ms: u64,
     rests_until_ms: u64,
+    /// The number under which it has claimed rows from other gateways.
+    claims: Option<u64>,
     /// Those who may not leave while it waits.
     kept: Route,
     /// Another session of its request has released a token.
@@ -126,8 +133,18 @@ impl Session {
             (self.attempts[at].departure.route[stage.position()], OVERFLOW_HOLDS_MS);
         let hold_ms = last_ms.min(first_ms << self.waiting.overflows.min(16));
         dispatcher.handle_overflow(self.now_ms, id, hold_ms);
+        if self.waiting.overflows == 0 {
+            self.waiting.full_since_ms = self.now_ms;
+        }
         if let Some(rests) = self.waiting.overflows.checked_sub(OVERFLOWS_WITHOUT_REST) {
-            self.waiting.rests_until_ms = self.now_ms + last_ms.min(first_ms << rests.min(16));
+            let least_ms = (self.now_ms - self.waiting.full_since_ms) / WAIT_IN_RESTS;
+            self.waiting.rests_until_ms =
+                self.now_ms + last_ms.min(first_ms << rests.min(16)).max(least_ms);
+        }
+        if self.has_begun() && self.waiting.overflows > 0 {
+            let number = self.number_in_line(dispatcher);
+            dispatcher.claim(number, id, self.rows_to_book(dispatcher, 0).all());
+            self.waiting.claims = Some(number);
         }
         self.waiting.overflows += 1;
         // It still counts among all its attempts.
@@ -144,10 +161,25 @@ impl Session {
         }
     }
 
+    fn number_in_line(&mut self, dispatcher: &mut Dispatcher) -> u64 {
+        *self.waiting.number.get_or_insert_with(|| dispatcher.next_number_in_line())
+    }
+
+    /// Withdraws its claims once it has a token again, or wants none.
+    pub(super) fn review_claims(&mut self, dispatcher: &mut Dispatcher) {
+        let is_over = |_: &mut u64| {
+            self.state != State::Running
+                || self.attempts.iter().any(|it| it.has_given && it.phase.is_open())
+        };
+        if let Some(number) = self.waiting.claims.take_if(is_over) {
+            dispatcher.withdraw_claims(number);
+        }
+    }
+
     /// It has found every stage served, and no route with room.
     pub(super) fn wait_for_room(&mut self, dispatcher: &mut Dispatcher, since_ms: u64) {
         if self.steps == Steps::Many {
-            self.waiting.number.get_or_insert_with(|| dispatcher.next_number_in_line());
+            self.number_in_line(dispatcher);
         }
         let need = self.need(dispatcher);
         self.waiting.reservation = need.and_then(|need| dispatcher.reserve(self.now_ms, &need));

@@ -21,6 +21,7 @@ use crate::pool::{CANARY, Pool, REAL, seat, stage};
 /// Drives a session as a gateway would, and holds it to its invariants as it goes.
 struct User {
     session: Session,
+    gateway: usize,
     prompt_rows: u32,
     tokens_wanted: usize,
     /// The attempt that each token came of.
@@ -47,17 +48,29 @@ impl User {
     }
 
     fn of(pool: &mut Pool, payload: Payload, tokens_wanted: usize) -> Self {
+        Self::at(pool, 0, payload, tokens_wanted)
+    }
+
+    fn at(pool: &mut Pool, gateway: usize, payload: Payload, tokens_wanted: usize) -> Self {
         let prompt_rows = payload.rows;
-        let session = Session::new(pool.now_ms, &pool.gateways[0], payload, Steps::Many);
+        let session = Session::new(pool.now_ms, &pool.gateways[gateway], payload, Steps::Many);
         let (tokens, released, attempts, result) = Default::default();
-        let mut user =
-            Self { session, prompt_rows, tokens_wanted, tokens, released, attempts, result };
+        let mut user = Self {
+            session,
+            gateway,
+            prompt_rows,
+            tokens_wanted,
+            tokens,
+            released,
+            attempts,
+            result,
+        };
         user.tell(pool, Event::Tick);
         user
     }
 
     fn tell(&mut self, pool: &mut Pool, event: Event) {
-        self.session.handle(pool.now_ms, &mut pool.gateways[0], event);
+        self.session.handle(pool.now_ms, &mut pool.gateways[self.gateway], event);
         while let Some(action) = self.session.poll() {
             assert!(self.result.is_none(), "{action:?} came after the end");
             let rows = self.prompt_rows + self.tokens.len() as u32;
@@ -84,7 +97,7 @@ impl User {
                     let is_last = self.tokens.len() == self.tokens_wanted;
                     self.session.handle(
                         pool.now_ms,
-                        &mut pool.gateways[0],
+                        &mut pool.gateways[self.gateway],
                         Event::Picked { is_last },
                     );
                 }

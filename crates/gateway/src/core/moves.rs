@@ -19,7 +19,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use hearthmesh_dispatch::{Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Unmoved};
+use hearthmesh_dispatch::{
+    CLAIMS_EVERY_MS, CacheClaim, Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Unmoved,
+};
 use hearthmesh_host::{Client, operator::Role};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{RequestId, decode, encode, message::ToGateway};
@@ -67,6 +69,8 @@ enum Call {
     /// It has made each of these answers on the caches of that turn, which the other gave away. The reply is the
     /// other's [`RunId`].
     Heirs(Vec<(RequestId, AnswerId)>),
+    /// Its answers are waiting for these rows of volunteers' caches.
+    Claims(Vec<CacheClaim>),
 }
 
 /// A parked turn on its way, cut to the rows that it has in common with the next.
@@ -203,6 +207,11 @@ impl Moves {
                 heirs.into_iter().for_each(|(turn, heir)| self.note_heir(turn, heir));
                 Some(encode(&self.core.book.run))
             }
+            Call::Claims(claims) => {
+                let now_ms = self.core.now_ms();
+                self.core.lock().dispatcher.handle_claims(now_ms, gateway as u16, &claims);
+                Some(Bytes::new())
+            }
         }
     }
 
@@ -229,6 +238,16 @@ impl Moves {
         }
     }
 
+    async fn keep_claiming(&self) {
+        let every = Duration::from_millis(CLAIMS_EVERY_MS);
+        loop {
+            let claims = self.core.lock().dispatcher.review_claims(self.core.now_ms());
+            let peers = self.others().filter(|_| !claims.is_empty());
+            let call = Call::Claims(claims.clone());
+            tokio::join!(join_all(peers.map(|peer| peer.call(&call, every))), sleep(every));
+        }
+    }
+
     /// Tells the other gateways its news, for ever.
     pub(super) async fn keep_telling(&self) {
         let forget = async {
@@ -241,6 +260,7 @@ impl Moves {
         tokio::join!(
             join_all(self.others().map(|peer| peer.keep_telling(&self.core.book))),
             self.keep_naming_heirs(),
+            self.keep_claiming(),
             forget
         );
     }

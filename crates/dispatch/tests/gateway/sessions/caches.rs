@@ -18,28 +18,43 @@ struct Crowd {
 impl Crowd {
     /// With a pipeline for each of these `cache_rows`.
     fn new(cache_rows: &[u32], seed: u8) -> Self {
+        Self::with_gateways(1, cache_rows, seed)
+    }
+
+    fn with_gateways(gateways: usize, cache_rows: &[u32], seed: u8) -> Self {
         let pipelines = cache_rows.len() as u32;
-        let mut pool = Pool::new(pipelines, 1, seed);
-        let gateway = &mut pool.gateways[0];
-        gateway.count_caches_by(PAGED);
-        (0..8 * pipelines).for_each(|id| gateway.handle_sessions_max(VolunteerId(id), Some(9_000)));
+        let mut pool = Pool::new(pipelines, gateways, seed);
         let cache_rows =
             BTreeMap::from_iter((0..).zip(cache_rows).map(|(at, rows)| (seat(3, at), *rows)));
-        for (id, rows) in &cache_rows {
-            gateway.handle_sessions_max(*id, Some(rows / PAGED.planned_rows));
+        for gateway in &mut pool.gateways {
+            gateway.count_caches_by(PAGED);
+            for id in (0..8 * pipelines).map(VolunteerId) {
+                let sessions = cache_rows.get(&id).map_or(9_000, |rows| rows / PAGED.planned_rows);
+                gateway.handle_sessions_max(id, Some(sessions));
+            }
         }
         Self { pool, users: Vec::new(), cache_rows, refused_steps: 0 }
     }
 
     fn ask(&mut self, rows: u32, answer_rows: u32) {
+        self.ask_at(0, rows, answer_rows);
+    }
+
+    fn ask_at(&mut self, gateway: usize, rows: u32, answer_rows: u32) {
         let payload = Payload { rows, answer_rows, streams: true, ..REAL };
-        self.users.push(User::of(&mut self.pool, payload, answer_rows as usize));
+        self.users.push(User::at(&mut self.pool, gateway, payload, answer_rows as usize));
     }
 
     /// Lets `took_ms` pass, in which each attempt takes one step.
     fn round(&mut self, took_ms: u64) {
         self.pool.now_ms += took_ms;
-        self.pool.clear_audits(0);
+        let Pool { now_ms, ref mut gateways, .. } = self.pool;
+        for from in 0..gateways.len() {
+            let claims = gateways[from].review_claims(now_ms);
+            let others = gateways.iter_mut().enumerate().filter(|(to, _)| *to != from);
+            others.for_each(|(_, it)| it.handle_claims(now_ms, from as u16, &claims));
+        }
+        (0..gateways.len()).for_each(|gateway| drop(self.pool.clear_audits(gateway)));
         self.pool.sync_all();
         for at in 0..self.users.len() {
             let open = self.users[at].open().last();
@@ -236,10 +251,48 @@ fn answers_that_do_not_fit_together_take_turns_however_long_they_are() {
     assert!(longest <= 3 * (1_024 + 64), "others got {longest} tokens in one pause");
 }
 
-/// Gateways do not see each other's reservations, so the new requests of one can go ahead of another's stream.
 #[test]
-#[should_panic(expected = "after 43 tokens")]
-fn known_issue_2480_a_stream_breaks_off_if_other_gateways_keep_its_volunteer_full() {
+fn a_stream_that_needs_more_than_its_gateways_share_gets_it_from_busy_others() {
+    for (gateways, seed) in [(2, 1), (2, 2), (3, 1), (3, 2)] {
+        let mut crowd = Crowd::with_gateways(gateways, &[8_192], seed);
+        crowd.ask(4_000, 3_500);
+        let (mut given, mut given_ms) = (0, 0);
+        for round in 0.. {
+            if round % 50 == 49 {
+                (1..gateways).for_each(|gateway| crowd.ask_at(gateway, 600, 300));
+            }
+            crowd.round(100);
+            let long = &crowd.users[0];
+            if long.result.is_some() {
+                break;
+            } else if long.released > given {
+                (given, given_ms) = (long.released, crowd.pool.now_ms);
+            }
+            assert!(crowd.pool.now_ms < given_ms + 120_000, "it pauses after {given} tokens");
+        }
+        assert_eq!(crowd.finish(100)[0], Ok(()));
+        crowd.rounds(400, 100);
+        crowd.ask_at(1, 1_000, 100);
+        assert_eq!(crowd.attempts().last(), Some(&1), "a claim is left");
+    }
+}
+
+#[test]
+fn answers_at_several_gateways_that_do_not_fit_together_all_end() {
+    for seed in 0..24 {
+        let mut rng = StdRng::seed_from_u64(seed as u64);
+        let (gateways, pipelines) = (rng.random_range(2..=4), rng.random_range(1..=2));
+        let mut crowd = Crowd::with_gateways(gateways, &vec![8_192; pipelines], seed as u8);
+        for user in 0..rng.random_range(gateways..=6) {
+            crowd.ask_at(user % gateways, 20, rng.random_range(3_000..8_000));
+        }
+        let ends = crowd.finish([20, 100, 250][seed % 3]);
+        assert!(ends.iter().filter(|it| it.is_ok()).count() >= gateways, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_streams_attempts_last_while_its_volunteer_is_full_for_most_of_an_hour() {
     let mut crowd = Crowd::new(&[8_192], 1);
     crowd.ask(1_000, 500);
     crowd.rounds(50, 10);
