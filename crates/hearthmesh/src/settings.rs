@@ -13,6 +13,7 @@ use hearthmesh_host::{
     Keyring, Revocations, Trusted, disk,
     http::{Certificate, ReservedPort},
     operator::{CopySecrets, Issuer, PoolDir, Role, check_unchanged, has_manifest, read_secrets},
+    revocations,
 };
 use hearthmesh_model::{Language, Model, language::Part};
 use hearthmesh_protocol::{Identity, Peer, Pool, RoleSecret, SignedPool};
@@ -125,6 +126,10 @@ impl OperatorArgs {
         let issuer = Issuer::open(&path, &pool).context("give --issuer the pool's issuer.key")?;
         Ok((pool, issuer))
     }
+
+    pub fn dir(&self) -> PoolDir {
+        self.public.dir()
+    }
 }
 
 /// The settings of a gateway, an auditor or a verifier.
@@ -178,13 +183,19 @@ impl TrustedArgs {
         disk::make_private(&self.data_dir);
         // A second node on this folder has no use for advice about ports.
         let port = port?;
-        // A restore replaces a verifier's folder.
+        // A restore replaces a verifier's folder, and leaves there what the operator had revoked.
+        let in_folder = self.data_dir.join(revocations::FILE);
         let revoked = match role {
             Role::Verifier => self.key.with_extension("revoked"),
-            _ => self.data_dir.join("revoked"),
+            _ => in_folder.clone(),
         };
         let revocations = Revocations::open(revoked.clone(), &pool)
             .with_context(|| format!("cannot read {}", revoked.display()))?;
+        if role == Role::Verifier {
+            let restored = revocations::read(&in_folder, &pool);
+            revocations
+                .extend(&restored.with_context(|| format!("cannot read {}", in_folder.display()))?);
+        }
         let model = self.public.model(&pool, self.model.as_ref())?;
         let model = model.with_former(self.public.former_models(&pool, self.model.as_ref())?);
         let data_dir = self.data_dir.clone();

@@ -7,8 +7,8 @@
 
 use std::{
     fs,
-    io::{self, ErrorKind},
-    path::PathBuf,
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread,
     time::Duration,
@@ -17,6 +17,7 @@ use std::{
 use hearthmesh_protocol::{
     Notice, Pool, PublicKey, Register, Revoked, Serial, Signature, Terms, decode,
 };
+use hearthmesh_system::files::private_file;
 use parking_lot::RwLock;
 use tokio::{sync::watch, time::timeout};
 
@@ -27,6 +28,9 @@ use crate::{
 
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const SAVE_RETRY: Duration = Duration::from_millis(500);
+
+/// In a gateway's or an auditor's folder, and in a verifier's after a restore.
+pub const FILE: &str = "revoked";
 
 /// Revoked serials, each with the issuer's signature.
 pub type Signed = Revoked;
@@ -42,26 +46,13 @@ pub struct Revocations {
 impl Revocations {
     /// Those in the file at `path`, where the later ones are kept too.
     pub fn open(path: PathBuf, pool: &Pool) -> io::Result<Self> {
-        let text = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            text => text?,
-        };
-        // One to a line, so that damage takes no others along.
-        let lines = text.split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
-        let lines = Vec::from_iter(lines.map(|line| read_line(line, pool)));
-        if lines.contains(&None) {
-            tracing::warn!(
-                "some lines of {} are damaged or another pool's, and are passed over",
-                path.display()
-            );
-        }
-        let found: Signed = lines.into_iter().flatten().collect();
+        let found = read(&path, pool)?;
         let ((wake, woken), (synced, shown)) = (mpsc::sync_channel(1), watch::channel(found.len()));
         let all = Arc::new(RwLock::new(found));
         let (shared, root) = (all.clone(), pool.root);
         let write = move || {
             let all = shared.read().clone();
-            let text: String = all.iter().map(|it| hex::encode(pack(&(root, it))) + "\n").collect();
+            let text = lines_of(&all, root);
             disk::replace(&path, &[text.as_bytes()]).map(|()| synced.send_replace(all.len()))
         };
         thread::Builder::new().name("revocations".into()).spawn(move || {
@@ -114,6 +105,37 @@ impl Revocations {
         let mut synced = synced.clone();
         timeout(SAVE_TIMEOUT, synced.wait_for(|it| *it >= count)).await.is_ok_and(|it| it.is_ok())
     }
+}
+
+/// Those of this `pool` in the file at `path`, if there is one.
+pub fn read(path: &Path, pool: &Pool) -> io::Result<Signed> {
+    let text = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        text => text?,
+    };
+    // One to a line, so that damage takes no others along.
+    let lines = text.split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
+    let lines = Vec::from_iter(lines.map(|line| read_line(line, pool)));
+    if lines.contains(&None) {
+        tracing::warn!(
+            "some lines of {} are damaged or another pool's, and are passed over",
+            path.display()
+        );
+    }
+    Ok(lines.into_iter().flatten().collect())
+}
+
+/// Adds `news` to the file at `path`, which no running node may own, and syncs it.
+pub fn append(path: &Path, pool: &Pool, news: &Signed) -> io::Result<()> {
+    let mut file = private_file().append(true).create(true).open(path)?;
+    // The last line may have been cut short.
+    file.write_all(format!("\n{}", lines_of(news, pool.root)).as_bytes())?;
+    file.sync_data()?;
+    disk::sync_name(path)
+}
+
+fn lines_of(all: &Signed, root: PublicKey) -> String {
+    all.iter().map(|it| hex::encode(pack(&(root, it))) + "\n").collect()
 }
 
 /// None if it is damaged, or not of this `pool`.

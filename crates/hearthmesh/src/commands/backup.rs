@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use hearthmesh_host::{disk, http::Resource};
+use hearthmesh_host::{disk, http::Resource, revocations};
 use hearthmesh_ledger::{CheckedBackup, Directory, check_backup};
 use hearthmesh_protocol::{Peer, Pool};
 use hearthmesh_system::files::private_file;
@@ -32,7 +32,7 @@ pub struct RestoreArgs {
     /// The data directory of a stopped verifier that has lost its ledger
     #[arg(long, env = "HEARTHMESH_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
-    /// The pool file, by which another pool's backup is refused [default: pool.toml, if that is here]
+    /// The pool file, by which another pool's backup is refused. What `issuer.revoked` beside it holds stays revoked [default: pool.toml, if that is here]
     #[arg(long, env = "HEARTHMESH_POOL", value_name = "FILE")]
     pool: Option<PathBuf>,
 }
@@ -109,12 +109,27 @@ fn open_state(state: &[u8]) -> Result<StateMachine> {
 }
 
 impl RestoreArgs {
+    fn files(&self) -> Option<PoolArgs> {
+        let in_this_folder = Some(PathBuf::from("pool.toml")).filter(|it| it.exists());
+        self.pool.clone().or(in_this_folder).map(|pool| PoolArgs { pool })
+    }
+
+    /// Leaves for the verifier what the operator has revoked, since the backup may be older. Gives how many.
+    fn pass_on_revocations(&self) -> Result<usize> {
+        let Some(files) = self.files() else { return Ok(0) };
+        let (pool, path) = (files.load()?, files.dir().revoked_file());
+        let revoked = revocations::read(&path, &pool)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        if !revoked.is_empty() {
+            revocations::append(&self.data_dir.join(revocations::FILE), &pool, &revoked)?;
+        }
+        Ok(revoked.len())
+    }
+
     /// Fails if the pool file, or else the data directory, shows a backup's `state` to be another pool's.
     fn check_pool(&self, state: &[u8]) -> Result<()> {
         let Some(root) = open_state(state)?.root() else { return Ok(()) };
-        let in_this_folder = Some(PathBuf::from("pool.toml")).filter(|it| it.exists());
-        if let Some(pool) = self.pool.clone().or(in_this_folder) {
-            let files = PoolArgs { pool };
+        if let Some(files) = self.files() {
             ensure!(
                 files.load()?.root == root,
                 "it is a backup of another pool than that of {}; take the right one, or give --pool its pool file",
@@ -135,6 +150,7 @@ pub fn restore(args: RestoreArgs) -> Result<Outcome> {
     disk::make_private(&args.data_dir);
     let vet = |state: &[u8]| args.check_pool(state).map_err(|why| format!("{why:#}"));
     let head = Directory::new(&args.data_dir, None).restore(BufReader::new(backup), vet);
+    let revoked = if head.is_ok() { args.pass_on_revocations() } else { Ok(0) };
     // Even after a failure, which leaves an empty ledger.
     let handed_over = hand_over(&path, &missing, &owner);
     let head = head.with_context(|| format!("cannot restore {file} into {directory}"))?;
@@ -142,6 +158,13 @@ pub fn restore(args: RestoreArgs) -> Result<Outcome> {
         eprintln!("Give all of {directory} to the verifier's user; that failed here: {error}");
     }
     println!("Restored {} verdicts into {directory}.", head.count);
+    match revoked {
+        Ok(0) => {}
+        Ok(count) => println!("The {count} that were revoked from this folder stay revoked."),
+        Err(why) => eprintln!(
+            "Run `hearthmesh publish` before any gateway starts, to keep what was revoked: {why:#}"
+        ),
+    }
     println!("Now start every verifier: this one waits for them all, in case one has more.");
     Ok(Outcome::Fine)
 }

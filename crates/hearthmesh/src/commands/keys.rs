@@ -110,6 +110,9 @@ pub fn publish(args: Args) -> Result<Outcome> {
     if sent.is_ok() || register::is_issuer_news(&signed) {
         args.hand_out(&signed);
     }
+    if sent.is_ok() && !args.offline {
+        super::revoke::give_back(&args.pool.dir(), &signed)?;
+    }
     sent
 }
 

@@ -1,7 +1,10 @@
 //! `hearthmesh revoke`: withdraws tokens or invitations, everywhere and for good.
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_host::operator::Grant;
+use hearthmesh_host::{
+    operator::{Grant, Issuer, PoolDir},
+    revocations,
+};
 use hearthmesh_protocol::{Invitation, Name, Notice, Pool, Serial};
 use hearthmesh_trust::Confirmation;
 
@@ -52,6 +55,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         "this pool never issued that {noun}; give all of it, or its serial or name in `hearthmesh list`"
     );
     let notices = Vec::from_iter(numbers.iter().map(|it| Notice::revoke(serial(*it), &issuer.key)));
+    note(&args.pool, &pool, &notices);
     // All go to the gateways first, since in an outage the ledger takes none.
     let first_polls = Vec::from_iter(notices.iter().map(|it| register::tell_gateways(&pool, it)));
     for ((number, notice), first) in numbers.iter().zip(&notices).zip(first_polls) {
@@ -73,6 +77,41 @@ pub fn run(args: Args) -> Result<Outcome> {
         }
     }
     Ok(Outcome::Fine)
+}
+
+/// Keeps them on the operator's own disk, for a restore that no node's outlives. A folder that cannot be written must
+/// not hold a revocation up.
+fn note(args: &OperatorArgs, pool: &Pool, notices: &[Notice]) {
+    let signed = notices.iter().filter_map(|it| match it {
+        Notice::Revoke(serial, signature) => Some((*serial, *signature)),
+        Notice::Pool(_) => None,
+    });
+    let path = args.dir().revoked_file();
+    if let Err(error) = revocations::append(&path, pool, &signed.collect()) {
+        eprintln!(
+            "Cannot add to {}, so a restore after the loss of every disk would undo this: {error}",
+            path.display()
+        );
+    }
+}
+
+/// Has the ledger save again what was revoked from this folder, if a restore has lost that.
+pub(super) fn give_back(dir: &PoolDir, pool: &Pool) -> Result<()> {
+    let path = dir.revoked_file();
+    let noted = revocations::read(&path, pool)
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    // A folder that has only the root key cannot ask what the ledger has.
+    let issuer = Issuer::open(&dir.issuer_file(), pool).ok();
+    let Some(issuer) = issuer.filter(|_| !noted.is_empty()) else { return Ok(()) };
+    let saved = register::read(pool, &issuer)?.revoked;
+    for serial in noted.into_keys().filter(|it| !saved.contains_key(it)) {
+        // Signed anew, since only the present issuer is heard.
+        register::save(pool, &Notice::revoke(serial, &issuer.key))
+            .context("the ledger lacks a revocation; it is safe to repeat")?;
+        let (Serial::Token(number) | Serial::Invitation(number)) = serial;
+        println!("The ledger had lost that {number} is revoked, and has saved it again.");
+    }
+    Ok(())
 }
 
 /// For each gateway, the id of the run that has the revocation, or why none said so.

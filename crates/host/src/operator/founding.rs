@@ -284,6 +284,11 @@ impl PoolDir {
         self.0.join("issuer.key")
     }
 
+    /// What the operator has revoked. It may be copied anywhere.
+    pub fn revoked_file(&self) -> PathBuf {
+        self.0.join("issuer.revoked")
+    }
+
     /// For the relay's machine only.
     pub fn relay_key_file(&self) -> PathBuf {
         self.0.join("keys/relay.key")
