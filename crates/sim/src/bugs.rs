@@ -30,7 +30,7 @@ pub enum Bug {
 impl Bug {
     /// Whether it takes a hundred schedules or more to catch, so that only `scripts/plant-bugs` tries.
     pub fn is_seldom_seen(self) -> bool {
-        matches!(self, Self::CountedEpochs | Self::DrawNotCommitted | Self::PollOnce)
+        matches!(self, Self::CountedEpochs | Self::PollOnce)
     }
 
     /// The invariant that has to catch it.

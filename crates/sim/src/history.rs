@@ -176,6 +176,10 @@ pub enum Event {
     Settled(Answer),
     /// The table has this later volunteer.
     MoveTaken(News),
+    /// The table says that it has the answer's whole route.
+    EndTaken(Answer),
+    /// The log has opened the draw of this attempt.
+    DrawTaken(RequestId),
     Revoked {
         token: u64,
     },
@@ -221,6 +225,10 @@ pub struct History(Vec<(Moment, Event)>);
 impl Hop {
     pub fn new(request: RequestId, volunteer: PublicKey) -> Self {
         Self { attempt: (u128::from_le_bytes(request.0) % 1_000_000_000_000) as u64, volunteer }
+    }
+
+    pub fn is_of(self, request: RequestId) -> bool {
+        self == Self::new(request, self.volunteer)
     }
 }
 

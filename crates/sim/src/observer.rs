@@ -7,7 +7,7 @@ use std::{
 };
 
 use hearthmesh_judge::{Judge, Profile};
-use hearthmesh_protocol::{Member, PublicKey, Serial, Standing};
+use hearthmesh_protocol::{Member, PublicKey, RequestId, Serial, Standing};
 use hearthmesh_trust::{Fact, Label, Receipt, label};
 use hearthmesh_verifier::StateMachine;
 use parking_lot::Mutex;
@@ -40,6 +40,7 @@ struct Committed {
     entries: u64,
     cases: Vec<Case>,
     news: BTreeSet<News>,
+    ends: BTreeSet<Answer>,
 }
 
 impl Observer {
@@ -121,13 +122,20 @@ impl Observer {
     }
 
     /// A replica has come to this `state` after so many `entries`, whose findings had these `hits`. Each is marked with
-    /// whether listed keys vouched for it.
-    pub fn handle_entry(&self, entries: u64, state: &StateMachine, hits: &[(Hop, bool)]) {
+    /// whether listed keys vouched for it. The last entry opened the `draws` of these attempts.
+    pub fn handle_entry(
+        &self,
+        entries: u64,
+        state: &StateMachine,
+        hits: &[(Hop, bool)],
+        draws: impl Iterator<Item = RequestId>,
+    ) {
         let ledger = &mut *self.ledger.lock();
         if entries <= ledger.entries {
             return;
         }
         ledger.entries = entries;
+        draws.for_each(|it| self.log(Event::DrawTaken(it)));
         for &(hop, is_vouched_for) in hits {
             if ledger.news.insert(News::Hit(hop)) {
                 self.log(Event::HitTaken { hop, is_vouched_for });
@@ -151,10 +159,10 @@ impl Observer {
             }
         }
         ledger.cases = cases;
-        self.note_labels(state, &mut ledger.news);
+        self.note_labels(state, ledger);
     }
 
-    fn note_labels(&self, state: &StateMachine, news: &mut BTreeSet<News>) {
+    fn note_labels(&self, state: &StateMachine, Committed { news, ends, .. }: &mut Committed) {
         for (answer, followed) in self.answers.lock().iter_mut().enumerate() {
             let reading = state.answers.read(&followed.receipt, state.judge.roster());
             let label = label(&followed.receipt, &reading);
@@ -177,6 +185,9 @@ impl Observer {
                 if news.insert(moved) {
                     self.log(Event::MoveTaken(moved));
                 }
+            }
+            if reading.row.is_route_complete() && ends.insert(answer) {
+                self.log(Event::EndTaken(answer));
             }
             if label == Label::Tainted {
                 news.insert(News::taint(followed.receipt.id));

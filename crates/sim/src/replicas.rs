@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use hearthmesh_host::Keyring;
 use hearthmesh_judge::Budget;
 use hearthmesh_ledger::{Draft, Hash, Machine, Network, Seat};
-use hearthmesh_protocol::{Identity, Record, decode, encode};
+use hearthmesh_protocol::{Identity, Record, Report, decode, encode};
 use hearthmesh_testbed::Program;
 use hearthmesh_trust::Entry;
 use hearthmesh_verifier::StateMachine;
@@ -107,8 +107,14 @@ impl Machine for Observed {
     fn apply(&mut self, command: &[u8]) -> Result<Vec<Draft>, Box<dyn Error + Send + Sync>> {
         let drafts = self.state.apply(command)?;
         self.entries += 1;
-        self.note_hits(&Entry::decode(command)?.1.records);
-        self.observer.handle_entry(self.entries, &self.state, &self.hits);
+        let (_, entry) = Entry::decode(command)?;
+        self.note_hits(&entry.records);
+        let news = entry.batches.iter().flat_map(|it| &it.reports).filter_map(|it| match it {
+            Report::Draws(news) => Some(news),
+            _ => None,
+        });
+        let draws = news.flat_map(|it| &it.opened).map(|it| it.request);
+        self.observer.handle_entry(self.entries, &self.state, &self.hits, draws);
         Ok(drafts)
     }
 

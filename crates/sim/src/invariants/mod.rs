@@ -13,6 +13,7 @@ macro_rules! require {
 mod audits_are_not_cut_short;
 mod bad_news_is_copied;
 mod draws_hold_settlement;
+mod ends_have_their_routes;
 mod everything_resumes;
 mod flags_taint;
 mod hits_count_once;
@@ -68,6 +69,7 @@ pub fn check(history: &History) -> Result<(), Violation> {
         taints_stay,
         unverified_never_rises,
         flags_taint,
+        ends_have_their_routes,
         labels_are_true,
         audits_are_not_cut_short,
         draws_hold_settlement,
