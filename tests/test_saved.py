@@ -21,6 +21,7 @@ import pytest
 import requests
 from common import BINARY, ROOT, Process, eventually, fetch, get, hearthmesh
 from pool import Pool, small
+from pool.date import Date
 from pool.gateway import Gateway
 
 
@@ -63,6 +64,8 @@ def test_the_runbooks_restore_loses_nothing_unseen_with_lagging_survivors_a_revo
         # All this is saved by a bare majority, after the backup.
         leaked = pool.command("token", "mallory", "--operator")
         pool.command("revoke", "token", leaked)
+        # So that only the nodes can bring it back.
+        (pool.files / "issuer.revoked").unlink()
         honest = pool.volunteer("honest", pool.invite(2), "--class", "exact")
         honest_name = joined(honest)
         right = eventually(lambda: honest_name in (it := gateway.answer())["route"].split(",") and it, "the newcomer serves")
@@ -282,6 +285,17 @@ def test_a_confirmed_revocation_outlives_a_power_cut_that_leaves_no_majority(poo
 def test_only_its_owner_can_read_a_trusted_nodes_data(pool):
     for path in [*(disk(pool, name) for name in pool.named("gateway", "auditor", "verifier")), disk(pool, "verifier:0") / "ledger.redb"]:
         assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0, path
+
+
+def test_the_token_that_a_command_sends_is_void_within_an_hour(tmp_path):
+    date = Date(tmp_path)
+    with Pool.up(tmp_path, small(1)) as pool:
+        for off_s, codes in (0, [0, 0]), (-3600, [2, 0]):
+            date.set_off(off_s)
+            run = lambda *words: subprocess.run([*date.prefix, BINARY, *words, "--pool", pool.cluster["pool"]], capture_output=True, text=True)
+            backup, listing = run("backup", tmp_path / "backup"), run("list")
+            assert [backup.returncode, listing.returncode] == codes
+            assert ("expired" in backup.stderr, "no majority" in listing.stderr) == (off_s < 0,) * 2, backup.stderr
 
 
 def test_commands_go_on_from_a_verifier_that_falls_silent_and_leave_it_no_lasting_token(pool, tmp_path):

@@ -13,3 +13,5 @@
 **Cost.** Two further writes for each record of moves, of which a gateway makes at most 50 a second.
 
 **What is left.** If no other trusted node was in reach and the gateway's disk is lost, nothing tells a move to the cheater from a move to somebody honest. The answer then reads `unverified` with `"route_complete": false`, for good.
+
+**No fix exists for that.** A stream has its receipt before it moves, so the id cannot name the later route. The volunteers know, but not for which answer, and a cheater would not say. To move only once a copy is safe would stop inference in an outage, against promise 4. To taint every such answer at any verdict would cry wolf. `an_answer_whose_moves_were_lost_…` in `crates/trust/tests/labels/alike.rs` plays both histories.

@@ -13,3 +13,9 @@
 **Cost.** A recheck may be made twice.
 
 **What is left.** A recheck that began after the backup is lost with its term. `checked` and `expired` answers can turn `unverified`: to a restored ledger, one that was never tainted looks like one whose taint has lost every copy.
+
+**No fix exists for either.** Both rest on what happened after the backup, and a disk that has gone back looks like one that has not. So no survivor can prove that nothing more happened.
+
+- Trusted nodes could keep `checked` and give it back. But in one history a later verdict tainted the answer and was lost with its copies, and the answer would go from `tainted` to `checked`. `a_restore_vouches_for_no_answer_…` in `crates/trust/tests/labels/alike.rs` plays both.
+- The restored ledger's time could jump ahead, so that `expired` returns at once. By the date it would also expire young answers after any long outage, and drop them from lists. It would also say "never tainted" sooner.
+- Nodes could keep a recheck's outcome. Where that record is lost, a pair that showed its hop and has since dropped it looks like one that hid it. The test above holds that neither is stopped.

@@ -1,5 +1,6 @@
 //! Labels, from a gateway's book through the ledger's table to a look-up.
 
+mod alike;
 mod expiry;
 mod known_issues;
 mod ledger;

@@ -144,15 +144,26 @@ fn a_silence_outlives_its_gateways_disk_and_key_unless_that_was_stolen() {
         let mut ledger = Ledger::new();
         let mut run = Run::new(&ledger, 0, 7);
         run.gather(vec![begun(1), silence(1), hit(2)]);
-        let mut carrier = Outbox::new(NodeKind::Other, key(AUDITOR), []);
+        let mut carrier =
+            Outbox::new(NodeKind::Other, key(AUDITOR), [NodeKind::Other, NodeKind::Gateway]);
         hand_over(0, &mut run.outbox, &mut carrier);
         ledger.publish(|pool| {
             let old = std::mem::replace(&mut pool.gateways[0], peer(NEW_KEY)).key;
             pool.routine_keys.extend(is_routine.then_some(old));
         });
+        let before = ledger.judge.clone();
         ledger.serve(1_000, &mut carrier);
         assert_eq!(ledger.member(PAIR[0]).unwrap().orders.withheld, is_routine);
+        assert_eq!(ledger.judge == before, !is_routine, "a stolen key changes nothing");
         assert_eq!(ledger.judge.tally().hits, 0, "a hit has to be recomputed first");
+
+        let mut heir = Run::new(&ledger, 1, 8);
+        assert_eq!(hand_over(1_000, &mut carrier, &mut heir.outbox), 1);
+        ledger.serve(2_000, &mut heir.outbox);
+        repair(&mut heir, &ledger, AUDITOR);
+        ledger.serve(5_000, &mut heir.outbox);
+        ledger.serve(5_000, &mut carrier);
+        assert_eq!((ledger.judge.tally().hits, carrier.records().count()), (1, 0));
     }
 }
 
