@@ -11,6 +11,7 @@ from typing import Any
 import pytest
 from common import BINARY, Process, eventually, hearthmesh
 from pool import Pool
+from pool.machines import by_link
 from test_exact import checked_answer
 
 STAGES = 4
@@ -157,3 +158,21 @@ def test_one_process_serves_several_adjacent_stages(tmp_path: Path) -> None:
         checked_answer(pool)
         assert large.stop(signal.SIGTERM) == 0 and pool.ledger() == []
         pool.run("alone", BINARY, "volunteer", "--join", pool.command("invite"), "--stages", 2).says("--uses 2")
+
+
+def test_machines_with_several_stages_come_back_to_their_own_and_one_moves_if_others_stay_away(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 4]) as pool:
+        link, machines = pool.command("invite", "--uses", 6), []
+        for number in range(3):
+            machines.append(by_link(pool, f"run-{number}", link, "--stages", 2))
+            eventually(lambda: len(online(pool)) == 2 * len(machines), "it serves both its stages", 60)
+        stages = [sorted(re.findall(r"Joined as s(\d)", it.log.read_text())) for it in machines]
+        twins = [it for it, own in zip(machines, stages, strict=True) if stages.count(own) == 2]
+        assert [it.stop(signal.SIGTERM) for it in machines] == [0, 0, 0]
+        # The gateway forgets them.
+        time.sleep(17)
+        for twin in twins:
+            twin.start()
+            assert twin.says(r"needs this machine in stage (\d)") == max(stages, key=stages.count)[0]
+        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1, 1, 1], "one has filled the gap", 90)
+        checked_answer(pool)

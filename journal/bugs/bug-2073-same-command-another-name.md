@@ -6,8 +6,8 @@
 
 **Cause.** The gateway forgets a silent machine after 15 s, and then placed it as a newcomer. Besides, the wait before a rescue ran on while nobody could be sent, so when a whole pool came back its first machines were moved at once.
 
-**Fix.** A machine gets the stage in its offer, or else that of its newest name, if it still fits. The usual moves even things out later. One with several stages cannot be moved later, so it goes elsewhere if other stages have fewer machines ([bug 2246](bug-2246-returning-runs-pile-up.md)). The 10 s before a rescue count from when there is somebody to send.
+**Fix.** A machine gets the stage in its offer, or else that of its newest name, if it still fits. The usual moves even things out later. One with several stages is looked at once, 10 s after it is back, and moved whole if other stages still have fewer machines ([bug 2246](bug-2246-returning-runs-pile-up.md)). The 10 s before a rescue count from when there is somebody to send.
 
-**Test.** `machines_that_come_back_…` and `a_pool_whose_machines_all_rest_…` in `crates/dispatch/tests/placer.rs`.
+**Test.** `machines_that_come_back_…`, `machines_with_several_stages_…` and `a_pool_whose_machines_all_rest_…` in `crates/dispatch/tests/placer.rs`.
 
 **Cost.** A machine that returns while another stage is empty first loads its old stage, and a move follows 5 to 10 s later.

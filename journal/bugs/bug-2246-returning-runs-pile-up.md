@@ -6,8 +6,8 @@
 
 **Cause.** An early one left its old stages to fill a gap, and the gap's own machines then got their old stages whatever the layout was.
 
-**Fix.** Such a machine keeps its stages only if they have no more machines than those that a newcomer would get.
+**Fix.** Such a machine gets its old stages. Ten seconds later it is moved whole, if they have more machines than those that a newcomer would get. A first fix decided that at once, so machines that came back together changed names. It also passed over the first to return, so a gap could stay open for good.
 
-**Test.** `machines_with_several_stages_…` in `crates/dispatch/tests/placer.rs`.
+**Tests.** `machines_with_several_stages_…` in `crates/dispatch/tests/placer.rs`, and `test_machines_with_several_stages_…` in `tests/test_joining.py`.
 
-**Cost.** Such machines can still change names and fetch other stages if they return in an uneven order. To avoid that, the pool would have to be able to move a whole run later.
+**Cost.** A machine that has to fill a gap loads its old stages first.

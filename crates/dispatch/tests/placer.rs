@@ -187,23 +187,36 @@ fn a_pool_whose_machines_all_rest_overnight_comes_back_as_it_was() {
     assert_eq!([1, 3].map(|machine| pool.join(machine)), [1, 1]);
 }
 
-/// Four machines of two stages rest, and come back in this `order`. Gives each one's positions.
-fn return_of_runs(order: [usize; 4]) -> [[usize; 2]; 4] {
+/// Four machines of two stages rest, and those in `order` come back, `apart_s` after each other. Each goes where it is
+/// told. Gives their positions a minute later.
+fn return_of_runs(order: &[usize], apart_s: usize) -> Vec<[usize; 2]> {
     let mut pool = Pool::of_runs(4, 8, 2);
     (0..8).for_each(|stage| pool.leave(stage));
     pool.wait(30_000, &[]);
-    order.map(|machine| [0, 1].map(|offset| pool.join(2 * machine + offset)))
+    for second in 0..apart_s * order.len() + 60 {
+        pool.wait(1, &[]);
+        for (place, machine) in order.iter().enumerate().take(1 + second / apart_s) {
+            let own = [2 * machine, 2 * machine + 1];
+            let is_arriving = second == place * apart_s;
+            if is_arriving || own.iter().any(|it| Some(pool.ask(*it).1) != pool.machines[*it].last) {
+                own.into_iter().for_each(|it| pool.leave(it));
+                own.into_iter().for_each(|it| _ = pool.join(it));
+            }
+        }
+    }
+    let position = |stage: usize| pool.machines[stage].last.unwrap().position();
+    order.iter().map(|machine| [position(2 * machine), position(2 * machine + 1)]).collect()
 }
 
 #[test]
-fn machines_with_several_stages_get_their_old_ones_only_if_that_keeps_the_pool_even() {
-    assert_eq!(return_of_runs([1, 0, 3, 2]), [[2, 3], [0, 1], [2, 3], [0, 1]]);
-    assert_eq!(return_of_runs([0, 2, 1, 3]), [[0, 1], [2, 3], [2, 3], [0, 1]]);
+fn machines_with_several_stages_that_come_back_together_get_their_old_ones_in_any_order() {
+    assert_eq!(return_of_runs(&[1, 0, 3, 2], 2), [[2, 3], [0, 1], [2, 3], [0, 1]]);
+    assert_eq!(return_of_runs(&[0, 2, 1, 3], 2), [[0, 1], [0, 1], [2, 3], [2, 3]]);
 }
 
 #[test]
-#[should_panic(expected = "they have other stages")]
-fn known_issue_2073_machines_with_several_stages_that_come_back_in_another_order_are_moved() {
-    let own = [[0, 1], [0, 1], [2, 3], [2, 3]];
-    assert_eq!(return_of_runs([0, 2, 1, 3]), own, "they have other stages");
+fn machines_with_several_stages_fill_a_gap_that_lasts_and_keep_the_pool_even() {
+    assert_eq!(return_of_runs(&[0, 2], 30), [[0, 1], [2, 3]]);
+    assert_eq!(return_of_runs(&[0, 2], 2), [[2, 3], [0, 1]]);
+    assert_eq!(return_of_runs(&[0, 2, 1, 3], 30), [[0, 1], [2, 3], [2, 3], [0, 1]]);
 }

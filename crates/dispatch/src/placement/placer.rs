@@ -48,6 +48,8 @@ struct Known {
     asked_ms: u64,
     /// Until when it counts for its stage without being online there.
     counts_until_ms: u64,
+    /// For the first of several stages that have come back: when to see whether others need their machine more.
+    review_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -118,12 +120,22 @@ impl Placer {
                 view.now_ms + ARRIVAL_MS
             }
         };
+        let is_run_back = || {
+            let names = self.names_of(view, own).map(|id| view.roster.members.get(&id));
+            let mut are_serving = names.map(|it| it.is_some_and(|it| it.standing == Standing::Serving)).peekable();
+            stages > 1 && own.offset() == 0 && are_serving.peek().is_some() && !are_serving.any(|it| it)
+        };
+        let was_silent = before.is_none_or(|it| view.now_ms >= it.asked_ms + SILENCE_MS);
+        let review_ms = match was_silent && is_run_back() {
+            true => Some(view.now_ms + RESCUE_AFTER_MS),
+            false => before.and_then(|it| it.review_ms),
+        };
         let (number, asked_ms) = (own.number, view.now_ms);
         if before.is_none() {
             // So one link takes no more room here than it has uses.
             self.machines.retain(|other, it| (other.link, it.number) != (own.link, number));
         }
-        let known = Known { number, stage, size, stages, asked_ms, counts_until_ms };
+        let known = Known { number, stage, size, stages, asked_ms, counts_until_ms, review_ms };
         self.machines.insert(machine, known);
         self.plan(view);
         Ok(Some((own, self.machines[&machine].stage)))
@@ -185,23 +197,45 @@ impl Placer {
         let newest = served.filter_map(|stage| Some((member_id(view, own, stage)?, stage))).max();
         let stage = applicant.last.or(newest.map(|(_, stage)| stage))?;
         let first = stage.position().checked_sub(own.offset())?;
-        if !(first..first + applicant.stages).all(|position| self.fits(position, applicant.size)) {
+        let mut positions = first..first + applicant.stages;
+        positions.all(|position| self.fits(position, applicant.size)).then_some(stage)
+    }
+
+    /// Moves each machine with several stages that came back a while ago, if others have stayed away and their stages
+    /// need it more. That is its only move, so it is not made before they have had time to come back too.
+    fn review_runs(&mut self, view: View, online: &HashSet<VolunteerId>) {
+        let due = self.machines.iter().filter(|(_, it)| it.review_ms.is_some_and(|ms| ms <= view.now_ms));
+        for (first, stages) in Vec::from_iter(due.map(|(machine, it)| (*machine, it.stages))) {
+            let run = Vec::from_iter((0..stages).map(|offset| first.at_offset(offset)));
+            if !run.iter().all(|it| self.machines.contains_key(it)) {
+                continue;
+            }
+            let needed = self.needier_run(view, online, &run);
+            self.machines.entry(first).and_modify(|it| it.review_ms = None);
+            let moves = needed.into_iter().flat_map(|to| (0..stages).map(move |machine| Move { machine, to: to + machine }));
+            self.send(moves, &run, view.now_ms);
+        }
+    }
+
+    /// The first position of the stages that have fewer machines than those of this `run`, if it can go there.
+    fn needier_run(&self, view: View, online: &HashSet<VolunteerId>, run: &[LinkUse]) -> Option<usize> {
+        let names = run.iter().flat_map(|it| self.names_of(view, it.numbered(self.machines[it].number)));
+        if names.filter_map(|id| view.roster.members.get(&id)).any(|it| it.orders.is_marked()) {
             return None;
         }
-        if applicant.stages == 1 {
-            return Some(stage);
-        }
-        // A machine with several stages cannot be moved later, so it must even the pool out now.
-        let (layout, _) = self.layout(view, &(view.online)());
+        let (mut layout, listed) = self.layout(view, online);
+        let mut listed = listed.iter();
+        layout.machines.retain(|_| listed.next().is_none_or(|it| !run.contains(it)));
         let heads_from = |first: usize| {
             let heads_at =
                 |position| layout.machines.iter().filter(|it| it.stage == position).count();
-            let mut heads = Vec::from_iter((first..first + applicant.stages).map(heads_at));
+            let mut heads = Vec::from_iter((first..first + run.len()).map(heads_at));
             heads.sort_unstable();
             heads
         };
-        let needed = layout.place(applicant.size, applicant.stages)?;
-        (heads_from(first) <= heads_from(needed)).then_some(stage)
+        let Known { stage, size, .. } = self.machines[&run[0]];
+        let needed = layout.place(size, run.len())?;
+        (heads_from(needed) < heads_from(stage.position())).then_some(needed)
     }
 
     fn fits(&self, position: usize, size: Size) -> bool {
@@ -243,6 +277,7 @@ impl Placer {
             self.improve_at_ms = now_ms + IMPROVE_EVERY_MS;
             return;
         }
+        self.review_runs(view, &online);
         for stage in 0..self.demands.len() {
             self.rescue(view, &online, stage);
         }
