@@ -1,12 +1,13 @@
 """A response can be referred to after its gateway has restarted."""
 
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from common import eventually
+from common import eventually, hearthmesh
 from pool import Pool
 from pool.gateway import Gateway
 
@@ -72,8 +73,26 @@ def test_a_theft_has_responses_sealed_anew_and_a_start_from_an_old_pool_file_los
     eventually(lambda: not saved(pool) & open_to_the_thief, "no file is as it was", 20)
     pool.kill("gateway:0")
     gateway["command"] = [word.replace(latest, str(old)) for word in gateway["command"]]
+    pool.start("gateway:0")
+    deadline = time.monotonic() + 60
+    while (status := respond(pool.gateways[1], **later).status_code) == 503:
+        assert time.monotonic() < deadline
+    assert status == 200 and respond(pool.gateways[0], **later).ok
+
+
+def test_a_start_from_an_edition_that_is_then_dropped_loses_no_response(pool: Pool) -> None:
+    later, gateway = store(pool), pool.nodes["gateway:0"]
+    pool.kill("gateway:0")
+    desk = shutil.copytree(pool.files, pool.folder / "desk", ignore=shutil.ignore_patterns("logs"))
+    hearthmesh("rotate", "gateway-0", "--offline", cwd=desk)
+    stray = pool.run(
+        "desk", *(word.replace(str(pool.files), str(desk)) for word in gateway["command"][:-1]), gateway["command"][-1]
+    )
+    stray.says("serving HTTP")
+    time.sleep(2)
+    stray.stop()
     pool.restart("gateway:0")
-    eventually(lambda: respond(pool.gateways[0], **later).ok, "it has the new secret, and the response", 20)
+    assert respond(pool.gateways[0], **later).status_code == 200
 
 
 def test_a_client_is_told_to_try_again_only_while_the_responses_gateway_is_away(pool: Pool) -> None:

@@ -12,7 +12,7 @@ mod files;
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     sync::{
-        Arc,
+        Arc, OnceLock,
         mpsc::{Receiver, SyncSender, sync_channel},
     },
     thread,
@@ -22,7 +22,7 @@ use std::{
 use hearthmesh_host::operator::UserId;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::SetOnce;
+use tokio::sync::watch;
 
 pub use self::files::Files;
 
@@ -39,8 +39,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Store {
     state: Mutex<State>,
-    /// Set once it has all that its disk had.
-    loaded: SetOnce<()>,
+    files: OnceLock<Arc<Files>>,
+    /// It has all of its disk that so many of the gateways' secrets open.
+    secrets_tried: watch::Sender<usize>,
 }
 
 /// One user's view of the store.
@@ -78,23 +79,27 @@ impl Store {
     pub fn keep_in(self: &Arc<Self>, files: Files) {
         let (store, (saver, changes)) = (self.clone(), sync_channel(UNSAVED_MAX));
         self.state.lock().saver = Some(saver);
+        let files = self.files.get_or_init(|| files.into()).clone();
         thread::spawn(move || store.keep_saved(&files, &changes));
     }
 
     fn keep_saved(&self, files: &Files, changes: &Receiver<(UserId, String)>) -> ! {
-        let (mut secret, mut outdated) = (None, VecDeque::new());
+        let (mut last_secrets, mut outdated) = (None, VecDeque::new());
         loop {
-            let present = files.present_secret();
-            if secret.replace(present) != Some(present) {
+            let may_seal_anew = files.secrets.is_present_saved();
+            let secrets = (files.secrets.all().len(), files.present_secret());
+            if last_secrets.replace(secrets) != Some(secrets) {
                 outdated = self.load(files);
-                _ = self.loaded.set(());
+                self.secrets_tried.send_modify(|tried| *tried = secrets.0.max(*tried));
+                continue;
             }
-            let wait = if outdated.is_empty() { LOOK_EVERY } else { Duration::ZERO };
+            let has_work = may_seal_anew && !outdated.is_empty();
+            let wait = if has_work { Duration::ZERO } else { LOOK_EVERY };
             // What cannot be written is still in memory, and the answer book tells of a failing disk.
             if let Ok((user, id)) = changes.recv_timeout(wait) {
                 let json = self.state.lock().peek(user, &id);
                 _ = files.write(user, &id, json.as_deref());
-            } else if let Some((user, id)) = outdated.pop_front() {
+            } else if has_work && let Some((user, id)) = outdated.pop_front() {
                 let json = self.state.lock().peek(user, &id);
                 _ = json.map(|json| files.seal_anew(user, &id, &json));
             }
@@ -139,9 +144,11 @@ impl Shelf {
         state.make_room();
     }
 
-    /// Waits until it has what was kept before a restart.
+    /// Waits until it has what was kept before a restart, under any secret that it knows.
     pub async fn loaded(&self) {
-        self.store.loaded.wait().await;
+        let Store { files, secrets_tried, .. } = &*self.store;
+        let known = files.get().map_or(0, |it| it.secrets.all().len());
+        _ = secrets_tried.subscribe().wait_for(|tried| *tried >= known).await;
     }
 
     /// The JSON list of items that this `id` stands for.

@@ -133,6 +133,8 @@ impl Peers {
                 Question::Response(user, id) => {
                     let shelf = self.responses.shelf(user);
                     if shelf.recall(&id).is_none() {
+                        // Until it has caught up, it may lack the secret of that file.
+                        (!self.is_behind()).then_some(())?;
                         timeout(LOADING_WAIT, shelf.loaded()).await.ok()?;
                     }
                     encode(&shelf.recall(&id).as_deref())

@@ -48,6 +48,12 @@ impl RoleSecrets {
         saved.map_or(latest, |it| it.min(latest))
     }
 
+    /// Whether the ledger is known to list this node, so that the [present](Self::present) one is the pool's for good.
+    pub fn is_present_saved(&self) -> bool {
+        let (register, own) = (self.keyring.register(), self.identity.public_key());
+        register.pool.as_ref().is_some_and(|it| it.secrets_replaced(own).is_some())
+    }
+
     /// For a verifier: the key that is the `evidence` of this edition of the `pool`.
     pub fn signer_in(&self, pool: &Pool) -> Option<Identity> {
         let (known, opened) = (self.all(), pool.open_secrets(&self.identity));

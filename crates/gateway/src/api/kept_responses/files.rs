@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A file shows nothing without the gateways' secret, and a damaged one is dropped.
 //! - A file begins with the number of its secret. One whose secret this gateway has yet to hear of is left alone.
-//! - When that secret is replaced, each file is sealed anew.
+//! - Once the ledger has saved a new secret, each file is sealed anew.
 //! - One thread does all the I/O, so a disk that hangs holds up no answer.
 
 use std::{
@@ -24,7 +24,7 @@ type Contents = (UserId, String, String);
 
 pub struct Files {
     folder: PathBuf,
-    secrets: RoleSecrets,
+    pub(super) secrets: RoleSecrets,
 }
 
 impl Files {
