@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -61,6 +62,25 @@ def test_a_relay_on_its_own_machine_stops_and_the_pool_serves_until_it_has_the_n
     relay.start()
     serve_for(pool, 2)
     assert [len(re.findall(JOINED, it.log.read_text())) for it in volunteers] == [1, 1]
+
+
+def test_the_relay_hears_of_its_new_key_at_once_though_a_verifier_is_silent(pool: Pool) -> None:
+    staff(pool)
+    # The relay follows the first, and would try the last before it asked in any other way.
+    pool.signal("verifier:2", signal.SIGSTOP)
+    pool.command("rotate", "relay", "--offline")
+    pool.run("publish", BINARY, "publish", "--pool", pool.cluster["pool"])
+    eventually(lambda: "new edition" in pool.log("verifier:0").read_text(), "the verifier has it", 60)
+    eventually(lambda: "new edition" in pool.log("relay").read_text(), "so has the relay", 4.5)
+
+
+def test_the_pool_serves_on_if_the_relay_is_unplugged_before_its_key_is_replaced(pool: Pool) -> None:
+    volunteers = staff(pool)
+    serve_for(pool, 3)
+    pool.signal("relay", signal.SIGSTOP)
+    pool.command("rotate", "relay")
+    serve_for(pool, 30)
+    assert not any("joins anew" in it.log.read_text() for it in volunteers)
 
 
 def test_volunteers_leave_a_relay_that_holds_on_to_its_replaced_key(pool: Pool) -> None:

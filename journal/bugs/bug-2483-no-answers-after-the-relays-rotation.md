@@ -12,8 +12,10 @@
 - The relay starts afresh when its key is replaced. It goes on if it finds the new key file, and otherwise ends and says so.
 - A volunteer that has yet to reach the relay looks for it every second.
 
-iroh cannot be made to drop its connection to a relay. So a volunteer that is still connected after 4 s, and has not seen the new key, restarts as before. Only a thief's relay, or one that is cut off from the verifiers, holds on like that.
+iroh cannot be made to drop its connection to a relay. So a volunteer that is still connected after 25 s, and has not seen the new key, restarts as before. Only a thief's relay, or one that is cut off from the verifiers, holds on like that.
+
+The wait was 4 s at first. An independent test showed that too short in two cases, in which all volunteers restarted as before. A relay that is unplugged looks connected for up to 20 s. And verifiers refuse the relay's old key, so it tried each of them before it asked over HTTP; now it asks as soon as one fails.
 
 **Tests.** `tests/test_relay_keys.py`.
 
-**Cost.** Until a relay on a machine of its own has its new key file, neighbours with no direct link cannot pass hops, as with any relay that is down. After a long wait iroh can take as long again to reconnect, up to half a minute.
+**Cost.** A thief's relay that keeps its address carries packets, which it cannot read, for 25 s more. Until a relay on a machine of its own has its new key file, neighbours with no direct link cannot pass hops, as with any relay that is down. After a long wait iroh can take as long again to reconnect, up to half a minute.

@@ -198,7 +198,8 @@ fn return_of_runs(order: &[usize], apart_s: usize) -> Vec<[usize; 2]> {
         for (place, machine) in order.iter().enumerate().take(1 + second / apart_s) {
             let own = [2 * machine, 2 * machine + 1];
             let is_arriving = second == place * apart_s;
-            if is_arriving || own.iter().any(|it| Some(pool.ask(*it).1) != pool.machines[*it].last) {
+            if is_arriving || own.iter().any(|it| Some(pool.ask(*it).1) != pool.machines[*it].last)
+            {
                 own.into_iter().for_each(|it| pool.leave(it));
                 own.into_iter().for_each(|it| _ = pool.join(it));
             }

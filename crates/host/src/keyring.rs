@@ -30,7 +30,7 @@ use hearthmesh_transport::{Endpoint, Link};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IndexedRandom;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     task::spawn_blocking,
     time::{sleep, timeout},
 };
@@ -243,28 +243,38 @@ impl Keyring {
                 next => Some(next),
             }
         };
-        let seats = self.first.verifiers.len();
-        loop {
-            for seat in 0..seats {
-                while let Some(news) = ask(seat).await {
-                    news.inspect(|it| self.follow(it)).inspect(|_| on_change());
-                    self.yield_to_ledger();
-                    let hear_date = async { date_at(seat).await.map(|ms| self.follow_date(ms)) };
-                    tokio::join!(hear_date, sleep(FOLLOW_EVERY));
+        let (seats, has_failed) = (self.first.verifiers.len(), Notify::new());
+        let follow = async {
+            loop {
+                for seat in 0..seats {
+                    while let Some(news) = ask(seat).await {
+                        news.inspect(|it| self.follow(it)).inspect(|_| on_change());
+                        self.yield_to_ledger();
+                        let hear_date =
+                            async { date_at(seat).await.map(|ms| self.follow_date(ms)) };
+                        tokio::join!(hear_date, sleep(FOLLOW_EVERY));
+                    }
+                    has_failed.notify_one();
                 }
+                sleep(FOLLOW_EVERY).await;
             }
-            // They may all have been given new keys or addresses while this node was away.
-            let pool = self.pool();
-            let urls = pool
-                .verifiers
-                .iter()
-                .chain(pool.gateways.choose(&mut rand::rng()))
-                .map(|it| it.url.clone())
-                .collect();
-            _ = tokio::join!(
-                timeout(FOLLOW_EVERY, ask_for_edition(self, urls)),
-                sleep(FOLLOW_EVERY)
-            );
+        };
+        // This node's key may have been replaced, or all of theirs while it was away.
+        let catch_up = async {
+            loop {
+                has_failed.notified().await;
+                let pool = self.pool();
+                let asked = pool.verifiers.iter().chain(pool.gateways.choose(&mut rand::rng()));
+                let urls = asked.map(|it| it.url.clone()).collect();
+                _ = tokio::join!(
+                    timeout(FOLLOW_EVERY, ask_for_edition(self, urls)),
+                    sleep(FOLLOW_EVERY)
+                );
+            }
+        };
+        tokio::select! {
+            never = follow => never,
+            never = catch_up => never,
         }
     }
 

@@ -51,8 +51,8 @@ const SILENCE_MS: u32 = 20_000;
 /// From one party. For each new key that it is told of, iroh holds some 16 KB for a minute.
 const HANDSHAKES_PER_S: usize = 32;
 const LOOK_FOR_RELAY_EVERY: Duration = Duration::from_secs(1);
-/// An honest relay asks for the pool file every 2 s, and stops if that has replaced its key.
-const RELAY_STOPS_WITHIN: Duration = Duration::from_secs(4);
+/// An honest relay stops within seconds of its key's replacement. But iroh takes up to 20 s to notice one that is unplugged.
+const RELAY_STOPS_WITHIN: Duration = Duration::from_secs(25);
 
 /// A UDP socket, and the way to the relay.
 #[derive(Clone)]

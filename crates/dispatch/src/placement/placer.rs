@@ -122,8 +122,12 @@ impl Placer {
         };
         let is_run_back = || {
             let names = self.names_of(view, own).map(|id| view.roster.members.get(&id));
-            let mut are_serving = names.map(|it| it.is_some_and(|it| it.standing == Standing::Serving)).peekable();
-            stages > 1 && own.offset() == 0 && are_serving.peek().is_some() && !are_serving.any(|it| it)
+            let mut are_serving =
+                names.map(|it| it.is_some_and(|it| it.standing == Standing::Serving)).peekable();
+            stages > 1
+                && own.offset() == 0
+                && are_serving.peek().is_some()
+                && !are_serving.any(|it| it)
         };
         let was_silent = before.is_none_or(|it| view.now_ms >= it.asked_ms + SILENCE_MS);
         let review_ms = match was_silent && is_run_back() {
@@ -204,7 +208,8 @@ impl Placer {
     /// Moves each machine with several stages that came back a while ago, if others have stayed away and their stages
     /// need it more. That is its only move, so it is not made before they have had time to come back too.
     fn review_runs(&mut self, view: View, online: &HashSet<VolunteerId>) {
-        let due = self.machines.iter().filter(|(_, it)| it.review_ms.is_some_and(|ms| ms <= view.now_ms));
+        let due =
+            self.machines.iter().filter(|(_, it)| it.review_ms.is_some_and(|ms| ms <= view.now_ms));
         for (first, stages) in Vec::from_iter(due.map(|(machine, it)| (*machine, it.stages))) {
             let run = Vec::from_iter((0..stages).map(|offset| first.at_offset(offset)));
             if !run.iter().all(|it| self.machines.contains_key(it)) {
@@ -212,14 +217,22 @@ impl Placer {
             }
             let needed = self.needier_run(view, online, &run);
             self.machines.entry(first).and_modify(|it| it.review_ms = None);
-            let moves = needed.into_iter().flat_map(|to| (0..stages).map(move |machine| Move { machine, to: to + machine }));
+            let moves = needed
+                .into_iter()
+                .flat_map(|to| (0..stages).map(move |machine| Move { machine, to: to + machine }));
             self.send(moves, &run, view.now_ms);
         }
     }
 
     /// The first position of the stages that have fewer machines than those of this `run`, if it can go there.
-    fn needier_run(&self, view: View, online: &HashSet<VolunteerId>, run: &[LinkUse]) -> Option<usize> {
-        let names = run.iter().flat_map(|it| self.names_of(view, it.numbered(self.machines[it].number)));
+    fn needier_run(
+        &self,
+        view: View,
+        online: &HashSet<VolunteerId>,
+        run: &[LinkUse],
+    ) -> Option<usize> {
+        let names =
+            run.iter().flat_map(|it| self.names_of(view, it.numbered(self.machines[it].number)));
         if names.filter_map(|id| view.roster.members.get(&id)).any(|it| it.orders.is_marked()) {
             return None;
         }

@@ -204,7 +204,9 @@ impl Courier {
         // The pool file does not name an issuer that format 2 has replaced.
         let register = self.node.keyring.register();
         let is_saved = move |record: &Record| matches!(record, Record::Ban(Ban::Revocation(serial, by)) if register.revoked.get(serial) == Some(by));
-        let check = move || records.into_iter().partition(|it| is_saved(it) || is_worth_carrying(it, &pool));
+        let check = move || {
+            records.into_iter().partition(|it| is_saved(it) || is_worth_carrying(it, &pool))
+        };
         // If threads hang, it still has to reply. Silence would have the giver close their link, which would
         // start a gateway's watch for that very hang anew.
         let (records, declined): (Vec<_>, _) = match is_only_a_question {
