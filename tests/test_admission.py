@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from common import BINARY, ROOT, Process, eventually, hearthmesh
 from pool import Pool, own_loopback_address
+from pool.ailments import NO_WAY, restart_with
 from test_editions import without_gateway
 from test_secrecy import findings_waiting
 
@@ -228,7 +229,10 @@ def test_a_restore_revives_no_issuer_though_a_freed_seat_has_gone_to_another_cel
         assert pool.gateways[0].call("GET", "/v1/tainted").status_code == 401
 
 
-def test_in_an_outage_a_restarted_relay_knows_the_volunteers_of_a_former_issuer(tmp_path: Path) -> None:
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_in_an_outage_a_restarted_relay_knows_the_volunteers_of_a_former_issuer(
+    tmp_path: Path, loses_disk: bool
+) -> None:
     with Pool.by_hand(tmp_path, relay=True, options=["--stages", 2]) as pool:
         member, unused = start(pool, "member", pool.invite(1)), pool.invite(2)
         name = member.says(JOINED)
@@ -238,7 +242,13 @@ def test_in_an_outage_a_restarted_relay_knows_the_volunteers_of_a_former_issuer(
         thief.says("refuses this invitation")
         pool.kill(*pool.named("verifier", "relay"))
         member.stop()
-        pool.start("relay")
+        if loses_disk:
+            (pool.files / "keys/relay.members").unlink(missing_ok=True)
+            pool.start("relay")
+        else:
+            [gateway] = tomllib.loads(Path(pool.cluster["pool"]).read_text())["gateways"]
+            no_way = NO_WAY.replace("PORT", gateway["address"].rsplit(":", 1)[1])
+            restart_with(pool, "relay", no_way, awaits=False, is_on=True)
         member.start()
         assert member.says(JOINED) == name
         thief.stop()

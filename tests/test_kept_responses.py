@@ -104,7 +104,7 @@ def test_a_client_is_told_to_try_again_only_while_the_responses_gateway_is_away(
     assert respond(other, pool.new_token("eve"), **later).status_code == 400
     pool.start("gateway:0")
     assert eventually(lambda: {respond(other, **later).status_code} - {503}, "its gateway is back", 60) == {200}
-    assert respond(other, **unkept).status_code == 400
+    assert eventually(lambda: {respond(other, **unkept).status_code} - {503}, "it has caught up", 60) == {400}
 
 
 @pytest.mark.xfail(strict=True, reason="the rest of K95: only the gateway that gave a response keeps it")

@@ -10,4 +10,4 @@
 
 **Test.** `test_in_an_outage_a_restarted_relay_knows_the_volunteers_of_a_former_issuer` in `tests/test_admission.py`.
 
-**Cost.** 32 bytes for each binding. A node that has lost that file too still waits for the majority.
+**Cost.** 32 bytes for each binding. A node that has lost that file too asks a gateway every 2 s, and believes it until the ledger is back.

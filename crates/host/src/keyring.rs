@@ -57,6 +57,7 @@ pub struct Keyring {
     pool: watch::Sender<Arc<Pool>>,
     register: RwLock<Arc<Register>>,
     earlier_members: OnceLock<members::Members>,
+    gateways_members: RwLock<members::Members>,
     /// The revocations that this node has heard of.
     pub revocations: Revocations,
     /// The tokens whose signatures held. Each would otherwise cost 30 µs on every request.
@@ -84,6 +85,7 @@ impl Keyring {
             pool: watch::Sender::new(pool),
             register,
             earlier_members: OnceLock::new(),
+            gateways_members: RwLock::default(),
             revocations,
             tokens,
             ledgers_date: Mutex::default(),
@@ -268,6 +270,7 @@ impl Keyring {
                 let urls = asked.map(|it| it.url.clone()).collect();
                 _ = tokio::join!(
                     timeout(FOLLOW_EVERY, ask_for_edition(self, urls)),
+                    self.ask_for_members(endpoint),
                     sleep(FOLLOW_EVERY)
                 );
             }

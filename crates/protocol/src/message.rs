@@ -143,6 +143,8 @@ pub enum ToGateway {
     Binding(Box<(Invitation, Binding)>),
     /// A call from another gateway, about conversations whose caches one of the two has.
     Turns(Bytes),
+    /// A call from the relay or an auditor that has yet to hear from the ledger. The reply is a set of members' hashes.
+    Members,
 }
 
 /// A volunteer introduces itself.

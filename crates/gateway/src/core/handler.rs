@@ -84,6 +84,11 @@ impl Handler for GatewayHandler {
                 let gateway = self.core.node.keyring.seat(Role::Gateway, link.peer());
                 self.ledger.courier.answer(gateway, call, reply);
             }
+            (Ok(ToGateway::Members), Some(reply))
+                if self.is_trusted(link.peer()) || self.is_relay(link.peer()) =>
+            {
+                reply.send(encode(&self.core.node.keyring.members()));
+            }
             (Ok(ToGateway::Binding(shown)), Some(reply)) if link.is_stranger() => {
                 let (invitation, binding) = *shown;
                 if binding.key == link.peer() && self.core.is_lost(&invitation, &binding) {
@@ -123,6 +128,10 @@ impl GatewayHandler {
     fn is_trusted(&self, key: PublicKey) -> bool {
         let roles = [Role::Gateway, Role::Auditor, Role::Verifier];
         roles.into_iter().any(|role| self.core.node.keyring.seat(role, key).is_some())
+    }
+
+    fn is_relay(&self, key: PublicKey) -> bool {
+        self.core.node.keyring.pool().relay.as_ref().is_some_and(|it| it.key == key)
     }
 
     /// Takes a step that has come back. As a rule that needs nothing under the core's lock.

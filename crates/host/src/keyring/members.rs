@@ -2,21 +2,46 @@
 //! tells a member from the thief of the former issuer that invited it.
 //!
 //! Invariant: the file holds only hashes, so one that is damaged or another pool's admits nobody.
+//! A gateway's word counts only until the ledger is heard, and is not saved.
 
 use std::{collections::BTreeSet, fs, path::PathBuf};
 
-use hearthmesh_protocol::{PublicKey, Terms, digest_of};
+use hearthmesh_protocol::{PublicKey, Terms, decode, digest_of, encode, message::ToGateway};
+use hearthmesh_transport::Endpoint;
+use rand::seq::IndexedRandom;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{Keyring, SAVE_AGAIN_AFTER};
+use super::{FOLLOW_EVERY, Keyring, SAVE_AGAIN_AFTER};
 use crate::disk;
 
-pub(super) type Members = BTreeSet<[u8; 32]>;
+pub type Members = BTreeSet<[u8; 32]>;
 
 impl Keyring {
-    /// Whether an earlier start knew `key` to hold these `terms`.
+    /// Whether an earlier start or a gateway knew `key` to hold these `terms`.
     pub(super) fn knew_member(&self, terms: Terms, key: PublicKey) -> bool {
-        self.earlier_members.get().is_some_and(|it| it.contains(&self.hash_member(terms, key)))
+        let hash = self.hash_member(terms, key);
+        self.earlier_members.get().is_some_and(|it| it.contains(&hash))
+            || self.gateways_members.read().contains(&hash)
+    }
+
+    /// Those of its register who are not revoked, for a node that has none.
+    pub fn members(&self) -> Members {
+        let register = self.register();
+        let good =
+            register.bound.values().filter(|it| !self.revocations.put_out(&register, it.terms));
+        good.map(|it| self.hash_member(it.terms, it.key)).collect()
+    }
+
+    /// Asks some gateway for [those](Self::members), unless the ledger has been heard.
+    pub(super) async fn ask_for_members(&self, endpoint: &Endpoint) -> Option<()> {
+        let pool = Some(self.pool()).filter(|it| it.edition > 1 && self.register().version == 0)?;
+        let gateway = pool.gateways.choose(&mut rand::rng())?;
+        let link = endpoint.dial(gateway.key, &gateway.link_address()).await.ok()?;
+        let reply = link.call(encode(&ToGateway::Members), FOLLOW_EVERY).await;
+        link.close();
+        let members = decode::<Members>(&reply.ok()?).ok().filter(|it| !it.is_empty())?;
+        *self.gateways_members.write() = members;
+        Some(())
     }
 
     /// Reads `file`, and then has it follow the register, for ever.
