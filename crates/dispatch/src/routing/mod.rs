@@ -2,6 +2,7 @@
 
 mod penalties;
 mod router;
+mod windows;
 
 pub(crate) use penalties::Party;
 pub use router::NoRoute;
