@@ -97,17 +97,12 @@ def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_che
         pool.kill("gateway:0")
         hang.unlink()
         [pool.start(it) for it in [*verifiers, "gateway:0"]]
-        profile = lambda: pool.gateways[0].get(f"/v1/cases/{cheater}", pool.operator) or {}
-        # Its heir counts the hits of those draws that it takes over.
-        is_flagged = lambda: pool.verdicts() == {cheater: "flagged"}
-        eventually(lambda: pool.get("/v1/status").get("auditing") and (complete(pool, [5, 6, 7]) or is_flagged()), "it audits again", 60)
-        before = eventually(lambda: profile() or is_flagged() and {"clean_hops": 0}, "the ledger answers")["clean_hops"]
-        if not all(complete(pool, [5, 6, 7]) for _ in range(100)):
-            eventually(is_flagged, "only a flag may fail a request")
-        eventually(lambda: is_flagged() or profile().get("clean_hops", 0) >= before + 100, "every hop is checked", 30)
-        case = profile()
-        assert is_flagged() or case["quarantined"] == (case["hits"] > 0), case
-        assert pool.verdicts() in ({}, {cheater: "flagged"})
+        profile = lambda: pool.gateways[0].get(f"/v1/cases/{cheater}", pool.operator)
+        eventually(lambda: pool.get("/v1/status").get("auditing") and complete(pool, [5, 6, 7]), "it audits again", 60)
+        before = profile()["clean_hops"]
+        assert all(complete(pool, [5, 6, 7]) for _ in range(100))
+        eventually(lambda: profile()["clean_hops"] >= before + 100, "every hop is checked", 30)
+        assert profile()["hits"] == 0 and not profile()["quarantined"] and not pool.ledger()
 
 
 def test_a_draw_outlives_its_gateway_and_its_auditor_and_costs_nothing_if_that_can_vouch_for_it(tmp_path):
