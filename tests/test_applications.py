@@ -145,14 +145,16 @@ def test_an_answer_keeps_its_schema_streamed_or_not_whatever_the_stops(pool):
 
 
 def test_tool_choice_says_whether_and_which_and_how_many(pool):
-    more = {token(pool, end): -100 for end in ("<|im_end|>", "<|endoftext|>")}
+    endless = {token(pool, end): -100 for end in ("<|im_end|>", "<|endoftext|>")}
     made = [calls(it) for it in chat(pool, tools=TOOLS, tool_choice="required", n=6, temperature=2, parallel_tool_calls=False).choices]
     assert len({name for some in made for name, _ in some}) > 1
-    assert len(chat(pool, tools=TOOLS, tool_choice="required", logit_bias=more, max_tokens=300).choices[0].message.tool_calls) > 2
-    assert len(calls(chat(pool, tools=TOOLS, tool_choice="required", logit_bias=more, parallel_tool_calls=False).choices[0])) == 1
+    assert len(chat(pool, tools=TOOLS, tool_choice="required", logit_bias=endless, max_tokens=300).choices[0].message.tool_calls) > 2
+    for more in {token(pool, "\n"): 100}, endless:
+        assert len(calls(chat(pool, tools=TOOLS, tool_choice="required", logit_bias=more, parallel_tool_calls=False).choices[0])) == 1
     for name in ("add", "add_word", "rest"):
-        choice = chat(pool, tools=TOOLS, tool_choice={"type": "function", "function": {"name": name}}, logit_bias=more).choices[0]
-        assert [called for called, _ in calls(choice)] == [name] and choice.message.content is None
+        for more in {token(pool, "\n"): 100}, endless:
+            choice = chat(pool, tools=TOOLS, tool_choice={"type": "function", "function": {"name": name}}, logit_bias=more).choices[0]
+            assert [called for called, _ in calls(choice)] == [name] and choice.message.content is None
     assert ids(pool, tools=TOOLS, tool_choice="none") == ids(pool)
 
     free = chat(pool, tools=TOOLS, max_tokens=20).choices[0].message

@@ -32,6 +32,9 @@ SCRIPTS = {
 SLIPS = {
     "N": ['<tool_call>{"name', '":"', 'go","arguments":', '{"q"', ": 3}}</tool_call>"],
     "O": ['<tool_call>\n{"name": "', "delete_f", "ile", '", "arguments": ', '{"path": "/a"}}\n</tool_call>'],
+    "T": ['<tool_call>\n{"name": "set", "arguments": {"mode": "', "Fast"],
+    "U": ['fast"', '}}\n</tool_call>\n<tool_call>\n{"name": "', "delete_f"],
+    "V": ["<tool_call>", '\n{"name": "go", "arguments": ', '{"q"'],
     "P": ['{"to": "Hello', "!!", '"}'],
     "Q": ['{"to": "Price 1.500', ", ", 'or less"}'],
     "R": ['{"ids": [', ' "'],
@@ -39,7 +42,7 @@ SLIPS = {
 }
 WORDS = [word for script in SCRIPTS.values() for word in script] + [',"']
 ID = {word: 257 + at for at, word in enumerate([*WORDS, "<|im_start|>", "<|im_end|>"])}
-SLIP_WORDS = [word for script in SLIPS.values() for word in script]
+SLIP_WORDS = list(dict.fromkeys(word for script in SLIPS.values() for word in script))
 SLIP_ID = {word: 257 + at for at, word in enumerate([*SLIP_WORDS, "<|im_start|>", "<|im_end|>"])}
 # It shows only the tools' names, so that large schemas make no long prompt.
 TEMPLATE = """{% for t in tools or [] %}{{ t.function.name }} {% endfor %}{% for m in messages %}{{ m.content }}
@@ -52,7 +55,8 @@ def serving(
     tmp_path_factory: pytest.TempPathFactory, scripts: dict[str, list[str]], known: list[str], ids: dict[str, int]
 ) -> Iterator[Pool]:
     folder = tmp_path_factory.mktemp("own")
-    chains = ([ord(first), *(ids[it] for it in [*words, "<|im_end|>"])] for first, words in scripts.items())
+    # One that ends with a word of another script goes on as that does.
+    chains = [[ord(first), *(ids[it] for it in [*words, "<|im_end|>"])] for first, words in scripts.items()][::-1]
     model = small.write(
         folder / "model.gguf",
         vocabulary=small.byte_vocabulary(known),
@@ -138,18 +142,14 @@ def test_a_value_that_breaks_its_schema_is_given_or_refused_and_never_changed(po
     assert not reply.ok or json.loads(reply.json()["choices"][0]["message"]["content"]) == {"a": 9.51}
 
 
-@pytest.mark.parametrize("script", ["F", "G"])
-@pytest.mark.parametrize(
-    ("parameters", "arguments"), [({"type": "object"}, {"to": 1}), ({"properties": {}}, {}), (None, {})]
-)
-def test_a_tool_that_takes_any_object_gets_the_models_arguments_even_if_it_was_led_to_call(
-    pool: Pool, script: str, parameters: Any, arguments: Any
+@pytest.mark.parametrize(("script", "arguments"), [("F", '{"to": 1}'), ("G", "{}")])
+def test_a_tool_that_lists_nothing_gets_arguments_only_from_a_model_that_meant_to_call(
+    pool: Pool, script: str, arguments: str
 ) -> None:
-    tools = [{"type": "function", "function": {"name": "go", "parameters": parameters}}]
-    biases = OTHERWISE | {ID['{"to"']: 35}
-    more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": biases}
+    tools = [{"type": "function", "function": {"name": "go", "parameters": {"type": "object"}}}]
+    more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord('"'): 30}}
     [call] = chat(pool, asking(script) | more).json()["choices"][0]["message"]["tool_calls"]
-    assert json.loads(call["function"]["arguments"]) == arguments
+    assert json.loads(call["function"]["arguments"]) == json.loads(arguments)
 
 
 @pytest.mark.parametrize("choice", ["auto", "required"])
@@ -226,6 +226,37 @@ def test_a_call_to_a_tool_that_is_not_on_offer_keeps_its_name_or_is_refused_by_i
     assert (reply.status_code, reply.json()["error"]["code"]) == (400, "invalid_schema")
     last = chat(slipping, asked | {"stream": True}).text.split("data: ")[-1]
     assert all("`delete_file`" in it["error"]["message"] for it in (reply.json(), json.loads(last)))
+
+
+@pytest.mark.parametrize("choice", ["required", "allowed_tools"])
+def test_a_later_call_keeps_its_name_though_a_value_of_the_first_was_led(slipping: Pool, choice: str) -> None:
+    tools = offering("delete_folder") + offering("set", parameters={"properties": {"mode": {"enum": ["fast"]}}})
+    among = {"type": choice, choice: {"mode": "required", "tools": tools}}
+    more = {"tools": tools, "tool_choice": choice if choice == "required" else among}
+    asked = asking("T") | more | {"logit_bias": OTHERWISE | {SLIP_ID['fast"']: 35}}
+    reply = slipping.gateways[0].call("POST", "/v1/chat/completions", json=asked)
+    assert reply.status_code == 400 and "`delete_file`" in reply.text
+
+
+def test_no_part_of_a_barred_call_is_given_out(slipping: Pool) -> None:
+    more = {"tools": offering("delete_file", "delete_folder"), "tool_choice": only("delete_folder", "auto")}
+    [cut] = chat(slipping, asking("O") | more | {"max_tokens": len(SLIPS["O"])}).json()["choices"]
+    assert (cut["finish_reason"], cut["message"].get("tool_calls")) == ("length", None)
+    assert "tool_calls" not in chat(slipping, asking("O") | more | {"stream": True}).text
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        SLIP_ID["<tool_call>"],
+        pytest.param(ord("<"), marks=pytest.mark.xfail(strict=True, reason="bug 2407: it is led through the frame")),
+    ],
+)
+def test_a_model_that_is_led_from_words_to_a_call_keeps_its_arguments(slipping: Pool, opening: int) -> None:
+    more = {"tools": offering("go"), "tool_choice": "required", "parallel_tool_calls": False}
+    biases = {opening: 40, SLIP_ID['{"q"']: 35, ord("}"): 20}
+    answer = chat(slipping, asking("P") | more | {"logit_bias": biases}).json()
+    assert json.loads(answer["choices"][0]["message"]["tool_calls"][0]["function"]["arguments"]) == {"q": 3}
 
 
 def test_a_list_is_not_closed_because_the_model_would_quote_its_numbers(slipping: Pool) -> None:

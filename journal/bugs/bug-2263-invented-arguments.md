@@ -12,4 +12,4 @@
 
 **Cost.** A model that would have answered in words, and is forced to call such a tool, gives it no arguments, as in version 2.
 
-**Undone,** since that cost was [bug 2407](bug-2407-arguments-lost-over-a-blank.md).
+[Bug 2407](bug-2407-arguments-lost-over-a-blank.md) has since narrowed what counts as led.

@@ -12,10 +12,10 @@
 | --- | --- |
 | leaves the choice to the model, and has no strict tool | The call, under the model's name. Agent frameworks tell the model that there is no such tool, and it tries again. |
 | has a strict tool, `required`, or `allowed_tools` in the mode `auto` | `invalid_schema`, with that name. |
-| forces one function, or has `allowed_tools` in the mode `required` | A call to a tool that it named, as it asked. |
+| forces one function, or has `allowed_tools` in the mode `required` | A first call to a tool that it named, as it asked. |
 
 Under `required`, a model that would not have called anything is led to a tool on offer, and so is never given a name of its own.
 
 **Test.** `test_a_call_to_a_tool_that_is_not_on_offer_keeps_its_name_or_is_refused_by_it`, and `a_name_that_is_not_on_offer_is_the_models_own_to_write_unless_the_request_forces_its_pick` for seven templates.
 
-**Cost.** A small model's near miss is no longer mended. Under `required`, SmolLM2-135M named a tool of its own in 2 of 24 answers.
+**Cost.** A small model's near miss is no longer mended. This fix caused [bug 2606](bug-2606-faults-of-calls-to-other-tools.md).

@@ -19,7 +19,7 @@ use hearthmesh_model::{
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use self::trials::{Standing, Trials};
+use self::trials::{Ban, Standing, Trials};
 use super::{
     Completions, Grammar, drafts::Outlook, grammar::Masks, guessing::Guesser, head::Order,
 };
@@ -352,12 +352,12 @@ impl Completion {
         self.unreleased.truncate(count - self.released);
         self.guesser.iter_mut().for_each(|it| it.forget(self.tokens.len() - count));
         self.tokens.truncate(count);
-        self.trials.led_from.take_if(|place| *place >= count);
+        self.trials.bans.retain(|it| it.place < count);
     }
 
     fn push(&mut self, piece: Piece, decoder: Decoder) {
-        if self.leads(&piece.pick) {
-            self.trials.led_from.get_or_insert(self.tokens.len());
+        if piece.pick.banned.is_some() {
+            self.trials.bans.push(Ban { place: self.tokens.len(), leads: self.leads(&piece.pick) });
         }
         self.tokens.push(piece.pick.token);
         self.guesser.iter_mut().for_each(|it| it.push(piece.pick.token));

@@ -57,7 +57,7 @@ use self::follower::Follower;
 pub(super) use self::follower::{Admission, Respelling};
 use super::{
     Completions,
-    json::{self, Lark},
+    json::{self, Lark, Subject},
     loosening::{any_object, outline, read_as_meant},
     unusual::Unusual,
     validation::{Validation, has_held_numbers, naming},
@@ -533,13 +533,15 @@ fn compile(tokens: &Tokens, format: &CallFormat, allowed: &mut Allowed) -> Resul
         let (frame, mut schemas) =
             (format.grammar(allowed).context("it is any text")?, Lark::default());
         if let Some(schema) = allowed.schema.as_ref().filter(|_| !allowed.must_call) {
-            json::define(&mut schemas, "answer", schema, true)?;
+            json::define(&mut schemas, "answer", schema, Subject::Answer)?;
         }
         for (index, tool) in allowed.tools.iter().enumerate() {
-            json::define(&mut schemas, &format!("arguments{index}"), &tool.schema, tool.is_strict)?;
+            let subject = Subject::Arguments { is_strict: tool.is_strict };
+            json::define(&mut schemas, &format!("arguments{index}"), &tool.schema, subject)?;
         }
         if !allowed.tools.is_empty() {
-            json::define(&mut schemas, "any_arguments", &any_object(), false)?;
+            let subject = Subject::Arguments { is_strict: false };
+            json::define(&mut schemas, "any_arguments", &any_object(), subject)?;
         }
         let (mark, own_way) = (tokens.mark(), tokens.own_way());
         let marks = format!("{}: <[{mark}]>\nown_way: <[{own_way}]>", json::MARK_RULE);

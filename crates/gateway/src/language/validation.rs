@@ -50,7 +50,12 @@ impl Validation {
     pub(super) fn check(&self, said: &str) -> Result<()> {
         let (mut calls, mut words) = (Vec::new(), String::new());
         if self.format.may_call_in(said) {
-            for part in CallReader::new(&self.format, &self.allowed).push(said, true) {
+            let mut reader = CallReader::new(&self.format, &self.allowed);
+            let parts = reader.push(said, true);
+            if let Some(name) = reader.barred() {
+                bail!("the model called `{name}`, which is not among the tools that it may call");
+            }
+            for part in parts {
                 match part {
                     Part::Thought(_) => {}
                     Part::Words(more) => words += &more,
@@ -76,14 +81,7 @@ impl Validation {
                     validator.as_ref().map_or(Ok(()), |it| fits(it, &tool.schema, arguments));
                 kept.with_context(|| naming(tool))
             });
-            found.reduce(Result::or).unwrap_or_else(|| {
-                let may = self.allowed.takes_other_tools();
-                ensure!(
-                    may,
-                    "the model called `{name}`, which is not among the tools that it may call"
-                );
-                Ok(())
-            })?;
+            found.reduce(Result::or).transpose()?;
         }
         match self.schema.as_ref().zip(self.allowed.schema.as_ref()) {
             _ if !calls.is_empty() => Ok(()),

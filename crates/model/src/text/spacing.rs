@@ -77,9 +77,10 @@ impl Opening {
 
 /// The parts of `mark` between which blanks may stand.
 pub(super) fn pieces_of(mark: &str) -> Vec<String> {
-    let spaced = PUNCTUATION
-        .iter()
-        .fold(mark.replace("][", "] ["), |all, it| all.replace(*it, &format!(" {it} ")));
+    let spaced =
+        PUNCTUATION.iter().fold(mark.replace("][", "] [").replace("><", "> <"), |all, it| {
+            all.replace(*it, &format!(" {it} "))
+        });
     spaced.split(BLANKS).filter(|it| !it.is_empty()).map(String::from).collect()
 }
 
@@ -93,7 +94,7 @@ fn joined(pieces: &[String], blanks: &str) -> String {
     pieces.iter().map(rule).join(&format!(" {blanks} "))
 }
 
-/// The body of a terminal for every spelling of `mark`, with any blanks at its ends.
+/// The body of a terminal for every spelling of `mark`, with any blanks at those ends that are in no string.
 pub(super) fn loosely(mark: &str) -> String {
     for (before, after) in AROUND_IDS {
         if let Some((head, tail)) = mark.split_once(&format!("{before}{ID}{after}")) {
@@ -101,9 +102,11 @@ pub(super) fn loosely(mark: &str) -> String {
             return format!("{head} ({before} {ID_RULE} {})? {tail}", Value::from(after));
         }
     }
+    let joint = |is_in_a_string| if is_in_a_string { "" } else { JOINT_RULE };
+    let before = joint(mark.starts_with(|it: char| it == '"' || it.is_alphabetic()));
     match &pieces_of(mark)[..] {
         [] => "\"\"".into(),
-        pieces => format!("{JOINT_RULE} {} {JOINT_RULE}", joined(pieces, JOINT_RULE)),
+        pieces => format!("{before} {} {}", joined(pieces, JOINT_RULE), joint(mark.ends_with('"'))),
     }
 }
 

@@ -21,8 +21,8 @@ use super::{
 const NAME: &str = "probe_name";
 const ARGUMENTS: &str = r#"{"probe_key": 1}"#;
 const SAID: &str = "probe_text";
-/// What a model may call a tool that is not on offer: letters of any script, digits and `_-./:`.
-const OTHER_NAME_RULE: &str = r"/[A-Za-z0-9_.\/:\x{80}-\x{10ffff}-]{1,128}/";
+/// What a model may write in the name of a tool that is not on offer. One in quotation marks may have spaces too.
+const NAME_LETTERS: &str = r"A-Za-z0-9_.\/:\x{80}-\x{10ffff}\-";
 /// The blanks after thinking where the answer has a form. With more, a model could fill it with them.
 const GAP_RULE: &str = r"/[ \n]{1,4}/";
 
@@ -66,7 +66,7 @@ impl Allowed {
     }
 
     /// Whether its user is to get a call to a tool that is not on offer. Other requests rely on the names.
-    pub fn takes_other_tools(&self) -> bool {
+    fn takes_other_tools(&self) -> bool {
         !self.must_call && !self.are_picked && !self.tools.iter().any(|it| it.is_strict)
     }
 
@@ -370,18 +370,21 @@ impl CallFormat {
         let close = terminal("CLOSE", &self.close, &false_start);
         rules.push(format!("middle: {} | own_way {any_middle}", quote(&self.middle)));
         let calls = allowed.tools.iter().enumerate();
-        let mut calls = Vec::from_iter(
-            calls.map(|(index, it)| format!("{} {middle} arguments{index}", quote(&it.name))),
-        );
-        // With only the names on offer, `delete_file` would become `delete_folder`. A request that forces
-        // a call to the tools that it picks has asked for that.
-        if !(allowed.must_call && allowed.are_picked) {
-            let names = allowed.tools.iter().map(|it| quote(&it.name)).format(" | ");
-            rules.push(format!("OTHER_NAME: {OTHER_NAME_RULE} & ~({names})"));
-            let own = if is_free { "" } else { "own_way" };
-            calls.push(format!("{own} OTHER_NAME {any_middle} any_arguments"));
-        }
-        rules.push(format!("calls: {lead} call further_calls\ncall: {}", calls.join(" | ")));
+        let calls =
+            calls.map(|(index, it)| format!("{} {middle} arguments{index}", quote(&it.name)));
+        rules.push(format!("offered_call: {}", calls.format(" | ")));
+        // With only the names on offer, `delete_file` would become `delete_folder`.
+        let names = allowed.tools.iter().map(|it| quote(&it.name)).format(" | ");
+        let space = if self.middle.starts_with('"') { " " } else { "" };
+        let any_name = format!("/[{NAME_LETTERS}][{space}{NAME_LETTERS}]{{0,127}}/");
+        // A small model copies the words that stand for a name in our own instructions, and so chooses no tool.
+        let or_copied = if allowed.must_call && !self.is_native { r#"| "its" TEXT"# } else { "" };
+        rules.push(format!("OTHER_NAME: {any_name} & ~({names} {or_copied})"));
+        let own = if is_free { "" } else { "own_way" };
+        rules.push(format!("call: offered_call | {own} OTHER_NAME {any_middle} any_arguments"));
+        // A request that forces a call to the tools that it picks has asked for just that.
+        let first = if allowed.must_call && allowed.are_picked { "offered_call" } else { "call" };
+        rules.push(format!("calls: {lead} {first} further_calls"));
         rules.push(format!("further_calls: \"\" {more} {close}"));
         rules
     }
@@ -443,6 +446,10 @@ pub struct CallReader {
     opens_with_name: bool,
     before_first_name: String,
     follows_text: bool,
+    /// The only tools whose calls are given out, if not all are.
+    names: Option<Vec<String>>,
+    /// The first other that was called. Nothing is given out from there on.
+    barred: Option<String>,
     splitter: Splitter,
     state: State,
     /// Perhaps the start of a mark.
@@ -500,6 +507,9 @@ impl CallReader {
             opens_with_name: format.opens_with_name(allowed),
             before_first_name: before_first_name.into(),
             follows_text,
+            names: (!allowed.takes_other_tools())
+                .then(|| allowed.tools.iter().map(|it| it.name.clone()).collect()),
+            barred: None,
             splitter,
             state,
             held: String::new(),
@@ -513,9 +523,17 @@ impl CallReader {
         self.splitter.is_thinking()
     }
 
+    /// Whether the text so far ends inside a call's arguments.
+    pub fn is_in_arguments(&self) -> bool {
+        matches!(self.state, State::Arguments { .. })
+    }
+
     /// What can be told with so much more `text`, which may be the answer's last.
     pub fn push(&mut self, text: &str, is_last: bool) -> Vec<Part> {
         let mut parts = Vec::new();
+        if self.barred.is_some() {
+            return parts;
+        }
         for Span { kind, text } in self.splitter.push(text, is_last) {
             match (kind, self.state) {
                 (SpanKind::Mark, _) => self.thought_has_ended = self.has_thought,
@@ -538,7 +556,20 @@ impl CallReader {
         if matches!(self.state, State::Words) || (is_last && matches!(self.state, State::Before)) {
             parts.push(Part::Words(take(&mut self.held)));
         }
+        let barred = parts.iter().enumerate().find_map(|(at, part)| match (part, &self.names) {
+            (Part::Call(name), Some(names)) if !names.contains(name) => Some((at, name.clone())),
+            _ => None,
+        });
+        if let Some((at, name)) = barred {
+            parts.truncate(at);
+            self.barred = Some(name);
+        }
         parts
+    }
+
+    /// The tool that the text has called, though its user is not to get such a call.
+    pub fn barred(&self) -> Option<&str> {
+        self.barred.as_deref()
     }
 
     fn take_words(&mut self) -> Option<Part> {
@@ -595,6 +626,8 @@ impl CallReader {
         let before =
             if is_first { &self.before_first_name } else { self.format.between.as_ref()? };
         let [held, before, after] = [&self.held, before, &self.format.middle].map(|it| plainly(it));
-        Some(held.strip_prefix(&before)?.strip_suffix('{')?.strip_suffix(&after)?.into())
+        let name = held.strip_prefix(&before)?.strip_suffix('{')?.strip_suffix(&after)?;
+        let has_its_spaces = |it: &&str| it.contains(' ') && it.replace(' ', "") == name;
+        Some(self.held.split('"').find(has_its_spaces).unwrap_or(name).into())
     }
 }

@@ -6,13 +6,16 @@
 //!
 //! Invariant: an answer that would fit its schemas with no mask has the same tokens with one.
 
-use hearthmesh_model::text::Pick;
+use hearthmesh_model::text::{CallReader, Part, Pick};
 
 use super::{Completion, Piece};
 use crate::language::grammar::{Admission, Respelling};
 
 /// Each costs a session. After so many, an answer keeps to its masks.
 const TAKINGS_BACK_MAX: usize = 8;
+
+/// A model that knows how to call may have to be led away from words, and to the tool that is forced.
+const BANS_IN_CALL_MAX: usize = 2;
 
 /// Whether a token is sure to stay in its answer.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,8 +39,16 @@ pub(super) struct Trials {
     held: Vec<Piece>,
     /// Where each lost one began.
     lost: Vec<usize>,
-    /// The first place at which the model was led to say something else than it would have.
-    pub(super) led_from: Option<usize>,
+    /// In the order of their places.
+    pub(super) bans: Vec<Ban>,
+}
+
+/// A place at which an answer has another token than the model's own.
+#[derive(Clone)]
+pub(super) struct Ban {
+    pub(super) place: usize,
+    /// That token says something else.
+    pub(super) leads: bool,
 }
 
 impl Trials {
@@ -68,14 +79,18 @@ impl Trials {
 impl Completion {
     /// Makes the model's own token its next, if that is admitted, and else the one that `pick` has.
     pub(in crate::language) async fn choose(&mut self, mut pick: Pick) -> Piece {
-        let (place, own) = (self.picked(), pick.banned.filter(|it| self.may_try(it.0)));
+        let place = self.picked();
+        let in_call = pick.banned.and_then(|_| self.bans_in_call());
+        // One that had to be led to a call has chosen no tool, nor any spelling.
+        let is_own_call = matches!(in_call, Some([] | [Ban { leads: false, .. }]));
+        let may_try = pick.banned.is_some_and(|it| self.may_try(it.0, in_call.is_some()));
+        let own = pick.banned.filter(|_| may_try || is_own_call);
         let (mut admission, mut is_lost) = (Admission::default(), false);
         if let Some(grammar) = &mut self.grammar {
             admission.is_on_trial = grammar.reply().await.is_ok_and(|it| it.is_on_trial);
             if let Some((token, logprob)) = own
                 && let Some(admitted) = grammar.admission(token).await
-                // A model that had to be led to its call has chosen no tool, nor any spelling.
-                && !(admitted.leaves_the_frame && self.trials.led_from.is_some())
+                && if admitted.leaves_the_frame { is_own_call } else { may_try }
             {
                 (pick, admission) = (Pick { token, logprob, banned: None, ..pick }, admitted);
             }
@@ -88,9 +103,9 @@ impl Completion {
     }
 
     /// A model that had to be led to its JSON does not know the keys, and would invent them without end.
-    /// Its numbers are still its own.
-    fn may_try(&self, token: u32) -> bool {
-        let (Trials { lost, led_from, .. }, text) = (&self.trials, &self.shared.model.text);
+    /// Its numbers are still its own, and so is all in a call if it `knows_calls`.
+    fn may_try(&self, token: u32, knows_calls: bool) -> bool {
+        let (Trials { lost, bans, .. }, text) = (&self.trials, &self.shared.model.text);
         let is_numeral = |token: u32| {
             let shown = text.shown(token);
             shown.iter().any(u8::is_ascii_digit)
@@ -99,7 +114,31 @@ impl Completion {
         let is_at_a_number = is_numeral(token) || self.is_on_trial();
         lost.len() < TAKINGS_BACK_MAX
             && !lost.contains(&self.picked())
-            && (led_from.is_none() || is_at_a_number)
+            && (is_at_a_number || knows_calls || !bans.iter().any(|it| it.leads))
+    }
+
+    /// The bans in the call that is being written, or that may follow, if those are few.
+    fn bans_in_call(&self) -> Option<&[Ban]> {
+        let (allowed, text) = (&self.settings.allowed, &self.shared.model.text);
+        let few_from = |start: usize| {
+            let bans = &self.trials.bans;
+            let since = &bans[bans.partition_point(|it| it.place < start)..];
+            (since.len() <= BANS_IN_CALL_MAX && !allowed.tools.is_empty()).then_some(since)
+        };
+        // This saves a pass over the answer for each token of a model that is led all the way.
+        few_from(self.picked().saturating_sub(BANS_IN_CALL_MAX + 1))?;
+        let (mut reader, mut start) = (CallReader::new(text.calls(), allowed), 0);
+        for (place, token) in self.tokens.iter().enumerate() {
+            for part in reader.push(&String::from_utf8_lossy(text.shown(*token)), false) {
+                match part {
+                    Part::Argument(_) if !reader.is_in_arguments() => start = place + 1,
+                    // The answer is JSON of its own schema.
+                    Part::Words(_) if allowed.schema.is_some() => return None,
+                    _ => {}
+                }
+            }
+        }
+        few_from(start)
     }
 
     fn is_on_trial(&self) -> bool {

@@ -110,11 +110,25 @@ fn each_familys_calls_pass_and_are_read_whole_in_any_spelling_forced_or_not() {
 
 #[test]
 fn a_name_that_is_not_on_offer_is_the_models_own_to_write_unless_the_request_forces_its_pick() {
-    let others =
-        ["g", "go_", "go_once", "gone", "files.delete-3", "files.", "7", "a:b/c", "löschen"];
+    let others = [
+        "g",
+        "go_",
+        "go_once",
+        "gone",
+        "files.delete-3",
+        "files.",
+        "7",
+        "a:b/c",
+        "löschen",
+        "go on",
+        "go ",
+    ];
     for ((family, frame), (seed, other)) in
         FAMILIES.into_iter().cartesian_product((0..).zip(others))
     {
+        if other.contains(' ') && !frame[1].contains("\"NAME\"") {
+            continue;
+        }
         let (text, mut maker) = (published(family), Maker { rng: StdRng::seed_from_u64(seed) });
         let tools = NAMES.map(|it| Tool::new(it, &Value::Null, false).unwrap()).to_vec();
         let mut calls = vec![(other.to_owned(), r#"{"path": "/a"}"#.to_owned())];
@@ -129,13 +143,29 @@ fn a_name_that_is_not_on_offer_is_the_models_own_to_write_unless_the_request_for
             [&free, &forced, &picked].map(|it| matcher(&text, it).unwrap());
         assert!(follows(&may, &said, true) && follows(&must, &said, true), "{family}: {said}");
         assert!(!follows(&must, &said, false), "no model is led to it. {family}: {said}");
-        assert!(!follows(&must_these, &said, true), "{family}: {said}");
-        assert_eq!(calls_in(&text, &forced, &said), calls, "{family}: {said}");
+        assert_eq!(follows(&must_these, &said, true), calls[0].0 == "go", "{family}: {said}");
+        // A user who relies on the names gets nothing from there on, however the answer ends.
+        let before = calls.iter().take_while(|it| it.0 == "go").cloned().collect_vec();
+        assert_eq!(calls_in(&text, &forced, &said), before, "{family}: {said}");
+        let mut reader = CallReader::new(text.calls(), &forced);
+        reader.push(&said, false);
+        assert_eq!(reader.barred(), Some(other), "{family}: {said}");
         // With no mark, only a name on offer tells a call from an answer in JSON.
         if !text.calls().is_bare() {
             assert_eq!(calls_in(&text, &free, &said), calls, "{family}: {said}");
         }
     }
+}
+
+#[test]
+fn a_forced_model_that_copies_our_own_example_has_named_no_tool() {
+    let (text, tools) = (published("smollm2"), vec![Tool::new("go", &Value::Null, false).unwrap()]);
+    let matcher =
+        matcher(&text, &Allowed { tools, must_call: true, ..Allowed::default() }).unwrap();
+    let said = |name| format!(r#"<tool_call>{{"name": "{name}", "arguments": {{}}}}</tool_call>"#);
+    assert!(
+        follows(&matcher, &said("my name"), true) && !follows(&matcher, &said("its name"), true)
+    );
 }
 
 #[test]

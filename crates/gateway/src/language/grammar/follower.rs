@@ -11,6 +11,7 @@
 use anyhow::Result;
 use llguidance::{Matcher, toktrie::SimpleVob};
 use serde::{Deserialize, Serialize};
+use serde_json::Map;
 
 use super::{Tokens, numerals};
 
@@ -105,6 +106,24 @@ impl Nesting {
     }
 }
 
+/// Whether `said` ends with the members of an object, two of which have one key. A parser that only counts
+/// some of the required keys would take the second for one that is missing.
+fn repeats_a_key(said: &[u8]) -> bool {
+    let read = |at: usize| {
+        let members = &said[at + 1..];
+        let object = [b"{", members, b"}"].concat();
+        Some((members, serde_json::from_slice::<Map<_, _>>(&object).ok()?.len()))
+    };
+    let mut starts = (0..said.len()).rev().filter(|at| said[*at] == b'{');
+    let Some((members, keys)) = starts.find_map(read) else { return false };
+    let mut nesting = Nesting::default();
+    let parts_members = |byte: &&u8| {
+        nesting.read(**byte);
+        **byte == b',' && nesting == Nesting::default()
+    };
+    members.iter().filter(parts_members).count() >= keys.max(1)
+}
+
 impl<'a> Follower<'a> {
     pub(super) fn new(tokens: &'a Tokens, matcher: Matcher, takes_first_blanks: bool) -> Self {
         Self {
@@ -125,11 +144,11 @@ impl<'a> Follower<'a> {
         self.state.number.is_some() || self.state.object.is_some()
     }
 
-    /// The tokens that may surely follow. Inside a number on trial there are none.
+    /// The tokens that may surely follow. On trial there are none.
     pub(super) fn mask(&mut self) -> Result<SimpleVob> {
-        match self.state.number {
-            Some(_) => Ok(self.tokens.trie().alloc_token_set()),
-            None => self.matcher.compute_mask_or_eos(),
+        match self.is_on_trial() {
+            true => Ok(self.tokens.trie().alloc_token_set()),
+            false => self.matcher.compute_mask_or_eos(),
         }
     }
 
@@ -187,6 +206,9 @@ impl<'a> Follower<'a> {
         }
         let ends_a_member = self.state.object == Some(Nesting::default()) && b",}".contains(&byte);
         if ends_a_member && self.takes(b'}')? {
+            if repeats_a_key(&self.state.said) {
+                return Ok(false);
+            }
             self.state.object = None;
         }
         if (!was_in_number && self.end_plainly(byte)?)

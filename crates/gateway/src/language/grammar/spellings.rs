@@ -389,6 +389,14 @@ fn no_model_is_led_into_what_only_its_own_choice_makes_right() {
         let matcher = matcher_of(&schema).unwrap();
         assert!(passes(&matcher, said) && !follows(&matcher, said, false), "{said}");
     }
+    let tools = vec![Tool::new("go", &json!({ "type": "object" }), false).unwrap()];
+    let matcher = matcher(Allowed { tools, ..Allowed::default() }).unwrap();
+    let call = |arguments| {
+        format!("<tool_call>{{\"name\": \"go\", \"arguments\": {arguments}}}</tool_call>")
+    };
+    assert!(
+        follows(&matcher, &call("{}"), false) && !follows(&matcher, &call(r#"{"a": 1}"#), false)
+    );
 }
 
 #[test]
@@ -412,6 +420,8 @@ fn very_many_required_keys_may_come_in_any_order() {
         assert!(passes(&matcher, &maker.spell(&value)), "seed {seed}");
         value.as_object_mut().unwrap().remove(&format!("k{}", count - 2));
         assert!(!passes(&matcher, &maker.spell(&value)), "seed {seed}");
+        let repeating = value.to_string().replace('}', &format!(",\"k{}\":1}}", count - 1));
+        assert!(!passes(&matcher, &repeating), "seed {seed}");
     }
 }
 

@@ -30,12 +30,30 @@ const BLANKS: &str = r"[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?";
 /// The rule that stands before a member which only the model itself may choose to write. No text fits it.
 pub(super) const MARK_RULE: &str = "own_member";
 
-/// Adds to `lark` the rule with this `name`, for the JSON that fits `schema`. Unless that `is_strict`, keywords
-/// and formats that cannot be followed are passed over.
-pub(super) fn define(lark: &mut Lark, name: &str, schema: &Value, is_strict: bool) -> Result<()> {
-    screening::check(schema, is_strict)?;
+/// What a schema is of.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Subject {
+    Answer,
+    /// Unless the tool is strict, keywords and formats that cannot be followed are passed over.
+    Arguments {
+        is_strict: bool,
+    },
+}
+
+/// Adds to `lark` the rule with this `name`, for the JSON that fits `schema`.
+pub(super) fn define(lark: &mut Lark, name: &str, schema: &Value, subject: Subject) -> Result<()> {
+    screening::check(schema, subject != Subject::Arguments { is_strict: false })?;
     let mut compiler = Compiler { lark, root: schema, rules: HashMap::new() };
-    let mut body = compiler.rule(vec![schema.clone()])?.context("nothing fits it")?;
+    // Many tools that take no arguments are declared so.
+    let says_nothing = |keyword: &String| {
+        ["type", "title", "description", "$schema"].contains(&&**keyword)
+            || schema[keyword] == json!([])
+    };
+    let is_blank = schema.as_object().is_some_and(|it| it.keys().all(says_nothing));
+    let mut body = match subject {
+        Subject::Arguments { .. } if is_blank => compiler.object_of_own_members()?,
+        _ => compiler.rule(vec![schema.clone()])?.context("nothing fits it")?,
+    };
     // Nothing else tells where a number ends, and a model that may not end its line adds a digit.
     if schema["type"] == "number" || schema["type"] == "integer" {
         body += r" /\r?\n/?";

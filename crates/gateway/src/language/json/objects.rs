@@ -84,6 +84,13 @@ impl Compiler<'_> {
         Ok(Some(self.in_any_order(&members, least.saturating_sub(required).min(COUNTED_MAX), most)))
     }
 
+    /// Any object, though a mask allows only the empty one.
+    pub(super) fn object_of_own_members(&mut self) -> Result<String> {
+        let member = self.members(&Case::default())?.unwrap_or_default().unlisted.join(" | ");
+        let [open, comma, close] = [r"\{ ", " , ", r" \}"].map(|it| self.punctuation(it));
+        Ok(format!("{open} ({MARK_RULE} {member} ({comma} {member})*)? {close}"))
+    }
+
     /// None if nothing fits a required one.
     fn members(&mut self, case: &Case) -> Result<Option<Members>> {
         let keys_of = |keyword| {
@@ -205,7 +212,7 @@ impl Compiler<'_> {
 
     /// The steps for the required `members`, those that need a mark, and the conditions that hold once all have
     /// come. Those for which there is no flag left are counted, so a mask has them in their order. The model
-    /// itself may write them in any, and only validation then sees one that comes twice.
+    /// itself may write them in any, with the object on trial.
     fn required_steps(
         &mut self,
         members: &[String],
