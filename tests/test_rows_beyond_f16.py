@@ -1,8 +1,10 @@
 """The stand-in's users choose their own rows, as cheaters do, and `f16` cannot hold them all."""
 
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+import pytest
 from attacks.hostile import complete, join
 from common import WIDTH, eventually, normal
 from models.llama import Llama
@@ -30,12 +32,19 @@ def test_only_a_request_with_a_tiny_row_is_served_in_exact_and_the_least_other_r
         assert pool.gateways[0].get(f"/v1/receipts/{pool.infer(x)[1]['receipt']}")["exact"]
 
 
-def test_one_whose_rows_overflow_two_stages_later_is_flagged(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("last", "too_large"), [("fp16", 1e7), ("bf16", 3.4e38)])
+def test_one_whose_rows_overflow_two_stages_later_is_flagged(tmp_path: Path, last: str, too_large: float) -> None:
     """No attempt through it comes back whole, so the draw never meets one."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 3]) as pool:
-        stage, factor = Llama(pool, 1), 1.0
-        cheater, *_ = join(pool, [(1, "fp32", lambda x, _: stage(x) * factor), (2, "fp32", None), (3, "fp16", None)])
-        factor = 1e7
+        stage, spike = Llama(pool, 1), 0.0
+
+        def cheat(x: Any, _: Any) -> Any:
+            y = stage(x)
+            y[:, 0] += spike
+            return y
+
+        cheater, *_ = join(pool, [(1, "fp32", cheat), (2, "fp32", None), (3, last, None)])
+        spike = too_large
 
         def is_flagged() -> bool:
             complete(pool, [5, 6, 7])

@@ -67,8 +67,8 @@ impl Class {
     /// Whether `input` has a value so large that the class's stored type may not hold the output. A stage adds to its
     /// input only what it makes of normalised rows, so nobody can bring that about with smaller ones.
     pub fn may_overflow_on(self, input: &Tensor) -> bool {
-        self.element() == Element::F16
-            && input.unpack().values().iter().any(|it| it.abs() >= 32_768.0)
+        let half = self.element().largest() / 2.0;
+        input.unpack().values().iter().any(|it| it.abs() >= half)
     }
 
     /// Rounds `values` to the class's stored type.
