@@ -60,3 +60,20 @@ def test_a_request_is_answered_though_its_hit_cannot_be_confirmed(tmp_path: Path
         cases = eventually(lambda: pool.gateways[0].get("/v1/cases", pool.operator)["cases"], "it is in quarantine")
         assert [it["volunteer"] for it in cases] == ["s2-0"]
         assert not pool.ledger()
+
+
+@pytest.mark.no_canaries("only draws are to find the cheater")
+def test_a_drawn_hit_that_cannot_be_confirmed_starts_a_term_too(tmp_path: Path) -> None:
+    """Its attempt has turned `unverified` by the time that the read is given up."""
+    with Pool.up(tmp_path, TINY + 'cheater = [{ volunteer = "s2-0", share = 1.0, attack = "skip" }]') as pool:
+        pool.kill("gateway:0")
+        own_model = shutil.copytree(pool.files / "model", tmp_path / "model")
+        pool.nodes["gateway:0"]["command"] += ["--model", own_model]
+        pool.restart("gateway:0")
+        eventually(lambda: (it := pool.get("/v1/status")).get("auditing") and 0 not in it["reachable"], "it audits")
+        hang_on(next(own_model.glob("stage-2*")))
+        # That none of them is drawn has a chance of one in a million.
+        for _ in range(60):
+            pool.gateways[0].call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 1})
+        cases = eventually(lambda: pool.gateways[0].get("/v1/cases", pool.operator)["cases"], "it is in quarantine", 90)
+        assert [it["volunteer"] for it in cases] == ["s2-0"]

@@ -80,6 +80,9 @@ pub struct Findings {
     /// See [`PartEnd::lost`](crate::message::PartEnd::lost). For the gateway alone.
     #[serde(skip)]
     pub lost: StageSet,
+    /// Those with an auditor's hit that nobody could recompute. They count as unopened, whatever excuses silence.
+    #[serde(skip)]
+    pub unconfirmed: StageSet,
 }
 
 /// An auditor's signature on one finding.
@@ -211,7 +214,9 @@ impl Findings {
             witnessed,
             was_cached,
             lost,
+            unconfirmed,
         } = later;
+        self.unconfirmed = self.unconfirmed.union(unconfirmed);
         self.lost = self.lost.union(lost);
         self.was_cached |= was_cached;
         self.attestations.extend(attestations);

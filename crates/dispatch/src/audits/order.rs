@@ -188,7 +188,7 @@ impl AuditOrder {
         let stages = attempt.departure.route.len();
         let receivers = findings.withheld.iter().filter_map(|it| it.next(stages)).collect();
         let holders = unseen(findings).union(findings.withheld).union(receivers);
-        findings.unopened = findings.unopened.intersection(holders);
+        findings.unopened = findings.unopened.intersection(holders).union(findings.unconfirmed);
     }
 }
 

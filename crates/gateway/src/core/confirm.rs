@@ -57,7 +57,7 @@ pub(super) async fn audit(
                 None if !stage_files::is_disk_hung() => return None,
                 None => {
                     hop.outcome = Outcome::Unseen;
-                    findings.unopened.insert(hop.stage);
+                    findings.unconfirmed.insert(hop.stage);
                     continue;
                 }
             },
