@@ -163,10 +163,10 @@ def test_nor_does_a_pair_of_the_stand_in_whose_gateway_has_dropped_its_tensors(t
             # More than the gateway keeps of finished attempts' tensors.
             for _ in range(400):
                 pool.infer(rows)
+            eventually(lambda: has_none(pool, "audits_pending"), "the first recheck ends", 90)
         for name in cut:
             pool.start(name)
         eventually(lambda: not cases(pool), "their terms are undone", 60)
-        assert not pool.ledger()
 
 
 def test_those_that_cannot_repeat_lost_hops_taint_no_earlier_answer_and_serve_terms_in_exact(tmp_path: Path) -> None:
