@@ -273,6 +273,8 @@ pub(crate) struct Audits {
     /// A later turn has taken its KV caches, so no other may.
     pub(crate) is_handed_on: bool,
     pub(crate) full_check: FullCheck,
+    /// What its audit took, if it had that only for being a canary.
+    pub(crate) extra_ms: u64,
     /// How many have to end before it is finished.
     pub(crate) open: u8,
     /// The batch that has to be acted on before it is finished.

@@ -5,7 +5,7 @@
 //! Invariants:
 //! - An answer is as bad as its worst attempt, and is checked or settled only when all of them are.
 //! - A mark made before an attempt is linked to its answer is applied when it is.
-//! - Of a canary, the answer that it displaced takes only when it settles.
+//! - Of a canary, the answer that it displaced takes only when it settles, and how long its check takes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +17,7 @@ pub struct Links {
     /// The attempts that the dispatcher remembers, and that have a mark or an answer.
     attempts: BTreeMap<u64, Attempt>,
     /// The attempts of each answer that is complete, while all of them are remembered.
-    of_answers: BTreeMap<u64, Vec<u64>>,
+    of_answers: BTreeMap<u64, Attempts>,
     /// Those answers that have none, by the last of the canaries that took their place.
     displaced: BTreeMap<u64, u64>,
     /// The answers that are complete and not yet settled, by their last attempts.
@@ -94,21 +94,26 @@ impl Links {
     /// All of `answer` has been computed, by these linked `attempts`, and none of it has escaped the draw. Without
     /// this call it is never settled or checked.
     pub fn complete(&mut self, now_ms: u64, book: &mut Book, answer: u64, attempts: Attempts) {
-        let Attempts { own, canaries } = attempts;
-        let Some(&last) = own.iter().chain(&canaries).max() else { return };
+        let Attempts { own, canaries } = &attempts;
+        let Some(&last) = own.iter().chain(canaries).max() else { return };
         self.unsettled.insert(last, answer);
         if own.is_empty() {
             self.displaced.insert(last, answer);
-            self.of_answers.insert(answer, own);
+            self.of_answers.insert(answer, attempts);
         } else if own.iter().all(|serial| *serial >= self.forgotten_below) {
-            self.of_answers.insert(answer, own);
+            self.of_answers.insert(answer, attempts);
             self.mark_if_checked(now_ms, book, answer);
         }
     }
 
     /// What a full check of `answer` has to recompute. None if that is not complete, or partly forgotten.
     pub fn attempts_of(&self, answer: u64) -> Option<&[u64]> {
-        self.of_answers.get(&answer).map(Vec::as_slice)
+        self.of_answers.get(&answer).map(|it| it.own.as_slice())
+    }
+
+    /// What it recomputes too, so that volunteers cannot tell those by being spared it.
+    pub fn canaries_of(&self, answer: u64) -> &[u64] {
+        self.of_answers.get(&answer).map_or(&[], |it| &it.canaries)
     }
 
     /// Settles answers, and lets go of what the dispatcher has forgotten. Call it after each progress report, once

@@ -119,6 +119,13 @@ impl Dispatcher {
         if is_accepted { Ok(()) } else { Err(CheckError::Unable) }
     }
 
+    /// Whether the check of a canary is over, so long after it was asked for. One that was not drawn may have had an audit
+    /// all the same. A real attempt would have that still to come, so the check takes as long.
+    pub fn has_canarys_check_ended(&self, serial: u64, waited_ms: u64) -> bool {
+        self.full_check(serial).is_some()
+            && self.attempts.get(serial).is_none_or(|it| waited_ms >= it.audits.extra_ms)
+    }
+
     /// How the check of an attempt has ended, if it has. A taint ends it well.
     pub fn full_check(&self, serial: u64) -> Option<Result<(), CheckError>> {
         let Some(attempt) = self.attempts.get(serial) else { return Some(Err(CheckError::TooOld)) };

@@ -30,6 +30,9 @@ impl Dispatcher {
             *was_held &= attempt.departure.is_held(&self.volunteers);
         }
         let is_extra = order.scope.due && self.draw.is_extra(order.serial);
+        if is_extra {
+            attempt.audits.extra_ms = now_ms.saturating_sub(ended_ms);
+        }
         if let Some(findings) = &mut findings {
             // Nobody was asked to keep it.
             if is_extra && !attempt.departure.is_held(&self.volunteers) {

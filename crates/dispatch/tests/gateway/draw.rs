@@ -94,6 +94,24 @@ fn volunteers_are_asked_to_keep_a_canarys_turn_no_more_often_than_a_users() {
 }
 
 #[test]
+fn the_check_of_a_canary_in_exact_is_over_at_once_no_more_often_than_a_real_attempts() {
+    let mut pool = language_pool();
+    let at_once = (0..200).filter(|_| {
+        let serial = pool.attempt(0, Payload { exact: true, ..CANARY }).unwrap().serial;
+        let (now_ms, gateway) = (pool.now_ms + 30, &mut pool.gateways[0]);
+        let order = gateway.poll_audit().unwrap();
+        gateway.handle_findings(now_ms, &order, Some(clean(&order)));
+        gateway.check_in_full(serial).unwrap();
+        assert!(gateway.poll_audit().is_none() && gateway.has_canarys_check_ended(serial, 30));
+        let has_ended = gateway.has_canarys_check_ended(serial, 29);
+        pool.sync_all();
+        has_ended
+    });
+    let share = at_once.count() as f64 / 200.0;
+    assert!((share - coverage(&Budget::LANGUAGE, 0)).abs() < 0.1, "{share}");
+}
+
+#[test]
 fn a_volunteer_answers_for_an_old_hop_of_a_canary_only_if_it_was_asked_to_keep_it() {
     let mut kinds = std::collections::BTreeSet::new();
     for earlier in 0..30 {

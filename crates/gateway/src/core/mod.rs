@@ -316,27 +316,34 @@ impl Gateway {
     }
 
     /// Starts to recompute every hop of an answer. The outcome goes into the answer book, and so does a refusal.
+    /// Canaries that took its place are checked too, and it waits for that, whatever is found of them.
     pub(super) fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
-        let core = self.core.clone();
-        let serials = core.decide(|state, _| {
-            let serials = state.records.attempts_of(answer).ok_or(CheckError::TooOld)?.to_vec();
+        let (core, asked) = (self.core.clone(), Instant::now());
+        let begun = core.decide(|State { dispatcher, records, .. }, _| {
+            let serials = records.attempts_of(answer).ok_or(CheckError::TooOld)?.to_vec();
             core.auditors.suffice().then_some(()).ok_or(CheckError::Unable)?;
-            serials.iter().try_for_each(|it| state.dispatcher.check_in_full(*it)).map(|()| serials)
+            serials.iter().try_for_each(|it| dispatcher.check_in_full(*it))?;
+            let mut canaries = records.canaries_of(answer).to_vec();
+            canaries.retain(|it| dispatcher.check_in_full(*it).is_ok());
+            Ok((serials, canaries))
         });
-        core.book.with(|book, now_ms| book.note_check(now_ms, answer, serials.clone().err()));
-        let serials = serials?;
-        if serials.is_empty() {
-            // The reference itself computed all of it.
-            core.book.mark(answer, Fact::Checked);
-        }
+        core.book.with(|book, now_ms| book.note_check(now_ms, answer, begun.clone().err()));
+        let (serials, canaries) = begun?;
         tokio::spawn(async move {
             let endings = loop {
                 tokio::time::sleep(CHECK_POLL).await;
-                let dispatcher = &core.lock().dispatcher;
-                if let Some(all) = serials.iter().map(|it| dispatcher.full_check(*it)).collect() {
+                let (dispatcher, waited_ms) =
+                    (&core.lock().dispatcher, asked.elapsed().as_millis() as u64);
+                if canaries.iter().all(|it| dispatcher.has_canarys_check_ended(*it, waited_ms))
+                    && let Some(all) = serials.iter().map(|it| dispatcher.full_check(*it)).collect()
+                {
                     break Result::<(), _>::from_iter::<Vec<_>>(all);
                 }
             };
+            if serials.is_empty() {
+                // The reference itself computed all of it.
+                core.book.mark(answer, Fact::Checked);
+            }
             // A mark hides this. If all passed and there is none, an early attempt was forgotten meanwhile.
             let failure = endings.err().or(Some(CheckError::TooOld));
             core.book.with(|book, now_ms| book.note_check(now_ms, answer, failure));

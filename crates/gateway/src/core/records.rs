@@ -165,6 +165,10 @@ impl Records {
         self.links.attempts_of(answer)
     }
 
+    pub(super) fn canaries_of(&self, answer: u64) -> &[u64] {
+        self.links.canaries_of(answer)
+    }
+
     /// Marks the answer, and tells the session that was waiting for this audit, if one was.
     pub(super) fn conclude(&mut self, order: &AuditOrder, conclusion: Conclusion) {
         match conclusion {
