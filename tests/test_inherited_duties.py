@@ -107,9 +107,10 @@ def test_a_tensor_that_is_withheld_after_a_restart_taints_its_answer(tmp_path: P
 
 
 @pytest.mark.no_canaries("only draws are to find the cheater")
-def test_the_hit_of_a_draw_that_is_taken_over_counts(tmp_path: Path) -> None:
-    cheater = 'cheater = [{ volunteer = "s2-0", class = "exact", share = 1.0, attack = "skip" }]'
-    with Pool.up(tmp_path, cheater + POOL.replace("gateways = 1", "gateways = 2") % "exact") as pool:
+@pytest.mark.parametrize("kind", ["exact", "fp32"])
+def test_the_hit_of_a_draw_that_is_taken_over_counts(tmp_path: Path, kind: str) -> None:
+    cheater = f'cheater = [{{ volunteer = "s2-0", class = "{kind}", share = 1.0, attack = "skip" }}]'
+    with Pool.up(tmp_path, cheater + POOL.replace("gateways = 1", "gateways = 2") % kind) as pool:
         pool.kill("gateway:0")
         own_model = shutil.copytree(pool.files / "model", tmp_path / "model")
         pool.nodes["gateway:0"]["command"] += ["--model", own_model]

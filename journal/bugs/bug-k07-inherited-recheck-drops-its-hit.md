@@ -18,6 +18,8 @@
 
 **The hit of a draw.** A run's counts are due once 48 attempts have passed a volunteer, and now go no later than its next draw. So the log lacks few hops before an open draw. The heir reports the hit, and the ledger adds 256 hops for it, and not 2²⁰.
 
+**The draw of a coarse route.** Auditors keep its job too, in the same 32 MB, where it gives way to those in `exact`. The heir's auditor asks the volunteers again. A tensor that is not shown is an erasure, as before, and blames nobody.
+
 **Tests.** `test_a_tensor_that_is_withheld_after_a_restart_…` and `test_the_hit_of_a_draw_that_is_taken_over_counts` in `tests/test_inherited_duties.py`.
 
-**What is left.** Auditors keep the jobs only of routes in `exact`, so the draw of a coarse one is still erased. The ledger keeps a gateway's latest 1,024 rechecks.
+**What is left.** A coarse draw is still erased if its volunteers do not show their tensors to the heir's auditor, or its job has given way. The ledger keeps a gateway's latest 1,024 rechecks.

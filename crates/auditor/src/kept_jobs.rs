@@ -1,4 +1,4 @@
-//! The tokens and signed hashes of draws that may still be open. If their gateway goes, another takes them
+//! The tokens or end tensors, and the signed hashes, of draws that may still be open. If their gateway goes, another takes them
 //! from here and sees the audits through, so that nobody's try has to be ended for an erased draw.
 //!
 //! Invariant: a job is given only to a gateway that names its attempt.
@@ -11,7 +11,7 @@ use std::{
 
 use hearthmesh_protocol::{RequestId, message::AuditJob};
 
-/// Beyond this the oldest are dropped.
+/// Beyond this the oldest are dropped, first of those that need volunteers' tensors anyway.
 const BYTES_MAX: usize = 32 << 20;
 /// More than a job takes beside its input and its rewinds.
 const TRAIL_BYTES: usize = 8 << 10;
@@ -26,10 +26,10 @@ pub(super) struct KeptJobs {
 }
 
 impl KeptJobs {
-    /// Keeps a `job` that has just come, if its draw can be decided from it alone.
+    /// Keeps a `job` that has just come, if its draw can be decided from it and from what volunteers show.
     pub(super) fn keep(&mut self, job: &Arc<AuditJob>) {
         let has_input = job.input.is_some() || job.part.tokens.is_some();
-        if job.scope.due && job.scope.from_tokens && has_input {
+        if job.scope.due && (has_input || !job.scope.from_tokens) {
             self.bytes += size_bytes(job);
             self.jobs.push_back((Instant::now(), job.clone()));
             self.tidy();
@@ -46,6 +46,12 @@ impl KeptJobs {
 
     /// Drops what is too old or too much.
     pub(super) fn tidy(&mut self) {
+        while self.bytes > BYTES_MAX
+            && let Some(at) = self.jobs.iter().position(|(_, it)| !it.scope.from_tokens)
+            && let Some((_, job)) = self.jobs.remove(at)
+        {
+            self.bytes -= size_bytes(&job);
+        }
         while let Some((_, job)) =
             self.jobs.pop_front_if(|(at, _)| self.bytes > BYTES_MAX || at.elapsed() > KEPT_FOR)
         {
