@@ -20,13 +20,9 @@ use rustc_hash::FxHashMap;
 pub use self::absences::ABSENCES_EVERY_MS;
 use self::{absences::Absent, marks::MergedMarks};
 use crate::{
-    settlement::LEASE_MS,
+    settlement::{LEASE_MS, MAJORITY_LEASE_MS},
     shares::{Claim, Claims, least_quota},
 };
-
-/// The leader answers gateways only if a majority acknowledged it this recently. Together with a
-/// gateway's lease, that keeps within the 2 s in which promise 4 has results marked.
-pub const MAJORITY_LEASE_MS: u64 = 700;
 
 /// After this silence a gateway's lease has run out, even one from a deposed leader, and it has
 /// reported its unsettled answers as unverified. The rest is slack for clocks that run unevenly.
@@ -116,6 +112,7 @@ impl Clock {
             share,
             judge_ms,
             ledger: None,
+            majority_age_ms: MAJORITY_LEASE_MS,
             roster,
             signature: None,
         })

@@ -130,7 +130,7 @@ pub struct Dispatcher {
     quota: Quota,
     outbox: Outbox,
     has_auditor: bool,
-    /// What `is_auditing` last gave, so that the loss of it is noticed once.
+    /// Whether its unsettled attempts could still settle as audited, so that the loss of that is noticed once.
     was_auditing: bool,
     written_off: Vec<u64>,
     /// The hops that a stop has cast doubt on, and that have yet to pass, by attempt.

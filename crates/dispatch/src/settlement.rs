@@ -22,6 +22,9 @@ use crate::{attempts::Ended, log::Log};
 
 /// How long an answer from the leader is good for, counted from when it was asked for.
 pub const LEASE_MS: u64 = 1_200;
+/// The leader answers gateways only if a majority acknowledged it this recently. Together with a
+/// gateway's lease, that keeps within the 2 s in which promise 4 has results marked.
+pub const MAJORITY_LEASE_MS: u64 = 700;
 /// Once reports have gone unanswered for so long, the leader may be gone.
 const DOUBT_AFTER_MS: u64 = 250;
 /// So long after a leader was last heard, a ledger with a majority has another.
@@ -65,6 +68,8 @@ pub(crate) enum Pressure {
 #[derive(Debug, Default)]
 pub(crate) struct Settlement {
     lease_until_ms: u64,
+    /// No leader gives the gateway up before this. It is later than the lease's end, by enough for most elections.
+    awaited_until_ms: u64,
     /// A stamp from before any attempt that ends from now on, and the judge's time then.
     pub(crate) latest: Stamp,
     pub(crate) judge_ms: u64,
@@ -101,6 +106,11 @@ pub(crate) struct Settlement {
 impl Settlement {
     pub(crate) fn has_lease(&self, now_ms: u64) -> bool {
         now_ms < self.lease_until_ms
+    }
+
+    /// Whether no leader can have let others settle past this gateway's marks, since its last lease.
+    pub(crate) fn is_awaited(&self, now_ms: u64) -> bool {
+        now_ms < self.awaited_until_ms
     }
 
     /// When the latest report was made that has brought a lease.
@@ -230,6 +240,9 @@ impl Settlement {
             return true;
         }
         self.lease_until_ms = asked.at_ms + LEASE_MS;
+        // A later leader counts its silence from its own start at the earliest, which came after that majority.
+        self.awaited_until_ms =
+            self.lease_until_ms + MAJORITY_LEASE_MS.saturating_sub(settled.majority_age_ms);
         self.pool_pace_ms = Some(settled.pace_ms.max(QUICKEST_PACE_MS));
         if self.cuts.len() == CUTS_MAX {
             self.cuts.pop_front();

@@ -158,13 +158,25 @@ impl<M: Machine> Ledger<M> {
     /// The term, if this replica leads, has applied all that earlier leaders committed, and a
     /// majority acknowledged a call that it made `within` the last while. Asks nobody.
     pub fn leading(&self, within: Duration) -> Option<u64> {
+        self.leadership().filter(|(_, age)| *age <= within).map(|(term, _)| term)
+    }
+
+    /// How long ago it made that call, if it leads. No later leader is older.
+    pub fn majority_age(&self) -> Option<Duration> {
+        self.leadership().map(|(_, age)| age)
+    }
+
+    fn leadership(&self) -> Option<(u64, Duration)> {
         let replica = self.replica().ok()?;
         let metrics = replica.ready().ok()?.metrics();
         let metrics = metrics.borrow_watched();
-        let leads = metrics.state.is_leader()
-            && metrics.last_applied?.leader_id == metrics.vote.leader_id
-            && (replica.seats == 1 || metrics.last_quorum_acked?.elapsed() <= within);
-        leads.then_some(metrics.current_term)
+        let leads =
+            metrics.state.is_leader() && metrics.last_applied?.leader_id == metrics.vote.leader_id;
+        let age = match replica.seats {
+            1 => Duration::ZERO,
+            _ => metrics.last_quorum_acked?.elapsed(),
+        };
+        leads.then_some((metrics.current_term, age))
     }
 
     /// Whether it has lately heard from a majority, or from a leader: a sign of health, no promise.

@@ -131,6 +131,8 @@ pub struct Settled {
     pub judge_ms: u64,
     /// The ledger's epoch and time. None only where a simulation has no table of answers.
     pub ledger: Option<crate::LedgerTime>,
+    /// At most so long ago a majority still followed this leader.
+    pub majority_age_ms: u64,
     /// What the gateway's roster lacks.
     pub roster: RosterUpdate,
     /// The verifiers' signature on that, if it is news.

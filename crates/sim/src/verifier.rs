@@ -191,6 +191,7 @@ impl Verifier {
 
     /// Answers a gateway's regular report.
     pub fn settle(&self, progress: Progress) -> Option<Settled> {
+        let majority_age_ms = self.ledger.majority_age()?.as_millis() as u64;
         self.as_leader(
             |Term { leader, clock }, now_ms, StateMachine { judge, answers, intake, .. }| {
                 let (time, run) = (leader.time(now_ms, answers)?, RunId(progress.incarnation));
@@ -199,7 +200,7 @@ impl Verifier {
                 }
                 let roster = (judge.now_ms(), judge.roster_since(progress.roster_version));
                 let settled = clock.handle(now_ms, progress, roster, intake.draws())?;
-                Some(Settled { ledger: Some(time), ..settled })
+                Some(Settled { ledger: Some(time), majority_age_ms, ..settled })
             },
         )
     }

@@ -217,7 +217,7 @@ impl LinkHandler {
     }
 
     fn settle(&self, progress: Progress) -> Option<Settled> {
-        let term = self.leading()?;
+        let (majority_age, term) = (self.ledger.majority_age()?, self.leading()?);
         let (time, version) = (self.runs.admit(&progress)?, progress.roster_version);
         let settled = self.ledger.peek(|StateMachine { judge, intake, .. }, _| {
             self.clocks.with(term, progress.gateway, |clock, now_ms| {
@@ -230,7 +230,7 @@ impl LinkHandler {
             })
         });
         let mut settled = settled.ok().flatten()??;
-        settled.ledger = Some(time);
+        (settled.ledger, settled.majority_age_ms) = (Some(time), majority_age.as_millis() as u64);
         settled.sign(&self.signer.key_in(Some(&self.keyring.pool()))?, version);
         Some(settled)
     }

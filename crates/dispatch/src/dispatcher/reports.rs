@@ -30,6 +30,7 @@ impl Dispatcher {
     /// The ledger has been restored, so the versions at which earlier batches were saved may never come again.
     pub fn handle_restore(&mut self) {
         self.outbox.handle_everyone_has(u64::MAX);
+        self.write_off();
     }
 
     /// The ledger has all that the gateway knew of its answers at `at_ms`. If the leader had doubted some that

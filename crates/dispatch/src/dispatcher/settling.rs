@@ -20,13 +20,14 @@ const NEEDED_FOR_MS: u64 = 60_000;
 const NEEDED_EVERY_MS: u64 = 5_000;
 
 impl Dispatcher {
-    /// Whether an attempt that ends now is audited. Notices a lease that has run out.
+    /// Whether an attempt that ends now is audited. Notices when earlier ones have to be written off.
     pub fn is_auditing(&mut self, now_ms: u64) -> bool {
-        let is_auditing = self.config.verification && self.has_auditor && self.has_lease(now_ms);
-        if std::mem::replace(&mut self.was_auditing, is_auditing) && !is_auditing {
+        let can_settle =
+            self.config.verification && self.has_auditor && self.settlement.is_awaited(now_ms);
+        if std::mem::replace(&mut self.was_auditing, can_settle) && !can_settle {
             self.write_off();
         }
-        is_auditing
+        can_settle && self.has_lease(now_ms)
     }
 
     /// Whether the gateway has lately heard from a leader with a majority.
@@ -77,10 +78,10 @@ impl Dispatcher {
     /// [`handle_settled`](Self::handle_settled) before another is made, or not at all.
     pub fn progress(&mut self, now_ms: u64) -> (Asked, Progress) {
         let end = self.attempts.serials().end;
-        if !self.is_auditing(now_ms) {
+        if !self.is_auditing(now_ms) && !self.was_auditing {
             self.settlement.write_off(end);
         }
-        if !self.has_lease(now_ms) {
+        if !self.settlement.is_awaited(now_ms) {
             self.quota.handle_lapse();
         }
         if self.settlement.pool_waiting != Waiting::Nobody {

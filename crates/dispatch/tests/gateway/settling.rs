@@ -1,8 +1,8 @@
 //! The bound on unsettled work, and the lease.
 
-use hearthmesh_dispatch::{AuditOrder, Clock, LEASE_MS, NoRoute};
+use hearthmesh_dispatch::{AuditOrder, Clock, LEASE_MS, MAJORITY_LEASE_MS, NoRoute};
 use hearthmesh_judge::UNSETTLED_MAX;
-use hearthmesh_protocol::{Report, RosterUpdate, Route};
+use hearthmesh_protocol::{Report, RosterUpdate, Route, Settled};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{CANARY, Pool, REAL, clean, stage};
@@ -178,14 +178,60 @@ fn no_schedule_lets_a_volunteer_run_ahead_of_an_unfinished_attempt() {
     assert_eq!(most_ahead, UNSETTLED_MAX, "the schedules never reached the bound");
 }
 
+/// The first gateway hears from a leader that a majority followed so long ago.
+fn hear_leader(pool: &mut Pool, majority_age_ms: u64) {
+    let (asked, progress) = pool.gateways[0].progress(pool.now_ms);
+    let settled = pool.tell_leader(progress, RosterUpdate::Changes(Vec::new()));
+    pool.gateways[0].handle_settled(pool.now_ms, asked, Settled { majority_age_ms, ..settled });
+}
+
+#[test]
+fn unsettled_answers_outlast_an_election_and_hold_the_others_back_meanwhile() {
+    let mut pool = Pool::new(1, 2, 1);
+    hear_leader(&mut pool, 100);
+    let attempt = pool.attempt(0, CANARY).unwrap();
+    pool.now_ms += LEASE_MS + 500;
+    pool.gateways[0].progress(pool.now_ms);
+    let during = pool.attempt(0, REAL).unwrap();
+    pool.clock = Clock::new(2, 2, pool.now_ms);
+    (0..2).for_each(|_| pool.sync_all());
+    assert!(!pool.gateways[0].is_audited(pool.now_ms, during.serial));
+    assert_eq!(sent_until_congested(&mut pool, 1), UNSETTLED_MAX / 2);
+    pool.clear_audits(0);
+    (0..3).for_each(|_| pool.sync_all());
+    assert!(pool.gateways[0].finished_below() > attempt.serial);
+    assert!(pool.gateways[0].is_audited(pool.now_ms, attempt.serial));
+    assert!(pool.gateways[0].poll_written_off().is_empty());
+}
+
+#[test]
+fn a_gateway_that_a_deposed_leader_has_answered_writes_off_before_the_new_one_passes_it() {
+    for age_ms in [0, 300, MAJORITY_LEASE_MS] {
+        let (mut pool, new) = (Pool::new(1, 2, 3), Clock::new(2, 2, 0));
+        pool.now_ms = age_ms;
+        hear_leader(&mut pool, age_ms);
+        let attempt = pool.attempt(0, CANARY).unwrap();
+        assert!(pool.gateways[0].is_audited(pool.now_ms, attempt.serial));
+        pool.clock = new;
+        while pool.attempt(1, REAL).is_ok() {}
+        while pool.attempt(1, REAL).is_err() {
+            pool.now_ms += 10;
+            pool.clear_audits(1);
+            pool.sync(1);
+            assert!(pool.now_ms < 3_000, "a dead gateway must not stop the pool");
+        }
+        assert!(!pool.gateways[0].is_audited(pool.now_ms, attempt.serial));
+    }
+}
+
 #[test]
 #[should_panic(expected = "it is written off")]
-fn known_issue_a_change_of_leader_costs_unsettled_answers_their_label() {
+fn known_issue_a_slow_election_costs_unsettled_answers_their_label() {
     let mut pool = Pool::new(1, 1, 1);
+    hear_leader(&mut pool, 0);
     let attempt = pool.attempt(0, REAL).unwrap();
     pool.clear_audits(0);
-    assert!(pool.gateways[0].is_audited(pool.now_ms, attempt.serial));
-    pool.now_ms += hearthmesh_dispatch::LEASE_MS + 500;
+    pool.now_ms += 3_000;
     pool.sync_all();
     assert!(pool.gateways[0].is_audited(pool.now_ms, attempt.serial), "it is written off");
 }
