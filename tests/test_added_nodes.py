@@ -78,3 +78,10 @@ def test_a_verifier_cannot_be_added(tmp_path):
         verifier = pool.nodes["verifier:0"]["url"] + "/v1/pool.toml"
         assert not pool.gateways[0].session.put(verifier, file.read_bytes(), timeout=30).ok
         assert fetch(verifier) == before
+
+
+def test_the_runbooks_stand_in_for_a_key_serves_for_every_added_node(tmp_path):
+    with Pool.by_hand(tmp_path) as pool:
+        for name in ("auditor-1", "auditor-2", "gateway-1", "gateway-2"):
+            list_another(pool, name.split("-")[0])
+            assert "The ledger has saved it" in pool.command("rotate", name)

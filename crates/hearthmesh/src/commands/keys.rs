@@ -62,9 +62,20 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
     };
     let old =
         old.context("name `issuer`, `relay`, or one of the pool's nodes, such as gateway-0")?;
-    let edited = pool.text.replace(&old.to_string(), &new.public_key().to_string());
-    let mut edited = Pool::from_toml(&edited)?;
+    let mut edited = Pool::clone(&pool);
+    let listed = match node {
+        Some((Role::Gateway, seat)) => &mut edited.gateways[seat].key,
+        Some((Role::Auditor, seat)) => &mut edited.auditors[seat].key,
+        Some((Role::Verifier, seat)) => &mut edited.verifiers[seat].key,
+        None => match &mut edited.relay {
+            Some(relay) if whose == "relay" => &mut relay.key,
+            _ => &mut edited.issuer,
+        },
+    };
+    *listed = new.public_key();
     match node {
+        // Each node that is added has had the same stand-in for a key.
+        _ if pool.is_replaced(old) => {}
         Some((Role::Auditor, _)) => edited.former_auditors.push(old),
         _ => edited.former_keys.push(old),
     }
@@ -72,7 +83,7 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
     if let Some((role, _)) = node {
         edited.former_verifiers.extend((role == Role::Verifier).then_some(old));
         match routine {
-            true => edited.routine_keys.push(old),
+            true => edited.routine_keys.extend((!pool.is_replaced(old)).then_some(old)),
             false => edited.replace_secret(&root, new.public_key(), old),
         }
         secrets.extend(edited.secret_for(&root, new.public_key()).map(|it| it.0));

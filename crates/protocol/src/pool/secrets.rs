@@ -85,7 +85,9 @@ impl RoleSecret {
 impl Pool {
     /// Gives a new secret to the role of the `node` whose earlier key was `stolen`.
     pub fn replace_secret(&mut self, root: &Identity, node: PublicKey, stolen: PublicKey) {
-        let Some(role) = self.role_of(node) else { return };
+        // A secret follows from that key, so a second for the same would bring an earlier one back.
+        let role = self.role_of(node).filter(|role| !self.stolen_from(role).contains(&stolen));
+        let Some(role) = role else { return };
         self.secrets.entry(role.into()).or_default().after.push(stolen);
         if Peer::index_in(&self.verifiers, node).is_some() {
             let next = self.derive_secrets(root, role).1.signer().public_key();
