@@ -96,28 +96,30 @@ pub(crate) struct PinnedKey(Arc<Mutex<Pin>>);
 #[derive(Debug)]
 struct Pin {
     key: Option<PublicKey>,
-    was_shown: bool,
+    was_proved: bool,
 }
 
 impl PinnedKey {
     pub fn new(key: Option<PublicKey>) -> Self {
-        Self(Arc::new(Mutex::new(Pin { key, was_shown: false })))
+        Self(Arc::new(Mutex::new(Pin { key, was_proved: false })))
     }
 
     pub fn replace(&self, key: PublicKey) {
-        *self.0.lock() = Pin { key: Some(key), was_shown: false };
+        *self.0.lock() = Pin { key: Some(key), was_proved: false };
     }
 
-    /// Whether a server has shown the present key.
-    pub fn was_shown(&self) -> bool {
-        self.0.lock().was_shown
+    /// Whether a server has proved that it holds the present key.
+    pub fn was_proved(&self) -> bool {
+        self.0.lock().was_proved
     }
 
-    fn takes(&self, shown: PublicKey) -> bool {
+    fn is(&self, key: PublicKey) -> bool {
+        self.0.lock().key == Some(key)
+    }
+
+    fn note_proof(&self, proved: Option<PublicKey>) {
         let mut pin = self.0.lock();
-        let is_pinned = pin.key == Some(shown);
-        pin.was_shown |= is_pinned;
-        is_pinned
+        pin.was_proved |= pin.key == proved;
     }
 }
 
@@ -166,9 +168,15 @@ macro_rules! proof_of_key {
             key: &CertificateDer,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let key = key.as_ref().into();
+            let (shown, key) = (shown_key(std::slice::from_ref(key)), key.as_ref().into());
             let known = aws_lc_rs::default_provider().signature_verification_algorithms;
-            rustls::crypto::verify_tls13_signature_with_raw_key(message, &key, signature, &known)
+            let valid = rustls::crypto::verify_tls13_signature_with_raw_key(
+                message, &key, signature, &known,
+            )?;
+            if let Self::Only(pinned) = self {
+                pinned.note_proof(shown);
+            }
+            Ok(valid)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -192,9 +200,7 @@ impl ServerCertVerifier for Verifier {
     ) -> Result<ServerCertVerified, Error> {
         match (self, shown_key(std::slice::from_ref(shown))) {
             (Self::Any, _) => Ok(ServerCertVerified::assertion()),
-            (Self::Only(key), Some(shown)) if key.takes(shown) => {
-                Ok(ServerCertVerified::assertion())
-            }
+            (Self::Only(key), Some(shown)) if key.is(shown) => Ok(ServerCertVerified::assertion()),
             (Self::Only(_), _) => Err(rustls::CertificateError::UnknownIssuer.into()),
         }
     }
@@ -217,4 +223,20 @@ impl ClientCertVerifier for Verifier {
     }
 
     proof_of_key!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn to_show_a_pinned_key_is_no_proof_of_holding_it() {
+        let key = Identity::generate().public_key();
+        let pinned = PinnedKey::new(Some(key));
+        let shown = CertificateDer::from([PUBLIC_PREFIX, &key.0].concat());
+        let name = ServerName::from(std::net::Ipv4Addr::LOCALHOST);
+        let verified =
+            only(pinned.clone()).verify_server_cert(&shown, &[], &name, &[], UnixTime::now());
+        assert!(verified.is_ok() && !pinned.was_proved());
+    }
 }

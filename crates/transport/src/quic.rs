@@ -225,7 +225,7 @@ impl Socket {
         loop {
             let is_connected =
                 self.endpoint.home_relay_status().get().iter().any(|it| it.is_connected());
-            if self.relay_key.was_shown() {
+            if self.relay_key.was_proved() {
                 return pending().await;
             } else if is_connected {
                 return;
