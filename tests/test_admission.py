@@ -304,6 +304,21 @@ def test_a_start_by_mistake_takes_no_folder_of_format_2_from_its_pool(pool: Pool
     pool.start(node).says("serving HTTP")
 
 
+@pytest.mark.xfail(strict=True, reason="the rest of 2232: a folder of format 2 does not say whose it is")
+def test_a_gateway_refuses_another_pools_folder_of_format_2(pool: Pool) -> None:
+    pool.kill("gateway:0")
+    disk = Path(pool.nodes["gateway:0"]["data_dir"])
+    (disk / "format-3").rename(disk / "format-2")
+    for mark in disk.glob("of-pool-*"):
+        mark.unlink()
+    (pool.folder / "other").mkdir()
+    with Pool.by_hand(pool.folder / "other") as other:
+        other.kill("gateway:0")
+        other.nodes["gateway:0"]["command"][-1] = f"--data-dir={disk}"
+        other.start("gateway:0")
+        assert other.has_ended("gateway:0", 5)
+
+
 def test_a_flagged_volunteers_twin_stays_out_after_a_second_restore(tmp_path: Path) -> None:
     """Its hits wait in an outage, and reach the restored ledger only once a second key has its invitation."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2], gateways=2) as pool:
