@@ -150,3 +150,19 @@ def test_a_gateway_that_missed_a_verifiers_theft_believes_its_peer_in_an_outage(
             "it has caught up",
         )
         assert "replace its key" not in pool.log("gateway:1").read_text()
+
+
+def test_a_gateway_that_missed_its_peers_rotation_catches_up_at_its_first_try_in_an_outage(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TWO_GATEWAYS.replace("verifiers = 3", "verifiers = 5")) as pool:
+        late, latest, own = pool.nodes["gateway:1"], pool.cluster["pool"], pool.files / "own.toml"
+        late["command"] = [word.replace(latest, str(own)) for word in late["command"]]
+        pool.kill("gateway:1")
+        old = Path(latest).read_text()
+        replace(pool, "gateway:0")
+        pool.kill(*pool.named("verifier"))
+        # So that a lucky choice of whom to ask does not pass.
+        for _ in range(3):
+            own.write_text(old)
+            pool.start("gateway:1").says("serving HTTP")
+            eventually(lambda: own.read_text() != old, "it has the new file", 5)
+            pool.kill("gateway:1")

@@ -6,8 +6,8 @@
 
 **Cause.** It checked the peer's flags against the keys of evidence that its own file listed.
 
-**Fix.** A briefing carries the peer's pool file, which is taken first if it is a later edition.
+**Fix.** A briefing carries the peer's pool file, which is taken first if it is a later edition. A gateway that has also missed its peer's rotation can get no briefing. It now asks three gateways and three verifiers for the file every 2 s, where it asked one node, which was mostly down.
 
-**Test.** `test_a_gateway_that_missed_a_verifiers_theft_believes_its_peer_in_an_outage` in `tests/test_thefts.py`.
+**Test.** `test_a_gateway_that_missed_a_verifiers_theft_believes_its_peer_in_an_outage` and `test_a_gateway_that_missed_its_peers_rotation_…` in `tests/test_thefts.py`.
 
 **Cost.** A pool file in each briefing: twice a second, while a gateway catches up from a peer.

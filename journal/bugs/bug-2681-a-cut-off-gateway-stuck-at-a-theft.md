@@ -10,4 +10,4 @@
 
 **Test.** `test_it_gives_a_newcomer_work_and_finds_its_way_back[True]` in `tests/test_cut_off_gateway.py`.
 
-**Cost.** One roster for each gateway and edition. As before, a peer keeps only the last MiB of updates.
+**Cost.** One roster for each gateway and edition. As before, a peer keeps only the last MiB of changes. A whole roster does not count towards that, or a large pool's would go with the next change.

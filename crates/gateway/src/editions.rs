@@ -5,13 +5,15 @@ use std::{sync::Arc, time::Duration};
 
 use axum::http::StatusCode;
 use hearthmesh_host::{Keyring, ask_for_edition, operator::Role};
-use hearthmesh_protocol::{PublicKey, SignedPool};
-use rand::seq::IteratorRandom;
+use hearthmesh_protocol::{Peer, PublicKey, SignedPool};
+use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::core::Gateway;
 
 const SAVED_POOL: &str = "/v1/saved-pool";
+/// In an outage only gateways answer, and one of those is the asker.
+const ASKED_OF_A_ROLE: usize = 3;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// Asks a verifier for the ledger's file whenever no roster shows that this gateway's own will do, for ever.
@@ -21,9 +23,15 @@ pub(crate) async fn keep_to_the_ledgers(gateway: Arc<Gateway>, keyring: Arc<Keyr
         if !gateway.has_lease() {
             // It may have been away while the verifiers got new keys or addresses.
             let pool = keyring.pool();
-            let others = pool.verifiers.iter().chain(&pool.gateways);
-            let asked = others.map(|it| it.url.clone()).choose(&mut rand::rng());
-            _ = timeout(LOOK_EVERY, ask_for_edition(&keyring, Vec::from_iter(asked))).await;
+            let some_of = |nodes: &[Peer]| {
+                Vec::from_iter(
+                    nodes
+                        .choose_multiple(&mut rand::rng(), ASKED_OF_A_ROLE)
+                        .map(|it| it.url.clone()),
+                )
+            };
+            let urls = [some_of(&pool.verifiers), some_of(&pool.gateways)].concat();
+            _ = timeout(LOOK_EVERY, ask_for_edition(&keyring, urls)).await;
         }
         let own = keyring.pool();
         let will_do = |saved: &SignedPool| saved.text == own.text || own.succeeds(saved);
