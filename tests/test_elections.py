@@ -1,9 +1,11 @@
-"""What the loss of the ledger's leader costs the answers before it."""
+"""What it costs users if the ledger's leader is lost, or its links are slow."""
 
 import time
+import tomllib
 from pathlib import Path
 
-from pool import Pool, small
+from common import eventually
+from pool import Pool, ailments, small
 
 
 def test_answers_that_were_audited_stay_so_through_an_election(tmp_path: Path) -> None:
@@ -25,3 +27,33 @@ def test_answers_that_were_audited_stay_so_through_an_election(tmp_path: Path) -
 
         # An election that takes a second round still does.
         assert any(costs_no_label() for _ in range(8))
+
+
+def lines_to_the_verifiers(pool: Pool) -> dict[tuple[str, str], ailments.Line]:
+    """One for each caller and each verifier."""
+    verifiers, lines = tomllib.loads((pool.files / "pool.toml").read_text())["verifiers"], {}
+    for name in pool.named("verifier", "gateway"):
+        ports = {}
+        for seat, verifier in enumerate(verifiers):
+            host, port = verifier["address"].rsplit(":", 1)
+            line = lines[name, f"verifier:{seat}"] = pool.enter_context(ailments.Line((host, int(port))))
+            ports[verifier["address"]] = line.port
+        ailments.restart_with(pool, name, ailments.detours(ports))
+    eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "the volunteers are back")
+    return lines
+
+
+def test_look_ups_are_answered_though_the_leaders_links_are_slow(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(3)) as pool:
+        gateway, lines = pool.gateways[0], lines_to_the_verifiers(pool)
+        pool.await_audits()
+        answer, leader = gateway.answer(), pool.leader()
+        # Too slow for leases, and too quick for the others to replace it.
+        for ends, line in lines.items():
+            line.delay_s = 0.23 * (leader in ends)
+        time.sleep(8)
+        until = time.monotonic() + 6
+        while time.monotonic() < until:
+            assert gateway.status(answer) in ("audited", "checked", "unverified")
+            time.sleep(0.1)
+        pool.await_audits()

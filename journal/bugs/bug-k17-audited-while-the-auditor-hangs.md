@@ -21,3 +21,9 @@ One step of arithmetic may honestly take seconds, so no time limit fits. The aud
 **Cost.** One batch that lasts over 1.5 s, on a GPU or for a displaced answer while all audits wait for it, has the auditor away meanwhile.
 
 **What is left.** A thread that spins for ever, or hangs outside Linux, is found only by the gateway's watch of 15 s.
+
+Asking the kernel cannot mend the first: a thread that spins and one in a long step both run, and neither ends a call. A limit under 15 s would take a slow auditor out for good, since each audit would begin anew. So the gateway's watch decides, and it then takes `audited` back from every answer that had not settled.
+
+## Labels that came back late
+
+One run saw `audited` return 9.6 s after a hang had ended. That did not show again in eight tries on the tiny model: hangs of threads and of the whole process, for 11 and 45 s, under 4 and 12 users with prompts of 40 and 700 tokens, in `exact` and `fp32`. It returned within 0.2 s each time. By reading, the gateway's probe waits behind the audits that the auditor still has, so a large model could take longer.
