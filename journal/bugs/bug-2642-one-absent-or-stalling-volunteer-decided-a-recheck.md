@@ -15,6 +15,8 @@ A neighbour that is away excuses only the tensor that it holds. Each volunteer h
 
 **Why ten minutes.** Three honest neighbours lose power, and the first stays off. Or two withhold, and an accomplice before them leaves. The pool sees the same, and promise 2 demands the stop in the second history.
 
+**A regression (2649).** At first those ten minutes ran from the pair's own first absence. An independent test cut three neighbours off for longer, and the two that were back first were stopped at once. They now run from when the holders are back: `the_wait_for_an_input_begins_only_once_the_holders_are_back`.
+
 **Tests.** `an_accomplice_that_stays_away_saves_no_pair_behind_it_from_its_stop` and the four others on inputs in `crates/dispatch/tests/gateway/power_cuts.rs`; `one_that_stalls_takes_no_time_from_an_honest_pair_behind_it` in `crates/auditor/tests/auditor/redo.rs`.
 
 **Cost.** An auditor's reply has two more bytes. Each accomplice can drag a recheck out by ten minutes, in quarantine. An honest pair in the same recheck is cleared only at its end, and its past is doubted after ten minutes.

@@ -18,4 +18,4 @@ pub use order::{AuditOrder, Conclusion};
 pub(crate) use order::{Kind, unseen};
 pub(crate) use postponed::Postponed;
 pub(crate) use queue::Queue;
-pub(crate) use recheck::{Lack, Missing, RETURNS_MAX, neighbours};
+pub(crate) use recheck::{InputWait, Lack, Missing, RETURNS_MAX, neighbours};

@@ -34,8 +34,6 @@ struct Waiting {
     recheck: Recheck,
     /// It is repeated as soon as any of these is there.
     awaited: StageSet,
-    /// See [`Missing::is_deferred`](super::Missing::is_deferred). It is then repeated if they stay away, too.
-    is_deferred: bool,
 }
 
 impl Postponed {
@@ -45,7 +43,7 @@ impl Postponed {
         now_ms: u64,
         order: &AuditOrder,
         mut recheck: Recheck,
-        (awaited, is_deferred): (StageSet, bool),
+        awaited: StageSet,
     ) {
         if recheck.patience == Patience::Unused {
             recheck.patience = Patience::Until(now_ms + ABSENCE_MAX_MS);
@@ -54,7 +52,7 @@ impl Postponed {
             self.0.pop_front();
         }
         let AuditOrder { serial, scope, .. } = *order;
-        self.0.push_back(Waiting { serial, scope, recheck, awaited, is_deferred });
+        self.0.push_back(Waiting { serial, scope, recheck, awaited });
     }
 
     /// Their attempts.
@@ -71,13 +69,14 @@ impl Postponed {
         attempts: &mut Log<Ended>,
         volunteers: &Volunteers,
     ) {
-        self.0.retain(|Waiting { serial, scope, recheck, awaited, is_deferred }| {
+        self.0.retain(|Waiting { serial, scope, recheck, awaited }| {
             let Some(Ended { departure, audits, .. }) = attempts.get(*serial) else { return false };
             let members = volunteers.on(&departure.route, |_, _| true);
             let there = volunteers.on(&departure.route, |_, it| it.reachable);
             let have_left = awaited.intersection(members).is_empty();
             let is_due = !awaited.intersection(there).is_empty()
-                || *is_deferred && (have_left || recheck.patience == Patience::Spent);
+                || recheck.input_wait.has_begun() && have_left
+                || recheck.input_wait.is_over(now_ms) && recheck.stops();
             let is_paused = recheck.paused_until_ms.is_some_and(|ms| now_ms < ms);
             if !is_due || is_paused || queue.is_half_full(Kind::Recheck) {
                 return is_due || !have_left;

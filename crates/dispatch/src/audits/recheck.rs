@@ -1,6 +1,6 @@
 //! One recheck: why it was ordered, and what its missing hops mean.
 
-use hearthmesh_protocol::{Cause, StageSet};
+use hearthmesh_protocol::{ABSENCE_MAX_MS, Cause, StageSet};
 
 use crate::{attempts::Ended, volunteers::Volunteers};
 
@@ -24,6 +24,7 @@ pub(crate) struct Recheck {
     /// How often that was with all of them back.
     pub(super) returns: u8,
     pub(super) patience: Patience,
+    pub(crate) input_wait: InputWait,
     /// How often no auditor could end it, and when it may be made again after that.
     failures: u8,
     pub(super) paused_until_ms: Option<u64>,
@@ -36,6 +37,25 @@ pub(super) enum Patience {
     Until(u64),
     /// The ledger has been told.
     Spent,
+}
+
+/// Until when holders that are there wait for an input, if they do. Their own absence takes none of that time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct InputWait(Option<u64>);
+
+impl InputWait {
+    pub(crate) fn is_over(self, now_ms: u64) -> bool {
+        self.0.is_some_and(|until_ms| now_ms >= until_ms)
+    }
+
+    pub(crate) fn has_begun(self) -> bool {
+        self.0.is_some()
+    }
+
+    /// What is left of it once a recheck has found that so much is `missing`.
+    pub(crate) fn after(self, now_ms: u64, missing: &Missing) -> Self {
+        Self(missing.is_deferred.then(|| self.0.unwrap_or(now_ms + ABSENCE_MAX_MS)))
+    }
 }
 
 /// What a recheck has ended without, and who was not there for it.
@@ -95,9 +115,18 @@ impl Lack {
 
 impl Recheck {
     pub(crate) fn new(reported: StageSet, origin: Cause) -> Self {
-        let (repeated_ms, returns, failures, paused_until_ms) = Default::default();
+        let (repeated_ms, returns, failures, paused_until_ms, input_wait) = Default::default();
         let patience = Patience::Unused;
-        Self { reported, origin, repeated_ms, returns, patience, failures, paused_until_ms }
+        Self {
+            reported,
+            origin,
+            repeated_ms,
+            returns,
+            patience,
+            input_wait,
+            failures,
+            paused_until_ms,
+        }
     }
 
     /// What is to be made again, now that no auditor could end it. None once that is given up.
@@ -140,7 +169,7 @@ impl Recheck {
             lost,
             absent: was_away.without(useless),
             silent: self.reported.without(attempt.audits.cleared),
-            awaits_inputs: self.patience != Patience::Spent,
+            awaits_inputs: !self.input_wait.is_over(since_ms) || !self.stops(),
         };
         lack.explain(route.len())
     }

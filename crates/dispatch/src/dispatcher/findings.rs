@@ -110,7 +110,7 @@ impl Dispatcher {
         if let Some(recheck) = order.recheck
             && !self.queue.push(order, &mut self.attempts)
         {
-            self.postponed.push(now_ms, &order, recheck, (recheck.reported, false));
+            self.postponed.push(now_ms, &order, recheck, recheck.reported);
             self.write_off_one(order.serial);
         }
     }
@@ -123,13 +123,14 @@ impl Dispatcher {
         findings: Option<&Findings>,
         conclusion: &mut Conclusion,
     ) -> StageSet {
-        let (Some(recheck), Some(attempt)) = (order.recheck, self.attempts.get_mut(order.serial))
+        let (Some(mut recheck), Some(attempt)) =
+            (order.recheck, self.attempts.get_mut(order.serial))
         else {
             return StageSet::NONE;
         };
         let unseen = findings.map_or(order.scope.hops, unseen).without(attempt.audits.cleared);
         let lost = findings.map_or(StageSet::NONE, |it| it.lost);
-        let Missing { withheld, away, is_deferred } =
+        let missing @ Missing { withheld, away, .. } =
             recheck.missing((unseen, lost), attempt, &self.volunteers);
         // With no auditor, nobody was asked.
         let awaited = recheck.reported.without(attempt.audits.cleared);
@@ -140,9 +141,10 @@ impl Dispatcher {
             self.write_off_one(order.serial);
         }
         if let Some(again) = recheck.after_failure(now_ms).filter(|_| findings.is_none()) {
-            self.postponed.push(now_ms, order, again, (awaited, false));
+            self.postponed.push(now_ms, order, again, awaited);
         } else if !away.is_empty() {
-            self.postponed.push(now_ms, order, recheck, (away, is_deferred));
+            recheck.input_wait = recheck.input_wait.after(now_ms, &missing);
+            self.postponed.push(now_ms, order, recheck, away);
         }
         if recheck.stops() { withheld.intersection(recheck.reported) } else { StageSet::NONE }
     }

@@ -2,13 +2,13 @@
 //! term for silence is undone or published just as it would have been.
 
 use hearthmesh_protocol::{
-    ABSENCE_MAX_MS, Findings, LostRecheck, Recheck, Report, RequestId, StageSet, VolunteerId,
-    encode, message::AuditJob,
+    Findings, LostRecheck, Recheck, Report, RequestId, StageSet, VolunteerId, encode,
+    message::AuditJob,
 };
 use rustc_hash::FxHashMap;
 
 use super::Dispatcher;
-use crate::audits::{AuditOrder, Lack, Missing, RETURNS_MAX, neighbours};
+use crate::audits::{AuditOrder, InputWait, Lack, Missing, RETURNS_MAX, neighbours};
 
 /// The latest try at each.
 #[derive(Debug, Default)]
@@ -19,16 +19,9 @@ struct Try {
     began_ms: u64,
     /// How many have begun with all of the holders there.
     returns: u8,
-    /// When the first began.
-    first_ms: u64,
+    input_wait: InputWait,
     /// Those that are away, if holders that are there wait for them.
     awaited: StageSet,
-}
-
-impl Try {
-    fn awaits_inputs(&self, now_ms: u64) -> bool {
-        now_ms < self.first_ms + ABSENCE_MAX_MS
-    }
 }
 
 impl Dispatcher {
@@ -71,9 +64,9 @@ impl Dispatcher {
         });
         // A volunteer's coming and going is dated by the last progress report.
         let began_ms = self.settlement.asked_at_ms();
-        let last = last.unwrap_or(Try { first_ms: began_ms, ..Try::default() });
+        let last = last.unwrap_or_default();
         let is_due = !back.intersection(lost.unshown.union(last.awaited)).is_empty()
-            || !last.awaited.is_empty() && !last.awaits_inputs(began_ms);
+            || last.input_wait.is_over(began_ms);
         if !self.has_auditor || !is_due {
             return false;
         }
@@ -115,9 +108,10 @@ impl Dispatcher {
             lost: findings.lost,
             absent,
             silent: unshown.without(cleared),
-            awaits_inputs: this.awaits_inputs(this.began_ms),
+            awaits_inputs: !this.input_wait.is_over(this.began_ms),
         };
-        let Missing { withheld, away, is_deferred } = lack.explain(route.len());
+        let missing @ Missing { withheld, away, is_deferred } = lack.explain(route.len());
+        this.input_wait = this.input_wait.after(this.began_ms, &missing);
         this.awaited = if is_deferred { away } else { StageSet::NONE };
         // The other holder of an end's outer tensor was the gateway that has gone.
         let ends = StageSet::at(0..1).union(StageSet::at(route.len() - 1..route.len()));

@@ -224,8 +224,37 @@ fn an_accomplice_that_stays_away_saves_no_pair_behind_it_from_its_stop() {
     assert_eq!(street.withheld(), [3, 4, 5].map(|it| seat(it, 0)));
 }
 
+/// Three lose power for an hour, and the first of them is the last to be back.
 #[test]
-fn nor_does_one_that_the_pool_forgets() {
+fn the_wait_for_an_input_begins_only_once_the_holders_are_back() {
+    let mut street = Street::new(1);
+    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+    street.blank = StageSet::at(1..4);
+    for away in [1..4, 1..2, 1..4, 1..2] {
+        let is_short = away.len() == 1;
+        street.set_away(StageSet::at(away));
+        street.audit();
+        (0..6).for_each(|_| street.wait(if is_short { 80_000 } else { ABSENCE_MAX_MS }));
+    }
+    assert!(street.tainted.is_empty() && street.withheld().is_empty());
+    street.blank = StageSet::NONE;
+    street.set_away(StageSet::NONE);
+    street.audit();
+    assert!(street.checked.contains(&serial) && street.in_a_term().is_empty());
+}
+
+#[test]
+fn an_heirs_wait_too_begins_only_then() {
+    let mut street = Street { blank: StageSet::at(2..4), ..Street::new(1) };
+    street.set_away(StageSet::at(1..3));
+    assert_eq!(street.inherit(), Some(Vec::new()));
+    street.pool.now_ms += 6 * ABSENCE_MAX_MS;
+    street.set_away(StageSet::only(stage(2)));
+    assert_eq!([street.inherit(), street.inherit()], [Some(Vec::new()), None]);
+}
+
+#[test]
+fn an_accomplice_that_the_pool_forgets_saves_no_pair_either() {
     let (mut street, serial) = behind_an_absent_one();
     street.pool.roster.apply(Change::Seat(stage(2), Default::default(), None));
     street.pool.roster.apply(Change::Forget(seat(2, 0)));

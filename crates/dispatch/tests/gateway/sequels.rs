@@ -105,6 +105,29 @@ fn a_look_back_asks_nobody_until_it_meets_an_earlier_hit_and_reports_no_hop_twic
 }
 
 #[test]
+#[should_panic(expected = "no term")]
+fn known_issue_k35_silence_behind_the_hit_of_a_full_check_starts_no_term() {
+    let mut pool = Pool::new(1, 1, 1);
+    let mut attempts =
+        std::iter::repeat_with(|| pool.smooth_attempt(Payload { exact: true, ..REAL }));
+    let serial = attempts.find(|it| it.1.is_empty()).unwrap().0.serial;
+    (0..3).for_each(|_| pool.sync_all());
+    pool.gateways[0].check_in_full(serial).unwrap();
+    let check = pool.gateways[0].poll_audit().unwrap();
+    pool.gateways[0].handle_findings(0, &check, Some(up_to_hit(&check, 3)));
+    save(&mut pool);
+    let mut orders = std::iter::from_fn(|| pool.gateways[0].poll_audit());
+    let sequel = orders.find(|it| it.serial == serial).unwrap();
+    let mut findings = clean(&sequel);
+    findings.hops[0].outcome = Outcome::Unseen;
+    if sequel.scope.due {
+        findings.doubt_pair(stage(3), 8);
+    }
+    pool.gateways[0].handle_findings(0, &sequel, Some(findings));
+    assert!(save(&mut pool).iter().any(|it| it.unopened.contains(stage(4))), "no term");
+}
+
+#[test]
 fn a_hit_that_is_refuted_hides_no_later_hop() {
     let mut pool = Pool::new(1, 1, 1);
     pool.attempt(0, Payload { exact: true, ..CANARY }).unwrap();
