@@ -16,7 +16,7 @@ The result counts only with the hash that was signed, so a cheater shows a hit o
 **What is left.** A pair is in quarantine from its silence until the recheck passes. It is still stopped if it cannot repeat its bits:
 
 - It returns with another class or kernel, or its kernel's bits depend on the batch, as a GPU's may ([2643](bug-2643-the-built-in-engine-could-not-repeat-a-batched-hop.md)).
-- Its self-check had replaced a step, and the steps were not the usual ones, as in a later turn or with guesses.
+- Its backend had failed on a step, which the reference then replaced ([2648](bug-2648-a-later-turn-could-not-be-computed-again.md)).
 - The gateway has restarted too, and the first input was too long for the log.
 - One before it has lost its hop too, and stays away for ten minutes ([2644](bug-2642-one-absent-or-stalling-volunteer-decided-a-recheck.md)).
 

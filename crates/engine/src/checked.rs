@@ -19,10 +19,10 @@ use crate::{Backend, BackendError::Declined, Computed, Step};
 /// Less than the mean drift of many rows of a session may be. In 16 bits, the reference's own rounding
 /// can come near it.
 const SESSION_DRIFT_MAX: f32 = 0.5;
-/// Of a backend's step that is kept. With more, honest answers of Gemma 3 in `q8` move too often.
+/// Of a backend's row that is kept. With more, honest answers of Gemma 3 in `q8` move too often.
 const KEPT_DRIFT_MAX: f32 = 0.25;
 
-/// Gives the reference in place of a step that failed, or that an audit might doubt.
+/// Gives the reference in place of a step that failed, or of a row that an audit might doubt.
 pub struct Checked {
     coarse: Arc<dyn Backend>,
     exact: Arc<dyn Backend>,
@@ -48,7 +48,7 @@ impl Checked {
         Self { coarse, exact, stage, class, steps, replaced, failed }
     }
 
-    /// How many steps it has replaced, and how many it has given in all.
+    /// How many steps it has replaced wholly or in part, and how many it has given in all.
     pub fn replaced(&self) -> (u64, u64) {
         (self.replaced.load(Relaxed), self.steps.load(Relaxed))
     }
@@ -101,11 +101,22 @@ impl Checked {
 
     fn check_session(&self, step: &Step, own: Computed, exact: Tensor) -> Computed {
         let (x, reference) = (step.input.unpack(), exact.unpack());
-        let is_safe = |y: &Matrix, most| {
-            let drifts = self.stage.most_drifts(step.position, [&x, y, &reference], self.class);
-            drifts.into_iter().all(|drift| drift <= most)
+        let drifts =
+            |y: &Matrix| self.stage.most_drifts(step.position, [&x, y, &reference], self.class);
+        let whole = own.clone().ok();
+        // Row by row, so that a hop which is lost has the same bits when it is computed again in other steps.
+        let mended = || {
+            let own = whole
+                .map(|y| self.stored(step, y).unpack())
+                .filter(|y| y.shape() == reference.shape());
+            let Some(own) = own else { return Ok(exact) };
+            let mut mended = reference.clone();
+            for (row, _) in drifts(&own).iter().enumerate().filter(|it| *it.1 <= KEPT_DRIFT_MAX) {
+                mended.row_mut(row).copy_from_slice(own.row(row));
+            }
+            Ok(Tensor::round(&mended, Element::F32))
         };
-        self.choose(step, own, || Ok(exact), is_safe)
+        self.choose(step, own, mended, |y, most| drifts(y).into_iter().all(|drift| drift <= most))
     }
 
     /// Only real hits are replaced, so that the watch list still meets raw noise.

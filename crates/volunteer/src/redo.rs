@@ -79,7 +79,7 @@ impl Node {
     }
 }
 
-/// The steps in which so many `rows` most likely came. The self-check replaces whole steps, so they bear on the result.
+/// The steps in which so many `rows` most likely came. They may bear on the bits of a backend that is not built in.
 fn steps(rows: usize, answer_from: usize) -> impl Iterator<Item = Range<usize>> {
     let from = move |start: usize| {
         let chunk_end = start + usual_chunk_rows(start as u32) as usize;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use hearthmesh_audit::{Block, Calibrated, Transformer};
-use hearthmesh_engine::{Checked, OpenError, Options, open, open_exact, test_stage};
+use hearthmesh_engine::{Checked, Computed, OpenError, Options, open, open_exact, test_stage};
 use hearthmesh_model::{KnownAnswers, Rewind, Rewinds, language::Ends};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -171,6 +171,42 @@ fn no_backend_whose_hops_are_checked_can_have_a_hit() {
             assert!(drift != 0.1 || y != reference, "{class}: a sound step is the backend's");
             assert!(drift < 0.3 || y == reference, "{class} at {drift}");
         }
+    }
+}
+
+/// A lost hop is computed again in other steps than a conversation's earlier turns had.
+#[test]
+fn which_rows_are_replaced_does_not_depend_on_the_steps() {
+    for (model, class) in [(Model::tiny(8), Class::Fp32), (real("smol"), Class::Q8)] {
+        let x = [input(&model, 7, 60, 1)];
+        let [(by_rows, replaced), (at_once, _)] = [60, 0].map(|tokens| {
+            let coarse = hearthmesh_engine::open(&model, 7, class, &Options::default()).unwrap();
+            let is_off = |step: &Step, row: usize| (step.position + row).is_multiple_of(7);
+            let checked = Checked::new(
+                Arc::new(Spoilt(coarse, is_off)),
+                exact(&model, 7),
+                model.block(7),
+                class,
+            );
+            (interleaved(&checked, &x, tokens).remove(0), checked.replaced().0)
+        });
+        assert!((9..60).contains(&replaced), "{class}: {replaced}");
+        assert!(by_rows == at_once, "{class}");
+        assert_eq!(model.block(7).measure(&x[0], &at_once, class).beyond, None, "{class}");
+    }
+}
+
+/// A backend that gives zeros for some rows of a step.
+struct Spoilt(Arc<dyn Backend>, fn(&Step, usize) -> bool);
+
+impl Backend for Spoilt {
+    fn run_steps(&self, steps: &[Step]) -> Vec<Computed> {
+        let spoil = |(step, y): (&Step, Computed)| {
+            let mut y = y?.unpack();
+            (0..y.rows()).filter(|row| self.1(step, *row)).for_each(|row| y.row_mut(row).fill(0.0));
+            Ok(y.into())
+        };
+        steps.iter().zip(self.0.run_steps(steps)).map(spoil).collect()
     }
 }
 
