@@ -10,6 +10,8 @@ These stay open after [K39's fix](bugs/bug-k39-shared-secrets-were-never-replace
 | K28 | Across a restore, a stranger took a member's invitation. | A member gave its own to a second key, cheated with that, and came back with the first. | It puts both out, or `new-identity` would work. |
 | 2037 | An answer of format 2 went through the cheater. | It went through its honest twin. The receipt is the same. | It taints the answer. |
 
+One narrower rule for flags was weighed, and not built: to take a replaced key's flag only in a ledger that was restored from before that replacement, as for bindings. It would spare nobody whom the thief flagged before `rotate`. And it would lose a true flag whose holder is away until the next rotation, which the runbook asks for after each restore.
+
 K42 is what a key can do before it is replaced. Verifiers recompute nothing, so a gateway's and an auditor's word together count. `init --two-auditors` raises that to three keys.
 
 The tests named `known_issue_k41_…`, `known_issue_k42_…` and `known_issue_2037_…` are expected to fail. `test_two_keys_of_one_invitation_stay_out_after_a_second_restore` holds K28's safe side.
