@@ -5,6 +5,7 @@ import shutil
 import socket
 import struct
 import subprocess
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -69,9 +70,10 @@ def settled_answers(pool):
     return wrong, next(answer for answer in answers if owner.status(answer) == "audited")
 
 
-def taint_in_an_outage(pool, *also_down):
+def taint_in_an_outage(pool, *also_down, settling_s=0):
     """Two answers that were `audited` when the owner's disk was copied. The first is then tainted, with no verdict behind it."""
     owner, (spoilt, other) = pool.gateways[0], settled_answers(pool)
+    time.sleep(settling_s)
     pool.copy_disk(OWNER)
     lose_majority(pool)
     pool.kill(*also_down)

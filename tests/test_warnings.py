@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import shutil
 import signal
 import socket
@@ -204,7 +205,7 @@ def test_an_auditor_that_gets_pings_and_no_jobs_does_not_count(tmp_path: Path) -
 
 def lose_the_taint_but_for(pool: Pool, disk: str, *away: str) -> list[dict[str, object]]:
     """Gives two answers, of which one was tainted in an outage. Only the nodes that stay `away` still hold that."""
-    answers, trusted = taint_in_an_outage(pool, PEER), pool.named("verifier", "auditor", "gateway")
+    answers, trusted = taint_in_an_outage(pool, PEER, settling_s=4), pool.named("verifier", "auditor", "gateway")
     pool.kill(*trusted)
     for name in set(trusted) - set(away):
         outbox_of(pool, name).unlink(missing_ok=True)
@@ -217,9 +218,32 @@ def lose_the_taint_but_for(pool: Pool, disk: str, *away: str) -> list[dict[str, 
 
 def test_a_taint_whose_every_copy_is_destroyed_before_it_is_saved_leaves_no_list_complete(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
-        said = [first_word(pool.gateways[0], it)["status"] for it in lose_the_taint_but_for(pool, "old")]
-        assert set(said) <= {"audited", "unverified"}
-        assert not pool.gateways[0].get("/v1/tainted")["complete"]
+        answers = lose_the_taint_but_for(pool, "old")
+        for gateway in pool.gateways:
+            # What is left is the same as if there had been no taint, so each keeps just what the ledger had saved.
+            said = [first_word(gateway, it) for it in answers]
+            assert [(it["status"], it["flagged"], it["check"]) for it in said] == [("audited", [], None)] * 2
+            listed = gateway.get("/v1/tainted")
+            assert not listed["complete"]
+            assert not {it["receipt"] for it in listed["answers"]} & {it["receipt"] for it in said}
+            assert (listed["complete_from_ms"] or math.inf) > max(it["time_ms"] for it in said)
+
+
+@pytest.mark.xfail(strict=True, reason="K2: an auditor that has lost its disk passes for a witness")
+def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        spoilt, _ = taint_in_an_outage(pool, PEER, settling_s=4)
+        pool.kill(OWNER, "auditor:0", "verifier:2")
+        outbox_of(pool, "auditor:0").unlink()
+        # Those two prove that they are caught up only with the third, whose copy is put aside meanwhile.
+        outbox_of(pool, "verifier:2").rename(tmp_path / "aside")
+        pool.restart(*pool.named("verifier"))
+        pool.kill("verifier:2")
+        (tmp_path / "aside").replace(outbox_of(pool, "verifier:2"))
+        pool.restart("auditor:0")
+        come_back(pool, "old")
+        eventually(lambda: pool.gateways[0].call("GET", "/v1/verdicts").ok, "the ledger goes on", 60)
+        assert look_up(pool.gateways[0], spoilt).json().get("status") != "audited"
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])

@@ -21,3 +21,5 @@ The first try refused whenever all of them were silent, which is safe in both. B
 A taint is also missed if the only witness that answers was away when it was found, or is of another cell, or has lost its disk since.
 
 To be safe in both histories, a look-up would need a fresh word of the answer's gateway or of every auditor. Then one dead auditor and one restarted gateway would refuse an hour's answers, with a majority present. [The limits](../../docs/limits.md#histories-that-cannot-be-told-apart) have the row. The tests above hold the safe part: whoever has seen an outage refuses, and the taint is shown once one holder is back.
+
+An auditor that has lost its disk still passes for a witness: `test_no_gateway_vouches_on_the_word_of_an_auditor_…` is expected to fail. To pass over every auditor that started empty would also pass over those of a new pool. It would have to say since when it has its outbox, and be held to each answer's age. That is not built.

@@ -63,6 +63,7 @@ mod tests {
             let (everyone_has, pace_ms, quota, judge_ms) = Default::default();
             let (has_auditor, orphans, early_turns, ledger, signature) = Default::default();
             let mut settled = Settled {
+                majority_age_ms: 0,
                 stamp,
                 marks,
                 everyone_has,
