@@ -46,6 +46,8 @@ pub struct ReceiptPage {
     pub status: ReceiptStatus,
     /// Who served it.
     pub route: Vec<Name>,
+    /// Every hop was in `exact`.
+    pub exact: bool,
     /// Present if the gateway computed it.
     pub served_by: Option<String>,
 }

@@ -146,6 +146,7 @@ impl Session {
                 answer.audited = page.status != ReceiptStatus::Unverified;
                 answer.route.clone_from(&page.route);
                 answer.by_gateway = page.served_by.is_some();
+                answer.exact |= page.exact;
             }
             page.err().map(|error| format!("{}: {error:#}", answer.receipt))
         });

@@ -165,3 +165,23 @@ fn streams_stay_audited_when_two_neighbours_are_paused() {
     assert_eq!(report["also_promised"]["stays_audited"], true);
     assert!(report["figures"]["replays"].as_f64() >= Some(20.0), "{}", report["figures"]);
 }
+
+/// Floats pick another token than integers do in about half of these answers.
+#[test]
+fn an_answer_in_integers_whose_user_hung_up_is_held_to_integers() {
+    let (report, record) = drill(
+        r#"
+        duration_s = 6
+        pool = { model = "tiny", stages = 2, pipelines = 1, weights = "w8", link_delay_ms = [10, 10] }
+        [traffic]
+        rate = 30
+        rows = { median = 32, p99 = 64, max = 64 }
+        output_tokens = { median = 16, p99 = 16, max = 16 }
+        cancel_share = 0.8
+        "#,
+    );
+    let answers = record["exchanges"].as_array().unwrap().iter().map(|it| &it["outcome"]["Ok"]);
+    let cancelled: Vec<_> = answers.filter(|it| it["stream"]["cancelled"] == true).collect();
+    assert!(cancelled.iter().filter(|it| it["exact"] == true).count() > 50, "{cancelled:?}");
+    assert_eq!(report["also_promised"]["right_answers"], true);
+}
