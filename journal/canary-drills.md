@@ -23,3 +23,20 @@ In these small pools a tenth is one volunteer. `short-faults` keeps this promise
 A classifier that also reads content scores 0.63 on the stand-in, and 0.998 on the tiny model. Even so, in `told.toml` eight cheaters are told every canary, and all are flagged within 2,000 requests.
 
 [The journal](bugs/bug-62-canaries-take-a-requests-place.md) says what is left, and has [the designs that failed](canary-lengths.md).
+
+## K74 to K84, at 862ecad8
+
+An independent test wrote down each drill's size beforehand, about 8,700 scored canaries, and ran each once. [The figures](../docs/canaries.md#figures) are all of its runs.
+Auditors had two cores and all else four, but other work shared them: the load was 26 to 272 on 32 cores, and two drills ran at a time.
+
+| row | drill | outcome |
+| --- | --- | --- |
+| K74 | `drafts` | The earlier 0.517 (0.508 to 0.526) did not come back. The pool was overloaded, and 1,803 of 37,924 requests failed. Guesses for each step, taken alone, scored 0.489 (0.483 to 0.496): canaries may get slightly fewer. |
+| K75 | `short-turns`, `short-auditors` | Decided. With failing auditors a session's time alone scored 0.513 (0.506 to 0.519). |
+| K76 | `crowd` | Decided only for slow routes. 8.7% of canaries were late, which quick routes might show. |
+| K80 | `gateways` | Decided, in an overload in which 716 of 35,850 requests failed. |
+| K81 | `home` | The earlier 0.894 did not come back, with two stages and short chats. The earlier report of replays is probably [the lab's](bugs/bug-2700-short-prompts-pass-for-replays.md). |
+| K83, K84 | none | Not tried. Nor do taps record auditors' calls, so later turns on coarse routes are scored without them. |
+
+The drills found no leak, but reading did: a user's `check` skipped the canary, and the pause before the next turn then scored 0.96 (bug 2647). No drill's users ask for checks.
+The same reader's leads: `is_fit` ignores canaries too, and a grammar's wait for admission is imitated beside the route and not after it.
