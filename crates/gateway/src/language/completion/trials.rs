@@ -94,9 +94,11 @@ impl Completion {
             {
                 (pick, admission) = (Pick { token, logprob, banned: None, ..pick }, admitted);
             }
-            is_lost = admission.is_on_trial && pick.banned.is_some();
-            // An answer that is cut short is unfinished anyway, and keeps the model's own tokens.
-            admission.is_on_trial &= place + 1 < self.settings.max_tokens;
+            let is_last = place + 1 >= self.settings.max_tokens;
+            is_lost = admission.is_on_trial
+                && (pick.banned.is_some() || (is_last && admission.is_hopeless));
+            // An answer that is cut short keeps the model's own tokens, if they might have come to fit.
+            admission.is_on_trial &= !is_last;
         }
         self.take(pick, if is_lost { Standing::Refuted } else { Standing::Admitted(admission) })
             .await

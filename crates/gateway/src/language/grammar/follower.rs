@@ -32,6 +32,8 @@ const BLANKS: [u8; 4] = *b" \t\r\n";
 pub struct Admission {
     /// It is not yet known whether the answer can keep it.
     pub is_on_trial: bool,
+    /// It ends inside a number whose digits begin none that fits, wherever their point may come to be.
+    pub is_hopeless: bool,
     /// It spells a call otherwise than the template does, or names a tool that is not on offer.
     pub leaves_the_frame: bool,
     /// Of the integers that it ends, in order.
@@ -156,7 +158,9 @@ impl<'a> Follower<'a> {
     pub(super) fn admission(&mut self, token: u32) -> Result<Option<Admission>> {
         let before = self.state.clone();
         self.may_mark_all = self.refusals < THOROUGH_REFUSALS;
-        let admission = self.push(token)?.then(|| {
+        let is_admitted = self.push(token)?;
+        let is_hopeless = is_admitted && self.is_hopeless()?;
+        let admission = is_admitted.then(|| {
             let respell = |(at, length, plain): &(usize, usize, String)| Respelling {
                 rest: String::from_utf8_lossy(&self.state.said[*at..]).into(),
                 length: *length,
@@ -164,7 +168,12 @@ impl<'a> Follower<'a> {
             };
             let respellings = self.state.integers.iter().map(respell).collect();
             let leaves_the_frame = self.state.leaves_the_frame;
-            Admission { is_on_trial: self.is_on_trial(), leaves_the_frame, respellings }
+            Admission {
+                is_on_trial: self.is_on_trial(),
+                is_hopeless,
+                leaves_the_frame,
+                respellings,
+            }
         });
         let kept = before.given.iter().zip(&self.state.given).take_while(|(a, b)| a == b).count();
         self.go_back_to(kept)?;
@@ -282,6 +291,23 @@ impl<'a> Follower<'a> {
             self.give(&digits)?;
         }
         Ok(self.state.number.is_some())
+    }
+
+    fn is_hopeless(&mut self) -> Result<bool> {
+        let Some(start) = self.state.number else { return Ok(false) };
+        let written = String::from_utf8_lossy(&self.state.said[start..]).into_owned();
+        let digits = written.split(['e', 'E']).next().unwrap_or_default().trim_end_matches('.');
+        let reach = NUMBER_BYTES_MAX as isize;
+        for exponent in (0..=reach).flat_map(|it| [it, -it]) {
+            // A sign alone has no value yet.
+            let plain = numerals::plainly(format!("{digits}e{exponent}").as_bytes());
+            let plain = plain.unwrap_or_else(|| digits.into());
+            let tokens = Vec::from_iter(plain.bytes().map(|it| self.tokens.of_byte(it)));
+            if self.matcher.validate_tokens(&tokens)? == tokens.len() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Gives the parser the number on trial, if there is one. False if that does not fit.
