@@ -4,6 +4,7 @@ import time
 import tomllib
 from pathlib import Path
 
+import pytest
 from common import eventually
 from pool import Pool, ailments, small
 
@@ -43,6 +44,7 @@ def lines_to_the_verifiers(pool: Pool) -> dict[tuple[str, str], ailments.Line]:
     return lines
 
 
+@pytest.mark.xfail(strict=False, reason="bug 2250: it stays the leader, unless an election happens to come")
 def test_look_ups_are_answered_though_the_leaders_links_are_slow(tmp_path: Path) -> None:
     with Pool.up(tmp_path, small(3)) as pool:
         gateway, lines = pool.gateways[0], lines_to_the_verifiers(pool)

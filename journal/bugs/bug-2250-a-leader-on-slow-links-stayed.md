@@ -1,4 +1,4 @@
-# Bug 2250: look-ups got a 503 while the leader's links were slow
+# Bug 2250: look-ups got a 503 while the leader's links were slow (open)
 
 **Found by** the record of promises (seed 7006).
 
@@ -6,10 +6,10 @@
 
 **Cause.** Its followers heard it often enough not to replace it. But it heard them later than the 0.7 s that it needs to renew a lease, and a gateway with no lease reads nothing.
 
-**Fix.** A leader that the majority has answered that late three times in 10 s has another elected, as one that is stopping does. It then does not do so again for a minute. At delays of 0.21, 0.25 and 0.3 s, none of 550 look-ups was refused, and one answer was `unverified`.
+**An attempt that was undone.** In 1e67b9c0 a leader that the majority had answered that late three times in 10 s had another elected, as one that is stopping does. With only its replies late, by 0.21 to 0.3 s, none of 550 look-ups was refused.
 
-**Test.** `test_look_ups_are_answered_though_the_leaders_links_are_slow` in `tests/test_elections.py`.
+An independent test then made all verifiers' links slow. The hand-over failed, the same leader was elected again, and that repeated every 3 s: 60 of 97 look-ups were refused, against 18 before. Even a round trip of 0.36 s, which is to cost no leader its place, cost three elections and 39 labels. With only the leader's links slow both ways, it took three elections and cost 105 labels.
 
-**Cost.** If all links are that slow, or the machines that busy, each verifier hands over once a minute to no gain.
+**What another attempt needs.** Proof that the heir's own links to a majority are quick, and a rest after a hand-over that fails. Or gateways could read without a lease, which would mend look-ups and not labels.
 
-**What is left.** The first seconds can still cost look-ups. The record's run, whose links lose packets, was not made again.
+**Test.** `test_look_ups_are_answered_though_the_leaders_links_are_slow` in `tests/test_elections.py`, which is expected to fail.

@@ -199,11 +199,6 @@ impl<M: Machine> Ledger<M> {
         self.replica().ok()?.hand_over().await
     }
 
-    /// For a leader whose links are slow: has another elected, and stays a candidate itself. Gives that one.
-    pub async fn step_aside(&self) -> Option<Seat> {
-        self.replica().ok()?.step_aside(2 * LEASE).await
-    }
-
     /// What this replica is doing.
     pub fn status(&self) -> Status {
         let (phase, head) = (Phase::Surveying, Head::default());

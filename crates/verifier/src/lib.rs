@@ -19,7 +19,6 @@ mod proposer;
 mod published;
 mod reader;
 mod signer;
-mod slow_links;
 mod state_machine;
 mod stopping;
 mod witness;
@@ -101,7 +100,6 @@ pub async fn run(node: Trusted, port: ReservedPort) -> Result<()> {
         never = courier.keep(|call| proposer.ask_leader(call, Sender::Verifier)) => never,
         never = proposer.appender.keep() => never,
         never = leading.keep_ticking() => never,
-        never = slow_links::keep_making_way(&ledger) => never,
         never = announcing::keep_announcing(&node.keyring, &ledger, seat) => never,
         never = proposer.follow_pool_file() => never,
         () = stopping::handed_over(&node.stop, &ledger) => {

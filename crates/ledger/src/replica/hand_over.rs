@@ -2,8 +2,6 @@
 //!
 //! Invariant: the heir is elected like any candidate, with every check of its log and its pin.
 
-use std::time::Duration;
-
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::timeout;
@@ -21,13 +19,8 @@ impl<M: Machine> Replica<M> {
     pub async fn hand_over(&self) -> Option<Seat> {
         let raft = self.raft.get()?;
         raft.runtime_config().elect(false);
-        self.step_aside(SLOWEST_ROUND_TRIP).await
-    }
-
-    /// If it leads, has the first heir elected that answers `within` so long, and gives that seat.
-    pub async fn step_aside(&self, within: Duration) -> Option<Seat> {
-        let raft = self.raft.get().filter(|it| it.is_leader())?;
-        let heir = timeout(within, self.find_heir()).await.ok()??;
+        raft.is_leader().then_some(())?;
+        let heir = timeout(SLOWEST_ROUND_TRIP, self.find_heir()).await.ok()??;
         raft.trigger().transfer_leader(heir as u64).await.ok()?;
         let (mut role, me) = (raft.server_metrics(), self.peers.me as u64);
         let replaced = role.wait_until(|now| now.current_leader.is_some_and(|it| it != me));
