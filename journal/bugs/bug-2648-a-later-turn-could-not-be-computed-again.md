@@ -10,6 +10,6 @@
 
 **Test.** `which_rows_are_replaced_does_not_depend_on_the_steps` in `crates/engine/tests/language/exact.rs`.
 
-**Cost.** A prompt keeps more of its kernel's rows, each within 0.25 of the bound. On Gemma 3 in `q8`, 0 of 202 answers moved, and the furthest by 0.04 nats, where 0.02 had been measured before.
+**Cost.** A prompt keeps more of its kernel's rows, each within 0.25 of the bound. In `q8`, 0 of 202 answers moved on each model. The furthest was 0.04 nats off on Gemma 3 and 0.06 on SmolLM2, where 0.02 had been measured before.
 
 **What is left.** A step on which the backend fails is still replaced whole.

@@ -331,7 +331,9 @@ impl Gateway {
         let (serials, canaries) = begun?;
         tokio::spawn(async move {
             let endings = loop {
-                tokio::time::sleep(CHECK_POLL).await;
+                // An audit marks a real answer as it ends. A displaced one is marked here, and must be no later.
+                let pause = if canaries.is_empty() { CHECK_POLL } else { asked.elapsed() / 200 };
+                tokio::time::sleep(pause.min(CHECK_POLL)).await;
                 let (dispatcher, waited_ms) =
                     (&core.lock().dispatcher, asked.elapsed().as_millis() as u64);
                 if canaries.iter().all(|it| dispatcher.has_canarys_check_ended(*it, waited_ms))
