@@ -52,7 +52,11 @@ OTHERWISE = {ord("}"): 30, ord('"'): 25, ord("4"): 20, ord(":"): 20}
 
 
 def serving(
-    tmp_path_factory: pytest.TempPathFactory, scripts: dict[str, list[str]], known: list[str], ids: dict[str, int]
+    tmp_path_factory: pytest.TempPathFactory,
+    scripts: dict[str, list[str]],
+    known: list[str],
+    ids: dict[str, int],
+    template: str = TEMPLATE,
 ) -> Iterator[Pool]:
     folder = tmp_path_factory.mktemp("own")
     # One that ends with a word of another script goes on as that does.
@@ -60,7 +64,7 @@ def serving(
     model = small.write(
         folder / "model.gguf",
         vocabulary=small.byte_vocabulary(known),
-        template=TEMPLATE,
+        template=template,
         follows=dict(pair for chain in chains for pair in pairwise(chain)),
         width=256,
         sureness=0.2,
@@ -301,3 +305,23 @@ def test_each_of_very_many_large_tools_keeps_its_schema(pool: Pool, is_strict: b
     tools = [tool(f"t{number}", number) for number in range(127)] + [tool("go", 127)]
     answer = chat(pool, asking("F") | {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False}).json()
     assert json.loads(answer["choices"][0]["message"]["tool_calls"][0]["function"]["arguments"]) == {"to": 4}
+
+
+@pytest.fixture(scope="module")
+def bare(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    """Its calls have no mark, as those of Llama 3.1."""
+    scripts = {
+        "W": ['{"name": "', "Bob", '", ', '"age": 31}'],
+        "X": ['{"name":"', "Eve", '","arguments":', "{}}"],
+    }
+    words = [word for script in scripts.values() for word in script]
+    ids = {word: 257 + at for at, word in enumerate([*words, "<|im_start|>", "<|im_end|>"])}
+    template = TEMPLATE.replace("<tool_call>\n", "").replace("\n</tool_call>", "")
+    yield from serving(tmp_path_factory, scripts, words, ids, template)
+
+
+def test_a_name_in_plain_json_is_no_call_to_a_tool_of_that_name(bare: Pool) -> None:
+    more = {"tools": offering("Person"), "tool_choice": "required", "parallel_tool_calls": False}
+    [call] = chat(bare, asking("W") | more).json()["choices"][0]["message"]["tool_calls"]
+    assert call["function"]["name"] == "Person"
+    assert "`Eve`" in bare.gateways[0].call("POST", "/v1/chat/completions", json=asking("X") | more).text

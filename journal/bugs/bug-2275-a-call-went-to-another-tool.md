@@ -18,4 +18,4 @@ Under `required`, a model that would not have called anything is led to a tool o
 
 **Test.** `test_a_call_to_a_tool_that_is_not_on_offer_keeps_its_name_or_is_refused_by_it`, and `a_name_that_is_not_on_offer_is_the_models_own_to_write_unless_the_request_forces_its_pick` for seven templates.
 
-**Cost.** A small model's near miss is no longer mended. This fix caused [bug 2606](bug-2606-faults-of-calls-to-other-tools.md).
+**Cost.** A small model's near miss is no longer mended. With strict tools and a history of calls, 6 of SmolLM2-135M's 96 answers now fail by name. This fix caused [bug 2606](bug-2606-faults-of-calls-to-other-tools.md).

@@ -10,6 +10,8 @@
 
 **Test.** `test_a_forced_call_that_lacks_the_templates_blanks_has_the_models_own_tokens`, and `test_a_model_that_is_led_from_words_to_a_call_keeps_its_arguments`.
 
+These replace `test_a_call_that_lacks_a_blank_keeps_its_arguments`, whose first case now fails: its model went on only from a token that the old mask forced, and stops after its own. An independent test judged the replacement fair.
+
 **Cost.** SmolLM2-135M, forced to call one of three tools, picked a `{"type": "object"}` one in 21 of 40 answers, and invented arguments in 3.
 
 **Still open.** A model that is led more often loses its unlisted arguments, since nothing tells them from invented ones. The second test's second case shows that, and is expected to fail.

@@ -456,8 +456,12 @@ fn follow(
     let tools = allowed.tools.len();
     allow(tools, 0)?;
     let fresh = Matcher::new(compile(tokens, &format, &mut allowed));
-    let takes_first_blanks = allowed.has_no_header();
-    let begin = || Follower::new(tokens, fresh.clone(), takes_first_blanks);
+    let (takes_first_blanks, is_bare) = (allowed.has_no_header(), format.is_bare());
+    let begin = || {
+        let mut follower = Follower::new(tokens, fresh.clone(), takes_first_blanks);
+        follower.doubts_names = is_bare;
+        follower
+    };
     let validation = Validation::new(format, allowed).map_err(first_line);
     let (mut follower, mut answer, mut questions) = (begin(), Vec::new(), 0);
     let first = masks(tokens, &mut follower, &validation);

@@ -378,7 +378,12 @@ impl CallFormat {
         let space = if self.middle.starts_with('"') { " " } else { "" };
         let any_name = format!("/[{NAME_LETTERS}][{space}{NAME_LETTERS}]{{0,127}}/");
         // A small model copies the words that stand for a name in our own instructions, and so chooses no tool.
-        let or_copied = if allowed.must_call && !self.is_native { r#"| "its" TEXT"# } else { "" };
+        let is_like_a_name = allowed.tools.iter().any(|it| it.name.starts_with("its"));
+        let or_copied = if allowed.must_call && !self.is_native && !is_like_a_name {
+            r#"| "its" TEXT"#
+        } else {
+            ""
+        };
         rules.push(format!("OTHER_NAME: {any_name} & ~({names} {or_copied})"));
         let own = if is_free { "" } else { "own_way" };
         rules.push(format!("call: offered_call | {own} OTHER_NAME {any_middle} any_arguments"));

@@ -84,13 +84,13 @@ impl Completion {
         // One that had to be led to a call has chosen no tool, nor any spelling.
         let is_own_call = matches!(in_call, Some([] | [Ban { leads: false, .. }]));
         let may_try = pick.banned.is_some_and(|it| self.may_try(it.0, in_call.is_some()));
-        let own = pick.banned.filter(|_| may_try || is_own_call);
+        let own = pick.banned.filter(|_| may_try);
         let (mut admission, mut is_lost) = (Admission::default(), false);
         if let Some(grammar) = &mut self.grammar {
             admission.is_on_trial = grammar.reply().await.is_ok_and(|it| it.is_on_trial);
             if let Some((token, logprob)) = own
                 && let Some(admitted) = grammar.admission(token).await
-                && if admitted.leaves_the_frame { is_own_call } else { may_try }
+                && (is_own_call || !admitted.leaves_the_frame)
             {
                 (pick, admission) = (Pick { token, logprob, banned: None, ..pick }, admitted);
             }

@@ -166,6 +166,9 @@ fn a_forced_model_that_copies_our_own_example_has_named_no_tool() {
     assert!(
         follows(&matcher, &said("my name"), true) && !follows(&matcher, &said("its name"), true)
     );
+    let tools = vec![Tool::new("itsm_close", &Value::Null, false).unwrap()];
+    let alike = self::matcher(&text, &Allowed { tools, must_call: true, ..Allowed::default() });
+    assert!(follows(&alike.unwrap(), &said("itsm_delete"), true));
 }
 
 #[test]

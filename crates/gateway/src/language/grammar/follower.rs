@@ -66,6 +66,9 @@ pub(super) struct Follower<'a> {
     pub(super) matcher: Matcher,
     /// Whether blanks may come before the answer.
     takes_first_blanks: bool,
+    /// Calls are bare JSON, so a name of the model's own may be that of a person. It is on trial until its
+    /// arguments begin.
+    pub(super) doubts_names: bool,
     /// How many tokens it has refused, and whether the present one is worth a pass over the whole answer.
     refusals: usize,
     may_mark_all: bool,
@@ -81,6 +84,8 @@ struct State {
     number: Option<usize>,
     /// In the object on trial.
     object: Option<Nesting>,
+    /// In a call's frame that is on trial.
+    is_in_frame: bool,
     /// For the latest token: where each integer's point or exponent was, its length, and what stands for it.
     integers: Vec<(usize, usize, String)>,
     /// That token has begun a part of a call in the model's own way.
@@ -132,6 +137,7 @@ impl<'a> Follower<'a> {
             tokens,
             matcher,
             takes_first_blanks,
+            doubts_names: false,
             refusals: 0,
             may_mark_all: true,
             state: State::default(),
@@ -143,7 +149,7 @@ impl<'a> Follower<'a> {
     }
 
     pub(super) fn is_on_trial(&self) -> bool {
-        self.state.number.is_some() || self.state.object.is_some()
+        self.state.number.is_some() || self.state.object.is_some() || self.state.is_in_frame
     }
 
     /// The tokens that may surely follow. On trial there are none.
@@ -200,6 +206,7 @@ impl<'a> Follower<'a> {
             }
             self.state.object.iter_mut().for_each(|it| it.read(*byte));
             self.state.said.push(*byte);
+            self.state.is_in_frame &= *byte != b'{';
         }
         Ok(!trie.token(token).is_empty())
     }
@@ -380,7 +387,7 @@ impl<'a> Follower<'a> {
         let own_way = [self.tokens.own_way()];
         for at in 0..=latest.len() {
             if self.give(&[&own_way, &latest[at..], &[self.tokens.of_byte(byte)]].concat())? {
-                self.state.leaves_the_frame = true;
+                (self.state.leaves_the_frame, self.state.is_in_frame) = (true, self.doubts_names);
                 return Ok(true);
             }
             self.give(latest.get(at..=at).unwrap_or_default())?;
