@@ -4,6 +4,7 @@
 //! Invariants:
 //! - It lacks no answer that began after its [last loss](Index::last_loss). Each start counts as one.
 //! - No list has an answer whose user has yet to get its receipt. It is saved all the same, ahead of a crash.
+//! - A list waits behind one stream of taints at most, however many are open.
 //! - A disk that hangs holds one thread that reads, one for each source of lines, and no caller for long.
 
 mod copies;
@@ -65,6 +66,15 @@ impl Line {
     }
 }
 
+/// Whom a scan is for.
+#[derive(Clone, Copy)]
+pub enum Reader {
+    /// A user who waits for a list.
+    List,
+    /// A stream of taints. Each of those scans at every taint, and tries again if it had no turn.
+    Follower,
+}
+
 /// A line can go once it is before both.
 pub struct Window {
     /// By the date.
@@ -85,6 +95,8 @@ pub struct Index {
     /// Held while saving, so that no earlier line overtakes a later one.
     save_turn: Mutex<()>,
     scan_turn: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the one stream of taints that may have that turn, or wait for it.
+    followers_turn: tokio::sync::Mutex<()>,
     changed: Notify,
 }
 
@@ -111,13 +123,14 @@ impl Index {
         let (changes, last_loss) = (Changes::new(), Instant::now());
         let memory =
             Memory { unsaved, unseen, changes, last_loss, saving_since, has_failed, was_opened };
-        let (file, save_turn, scan_turn, changed) = Default::default();
+        let (file, save_turn, scan_turn, followers_turn, changed) = Default::default();
         Arc::new(Self {
             path: dir.join("index.redb"),
             memory: memory.into(),
             file,
             save_turn,
             scan_turn,
+            followers_turn,
             changed,
         })
     }
@@ -210,10 +223,17 @@ impl Index {
     /// the disk fails.
     pub async fn scan(
         self: &Arc<Self>,
+        reader: Reader,
         (user, from_ms): (u64, u64),
         limit: usize,
         is_wanted: impl Fn(&Line) -> bool + Send + 'static,
     ) -> Option<Vec<Line>> {
+        let _turn = match reader {
+            Reader::List => None,
+            Reader::Follower => {
+                Some(timeout(SCAN_WAIT_MAX, self.followers_turn.lock()).await.ok()?)
+            }
+        };
         self.in_turn(move |it| it.read(user, from_ms, limit, is_wanted)).await
     }
 
@@ -441,6 +461,26 @@ mod tests {
             .iter()
             .map(|it| it.receipt.id.number)
             .collect()
+    }
+
+    #[tokio::test]
+    async fn a_list_waits_for_no_crowd_of_followers() {
+        let dir = tempfile::tempdir().unwrap();
+        let (index, scans) = (Index::new(dir.path()), Arc::new(Mutex::new(0)));
+        fill(&index, 2);
+        let scan = async |reader| {
+            let scans = scans.clone();
+            let count = move |_: &Line| {
+                *scans.lock() += 1;
+                true
+            };
+            index.scan(reader, (1, 0), 9, count).await
+        };
+        let followers = futures::future::join_all((0..30).map(|_| scan(Reader::Follower)));
+        let list = async { (scan(Reader::List).await, *scans.lock()) };
+        let (followed, (listed, scans_by_then)) = tokio::join!(biased; followers, list);
+        assert!(listed.is_some() && followed.iter().all(Option::is_some));
+        assert!(scans_by_then <= 3, "{scans_by_then} scans");
     }
 
     #[test]

@@ -33,7 +33,7 @@ use tokio::{
     time::{sleep, timeout_at},
 };
 
-pub use self::index::{Cursor, Keeper, Page};
+pub use self::index::{Cursor, Keeper, Page, Reader};
 use self::index::{Index, Line};
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -349,7 +349,7 @@ mod tests {
         let keys = Keys { secret: &RoleSecret([7; 32]), identity, keyring };
         let book = AnswerBook::with_keys(keys, dir.path(), 0, Duration::MAX);
         let listed = async || {
-            let lines = book.index.scan((1, 0), 9, |_| true).await.unwrap();
+            let lines = book.index.scan(Reader::List, (1, 0), 9, |_| true).await.unwrap();
             Vec::from_iter(lines.into_iter().map(|it| it.receipt))
         };
         let [withdrawn, given] = [(); 2].map(|()| book.open(UserId(1), &[]));

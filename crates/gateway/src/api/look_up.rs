@@ -28,7 +28,10 @@ use tokio::{
 };
 
 use super::feed::Feed;
-use crate::{answers::AnswerBook, core::Gateway};
+use crate::{
+    answers::{AnswerBook, Reader},
+    core::Gateway,
+};
 
 /// After this a read counts as failed.
 const READ_WAIT_MAX: Duration = Duration::from_millis(1_500);
@@ -193,6 +196,7 @@ impl LookUps {
     /// The pool has so many `gateways` now.
     pub(super) async fn tainted(
         self: &Arc<Self>,
+        reader: Reader,
         user: UserId,
         from_ms: u64,
         limit: usize,
@@ -207,7 +211,7 @@ impl LookUps {
         book.with(|book, _| {
             book.taints().for_each(|(run, it)| *answers.entry(run).or_default() |= it)
         });
-        let proposed = book.index.scan((user.0, from_ms), limit, move |line| {
+        let proposed = book.index.scan(reader, (user.0, from_ms), limit, move |line| {
             let id = line.receipt.id;
             id.expires_ms >= horizon_ms
                 && (answers.get(&id.run).is_some_and(|it| it.contains(id.number))

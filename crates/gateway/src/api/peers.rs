@@ -23,7 +23,7 @@ use super::{
     usage::Cursor,
 };
 use crate::{
-    answers::{self, AnswerBook, Keeper},
+    answers::{self, AnswerBook, Keeper, Reader},
     core::Gateway,
 };
 
@@ -55,6 +55,8 @@ pub enum Question {
     Response(UserId, String),
     /// The reply is a [`Page`](answers::Page) of the index's lines that this keeper should have.
     Lines(Keeper, answers::Cursor),
+    /// As [`Tainted`](Self::Tainted), for a stream of taints.
+    Followed(UserId, u64),
 }
 
 impl Question {
@@ -63,6 +65,7 @@ impl Question {
             Self::TaintCount => Duration::from_millis(1_500),
             // It may have to wait out an election, or to scan its index.
             Self::Tainted(..)
+            | Self::Followed(..)
             | Self::Check(_)
             | Self::Roster(_)
             | Self::Usage(_)
@@ -119,14 +122,17 @@ pub(crate) struct Peers {
 impl Peers {
     /// The reply to another gateway's question; empty if it is not one, or the disk has failed.
     pub async fn reply(self: Arc<Self>, question: Bytes) -> Bytes {
+        let list = |reader, user, from_ms| {
+            self.look_ups.tainted(reader, user, from_ms, ANSWERS_PER_LIST + 1, self.gateways())
+        };
         let reply = async {
             Some(match decode(&question).ok()? {
-                Question::Tainted(user, from_ms) => encode(
-                    &self
-                        .look_ups
-                        .tainted(user, from_ms, ANSWERS_PER_LIST + 1, self.gateways())
-                        .await?,
-                ),
+                Question::Tainted(user, from_ms) => {
+                    encode(&list(Reader::List, user, from_ms).await?)
+                }
+                Question::Followed(user, from_ms) => {
+                    encode(&list(Reader::Follower, user, from_ms).await?)
+                }
                 Question::TaintCount => encode(&self.taint_count()),
                 Question::Check(receipt) => encode(&self.check_own(&receipt).await),
                 Question::Usage(after) => encode(&self.admission.usage.page(after)),

@@ -159,7 +159,7 @@ impl Source {
 
     async fn read_page(&mut self, from_ms: u64) {
         let list: Option<List> =
-            self.api.peers.ask(self.gateway, Question::Tainted(self.user, from_ms)).await;
+            self.api.peers.ask(self.gateway, Question::Followed(self.user, from_ms)).await;
         let is_whole = |it: &List| it.is_current && it.answers.iter().all(|it| it.is_committed);
         if !list.as_ref().is_some_and(is_whole) {
             self.count = None;

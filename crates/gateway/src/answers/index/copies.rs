@@ -188,7 +188,7 @@ mod tests {
     use tempfile::TempDir;
     use tokio::task::JoinSet;
 
-    use super::*;
+    use super::{super::Reader, *};
 
     /// Gateways that follow each other. Each can be started again on an empty disk.
     struct Ring {
@@ -230,7 +230,9 @@ mod tests {
         async fn until_it_lists(&self, seat: u16, lines: &[Line]) {
             let index = self.index(seat);
             let waiting = async {
-                while index.scan((1, 0), usize::MAX, |_| true).await.as_deref() != Some(lines) {
+                while index.scan(Reader::List, (1, 0), usize::MAX, |_| true).await.as_deref()
+                    != Some(lines)
+                {
                     sleep(PAGE_GAP).await;
                 }
             };
