@@ -7,7 +7,7 @@
 //! Invariants:
 //! - There is no limit until most tokens have been slow for seconds. A stall and a few slow volunteers set none.
 //! - A token is slow only beside what its own volunteers have been seen to do, so long links set none either.
-//! - Links that have become long since look like a crowd. So a limit is soon put on [`Trial`], and goes unless
+//! - Links that have become long since look like a crowd. So a limit is put on [`Trial`], and goes unless
 //!   further sessions slow the tokens.
 
 mod trial;
@@ -17,12 +17,12 @@ use std::time::Duration;
 use hearthmesh_protocol::VolunteerId;
 use rustc_hash::FxHashMap;
 
-use self::trial::Trial;
+use self::trial::{Level, Trial};
 
 /// A token may take so many times its route's quickest, by when larger batches gain little, and at least so long.
 const ALLOWED_IN_QUICKEST: u32 = 8;
 const ALLOWED_MIN: Duration = Duration::from_millis(500);
-/// After a trial, it may take so many times what it took then. That is less, since a trial can err.
+/// After a trial, it may take so many times the most that it took under the limit. That is less, since a trial can err.
 const ALLOWED_IN_TRIED: u32 = 3;
 const PERIOD_MS: u64 = 1_000;
 /// A period is busy if this share of its tokens took over half of what they may.
@@ -56,6 +56,8 @@ pub(crate) struct Crowding {
     busy_periods: u32,
     limit: Option<Limit>,
     trial: Trial,
+    /// The longest mean time of a token in any period of that limit.
+    slowest: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -114,20 +116,22 @@ impl Crowding {
         let is_busy = f64::from(slow_tokens) > SLOW_SHARE * f64::from(tokens);
         self.busy_periods = if is_busy { self.busy_periods + 1 } else { 0 };
         self.limit.take_if(|it| now_ms >= it.until_ms);
-        if self.limit.is_none() && self.busy_periods <= 1 {
-            self.trial = Trial::default();
-        }
         let took = took / tokens.max(1);
-        let is_slow_anyway = self.trial.handle_period(now_ms, sessions, took);
+        let level = Level { sessions: sessions as f64, took };
+        let is_slow_anyway = self.trial.handle_period(now_ms, level);
+        if self.limit.is_none() {
+            (self.trial, self.slowest) = Default::default();
+        }
+        self.slowest = took.max(self.slowest);
         let until_ms = now_ms + KEPT_MS;
         match &mut self.limit {
             _ if self.busy_periods >= BUSY_PERIODS && sessions <= SESSIONS_MIN => {
                 self.quickest.clear();
             }
-            _ if self.busy_periods >= BUSY_PERIODS && is_slow_anyway => {
-                let least = took * ALLOWED_IN_TRIED / ALLOWED_IN_QUICKEST;
+            _ if is_slow_anyway => {
+                let least = self.slowest * ALLOWED_IN_TRIED / ALLOWED_IN_QUICKEST;
                 self.quickest.values_mut().for_each(|it| *it = least.max(*it));
-                (self.limit, self.busy_periods) = (None, 0);
+                (self.limit, self.busy_periods, self.trial) = Default::default();
             }
             Some(limit) if is_busy => {
                 limit.sessions += STEP * (carried - limit.sessions);

@@ -9,6 +9,8 @@ struct Pipeline {
     crowding: Crowding,
     rng: StdRng,
     now_ms: u64,
+    /// When it last had all the sessions that were wanted.
+    satisfied_ms: u64,
     trip_ms: u64,
     tokens_per_s: u64,
     answer_tokens: u32,
@@ -28,10 +30,19 @@ struct Stretch {
 
 impl Pipeline {
     fn new(trip_ms: u64, tokens_per_s: u64) -> Self {
-        let (crowding, now_ms, sessions) = Default::default();
+        let (crowding, now_ms, satisfied_ms, sessions) = Default::default();
         let (rng, answer_tokens, users) = (StdRng::seed_from_u64(1), 1, 1);
-        let mut new =
-            Self { crowding, rng, now_ms, trip_ms, tokens_per_s, answer_tokens, users, sessions };
+        let mut new = Self {
+            crowding,
+            rng,
+            now_ms,
+            satisfied_ms,
+            trip_ms,
+            tokens_per_s,
+            answer_tokens,
+            users,
+            sessions,
+        };
         new.run(1, 1);
         new
     }
@@ -43,7 +54,6 @@ impl Pipeline {
     /// Runs as many of the `wanted` sessions as it admits, for so many `seconds`.
     fn run(&mut self, wanted: usize, seconds: u64) -> Stretch {
         let (end_ms, mut stretch) = (self.now_ms + 1_000 * seconds, Stretch::default());
-        let mut satisfied_ms = self.now_ms;
         while self.now_ms < end_ms {
             let room = self.crowding.sessions_max(self.now_ms).map_or(wanted, |it| {
                 let shared = it.shared * 4 * self.users / (4 * self.users + 1);
@@ -62,9 +72,9 @@ impl Pipeline {
             self.sessions.iter_mut().for_each(|left| *left -= 1);
             self.sessions.retain(|left| *left > 0);
             if sessions >= wanted {
-                satisfied_ms = self.now_ms;
+                self.satisfied_ms = self.now_ms;
             }
-            stretch.held_back_ms = stretch.held_back_ms.max(self.now_ms - satisfied_ms);
+            stretch.held_back_ms = stretch.held_back_ms.max(self.now_ms - self.satisfied_ms);
             stretch.token_ms.push(took_ms);
         }
         stretch
@@ -129,6 +139,31 @@ fn nor_if_they_become_long_while_it_is_busy_and_then_longer_still() {
         pipeline.trip_ms = trip_ms;
         let held_back_ms = pipeline.run(800, 60).held_back_ms;
         assert!(held_back_ms <= 10_000, "{held_back_ms} ms at {trip_ms}");
+    }
+}
+
+#[test]
+fn nor_for_long_if_they_vary() {
+    // A swing of over threefold can fail one trial.
+    for (trips_ms, each_s, most_ms) in [
+        ([700, 1_000], 3, 18_000),
+        ([400, 1_200], 2, 18_000),
+        ([700, 1_000], 15, 18_000),
+        ([600, 2_000], 5, 30_000),
+    ] {
+        for (users, answer_tokens) in [(1, 10), (80, 4), (80, 40)] {
+            let mut pipeline = Pipeline { users, answer_tokens, ..Pipeline::new(20, 1_000_000) };
+            pipeline.run(80, 5);
+            let mut held_back_ms = 0;
+            for phase in 0..300 / each_s {
+                pipeline.trip_ms = trips_ms[phase as usize % 2];
+                held_back_ms = pipeline.run(400, each_s).held_back_ms.max(held_back_ms);
+            }
+            assert!(
+                held_back_ms < most_ms,
+                "{held_back_ms} ms: {trips_ms:?} {users} {answer_tokens}"
+            );
+        }
     }
 }
 
