@@ -221,3 +221,20 @@ fn machines_with_several_stages_fill_a_gap_that_lasts_and_keep_the_pool_even() {
     assert_eq!(return_of_runs(&[0, 2], 2), [[2, 3], [0, 1]]);
     assert_eq!(return_of_runs(&[0, 2, 1, 3], 30), [[0, 1], [2, 3], [2, 3], [0, 1]]);
 }
+
+#[test]
+fn a_machine_with_several_stages_is_not_taken_from_a_whole_pool_that_needs_it() {
+    let (mut pool, link) = (Pool::new(3, 0), LinkTerms::new(7, 100));
+    for (key, offset, position) in [(0, 0, 0), (1, 0, 0), (2, 0, 2), (3, 0, 0), (3, 1, 1)] {
+        let last = Stage::all(3).nth(position);
+        pool.machines.push(Machine { claim: link.claim([key; 32]).at_offset(offset), last });
+    }
+    // These never ask again, so they cannot be moved.
+    assert_eq!([0, 1, 2].map(|machine| pool.join(machine)), [0, 0, 2]);
+    pool.run = 2;
+    assert_eq!([3, 4].map(|machine| pool.join(machine)), [0, 1]);
+    [3, 4].into_iter().for_each(|machine| pool.leave(machine));
+    pool.wait(30_000, &[]);
+    assert_eq!([3, 4].map(|machine| pool.join(machine)), [0, 1]);
+    assert_eq!(pool.wait(60, &[3, 4]), [0, 1], "nobody else has the second stage");
+}

@@ -247,8 +247,15 @@ impl Placer {
             heads
         };
         let Known { stage, size, .. } = self.machines[&run[0]];
+        let own = stage.position()..stage.position() + run.len();
+        // A move leaves all its stages for a while, even one that it is to have again.
+        let is_empty = |position: &usize| layout.machines.iter().all(|it| it.stage != *position);
+        let empty = Vec::from_iter((0..self.demands.len()).filter(is_empty));
+        if !empty.is_empty() && empty.iter().all(|it| own.contains(it)) {
+            return None;
+        }
         let needed = layout.place(size, run.len())?;
-        (heads_from(needed) < heads_from(stage.position())).then_some(needed)
+        (heads_from(needed) < heads_from(own.start)).then_some(needed)
     }
 
     fn fits(&self, position: usize, size: Size) -> bool {

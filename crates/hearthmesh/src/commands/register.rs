@@ -69,11 +69,10 @@ fn files_at(nodes: &[Peer], pool: &Pool) -> Vec<(String, SignedPool)> {
 /// it had caught up.
 pub fn check_succession(next: &Pool) -> Result<()> {
     let answers = held_files(next);
-    // A number that was raised by hand would pass for editions of format 2, which are held to fewer rules.
     if let Some((url, latest)) = answers.iter().max_by_key(|(_, it)| it.edition) {
         let claimed = next.last_edition_before_format_3();
         ensure!(
-            claimed <= latest.edition,
+            !next.skips_past(latest),
             "the pool has no edition {claimed}. Nothing was changed; put {url} in the place of yours, and leave `edition` as it is"
         );
     }

@@ -35,6 +35,12 @@ impl Pool {
         self.edition.saturating_sub((self.lineage.0.len() / size_of::<EditionId>()) as u64)
     }
 
+    /// Whether this version signed it on top of an earlier version's edition that is later than `latest`. A number that
+    /// was raised by hand looks like that, and would pass for steps of format 2, which are held to fewer rules.
+    pub fn skips_past(&self, latest: &Self) -> bool {
+        !self.lineage.is_empty() && self.last_edition_before_format_3() > latest.edition
+    }
+
     /// Whether it was made from `earlier`, in any number of steps.
     pub(super) fn descends_from(&self, earlier: &Self) -> bool {
         let since = self.lineage.0.strip_prefix(&earlier.lineage.0[..]).unwrap_or_default();

@@ -240,6 +240,14 @@ mod tests {
         assert!(!edited(&second, |it| it.stages += 1).succeeds(&second));
     }
 
+    #[test]
+    fn an_edition_that_format_2_signed_and_never_sent_skips_none() {
+        let first = Pool { lineage: Default::default(), ..first() };
+        let second = Pool { edition: first.edition + 1, ..first.clone() };
+        assert!(!second.skips_past(&first) && !edited(&second, |_| {}).skips_past(&second));
+        assert!(edited(&second, |_| {}).skips_past(&first));
+    }
+
     /// Anything that an operator may try, allowed or not.
     fn edit_at_random(pool: &mut Pool, rng: &mut StdRng) {
         let earlier = pool.clone();
