@@ -34,7 +34,7 @@ A first version wanted all those penalties to be running at once. It gave 0.99, 
 ## Open
 
 **Half of each stage is slow, and keeps quiet.** With two volunteers a stage, one route in 256 is quick, and every penalty falls on a quick volunteer too. A fifth of the requests or more fail, with each remedy above.
-It has since been [partly fixed](bug-k55-half-of-each-stage-is-slow-in-secret.md).
+Test: `known_issue_half_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests`, in `crates/lab/tests/simulate.rs`.
 
 Five more remedies were tried, in 20 mixes. The promise allows 10 failures.
 

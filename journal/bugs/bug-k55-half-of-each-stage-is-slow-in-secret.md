@@ -1,4 +1,4 @@
-# K55: half of each stage is slow in secret (partly fixed)
+# K55: half of each stage is slow in secret (tried, and undone)
 
 **Who found it.** A test of [bug 61](bug-61-volunteers.md), which has the earlier attempts.
 
@@ -7,7 +7,7 @@
 **Cause.** A list of the traces showed a jam. An attempt that stands at a slow volunteer holds a place at all eight of its route. So the quick ones were full, further attempts went to the slow ones for want of room, and those filled the quick ones again.
 Route penalties did not end it: they fall on the quick neighbour too, and one late answer lifts them.
 
-**Fix.** A volunteer at which over a quarter of the traced steps stand, of those that reached it, gets a window of one attempt (`dispatch/src/routing/windows.rs`). That grows by one with each window of quick attempts.
+**The attempt,** which is commit 298ef3ce. A volunteer at which over a quarter of the traced steps stand, of those that reached it, gets a window of one attempt. That grows by one with each window of quick attempts.
 A request waits for a quick volunteer's room sooner than go beyond a window. Windows hold only for 8 s after a quick attempt, and not in a stage whose volunteers all say that they are behind. Without either condition a pool that was slow throughout lost 16 to 175 requests, where it had lost none.
 
 | failed of 10,007; four or five seeds | before | after |
@@ -27,8 +27,7 @@ The rows for 400 ms, 30 ms and 200 s were measured before volunteers that say th
 | Avoid whoever has held any one step. | 0 to 3,515: a step on its way makes a quick one look guilty. |
 | A window that grows by 2% in each round trip. | 0 at 30 ms too. But a neighbour's lies could then keep an honest volunteer from its share for a minute at a time. |
 
-**Tests.** `nor_does_half_of_each_stage` and `a_pool_that_is_slow_throughout_fails_no_request` in `lab/tests/simulate.rs`, and `a_neighbour_that_lies_in_traces_…` in `dispatch/tests/gateway/sessions.rs`.
+**Why it was undone.** An independent drill paused one of two honest pipelines for 7 s in every 12, at 150 requests a second. About 600 of 8,220 requests failed, where none had before. That was put down to the windows, and not confirmed: a volunteer that is back from a pause would have a window of one.
+A next attempt should lift the window of one that was silent, and run such a drill.
 
-**Cost.** A busy volunteer whose neighbour lies in bursts had 43% of its stage's work, where it had 48%.
-
-**What is left.** All the rows above that are over 10: `known_issue_half_of_each_stage_that_is_a_little_slow_…`. Only the stand-in has windows, since a stream would keep one shut for minutes. On a language model four seeds lose 0, 0, 0 and 19 of about 2,000.
+**Test.** `known_issue_half_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests` in `lab/tests/simulate.rs`.

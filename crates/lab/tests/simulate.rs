@@ -455,43 +455,10 @@ fn nor_does_it_there_with_other_draws() {
     }
 }
 
-const HALF_OF_EACH_STAGE: (&str, &str) = ("spares = 1", "spares = 0");
-
-#[test]
-fn nor_does_half_of_each_stage() {
-    for seed in 1..=4 {
-        let settings = Settings { keep_quiet: true, ..Settings::new(seed, Scores::Pooled) };
-        slow_with(settings, &[HALF_OF_EACH_STAGE]);
-    }
-}
-
 #[test]
 #[should_panic(expected = "requests fail")]
-fn known_issue_half_of_each_stage_that_is_a_little_slow_and_quiet_about_it_fails_requests() {
-    slow_and_quiet(&[HALF_OF_EACH_STAGE, ("step_ms = 100", "step_ms = 30")]);
-}
-
-#[test]
-fn a_pool_that_is_slow_throughout_fails_no_request() {
-    for (pipelines, rate, keep_quiet) in [(2, 22, true), (8, 150, false)] {
-        let all = (1..=8).flat_map(|stage| (0..pipelines).map(move |index| (stage, index)));
-        let quirks = String::from_iter(all.map(|(stage, index)| {
-            format!(
-                "{{ volunteer = 's{stage}-{index}', at_s = 5, change = 'slow', step_ms = 60 }},"
-            )
-        }));
-        let text = format!(
-            "duration_s = 60
-            pool = {{ pipelines = {pipelines}, spares = 0, link_delay_ms = [1, 5] }}
-            traffic = {{ rate = {rate}, rows = {{ median = 2, p99 = 8, max = 16 }} }}
-            quirk = [{quirks}]"
-        );
-        for seed in 1..=3 {
-            let settings = Settings { keep_quiet, ..Settings::new(seed, Scores::Pooled) };
-            let requests = run_with(&text, settings).report.requests;
-            assert_eq!(requests.answered, requests.sent);
-        }
-    }
+fn known_issue_half_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests() {
+    slow_and_quiet(&[("spares = 1", "spares = 0")]);
 }
 
 #[test]

@@ -14,11 +14,6 @@ impl Dispatcher {
         self.timeouts.iter_mut().for_each(|timeouts| timeouts.note_return(sent_ms, took));
     }
 
-    /// An attempt on `route` has been quick to give its first token.
-    pub(crate) fn handle_quick(&mut self, now_ms: u64, route: &Route) {
-        self.router.windows.handle_quick(now_ms, route);
-    }
-
     /// A chunk of a prompt has come back through `route`.
     pub(crate) fn handle_chunk(&mut self, now_ms: u64, route: &Route) {
         self.volunteers.update(route, |_, it| it.chunk_ms = now_ms);
@@ -47,13 +42,6 @@ impl Dispatcher {
     pub fn handle_trace(&mut self, now_ms: u64, route: Route, passed_on: StageSet) {
         let behind = self.volunteers.on(&route, |_, it| it.pace.holds(now_ms));
         let stopped = StageSet::first(route.len()).without(passed_on);
-        // Streams stay for long, so a window would take minutes to grow. Their volunteers have far more places.
-        let has_few_places =
-            self.volunteers.on(&route, |_, it| it.reachable && it.sessions_max.is_none());
-        if let Some(holder) = stopped.iter().next().filter(|it| has_few_places.contains(*it)) {
-            let at = holder.position();
-            self.router.windows.handle_holder(now_ms, &route[..at], route[at]);
-        }
         if let Some(holder) = stopped.iter().next().filter(|stage| behind.contains(*stage)) {
             return self.handle_desertion(now_ms, route[holder.position()]);
         }

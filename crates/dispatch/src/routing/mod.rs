@@ -2,7 +2,6 @@
 
 mod penalties;
 mod router;
-mod windows;
 
 pub(crate) use penalties::Party;
 pub use router::NoRoute;

@@ -20,10 +20,7 @@ use std::{ops::Range, time::Duration};
 use hearthmesh_protocol::{Route, Stage, StageSet, VolunteerId};
 use rand::Rng;
 
-use super::{
-    penalties::{Party, Penalties},
-    windows::Windows,
-};
+use super::penalties::{Party, Penalties};
 use crate::volunteers::{Volunteer, Volunteers};
 
 /// So many of each stage are tried first, those nearest the pipeline, so that each volunteer has few
@@ -116,7 +113,6 @@ impl Wish<'_> {
 #[derive(Debug, Default)]
 pub(crate) struct Router {
     pub(crate) penalties: Penalties,
-    pub(crate) windows: Windows,
 
     /// From this attempt on, no turn is likely to be owed, and the search begins with the pipeline alone.
     calm_from: u64,
@@ -250,16 +246,13 @@ impl Router {
             // be late. But somebody has to serve.
             let is_ready = |id| !self.is_held_back(wish, id, &volunteers[id]);
             let is_any_ready = volunteers.workers(stage).any(is_ready);
-            let is_at_window = |id| self.windows.is_full(wish.now_ms, id, volunteers[id].in_flight);
-            let are_all_slow = volunteers.workers(stage).all(is_at_window)
-                || volunteers.workers(stage).all(|id| volunteers[id].pace.holds(wish.now_ms));
             // One that is merely slow is better than one that has just failed this very request.
             let has_failed = |id| volunteers[id].streak < 0 && wish.failed.contains(&id);
             let is_covered = volunteers.workers(stage).any(|id| is_ready(id) && !has_failed(id));
             let may_serve = |id| {
                 is_ready(id)
-                    || !is_any_ready && (are_all_slow || !is_at_window(id))
-                    || !is_covered && !self.is_barred(wish, id, &volunteers[id])
+                    || !is_any_ready
+                    || !is_covered && !self.penalties.is_on(wish.now_ms, Party::One(id))
             };
             let candidates = volunteers
                 .workers_near(stage, pipeline)
@@ -357,13 +350,7 @@ impl Router {
     }
 
     fn is_held_back(&self, wish: &Wish<'_>, id: VolunteerId, volunteer: &Volunteer) -> bool {
-        self.is_barred(wish, id, volunteer) || (wish.is_paced)(volunteer)
-    }
-
-    /// Whether it is held back for what it has been seen to do.
-    fn is_barred(&self, wish: &Wish<'_>, id: VolunteerId, volunteer: &Volunteer) -> bool {
-        self.penalties.is_on(wish.now_ms, Party::One(id))
-            || self.windows.is_full(wish.now_ms, id, volunteer.in_flight)
+        self.penalties.is_on(wish.now_ms, Party::One(id)) || (wish.is_paced)(volunteer)
     }
 
     /// Whether it is through no fault of its own if it is passed over.

@@ -33,7 +33,6 @@ impl Session {
         }
         self.furthest_rows = self.furthest_rows.max(back_rows);
         attempt.is_spared = false;
-        let was_late = attempt.phase == Phase::Late;
         if attempt.phase != Phase::Stranded {
             attempt.phase = Phase::Out;
         }
@@ -43,9 +42,6 @@ impl Session {
         if back_rows == rows {
             if !attempt.has_given {
                 dispatcher.probes.handle_first_token(self.now_ms, took < self.waits.suspicious);
-                if !was_late && took < self.waits.suspicious {
-                    dispatcher.handle_quick(self.now_ms, &attempt.departure.route);
-                }
             }
             if !std::mem::replace(&mut attempt.has_given, true) && self.steps == Steps::Many {
                 dispatcher.handle_first_token(&attempt.departure.route);

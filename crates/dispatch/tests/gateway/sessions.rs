@@ -867,36 +867,3 @@ fn an_attempt_whose_request_goes_on_without_it_is_always_audited() {
     assert_eq!(audited(|request| Event::Failed(request, None)), 100);
     assert!(audited(|_| Event::Cancelled) < 40);
 }
-
-/// The liar sits on the steps that are bound for its victim, in bursts or always, and says that it has passed them on.
-#[test]
-fn a_neighbour_that_lies_in_traces_leaves_a_busy_volunteer_over_half_of_its_due() {
-    for lies_for_ms in [100, 1_000, 20_000] {
-        let (mut pool, pair) = (Pool::new(2, 1, 1), [seat(3, 0), seat(4, 0)]);
-        let (mut out, mut served) = (VecDeque::<(u64, User)>::new(), [0; 2]);
-        while pool.now_ms < 200_000 {
-            pool.now_ms += 10;
-            let now_ms = pool.now_ms;
-            while let Some((_, mut user)) =
-                out.pop_front_if(|(sent_ms, _)| now_ms >= *sent_ms + 300)
-            {
-                let open = user.open().next().map(|it| user.attempts[&it].route);
-                match open {
-                    Some(route) if route[2..4] == pair && now_ms % 20_000 < lies_for_ms => {
-                        pool.gateways[0].handle_trace(now_ms, route, StageSet::first(3));
-                    }
-                    Some(route) => {
-                        user.steps(&mut pool, 1);
-                        served[usize::from(route[3] == pair[1])] += 1;
-                    }
-                    None => {}
-                }
-                user.session.abandon(&mut pool.gateways[0]);
-            }
-            out.push_back((now_ms, User::new(&mut pool, 4, 1)));
-            pool.clear_audits(0);
-            pool.sync_all();
-        }
-        assert!(4 * served[1] > served[0] + served[1], "{served:?} {lies_for_ms}");
-    }
-}
