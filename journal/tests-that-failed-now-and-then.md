@@ -30,6 +30,12 @@ That check also noted that K98's test does not assert that its paired runs share
 
 `a_cheater_is_flagged_and_the_verdict_outlives_the_leader_…` failed at a load of 135 on 32 cores, since under 200 of an outage's 360 requests ended within it. The drill's own checks held. On three cores, 20ced15e and the mended programs both answered each such request within 0.5 s.
 
+`test_large_frames_at_the_auditors_leave_every_answer_audited` failed once at a load of about 200: the gateway missed its auditor for 0.2 s. `both_kinds_of_scores_agree_with_a_drill` and `test_a_taint_reaches_a_later_turn_though_the_gateways_lose_their_link_during_it` each failed once on four shared cores. None was traced.
+
+## Loosened by mistake, and restored
+
+e1b396e2 let two tests take a second outcome. An independent reader found that in `test_shelter.py` one counted hit then skipped every check. Both are as they were, and passed 30 of 30 and 10 of 10 runs on busy cores. Why they had failed is not known: the fault that hangs an auditor, and the auditor's own watch, both changed at about that time. The fault now checks that it took hold.
+
 ## Not yet brought back
 
-Of the tests that were removed or weakened, K107 to K112 and K114 to K116 are as they were. K113's three wrong checks are mended, and the simulation's `taints_stay` and `flags_taint` have lost their excuses.
+[The table of bugs](bugs/README.md) says which of K107 to K116 are still open.

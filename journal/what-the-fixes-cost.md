@@ -211,3 +211,7 @@ No difference shows. Each bug's file has its own cost, and these are the largest
 | [K53](bugs/bug-k53-short-prompts-wait-over-30-s.md) | In an overload busy users get many more 429s. [Side by side](bugs/bug-2278-slower-links-pass-for-an-overload.md#what-k53s-limit-costs), 50% of requests were served against 83%, and as many in each second. |
 | K79, K80, K82 | A turn that adds up to 16 tokens leaves 20 ms later. With more gateways than auditors, bursts wait longer. |
 | [A model's own spelling of JSON](json-spellings.md) | A stream pauses while a value is on trial, and taking one back is a further session. On SmolLM2, 36 of 256 answers run to `max_tokens`, where 42 did, and one ends with `invalid_schema`, where none did. |
+| [2643](bugs/bug-2643-the-built-in-engine-could-not-repeat-a-batched-hop.md), [2648](bugs/bug-2648-a-later-turn-could-not-be-computed-again.md) | On one thread of a CPU, a lone row in a float class takes 1.6 to 1.7 times as long, and a prompt on K-quants 1.3 to 1.8. The furthest of 202 answers in `q8` is 0.06 nats off, where it was 0.02. |
+| [2275](bugs/bug-2275-a-call-went-to-another-tool.md) | With strict tools and a history of calls, 6 of 96 answers of SmolLM2 fail by name, where they were led to a tool on offer. |
+| [K9](bugs/bug-k09-a-list-lacked-a-lost-disks-taints.md), K2, [2621](bugs/bug-2621-tainted-read-unverified-after-a-restore.md) | A gateway's index is twice as large. After a start or a restore, look-ups of earlier answers wait for an auditor. |
+| [2483](bugs/bug-2483-no-answers-after-the-relays-rotation.md), K89 | Volunteers stay on a thief's relay for 25 s after `rotate`. In a converted pool, an upload cap overrides `--class`. |

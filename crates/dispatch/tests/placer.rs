@@ -238,3 +238,14 @@ fn a_machine_with_several_stages_is_not_taken_from_a_whole_pool_that_needs_it() 
     assert_eq!([3, 4].map(|machine| pool.join(machine)), [0, 1]);
     assert_eq!(pool.wait(60, &[3, 4]), [0, 1], "nobody else has the second stage");
 }
+
+#[test]
+#[should_panic(expected = "the last two stages stay empty")]
+fn known_issue_2702_machines_with_several_stages_fill_no_gap_after_a_power_cut() {
+    let mut pool = Pool::of_runs(4, 6, 2);
+    (0..6).for_each(|stage| pool.crash(stage));
+    pool.wait(30_000, &[]);
+    let back = [0, 1, 4, 5];
+    assert_eq!(back.map(|stage| pool.join(stage)), [0, 1, 0, 1]);
+    assert_eq!(pool.wait(60, &back), [0, 1, 2, 3], "the last two stages stay empty");
+}
