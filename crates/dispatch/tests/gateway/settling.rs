@@ -231,6 +231,7 @@ fn known_issue_a_slow_election_costs_unsettled_answers_their_label() {
     hear_leader(&mut pool, 0);
     let attempt = pool.attempt(0, REAL).unwrap();
     pool.clear_audits(0);
+    assert!(pool.gateways[0].is_audited(pool.now_ms, attempt.serial));
     pool.now_ms += 3_000;
     pool.sync_all();
     assert!(pool.gateways[0].is_audited(pool.now_ms, attempt.serial), "it is written off");
