@@ -32,6 +32,11 @@ That check also noted that K98's test does not assert that its paired runs share
 
 `test_large_frames_at_the_auditors_leave_every_answer_audited` failed once at a load of about 200: the gateway missed its auditor for 0.2 s. `both_kinds_of_scores_agree_with_a_drill` and `test_a_taint_reaches_a_later_turn_though_the_gateways_lose_their_link_during_it` each failed once on four shared cores. None was traced.
 
+## A known issue that passed by chance
+
+`test_its_cap_holds_while_it_shows_tensors_to_an_auditor[original]` is expected to fail, and passed in 5 of 11 runs. A coin picks the odd or the even stages to show a draw's tensors, so half of the time the capped volunteer was never asked.
+The test now kills the other one once it has the answer, and waits for `checked`. It then showed the burst in 32 of 33 runs whose reason was read; the other's outcome was not kept. An audit can beat the kill, so the mark is no longer strict.
+
 ## Loosened by mistake, and restored
 
 e1b396e2 let two tests take a second outcome. An independent reader found that in `test_shelter.py` one counted hit then skipped every check. Both are as they were, and passed 30 of 30 and 10 of 10 runs on busy cores. Why they had failed is not known: the fault that hangs an auditor, and the auditor's own watch, both changed at about that time. The fault now checks that it took hold.

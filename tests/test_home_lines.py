@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -98,7 +99,8 @@ def test_its_cap_holds_for_the_packets_that_go_through_the_relay(home: IO[str], 
     assert rate_kbit < 1.1 * cap_kbit
 
 
-K89 = pytest.mark.xfail(strict=True, reason="K89: openings are not paced, since a late one means quarantine")
+# Now and then the other volunteer shows the tensor before it is killed, and the cap holds.
+K89 = pytest.mark.xfail(strict=False, reason="K89: openings are not paced, since a late one means quarantine")
 
 
 @pytest.mark.no_canaries("its one answer must come from volunteers")
@@ -107,13 +109,17 @@ def test_its_cap_holds_while_it_shows_tensors_to_an_auditor(home: IO[str], tmp_p
     cap_kbit = 500
     sh("nft -f -", input=COUNT_AND_BLOCK_UDP)
     with Pool.by_hand(tmp_path, POOL_HOST, options=["--model", "tiny", "--stages", 2, "--weights", weights]) as pool:
-        by_word(pool, "first", 1, "--class", "q8").says(JOINED)
+        first = by_word(pool, "first", 1, "--class", "q8")
+        first.says(JOINED)
         with inside(home):
             by_word(pool, "machine", 2, "--class", "q8", "--upload-kbit", cap_kbit).says(JOINED)
 
         def check_a_long_answer() -> None:
             receipt = complete(pool, [10] * 2000).json()["id"]
+            # A coin decides which of the two is asked first for the tensor between them.
+            first.stop(signal.SIGKILL)
             assert pool.gateways[0].call("POST", f"/v1/receipts/{receipt}/check").ok
+            eventually(lambda: pool.gateways[0].status({"receipt": receipt}) == "checked", "it is checked", 60)
 
         with ThreadPoolExecutor(1) as user:
             checked, rates_kbit = user.submit(check_a_long_answer), []
