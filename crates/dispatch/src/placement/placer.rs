@@ -249,8 +249,7 @@ impl Placer {
         let Known { stage, size, .. } = self.machines[&run[0]];
         let own = stage.position()..stage.position() + run.len();
         // A move leaves all its stages for a while, even one that it is to have again.
-        let is_empty = |position: &usize| layout.machines.iter().all(|it| it.stage != *position);
-        let empty = Vec::from_iter((0..self.demands.len()).filter(is_empty));
+        let empty = Vec::from_iter((0..self.demands.len()).filter(|it| !layout.is_manned(*it)));
         if !empty.is_empty() && empty.iter().all(|it| own.contains(it)) {
             return None;
         }

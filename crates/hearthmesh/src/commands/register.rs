@@ -73,7 +73,7 @@ pub fn check_succession(next: &Pool) -> Result<()> {
         let claimed = next.last_edition_before_format_3();
         ensure!(
             !next.skips_past(latest),
-            "the pool has no edition {claimed}. Nothing was changed; put {url} in the place of yours, and leave `edition` as it is"
+            "the pool has no edition {claimed}. Nothing was changed. If that was signed and never sent, `publish` it unedited first. Otherwise put {url} in the place of yours, and leave `edition` as it is"
         );
     }
     let others = answers.iter().filter(|(_, held)| held.text != next.text);
