@@ -3,6 +3,7 @@
 import json
 import socket
 import sys
+from collections.abc import Iterator
 
 import pytest
 from backend import Backend
@@ -50,17 +51,24 @@ def split(folder, **model):
     hearthmesh("init", folder / "pool", "--model", small.write(folder / "model.gguf", **model), "--stages", stages, *HOSTS)
 
 
-def self_test(folder, **model):
-    """Starts one of a backend that is not there yet. With the backend's port."""
+@pytest.fixture
+def port() -> Iterator[int]:
+    """One at which nothing listens, and which the system gives to nobody else."""
+    with socket.socket() as held:
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        held.bind(("127.0.0.1", 0))
+        yield held.getsockname()[1]
+
+
+def self_test(folder, port, **model):
+    """Starts one of a backend that is not at its port yet."""
     split(folder, **model)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
     words = ["--model", folder / "pool/model", "--stage", 2, "--backend", f"http://127.0.0.1:{port}", "--test-rows", 400]
-    return Process(folder, BINARY, "self-test", *map(str, words)), port
+    return Process(folder, BINARY, "self-test", *map(str, words))
 
 
-def test_the_self_test_waits_for_a_backend_that_starts_after_it(tmp_path):
-    test, port = self_test(tmp_path)
+def test_the_self_test_waits_for_a_backend_that_starts_after_it(tmp_path, port):
+    test = self_test(tmp_path, port)
     try:
         test.says("Waiting for the server")
         with Backend(lambda x, **_: x, port):
@@ -85,9 +93,9 @@ def test_the_example_waits_for_its_file_and_tells_transformers_what_the_keys_say
 
 
 @pytest.mark.parametrize("name", MODELS)
-def test_the_example_suits(tmp_path, name):
+def test_the_example_suits(tmp_path, port, name):
     pytest.importorskip("transformers", reason="pip install torch transformers accelerate")
-    test, port = self_test(tmp_path, **MODELS[name])
+    test = self_test(tmp_path, port, **MODELS[name])
     example = Process(tmp_path, sys.executable, ROOT / "examples/transformers_backend.py", "pool/model/stage-2.gguf", "--port", str(port), log=tmp_path / "example.log")
     try:
         test.says("This machine's class is", 600)

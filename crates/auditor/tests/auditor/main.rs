@@ -3,7 +3,7 @@
 mod from_tokens;
 mod redo;
 
-use std::{net::TcpListener, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, is_hit};
@@ -12,6 +12,7 @@ use hearthmesh_host::Trusted;
 use hearthmesh_model::{Class, Matrix, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
+use tokio::net::TcpSocket;
 
 const LONG: Duration = Duration::from_secs(30);
 const WIDTH: usize = 32;
@@ -46,6 +47,8 @@ struct Rig {
     /// How long those who join from now on take to open.
     delay: Duration,
     endpoints: Vec<Endpoint>,
+    /// Bound to the auditor's port and not listening, so that the system gives that to nobody else.
+    _port: TcpSocket,
 }
 
 impl Rig {
@@ -60,7 +63,10 @@ impl Rig {
     fn with_memory(model: Model, spare_bytes: usize) -> Self {
         let secret = RoleSecret(rand::random());
         let (gateway, identity) = (Identity::generate(), Identity::generate());
-        let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let held = TcpSocket::new_v4().unwrap();
+        held.set_reuseaddr(true).unwrap();
+        held.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listen = held.local_addr().unwrap();
         let peer = |identity: &Identity| Peer {
             key: identity.public_key(),
             address: listen.to_string(),
@@ -97,12 +103,13 @@ impl Rig {
         };
         let port =
             std::thread::spawn(move || hearthmesh_host::http::ReservedPort::take(http, None));
-        tokio::spawn(hearthmesh_auditor::run_in(
+        let running = hearthmesh_auditor::run_in(
             node.clone(),
             port.join().unwrap().unwrap(),
             StageSet::first(STAGES_DEFAULT),
             spare_bytes,
-        ));
+        );
+        tokio::spawn(async { running.await.expect("the auditor runs") });
         let route = std::array::from_fn(|_| Identity::generate());
         Self {
             node,
@@ -112,6 +119,7 @@ impl Rig {
             patient: false,
             delay: Duration::ZERO,
             endpoints: Vec::new(),
+            _port: held,
         }
     }
 

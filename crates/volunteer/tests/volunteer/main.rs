@@ -20,7 +20,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{Admission, Endpoint, Handler, Link, Listen, Reply};
 use hearthmesh_volunteer::{Config, Volunteer};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{net::TcpSocket, sync::mpsc, time::timeout};
 
 /// Longer than anything here takes, even on a busy machine.
 const LONG: Duration = Duration::from_secs(30);
@@ -36,6 +36,8 @@ struct FakePeer {
     heard: mpsc::UnboundedReceiver<Heard>,
     /// What volunteers that were behind said an attempt costs. A busy machine can make any say so.
     costs_us: Vec<u32>,
+    /// Bound and not listening, so that the system gives its port to nobody else while it is down.
+    _port: TcpSocket,
 }
 
 struct Ear {
@@ -78,12 +80,23 @@ impl FakePeer {
     }
 
     async fn at(identity: Identity, address: &str) -> Self {
-        let listen = Listen::Tcp(address.parse().unwrap());
-        let config = hearthmesh_transport::Config::new(identity.clone(), listen);
+        Self::with(identity, address, |config| config).await
+    }
+
+    async fn with(
+        identity: Identity,
+        address: &str,
+        change: fn(hearthmesh_transport::Config) -> hearthmesh_transport::Config,
+    ) -> Self {
+        let held = TcpSocket::new_v4().unwrap();
+        held.set_reuseaddr(true).unwrap();
+        held.bind(address.parse().unwrap()).unwrap();
+        let listen = Listen::Tcp(held.local_addr().unwrap());
+        let config = change(hearthmesh_transport::Config::new(identity.clone(), listen));
         let endpoint = Endpoint::bind(config).await.unwrap();
         let (ear, heard) = mpsc::unbounded_channel();
         endpoint.serve(Arc::new(Ear::new(ear)));
-        Self { identity, endpoint, heard, costs_us: Vec::new() }
+        Self { identity, endpoint, heard, costs_us: Vec::new(), _port: held }
     }
 
     fn peer(&self) -> Peer {

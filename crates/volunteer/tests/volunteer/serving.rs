@@ -141,13 +141,8 @@ async fn one_stolen_key_cannot_send_it_away() {
     let (mut rig, mut thief) = (Rig::new(true).await, FakePeer::new().await);
     // These two hold the keys of a gateway and of an auditor, and claim a later version.
     let later = async || {
-        let (identity, listen) = (Identity::generate(), Listen::Tcp(([127, 0, 0, 1], 0).into()));
-        let config = hearthmesh_transport::Config::new(identity.clone(), listen);
-        let config = hearthmesh_transport::Config { versions: 100..=100, ..config };
-        let (endpoint, (ear, heard)) =
-            (Endpoint::bind(config).await.unwrap(), mpsc::unbounded_channel());
-        endpoint.serve(Arc::new(Ear::new(ear)));
-        FakePeer { identity, endpoint, heard, costs_us: Vec::new() }
+        let change = |config| hearthmesh_transport::Config { versions: 100..=100, ..config };
+        FakePeer::with(Identity::generate(), "127.0.0.1:0", change).await
     };
     let (gateway, auditor) = (later().await, later().await);
     let pool = Arc::make_mut(&mut rig.pool);
