@@ -1,11 +1,12 @@
 """Which answers a user's list and stream of taints name."""
 
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from common import eventually
+from common import eventually, hearthmesh
 from pool import CHEATER, WITH_CHEATER, Pool
 from pool.gateway import Gateway
 from pool.wrong_answer import undrawn_wrong_answer
@@ -89,3 +90,31 @@ def test_lists_and_streams_outlive_each_gateways_disk_in_turn_though_the_verdict
         time.sleep(3)
         pool.command("revoke", "token", ada)
         assert events.get(timeout=30) is None
+
+
+def test_a_list_is_not_complete_after_the_restore_of_a_backup_from_before_any_volunteer(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
+        backup, gateway, verifiers = tmp_path / "backup", pool.gateways[0], pool.named("verifier")
+        pool.command("backup", backup)
+        for stage in 1, 2:
+            pool.volunteer(f"v{stage}", pool.invite(stage))
+        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "they join", 60)
+        time_ms = first_word(gateway, gateway.answer())["time_ms"]
+        pool.kill(OWNER, *verifiers)
+        for pin in pool.files.rglob("*.pin"):
+            pin.unlink()
+        for name in verifiers:
+            shutil.rmtree(pool.nodes[name]["data_dir"])
+            hearthmesh("restore", backup, "--data-dir", pool.nodes[name]["data_dir"])
+        come_back(pool, "empty")
+        pool.restart(*verifiers)
+        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "they are back", 120)
+
+        def current_list() -> dict[str, object] | None:
+            listed = gateway.call("GET", "/v1/tainted").json()
+            return listed if listed.get("complete_from_ms") is not None else None
+
+        listed = eventually(current_list, "the ledger is back", 60)
+        assert not listed["complete"] and listed["complete_from_ms"] > time_ms
+        for _ in range(2):
+            pool.command("backup", backup)

@@ -21,7 +21,7 @@ pub struct Taints {
     pub answers: Vec<(RunId, Numbers)>,
     /// The ledger's time.
     pub horizon_ms: u64,
-    /// The date of the first enrolment. No answer is older.
+    /// See [`StateMachine::founded_ms`].
     pub founded_ms: Option<u64>,
     /// Of the gateways that have answers in the window, even if they have left the pool since.
     pub seats: BTreeSet<u16>,

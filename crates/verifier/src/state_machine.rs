@@ -31,7 +31,7 @@ pub struct StateMachine {
     pub answers: Table,
     /// What format 1 kept in place of that. Empty from the first entry of a later one.
     updates: AnswerUpdates,
-    /// The date of the first enrolment. No answer is older.
+    /// No answer is older: the date of the first enrolment, or 0 if a restore may have lost that.
     pub founded_ms: Option<u64>,
     /// What stands between the log and the judge.
     pub intake: Intake,
@@ -197,6 +197,7 @@ impl Machine for StateMachine {
     }
 
     fn handle_loss(&mut self) {
+        self.founded_ms.get_or_insert(0);
         self.judge.handle_loss();
         self.intake.handle_loss();
         self.answers.handle_loss();

@@ -85,8 +85,12 @@ fn loss_between(earlier: &CheckedBackup, later: &CheckedBackup) -> Result<Option
         return Ok(Some("verdicts"));
     }
     // One that was founded anew may have had the same leaders, and have a longer log by now.
-    let founded_ms = open_state(&earlier.state)?.founded_ms;
-    let is_another = founded_ms.is_some() && founded_ms != open_state(&later.state)?.founded_ms;
+    let dates = (open_state(&earlier.state)?.founded_ms, open_state(&later.state)?.founded_ms);
+    let is_another = match dates {
+        // Only a restore makes it 0, and the log shows that. Replicas differ here if format 2 made that restore.
+        (None | Some(0), _) | (_, Some(0)) => false,
+        (one, other) => one != other,
+    };
     Ok((is_another || later.lacks_entries_of(earlier)).then_some("entries"))
 }
 
