@@ -55,6 +55,16 @@ def first_word(gateway, answer):
     return eventually(lambda: look_up(gateway, answer) or None, "it says something").json()
 
 
+def ever_vouches(gateway: Gateway, answer: dict[str, object], seconds: float) -> bool:
+    """One look can come before it has heard from anybody, and be refused for that alone."""
+    until = time.monotonic() + seconds
+    while look_up(gateway, answer).json().get("status") != "audited":
+        if time.monotonic() > until:
+            return False
+        time.sleep(0.1)
+    return True
+
+
 def lose_majority(pool):
     pool.kill(*MAJORITY)
     eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
@@ -176,7 +186,7 @@ def test_a_taint_that_was_shown_while_all_disks_hung_is_not_forgotten_by_a_start
         pool.restart(*pool.named("verifier"))
         assert first_word(owner, spoilt)["status"] == "tainted"
         # For all that it can tell, its disk has lost a taint of the other too, which an auditor holds.
-        assert look_up(owner, other).json().get("status") != "audited"
+        assert not ever_vouches(owner, other, 5)
         pool.start("auditor:0")
         assert first_word(owner, other)["status"] in ("audited", "unverified")
 

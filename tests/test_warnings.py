@@ -22,6 +22,7 @@ from test_gateway_disks import (
     PEER,
     POOL,
     come_back,
+    ever_vouches,
     first_word,
     look_up,
     outbox_of,
@@ -229,7 +230,9 @@ def test_a_taint_whose_every_copy_is_destroyed_before_it_is_saved_leaves_no_list
             assert (listed["complete_from_ms"] or math.inf) > max(it["time_ms"] for it in said)
 
 
-@pytest.mark.xfail(strict=True, reason="K2: an auditor that has lost its disk passes for a witness")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K2: an auditor that has lost its disk passes for a witness"
+)
 def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         spoilt, _ = taint_in_an_outage(pool, PEER, settling_s=4)
@@ -243,7 +246,8 @@ def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp
         pool.restart("auditor:0")
         come_back(pool, "old")
         eventually(lambda: pool.gateways[0].call("GET", "/v1/verdicts").ok, "the ledger goes on", 60)
-        assert look_up(pool.gateways[0], spoilt).json().get("status") != "audited"
+        if ever_vouches(pool.gateways[0], spoilt, 60):
+            pytest.fail("it says `audited`")
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
