@@ -1,4 +1,4 @@
-"""A gateway that has seen a verdict stops a ledger that has lost it, and follows one that was restored."""
+"""A gateway or an auditor that has seen a verdict stops a ledger that has lost it, and follows one that was restored."""
 
 import os
 import shutil
@@ -11,19 +11,23 @@ from pool import Pool
 
 SCENARIO = """pool = { stages = 2, pipelines = 2, spares = 0, verifiers = 1, gateways = 1, auditors = 1 }
 cheater = [{ volunteer = "s2-1", share = 1.0 }]"""
-VERIFIER = "verifier:0"
+VERIFIER, AUDITOR = "verifier:0", "auditor:0"
 
 
 @pytest.fixture
 def pool(tmp_path: Path) -> Iterator[Pool]:
-    """Its verifier's machine is lost after a verdict. There is a backup from before that, and a copy of the disk."""
+    """Its verifier's machine is lost after a verdict. There is a backup from before that, and a copy of the disk.
+
+    Its auditor is down, so that only the gateway is a witness.
+    """
     with Pool.up(tmp_path, SCENARIO) as pool:
         pool.command("backup", tmp_path / "backup")
         pool.copy_disk(VERIFIER)
         pool.catch_cheater()
         checkpoint = Path(pool.nodes["gateway:0"]["data_dir"]) / "checkpoint"
         eventually(checkpoint.exists, "the gateway has saved what it saw")
-        pool.kill(VERIFIER)
+        eventually((Path(pool.nodes[AUDITOR]["data_dir"]) / "checkpoint").exists, "so has the auditor")
+        pool.kill(VERIFIER, AUDITOR)
         shutil.rmtree(pool.nodes[VERIFIER]["data_dir"])
         (pool.files / "keys/verifier-0.pin").unlink(missing_ok=True)
         yield pool
@@ -47,6 +51,33 @@ def test_nor_does_an_old_disk_with_a_new_key(pool: Pool) -> None:
     disk = pool.nodes[VERIFIER]["data_dir"]
     shutil.move(f"{disk}.old", disk)
     test_a_new_key_hides_no_lost_verdict(pool, [])
+
+
+def test_an_auditor_is_a_witness_too_until_a_restore(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, SCENARIO) as pool:
+        disk, url = pool.nodes[VERIFIER]["data_dir"], pool.nodes[VERIFIER]["url"]
+        checkpoint = Path(pool.nodes[AUDITOR]["data_dir"]) / "checkpoint"
+        pool.command("backup", tmp_path / "backup")
+        pool.copy_disk(VERIFIER)
+        pool.catch_cheater()
+        eventually(checkpoint.exists, "the auditor has saved what it saw")
+        pool.kill(VERIFIER, "gateway:0", AUDITOR)
+        # The hits that it may still carry would have the old ledger flag the cheater anew.
+        checkpoint.with_name("outbox.redb").unlink(missing_ok=True)
+        seen = checkpoint.read_bytes()
+        shutil.rmtree(disk)
+        shutil.move(f"{disk}.old", disk)
+        (pool.files / "keys/verifier-0.pin").unlink(missing_ok=True)
+        pool.start(VERIFIER)
+        pool.start(AUDITOR)
+        eventually(lambda: "has seen a verdict" in str(get(url + "/v1/replica").get("fault")), "the old ledger stops")
+
+        pool.kill(VERIFIER)
+        shutil.rmtree(disk)
+        hearthmesh("restore", tmp_path / "backup", "--data-dir", disk)
+        pool.start(VERIFIER)
+        eventually(lambda: checkpoint.read_bytes() != seen, "the restored ledger has heard it", 60)
+        eventually(lambda: get(url + "/v1/verdicts", 10), "and goes on")
 
 
 def test_a_gateway_that_lives_through_a_restore_shows_the_restored_chain(pool: Pool) -> None:

@@ -37,7 +37,7 @@ use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Expected};
 use hearthmesh_dispatch::Passes;
 use hearthmesh_host::{
-    Courier, Trusted, courier,
+    Courier, Trusted, Witness, courier,
     http::{self, Monitored, Registry, ReservedPort},
     operator::Role,
     stage_files,
@@ -137,6 +137,7 @@ pub async fn run_in(
     let review = || volunteers.retain(|it, key| node.keyring.admit(it, Some(key)).is_ok());
     let router = http::monitoring(&node.keyring, auditor.clone())
         .merge(http::taking_editions(&node.keyring));
+    let witness = Witness::new(&node.data_dir);
     tokio::select! {
         // It serves before it starts anything that may wait for a disk.
         biased;
@@ -145,6 +146,7 @@ pub async fn run_in(
         never = node.keyring.follow_verifiers(endpoint, review) => never,
         () = node.keyring.keep_telling(|| volunteers.any(usize::MAX)) => Ok(()),
         never = auditor.courier.keep_through_any_verifier() => never,
+        () = witness.keep_through_any_verifier(auditor.courier.peers()) => Ok(()),
         never = auditor.keep_house() => never,
         () = auditor.calls.drained() => {
             auditor.courier.flush();

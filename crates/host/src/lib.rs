@@ -13,8 +13,10 @@ mod missed_editions;
 pub mod operator;
 pub mod revocations;
 mod setup;
+mod sighting;
 pub mod stage_files;
 mod stop;
+mod witness;
 
 pub use client::Client;
 pub use courier::Courier;
@@ -22,4 +24,6 @@ pub use date::date_ms;
 pub use keyring::{Keyring, ask_for_edition};
 pub use revocations::Revocations;
 pub use setup::Trusted;
+pub use sighting::Sighting;
 pub use stop::{Stop, Unfinished};
+pub use witness::Witness;

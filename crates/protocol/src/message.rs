@@ -430,7 +430,7 @@ pub enum ToVerifier {
     /// For the leader. Gives its index, a `u16`, if it has a majority.
     Ping,
     /// For any replica: a linearizable read, as the path and query of its HTTP API. Gives a
-    /// [`Page`].
+    /// [`Page`]. An auditor may read only as a witness.
     Read(String),
     /// For any replica, from auditors and the relay. Gives an `Option<RegisterUpdate>`:
     /// none if it still has this version.

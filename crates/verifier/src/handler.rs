@@ -53,7 +53,9 @@ pub struct LinkHandler {
     ledger: Ledger<StateMachine>,
     proposer: Proposer,
     runs: Arc<Leading>,
-    router: Router,
+    /// What each may read.
+    for_gateways: Router,
+    for_auditors: Router,
     courier: Arc<Courier>,
     clocks: Clocks,
     followers: Followers,
@@ -70,7 +72,7 @@ impl LinkHandler {
         node: &Trusted,
         proposer: Proposer,
         runs: Arc<Leading>,
-        router: Router,
+        (for_gateways, for_auditors): (Router, Router),
         courier: Arc<Courier>,
     ) -> Self {
         let room = || Arc::new(Semaphore::new(CALLS_MAX));
@@ -85,7 +87,8 @@ impl LinkHandler {
             signer: Signer::new(node),
             peers,
             ledger,
-            router: router.with_state(()),
+            for_gateways: for_gateways.with_state(()),
+            for_auditors: for_auditors.with_state(()),
             courier,
             ledger_calls: room(),
             submissions: room(),
@@ -100,10 +103,7 @@ impl LinkHandler {
     fn on_gateway_call(&self, gateway: u16, body: Bytes, reply: Reply, may_relay: bool) {
         let leader = self.ledger.leader().filter(|leader| may_relay && *leader != self.seat);
         match (decode(&body), leader) {
-            (Ok(ToVerifier::Read(path)), _) => {
-                let router = self.router.clone();
-                answer_later(&self.reads, reply, async move { told(read(router, &path).await) });
-            }
+            (Ok(ToVerifier::Read(path)), _) => self.on_read(self.for_gateways.clone(), path, reply),
             (Ok(ToVerifier::Leader(call)), _) => self.on_delivery(call, reply),
             (Ok(ToVerifier::Outbox(call)), _) => {
                 self.courier.answer(Some(gateway.into()), call, reply)
@@ -160,6 +160,10 @@ impl LinkHandler {
             }
             (Err(error), _) => tracing::warn!(gateway, %error, "a gateway runs another version"),
         }
+    }
+
+    fn on_read(&self, router: Router, path: String, reply: Reply) {
+        answer_later(&self.reads, reply, async move { told(read(router, &path).await) });
     }
 
     fn on_delivery(&self, call: ToLeader, reply: Reply) {
@@ -256,10 +260,14 @@ impl Handler for LinkHandler {
         if let Some(gateway) = self.keyring.seat(Role::Gateway, link.peer()) {
             return self.on_gateway_call(gateway as u16, body, reply, true);
         }
-        if self.keyring.seat(Role::Auditor, link.peer()).is_some()
-            && let Ok(ToVerifier::Leader(call)) = decode(&body)
-        {
-            return self.on_delivery(call, reply);
+        if self.keyring.seat(Role::Auditor, link.peer()).is_some() {
+            match decode(&body) {
+                Ok(ToVerifier::Leader(call)) => return self.on_delivery(call, reply),
+                Ok(ToVerifier::Read(path)) => {
+                    return self.on_read(self.for_auditors.clone(), path, reply);
+                }
+                _ => {}
+            }
         }
         if self.keyring.seat(Role::Verifier, link.peer()).is_none() {
             return match decode(&body).ok().filter(|_| self.is_follower(link.peer())) {
@@ -303,7 +311,7 @@ fn answer_later(
     });
 }
 
-/// `None` if this replica refuses, so that the gateway tries another.
+/// `None` if this replica refuses, so that the caller tries another.
 async fn read(mut router: Router, path: &str) -> Option<Page> {
     let Ok(response) = router.call(Request::get(path).body(Body::empty()).ok()?).await;
     let (head, body) = response.into_parts();

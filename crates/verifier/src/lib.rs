@@ -38,7 +38,6 @@ pub use published::{Checkpoint, Decision, Listing, News, Verdict};
 pub use reader::{Alarm, Reader};
 pub use signer::Signer;
 pub use state_machine::StateMachine;
-pub use witness::Sighting;
 
 use self::{
     appender::Appender,
@@ -84,7 +83,8 @@ pub async fn run(node: Trusted, port: ReservedPort) -> Result<()> {
         endpoint.clone(),
     ));
     let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
-    let for_gateways = for_gateways.merge(witness::router(&node, ledger.clone()));
+    let for_auditors = witness::router(&node, ledger.clone());
+    let for_gateways = for_gateways.merge(for_auditors.clone());
     let for_gateways = for_gateways.merge(answers::router(ledger.clone()));
     let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
     let courier = Courier::start(&node, Role::Verifier, &endpoint, Box::new(|_| {}))?;
@@ -92,7 +92,7 @@ pub async fn run(node: Trusted, port: ReservedPort) -> Result<()> {
         &node,
         proposer.clone(),
         leading.clone(),
-        for_gateways,
+        (for_gateways, for_auditors),
         courier.clone(),
     )));
     tokio::select! {

@@ -1,58 +1,21 @@
-//! Gateways as witnesses of the ledger. Each keeps the newest [`Sighting`] and keeps showing it to the
+//! Gateways and auditors as witnesses of the ledger. Each keeps the newest [`Sighting`] and keeps showing it to the
 //! verifiers, so a verdict cannot vanish unseen even if every verifier that held it has gone back.
 //!
-//! Invariant: only what a verifier signed after a linearizable read can stop a replica. Its word outlasts its
-//! key, since verifiers that have lost their disks have often lost their keys too.
+//! Invariant: only what a verifier signed after a linearizable read can stop a replica.
 
 use std::sync::Arc;
 
 use axum::{Router, routing::get};
 use hearthmesh_host::{
-    Trusted, date_ms,
+    Sighting, Trusted,
     http::{Path, Problem},
 };
-use hearthmesh_ledger::{Head, Ledger, Record};
-use hearthmesh_protocol::{Identity, Peer, Pool, PublicKey, Signature, decode, digest_of, encode};
-use serde::{Deserialize, Serialize};
+use hearthmesh_ledger::{Ledger, Record};
+use hearthmesh_protocol::{decode, encode};
 
 use super::StateMachine;
 
-/// A checkpoint with a date, by which a restored ledger knows those that its operator has given up.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sighting {
-    head: Head,
-    date_ms: u64,
-    verifier: PublicKey,
-    signature: Signature,
-}
-
-impl Sighting {
-    /// The path at which a gateway shows what it has `kept`, and reads the newest sighting.
-    pub fn path(kept: Option<Self>) -> String {
-        format!("/v1/witness/{}", hex::encode(encode(&kept)))
-    }
-
-    fn sign(head: Head, pool: &Pool, verifier: &Identity) -> Self {
-        let date_ms = date_ms();
-        let signature = verifier.sign(&digest(head, date_ms, pool));
-        Self { head, date_ms, verifier: verifier.public_key(), signature }
-    }
-
-    fn is_by_present_key(&self, pool: &Pool) -> bool {
-        Peer::index_in(&pool.verifiers, self.verifier).is_some()
-    }
-
-    fn is_from(&self, pool: &Pool) -> bool {
-        (self.is_by_present_key(pool) || pool.former_verifiers.contains(&self.verifier))
-            && self.verifier.verify(&digest(self.head, self.date_ms, pool), &self.signature).is_ok()
-    }
-}
-
-fn digest(head: Head, date_ms: u64, pool: &Pool) -> [u8; 32] {
-    digest_of("hearthmesh sighting", &(pool.root, head, date_ms))
-}
-
-/// Served over gateways' links only.
+/// Served over gateways' and auditors' links only.
 pub fn router(node: &Trusted, ledger: Ledger<StateMachine>) -> Router {
     let (keyring, identity) = (node.keyring.clone(), Arc::new(node.identity.clone()));
     let witness = async move |Path(shown): Path<String>| {
@@ -64,39 +27,11 @@ pub fn router(node: &Trusted, ledger: Ledger<StateMachine>) -> Router {
             Some(shown) => ledger.hear_witness(shown.head, shown.date_ms).await?,
             None => ledger.read(|_, all| all.last().map(Record::head).unwrap_or_default()).await?,
         };
-        // The same one again spares the gateway a write. An empty chain needs no witness.
+        // The same one again spares the witness a write. An empty chain needs no witness.
         let same = shown.filter(|it| it.head == head && it.is_by_present_key(&pool));
         let newest =
             same.or_else(|| (head.count > 0).then(|| Sighting::sign(head, &pool, &identity)));
         Ok::<_, Problem>(encode(&newest))
     };
     Router::new().route("/v1/witness/{shown}", get(witness))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_verifiers_unchanged_word_counts() {
-        let (verifier, head) = (Identity::generate(), Head { count: 2, hash: [7; 32] });
-        let (address, url) = Default::default();
-        let verifiers =
-            vec![Peer { key: verifier.public_key(), address, url, cell: Default::default() }];
-        let pool = Pool { verifiers, ..Pool::default() };
-        let real = Sighting::sign(head, &pool, &verifier);
-        assert!(real.is_from(&pool));
-        assert!(!Sighting::sign(head, &pool, &Identity::generate()).is_from(&pool));
-        assert!(!Sighting { head: Head { count: 3, ..head }, ..real }.is_from(&pool));
-        assert!(!Sighting { date_ms: real.date_ms + 1, ..real }.is_from(&pool));
-    }
-
-    #[test]
-    fn so_does_that_of_a_replaced_key_if_it_was_a_verifiers() {
-        let (old, head) = (Identity::generate(), Head { count: 2, hash: [7; 32] });
-        let of_a_gateway = Pool { former_keys: vec![old.public_key()], ..Pool::default() };
-        let seen = Sighting::sign(head, &of_a_gateway, &old);
-        assert!(!seen.is_from(&of_a_gateway));
-        assert!(seen.is_from(&Pool { former_verifiers: vec![old.public_key()], ..of_a_gateway }));
-    }
 }

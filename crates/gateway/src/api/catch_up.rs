@@ -83,7 +83,7 @@ impl Peers {
             self.with_each_other(follow_index),
             usage.keep(&data_dir, usize::from(self.gateways()) - 1),
             catch_up,
-            self.feed.witness.keep(&self.core)
+            self.feed.witness.keep(|path| async { self.core.ledger.read(path).await.ok() })
         );
     }
 

@@ -11,13 +11,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_host::http::{Problem, SharedReads};
+use hearthmesh_host::{
+    Witness,
+    http::{Problem, SharedReads},
+};
 use hearthmesh_protocol::message::Page;
 use hearthmesh_verifier::{News, Verdict};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{sleep, timeout};
 
-use super::witness::Witness;
 use crate::{answers::AnswerBook, core::Gateway};
 
 const MAX_READ_WAIT: Duration = Duration::from_secs(5);

@@ -29,7 +29,6 @@ mod taint_stream;
 mod totals;
 mod usage;
 mod verdicts;
-mod witness;
 
 use std::{sync::Arc, time::Duration};
 

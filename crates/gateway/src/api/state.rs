@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_engine::Booking;
 use hearthmesh_host::{
-    Trusted,
+    Trusted, Witness,
     http::{Excess, Monitored, Problem, Registry, bearer},
     operator::Grant,
 };
@@ -28,7 +28,6 @@ use super::{
     offers::Offers,
     peers::{BEHIND, Peers},
     places::Places,
-    witness::Witness,
 };
 use crate::{answers::AnswerBook, core::Gateway, served::Served};
 

@@ -48,7 +48,7 @@ impl<M: Machine> Replica<M> {
             (false, true) => {
                 tracing::warn!(
                     seen = seen.count,
-                    "a restore has given up verdicts that a gateway saw"
+                    "a restore has given up verdicts that a witness saw"
                 )
             }
             (false, false) => return Err(store.fail(Fault::Witnessed(seen.count)).into()),

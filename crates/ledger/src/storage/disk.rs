@@ -62,7 +62,9 @@ pub enum Fault {
     #[error("verifier {0} holds a verdict {1} that the others have lost: see the runbook")]
     Lost(Seat, u64),
     /// A witness was shown this verdict, and the majority has lost it. The replica stays stopped.
-    #[error("a gateway has seen a verdict {0} that the verifiers have lost: see the runbook")]
+    #[error(
+        "an auditor or a gateway has seen a verdict {0} that the verifiers have lost: see the runbook"
+    )]
     Witnessed(u64),
     /// The leader's log lacks what this replica has applied, as after a restore. The replica stays stopped.
     #[error("this disk is from a history that the others have left: see the runbook")]
