@@ -97,6 +97,8 @@ pub(crate) struct Waits {
     pub(crate) lagging: Duration,
     /// Then the request fails. An overload does not put this off.
     pub(crate) deadline: Duration,
+    /// The least in which an answer can be expected from everybody on its route.
+    farthest: Duration,
 }
 
 impl Waits {
@@ -111,9 +113,16 @@ impl Waits {
         }
     }
 
+    /// For a route on which somebody's pongs take `round_trip`. What is learnt from nearer ones would have all its
+    /// attempts given up, and those teach nothing. It can hold its pongs back, so that puts off no probe.
+    pub(crate) fn as_far_as(self, round_trip: Duration) -> Self {
+        let farthest = self.suspicious.min(2 * round_trip);
+        Self { hedge: self.hedge.max(farthest), farthest, ..self }
+    }
+
     /// How long a late attempt's volunteers have to say whether they passed it on.
     pub(crate) fn trace(&self) -> Duration {
-        SHORTEST_FOR_HEDGE.max(self.hedge / 2)
+        SHORTEST_FOR_HEDGE.max(self.hedge / 2).max(self.farthest)
     }
 }
 
@@ -176,7 +185,16 @@ impl TimeoutEstimator {
         let suspicious =
             suspicious.max(SHORTEST_FOR_PROBE[usize::from(steps == Steps::Many)]) + late;
         let (hedge, deadline) = (hedge + late, deadline + lost);
-        Waits { overdue, ping, hedge, suspicious, slow, lagging, deadline }
+        Waits {
+            overdue,
+            ping,
+            hedge,
+            suspicious,
+            slow,
+            lagging,
+            deadline,
+            farthest: Duration::ZERO,
+        }
     }
 
     /// The lag for which a session leaves its route: a late step's time, and that of a replay of so many

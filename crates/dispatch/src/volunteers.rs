@@ -5,7 +5,7 @@
 //! holds a volunteer to a hop that a flood of cancelled requests has pushed off its disk. A [`Keep`] that the
 //! volunteer has answered counts as a step.
 
-use std::{collections::VecDeque, ops::Index, sync::Arc};
+use std::{collections::VecDeque, ops::Index, sync::Arc, time::Duration};
 
 use hearthmesh_judge::Budget;
 use hearthmesh_model::Class;
@@ -76,6 +76,8 @@ pub struct Volunteer {
     pub(crate) sessions_borne: u32,
     pub(crate) pace: Pace,
     pub(crate) uplink: Uplink,
+    /// What its latest pong took.
+    pub(crate) round_trip: Duration,
     /// When a chunk of any prompt last came back through it.
     pub(crate) chunk_ms: u64,
     /// The recent mean of the time that a token took on routes through it.
@@ -355,6 +357,10 @@ impl Volunteers {
 
     pub(crate) fn uplinks(&self, route: &Route) -> RouteUplinks {
         RouteUplinks::of(route.iter().filter_map(|id| Some(self.get(*id)?.uplink)), self.share)
+    }
+
+    pub(crate) fn longest_round_trip(&self, route: &Route) -> Duration {
+        route.iter().filter_map(|id| Some(self.get(*id)?.round_trip)).max().unwrap_or_default()
     }
 
     pub(crate) fn can_work(&self, id: VolunteerId) -> bool {

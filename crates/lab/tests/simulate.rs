@@ -461,6 +461,34 @@ fn known_issue_half_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests
     slow_and_quiet(&[("spares = 1", "spares = 0")]);
 }
 
+/// One of a stage's two volunteers is so far away, and is paused for a second.
+fn far_one_keeps_its_share(far_ms: u32) {
+    for seed in 1..=3 {
+        let text = format!(
+            "duration_s = 120
+            traffic = {{ rate = 60, rows = {{ median = 2, p99 = 2, max = 2 }} }}
+            fault = [{{ at_s = 6, for_s = 1, do = 'pause', target = 's2-0' }}]
+            [pool]\nstages = 2\npipelines = 2\nspares = 0\ngateways = 1
+            link_delay_ms = [5, 5]\nfar_ms = {{ s2-0 = {far_ms} }}"
+        );
+        let report = run_with(&text, Settings::new(seed, Scores::Pooled)).report;
+        let share = report.figures["least_share_of_due"];
+        assert!(share > 0.8, "it is starved: {share} of its due at {far_ms} ms");
+        assert!(report.passed(), "{:?}", report.violations);
+    }
+}
+
+#[test]
+fn a_far_volunteer_of_the_stand_in_has_its_share_back_after_a_pause() {
+    [120, 150, 220].into_iter().for_each(far_one_keeps_its_share);
+}
+
+#[test]
+#[should_panic(expected = "it is starved")]
+fn known_issue_2701_one_whose_round_trip_is_over_half_a_second_loses_it() {
+    far_one_keeps_its_share(300);
+}
+
 #[test]
 fn neighbours_that_are_both_down_for_long_serve_no_term_once_they_are_back() {
     let fault = |it| format!("{{ at_s = 20, for_s = 30, do = 'kill', target = '{it}' }}");

@@ -67,6 +67,11 @@ impl Dispatcher {
         self.volunteers.update(&[volunteer], |_, it| it.uplink.handle_word(row_time));
     }
 
+    /// A volunteer has taken so long to answer a ping.
+    pub fn handle_round_trip(&mut self, volunteer: VolunteerId, round_trip: Duration) {
+        self.volunteers.update(&[volunteer], |_, it| it.round_trip = round_trip);
+    }
+
     /// A volunteer says whether its line is too slow for the audits of a coarse class.
     pub fn handle_need_of_exact(&mut self, volunteer: VolunteerId, needs_exact: bool) {
         self.volunteers.update(&[volunteer], |_, it| it.needs_exact = needs_exact);

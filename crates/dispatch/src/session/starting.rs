@@ -126,7 +126,10 @@ impl Session {
             if attempt.sent_rows == attempt.back_rows {
                 attempt.since_ms = self.now_ms;
                 let allowance = attempt.uplinks.allowance(step.len() as u32, attempt.has_given);
-                self.waits = timeouts.waits(step.len() as u32, self.steps).longer_by(allowance);
+                let round_trip =
+                    dispatcher.volunteers().longest_round_trip(&attempt.departure.route);
+                let waits = timeouts.waits(step.len() as u32, self.steps);
+                self.waits = waits.as_far_as(round_trip).longer_by(allowance);
             }
             (attempt.sent_rows, attempt.departure.rows) = (step.end, step.end);
             let begun = dispatcher.volunteers().begun(&attempt.departure.route);

@@ -377,11 +377,12 @@ impl Presences {
             it.stay != Stay::Leaving && self.answer(dispatcher.roster(), &it.enrolment).is_ok()
         });
         dispatcher.handle_reachable(id, fit.is_some());
-        if let Some(Presence { hello, contact, .. }) = fit {
+        if let Some(Presence { hello, contact, round_trip, .. }) = fit {
             // One that keeps no KV caches has room for any number.
             dispatcher
                 .handle_sessions_max(id, Some(hello.sessions_max).filter(|it| *it < u32::MAX));
             dispatcher.handle_exact_speed(id, hello.exact_speed);
+            dispatcher.handle_round_trip(id, *round_trip);
             dispatcher.handle_uplink(id, contact.line.row_time);
             dispatcher.handle_need_of_exact(id, contact.line.needs_exact);
         }

@@ -2,7 +2,10 @@
 //!
 //! Invariant: every user's request is answered, fails or is sent again, exactly once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use hearthmesh_dispatch::{
     Action, Departure, Dispatcher, Event as News, Log, Payload, Session, SessionError, Steps,
@@ -211,8 +214,14 @@ impl Sessions {
                 Journey { pool, gateway: self.id, attempt, step }.go_on(0, now_us);
             }
             Action::Ping(route, limit) => {
-                for id in route.into_iter().filter(|id| !pool.volunteers[*id].answers()) {
-                    pool.events.after(limit.as_micros() as u64, Event::Notice(id));
+                for id in route {
+                    let volunteer = &pool.volunteers[id];
+                    if volunteer.answers() {
+                        let round_trip = Duration::from_micros(2 * volunteer.delay_us);
+                        self.dispatcher.handle_round_trip(id, round_trip);
+                    } else {
+                        pool.events.after(limit.as_micros() as u64, Event::Notice(id));
+                    }
                 }
             }
             Action::Trace(Departure { request, route, .. }, ..) => {
