@@ -13,10 +13,13 @@ use std::{
 use hearthmesh_protocol::{Invitation, PublicKey};
 use hearthmesh_transport::Link;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 /// Until the register says which key an invitation is bound to.
 const KEYS_PER_INVITATION: usize = 4;
+
+/// A volunteer's turn to compute a lost hop again, with when it last gave one that was right.
+type Turn = Arc<tokio::sync::Mutex<Option<Instant>>>;
 
 #[derive(Default)]
 pub(super) struct Volunteers {
@@ -31,7 +34,7 @@ struct Links {
     /// Each link, with its invitation.
     by_key: HashMap<PublicKey, (Link, Invitation)>,
     keys_by_invitation: HashMap<u64, usize>,
-    turns: HashMap<PublicKey, Arc<tokio::sync::Mutex<()>>>,
+    turns: HashMap<PublicKey, Turn>,
 }
 
 impl Volunteers {
@@ -70,7 +73,7 @@ impl Volunteers {
     }
 
     /// Calls with a tensor go one at a time, or they would leave a link's queue no room for others.
-    pub(super) fn turn_for_long_call(&self, key: PublicKey) -> Option<Arc<tokio::sync::Mutex<()>>> {
+    pub(super) fn turn_for_long_call(&self, key: PublicKey) -> Option<Turn> {
         let Links { by_key, turns, .. } = &mut *self.links.lock();
         by_key.contains_key(&key).then(|| turns.entry(key).or_default().clone())
     }

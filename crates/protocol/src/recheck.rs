@@ -12,6 +12,8 @@ pub const ABSENCE_MAX_MS: u64 = 600_000;
 impl Recheck {
     /// A volunteer that is there has at least this long once there is an auditor to ask it.
     pub const TIME_TO_ASK_MS: u64 = 120_000;
+    /// A volunteer that keeps computing lost hops again has so long to come to any one of them.
+    pub const QUEUED_MAX_MS: u64 = 7_200_000;
     /// The log keeps no longer [`job`](Self::job). It has room for the trail of any route, and for most inputs.
     pub const JOB_BYTES_MAX: usize = 96 << 10;
 }

@@ -94,7 +94,6 @@ pub(super) async fn call_while_there(
     message: &ToVolunteer,
     limit: Duration,
 ) -> Option<Opening> {
-    let _turn = volunteers.turn_for_long_call(key)?.lock_owned().await;
     let link = volunteers.link(key)?;
     let is_gone = async {
         loop {

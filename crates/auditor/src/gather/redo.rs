@@ -4,22 +4,24 @@
 //! - A volunteer is sent only the input that it signed for, and its result counts only with the digest that it signed.
 //!   So one that altered its hop either shows a hit, or still withholds.
 //! - Nobody is waited for who has been silent already. Each other one has as long as one that is away, whatever those
-//!   before it have taken.
+//!   before it have taken. That time begins anew with each lost hop that it gives for another recheck, up to a limit.
 
 use std::time::Duration;
 
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    ABSENCE_MAX_MS, Stage, StageSet,
+    ABSENCE_MAX_MS, Recheck, Stage, StageSet,
     message::{AuditJob, Open, Redo, ToVolunteer},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{
     calls::{call_while_there, open_patiently},
     keep,
 };
 use crate::volunteers::Volunteers;
+
+const TIME_TO_GIVE: Duration = Duration::from_millis(ABSENCE_MAX_MS);
 
 /// Adds what it can of the `missing` ones, in order, to `tensors`. A volunteer has `limit` to show that it is there.
 /// Gives the stages whose outputs it has sought in vain.
@@ -35,7 +37,7 @@ pub(super) async fn fill_in(
         let known = tensors[..at].iter().rposition(Option::is_some).unwrap_or(0);
         for stage in StageSet::at(known..at).without(sought).without(silent).iter() {
             let output = fetch_output(volunteers, job, tensors, stage, limit);
-            _ = timeout(Duration::from_millis(ABSENCE_MAX_MS), output).await;
+            _ = timeout(Duration::from_millis(Recheck::QUEUED_MAX_MS), output).await;
         }
         sought = sought.union(StageSet::at(known..at));
     }
@@ -51,15 +53,22 @@ async fn fetch_output(
     limit: Duration,
 ) -> Option<()> {
     let (ticket, at) = (&job.trail.ticket, stage.position());
-    let key = ticket.route[at].key;
+    let (key, asked) = (ticket.route[at].key, Instant::now());
     let wanted = Open { request: ticket.request, rows: ticket.rows, input: false, output: true };
-    let kept = open_patiently(volunteers, key, wanted, limit).await?.output;
+    let opening = open_patiently(volunteers, key, wanted, limit);
+    let kept = timeout_at(asked + TIME_TO_GIVE, opening).await.ok()??.output;
     if !keep(&job.trail, tensors, at + 1, kept) {
         let (input, dither) = (tensors[at].clone()?, *job.dithers.get(at)?);
         let redo = Redo { ticket: ticket.clone(), dither, answer_from: job.answer_from, input };
+        let redo = ToVolunteer::Redo(redo.into());
+        let mut last_gave = volunteers.turn_for_long_call(key)?.lock_owned().await;
+        let deadline = last_gave.map_or(asked, |it| it.max(asked)) + TIME_TO_GIVE;
+        (Instant::now() < deadline).then_some(())?;
         let again =
-            call_while_there(volunteers, key, &ToVolunteer::Redo(redo.into()), limit).await?;
-        keep(&job.trail, tensors, at + 1, again.output);
+            timeout_at(deadline, call_while_there(volunteers, key, &redo, limit)).await.ok()??;
+        if keep(&job.trail, tensors, at + 1, again.output) {
+            *last_gave = Some(Instant::now());
+        }
     }
     Some(())
 }

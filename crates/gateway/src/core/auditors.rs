@@ -13,8 +13,8 @@ use futures::future::join_all;
 use hearthmesh_host::{Client, Keyring, Trusted, operator::Role, stage_files};
 use hearthmesh_model::{STAGES_MAX, Tensor, Tokens};
 use hearthmesh_protocol::{
-    ABSENCE_MAX_MS, Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage,
-    StageSet, decode, digest_of, encode,
+    ABSENCE_MAX_MS, Finding, Findings, Outcome, PublicKey, Recheck, RequestId, STEP_ROWS_MAX,
+    Stage, StageSet, decode, digest_of, encode,
     message::{AuditJob, AuditorState, Part, PartEnd, Scope, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::Endpoint;
@@ -472,7 +472,8 @@ impl Auditors {
 fn time_for_volunteers(call: &ToAuditor) -> Duration {
     match call {
         ToAuditor::Audit(job) if job.scope.is_recheck() => {
-            Duration::from_millis(2 * ABSENCE_MAX_MS * job.trail.signed_hops.len() as u64)
+            let each_ms = ABSENCE_MAX_MS + Recheck::QUEUED_MAX_MS;
+            Duration::from_millis(each_ms * job.trail.signed_hops.len() as u64)
         }
         _ => Duration::ZERO,
     }
