@@ -10,9 +10,25 @@ use rustc_hash::FxHashMap;
 use super::Dispatcher;
 use crate::audits::{AuditOrder, InputWait, Lack, Missing, RETURNS_MAX, neighbours};
 
-/// The latest try at each.
+/// So many are under way at once: in all, and for one holder. That one may stall, and must leave room for others'.
+const UNDER_WAY_MAX: (usize, usize) = (64, 16);
+
 #[derive(Debug, Default)]
-pub(super) struct LostRechecks(FxHashMap<RequestId, Try>);
+pub(super) struct LostRechecks {
+    /// The latest try at each.
+    tries: FxHashMap<RequestId, Try>,
+    /// Those that have yet to end, with their holders.
+    under_way: FxHashMap<RequestId, Vec<VolunteerId>>,
+}
+
+impl LostRechecks {
+    fn has_room(&self, request: RequestId, holders: &[VolunteerId]) -> bool {
+        let count = |id| self.under_way.values().filter(|it| it.contains(id)).count();
+        !self.under_way.contains_key(&request)
+            && self.under_way.len() < UNDER_WAY_MAX.0
+            && holders.iter().all(|id| count(id) < UNDER_WAY_MAX.1)
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Try {
@@ -49,7 +65,8 @@ impl Dispatcher {
         let is_there = |id: &VolunteerId| self.volunteers.get(*id).is_some_and(|it| it.reachable);
         let ids = Vec::from_iter(silent.map(|(id, _)| *id).filter(is_there));
         if ids.is_empty() {
-            self.lost_rechecks.0.clear();
+            let LostRechecks { tries, under_way } = &mut self.lost_rechecks;
+            tries.retain(|request, _| under_way.contains_key(request));
         }
         ids
     }
@@ -57,7 +74,7 @@ impl Dispatcher {
     /// Whether to have a `lost` recheck made now: it has not been, or the wait for somebody is over. It then has to
     /// come to [`end_lost_recheck`](Self::end_lost_recheck).
     pub fn begin_lost_recheck(&mut self, lost: &LostRecheck) -> bool {
-        let last = self.lost_rechecks.0.get(&lost.recheck.request).copied();
+        let last = self.lost_rechecks.tries.get(&lost.recheck.request).copied();
         let there = self.volunteers.on(&lost.route, |_, it| it.reachable);
         let back = self.volunteers.on(&lost.route, |_, it| {
             it.reachable && last.is_none_or(|last| it.changed_ms >= last.began_ms)
@@ -67,13 +84,19 @@ impl Dispatcher {
         let last = last.unwrap_or_default();
         let is_due = !back.intersection(lost.unshown.union(last.awaited)).is_empty()
             || last.input_wait.is_over(began_ms);
-        if !self.has_auditor || !is_due {
+        let holders = lost.unshown.iter().filter_map(|it| lost.route.get(it.position()).copied());
+        let holders = Vec::from_iter(holders);
+        if !self.has_auditor
+            || !is_due
+            || !self.lost_rechecks.has_room(lost.recheck.request, &holders)
+        {
             return false;
         }
+        self.lost_rechecks.under_way.insert(lost.recheck.request, holders);
         let are_all_there = lost.unshown.union(last.awaited).without(there).is_empty();
         let returns = last.returns.saturating_add(are_all_there.into());
         let next = Try { began_ms, returns, awaited: StageSet::NONE, ..last };
-        self.lost_rechecks.0.insert(lost.recheck.request, next);
+        self.lost_rechecks.tries.insert(lost.recheck.request, next);
         true
     }
 
@@ -86,9 +109,11 @@ impl Dispatcher {
         findings: Option<Findings>,
     ) -> bool {
         let LostRecheck { route, unshown, recheck } = lost;
-        let Some((findings, this)) = findings.zip(self.lost_rechecks.0.get_mut(&recheck.request))
+        self.lost_rechecks.under_way.remove(&recheck.request);
+        let Some((findings, this)) =
+            findings.zip(self.lost_rechecks.tries.get_mut(&recheck.request))
         else {
-            self.lost_rechecks.0.remove(&recheck.request);
+            self.lost_rechecks.tries.remove(&recheck.request);
             return false;
         };
         let (cleared, hits) = (findings.cleared(), findings.hits());

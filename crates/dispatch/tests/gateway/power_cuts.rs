@@ -452,6 +452,29 @@ fn an_heir_stops_no_first_stage_for_a_tensor_whose_other_holder_was_the_gateway(
 }
 
 #[test]
+fn a_pair_that_stalls_in_many_inherited_rechecks_leaves_room_for_another_pairs() {
+    let mut street = Street::new(1);
+    let (gateway, route) = (&mut street.pool.gateways[0], (1..=8).map(|it| seat(it, 0)).collect());
+    let lost = |number, hops| {
+        let recheck = Recheck {
+            request: RequestId([number; 16]),
+            hops,
+            stops: true,
+            job: Default::default(),
+        };
+        LostRecheck { route, unshown: hops, recheck }
+    };
+    let stalled = Vec::from_iter((0..200).map(|number| lost(number, pair())));
+    let begun = |gateway: &mut hearthmesh_dispatch::Dispatcher| {
+        stalled.iter().filter(|it| gateway.begin_lost_recheck(it)).count()
+    };
+    assert_eq!([begun(gateway), begun(gateway)], [16, 0]);
+    assert!(gateway.begin_lost_recheck(&lost(200, StageSet::at(5..7))));
+    gateway.end_lost_recheck(0, &stalled[0], None);
+    assert_eq!(begun(gateway), 1);
+}
+
+#[test]
 fn the_auditors_absence_is_not_counted_as_the_pairs() {
     let (mut street, _) = cut_off_pair();
     street.pool.gateways[0].handle_auditors(street.pool.now_ms, false);

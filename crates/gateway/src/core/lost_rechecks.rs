@@ -4,7 +4,6 @@ mod first_input;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
 use hearthmesh_host::date_ms;
 use hearthmesh_protocol::{
     Findings, LostRecheck, StageSet, decode, encode,
@@ -25,7 +24,7 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 
 impl Ledger {
     /// For ever.
-    pub(super) async fn adopt_rechecks(&self) {
+    pub(super) async fn adopt_rechecks(self: &Arc<Self>) {
         loop {
             sleep(ASK_EVERY).await;
             let (in_reach, mut after) = (self.core.lock().dispatcher.silent_in_reach(), None);
@@ -35,19 +34,24 @@ impl Ledger {
                     self.leader.call(call, SUBMIT_TIMEOUT).await.unwrap_or_default();
                 let Some(last) = page.last() else { break };
                 after = Some(last.recheck.request);
-                join_all(page.iter().map(|lost| self.recheck(lost))).await;
+                page.into_iter().for_each(|lost| self.begin_recheck(lost));
             }
         }
     }
 
-    async fn recheck(&self, lost: &LostRecheck) {
-        let (core, hops) = (&self.core, lost.recheck.hops);
-        let Some(mut job) = read_job(&lost.recheck.job) else { return };
+    /// None waits for another, in which a volunteer may stall.
+    fn begin_recheck(self: &Arc<Self>, lost: LostRecheck) {
+        let (this, hops) = (self.clone(), lost.recheck.hops);
+        let Some(job) = read_job(&lost.recheck.job) else { return };
         let ran = StageSet::first(lost.route.len().min(job.trail.signed_hops.len()));
         let is_sound = !hops.is_empty() && hops.without(ran).is_empty();
-        if !is_sound || !core.lock().dispatcher.begin_lost_recheck(lost) {
-            return;
+        if is_sound && self.core.lock().dispatcher.begin_lost_recheck(&lost) {
+            tokio::spawn(async move { this.recheck(&lost, job).await });
         }
+    }
+
+    async fn recheck(&self, lost: &LostRecheck, mut job: AuditJob) {
+        let (core, hops) = (&self.core, lost.recheck.hops);
         job.scope = Scope { patient: true, ..Scope::new(hops, hops, false) };
         liveness::ping(core, &lost.route, ABSENT_AFTER);
         job.input = first_input::of_logged(&core.node, &job).await;
