@@ -1,4 +1,4 @@
-# Bug 2840: lost hops ran out of time in their queue
+# Bug 2842: lost hops ran out of time in their queue
 
 **Found by** a reading of the fix of 2645.
 
