@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 import time
 import tomllib
 from pathlib import Path
@@ -70,6 +71,37 @@ def test_so_does_a_gateway_to_which_that_file_gave_another_seat(tmp_path: Path) 
         pool.command("publish", "--offline")
         pool.start("gateway:1").says("must keep its place", 30)
         eventually(lambda: get(url + "/v1/status").get("auditing"), "it serves in its own seat", 90)
+
+
+def test_an_edition_that_a_gateway_was_started_from_spreads_only_once_it_is_published(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TWO_GATEWAYS) as pool:
+        desk, early = desk_of(pool), pool.nodes["gateway:1"]
+        eventually(lambda: fetch(pool.nodes["verifier:0"]["url"] + "/readyz"), "the ledger is up")
+        hearthmesh("rotate", "issuer", "--offline", cwd=desk)
+        others = [name for name in pool.nodes if name not in ("gateway:1", "verifier:0")]
+        pool.kill("gateway:1")
+        # None of them asks it before it has heard the ledger.
+        for name in others:
+            pool.signal(name, signal.SIGSTOP)
+        own = str(shutil.copy(desk / "pool.toml", pool.files / "own.toml"))
+        early["command"] = [word.replace(pool.cluster["pool"], own) for word in early["command"]]
+        pool.start("gateway:1")
+        eventually(lambda: get(early["url"] + "/v1/status").get("majority"), "it has heard the ledger", 60)
+        for name in others:
+            pool.signal(name, signal.SIGCONT)
+        eventually(lambda: all(get(early["url"] + "/v1/status")["reachable"]), "it has welcomed volunteers", 60)
+
+        def takers() -> list[str]:
+            return [name for name in others if "new edition" in pool.log(name).read_text()]
+
+        # In an outage every node asks the gateways, every 2 s.
+        pool.kill("verifier:0")
+        time.sleep(12)
+        assert takers() == []
+        assert held_by(pool, "gateway:1")["edition"] == 2
+        pool.restart("verifier:0")
+        hearthmesh("publish", cwd=desk)
+        eventually(lambda: takers() == others, "all have it", 60)
 
 
 def test_no_gateway_takes_an_edit_that_the_ledger_has_not_saved(tmp_path: Path) -> None:

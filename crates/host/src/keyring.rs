@@ -4,6 +4,7 @@
 //! - Its pool file only ever gives way to a later edition that the root signed. That is saved, so a
 //!   restart brings no revoked key back. If neither its file nor the ledger's succeeds the other, as
 //!   when the operator signed two from one, the ledger's holds.
+//! - It passes on no edition that it was started from and has seen the ledger lack. Only `publish` spreads that.
 //! - What it has once known to be revoked stays so, whatever a later register says.
 //! - Keys and addresses change while the node runs. All else in the file, the number of seats too,
 //!   has it start afresh. But a new auditor is known at once, since silence towards one is a fault.
@@ -16,7 +17,10 @@ use std::{
     collections::HashSet,
     fs, io,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -56,6 +60,8 @@ pub struct Keyring {
     file: Option<Arc<Mutex<PathBuf>>>,
     pool: watch::Sender<Arc<Pool>>,
     register: RwLock<Arc<Register>>,
+    /// Whether that has been current at some time. One from a peer may be older than the node's pool file.
+    has_heard_ledger: AtomicBool,
     earlier_members: OnceLock<members::Members>,
     gateways_members: RwLock<members::Members>,
     /// The revocations that this node has heard of.
@@ -84,6 +90,7 @@ impl Keyring {
             file: file.map(|path| Arc::new(Mutex::new(path))),
             pool: watch::Sender::new(pool),
             register,
+            has_heard_ledger: AtomicBool::new(false),
             earlier_members: OnceLock::new(),
             gateways_members: RwLock::default(),
             revocations,
@@ -95,6 +102,22 @@ impl Keyring {
     /// The latest pool file.
     pub fn pool(&self) -> Arc<Pool> {
         self.pool.borrow().clone()
+    }
+
+    /// The pool file for other nodes: the ledger's, if this one was started from an edition that the ledger lacks.
+    pub fn pool_to_pass_on(&self) -> Arc<Pool> {
+        let own = self.pool();
+        match &self.register().pool {
+            Some(saved) if self.has_heard_ledger.load(Relaxed) && own.text == self.first.text => {
+                Arc::clone(saved)
+            }
+            _ => own,
+        }
+    }
+
+    /// Notes that the register is current.
+    pub fn handle_ledger_heard(&self) {
+        self.has_heard_ledger.store(true, Relaxed);
     }
 
     /// As far as this node has followed it.
@@ -246,16 +269,20 @@ impl Keyring {
             }
         };
         let (seats, has_failed) = (self.first.verifiers.len(), Notify::new());
+        let failures_in_a_row = AtomicUsize::new(0);
         let follow = async {
             loop {
                 for seat in 0..seats {
                     while let Some(news) = ask(seat).await {
                         news.inspect(|it| self.follow(it)).inspect(|_| on_change());
+                        self.handle_ledger_heard();
                         self.yield_to_ledger();
+                        failures_in_a_row.store(0, Relaxed);
                         let hear_date =
                             async { date_at(seat).await.map(|ms| self.follow_date(ms)) };
                         tokio::join!(hear_date, sleep(FOLLOW_EVERY));
                     }
+                    failures_in_a_row.fetch_add(1, Relaxed);
                     has_failed.notify_one();
                 }
                 sleep(FOLLOW_EVERY).await;
@@ -266,8 +293,10 @@ impl Keyring {
             loop {
                 has_failed.notified().await;
                 let pool = self.pool();
-                let asked = pool.verifiers.iter().chain(pool.gateways.choose(&mut rand::rng()));
-                let urls = asked.map(|it| it.url.clone()).collect();
+                // A gateway that cannot reach the ledger does not know whether that has its file.
+                let is_outage = failures_in_a_row.load(Relaxed) >= seats;
+                let gateway = pool.gateways.choose(&mut rand::rng()).filter(|_| is_outage);
+                let urls = pool.verifiers.iter().chain(gateway).map(|it| it.url.clone()).collect();
                 _ = tokio::join!(
                     timeout(FOLLOW_EVERY, ask_for_edition(self, urls)),
                     self.ask_for_members(endpoint),
@@ -283,7 +312,7 @@ impl Keyring {
 
     /// Gives the latest pool file to the volunteers on `links`, who have no other way to hear of it.
     pub fn tell<'a>(&self, links: impl IntoIterator<Item = &'a Link>) {
-        let pool = self.pool();
+        let pool = self.pool_to_pass_on();
         if pool.edition > 1 {
             let is_saved = self.register().pool.as_ref().is_some_and(|it| it.text == pool.text);
             let kind = if is_saved { ToVolunteer::SavedPool } else { ToVolunteer::Pool };

@@ -27,5 +27,6 @@ pub async fn fetch_editions(root: PublicKey, urls: Vec<String>, take: impl Fn(&S
 }
 
 fn fetch(url: &str) -> Result<String> {
-    Ok(get(&format!("{}/v1/pool.toml", url.trim_end_matches('/')), None)?.read_to_string()?)
+    let url = format!("{}/v1/pool.toml?for_node=true", url.trim_end_matches('/'));
+    Ok(get(&url, None)?.read_to_string()?)
 }

@@ -71,7 +71,7 @@ impl Files {
 
     /// The pool file's text, and a language model's manifest.
     pub(super) fn pool(&self) -> Result<Bytes, Problem> {
-        let pool = self.keyring.pool();
+        let pool = self.keyring.pool_to_pass_on();
         if self.manifest.as_ref().is_some_and(|it| blake3::hash(it) != *pool.manifest) {
             return Err(Problem::unavailable("this gateway has yet to take the pool's new model"));
         }

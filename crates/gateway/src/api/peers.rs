@@ -186,7 +186,7 @@ impl Peers {
             flags: self.book.flags(),
             taints: self.book.with(|book, _| book.heard_taints()),
             revoked: self.keyring.revocations.all(),
-            pool: self.keyring.pool().text.clone(),
+            pool: self.keyring.pool_to_pass_on().text.clone(),
         }
     }
 

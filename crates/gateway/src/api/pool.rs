@@ -16,9 +16,10 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use hearthmesh_host::http::{Path, Problem};
+use hearthmesh_host::http::{Path, Problem, Query};
 use hearthmesh_protocol::{Member, Name, Roster, Standing, VERSION};
 use parking_lot::Mutex;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::state::{Api, Shared};
@@ -36,9 +37,24 @@ pub fn routes() -> Router<Arc<Api>> {
     };
     Router::new()
         .route("/v1/status", get(status))
-        .route("/v1/pool.toml", get(async |api: Shared| api.node.keyring.pool().text.clone()))
+        .route("/v1/pool.toml", get(pool_file))
         .route("/v1/volunteers", get(volunteers))
         .route("/v1/volunteers/{name}", get(volunteer))
+}
+
+#[derive(Deserialize)]
+struct Asker {
+    #[serde(default)]
+    for_node: bool,
+}
+
+/// The operator gets the latest in any case, since a restored ledger can lack an edition that was published.
+async fn pool_file(api: Shared, Query(Asker { for_node }): Query<Asker>) -> String {
+    if !for_node {
+        return api.node.keyring.pool().text.clone();
+    }
+    api.core.ledger.heard_or_missed().await;
+    api.node.keyring.pool_to_pass_on().text.clone()
 }
 
 async fn status(api: Shared) -> Json<Value> {

@@ -35,6 +35,8 @@ const VOUCH_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A gateway that has not heard the ledger so long after its start is in an outage.
+const FIRST_HEARD_WITHIN: Duration = Duration::from_secs(5);
 const HEAR_DATE_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Ledger {
@@ -47,6 +49,7 @@ pub(crate) struct Ledger {
     pub(super) roster_version: watch::Sender<u64>,
     /// Whether there has been a lease since the start, and so the ledger's own roster.
     was_heard: watch::Sender<bool>,
+    started: Instant,
     /// Whether the gateway has caught up. Until then it takes no token, and welcomes nobody.
     is_believed: watch::Sender<bool>,
     pub(super) is_stuck: AtomicBool,
@@ -83,6 +86,7 @@ impl Ledger {
             saved,
             roster_version,
             was_heard: watch::Sender::new(false),
+            started: Instant::now(),
             is_believed: watch::Sender::new(false),
             is_stuck,
             is_answered: AtomicBool::new(false),
@@ -120,6 +124,12 @@ impl Ledger {
     pub(crate) async fn is_believed_within(&self, limit: Duration) -> bool {
         self.is_believed()
             || timeout(limit, self.is_believed.subscribe().wait_for(|it| *it)).await.is_ok()
+    }
+
+    /// Returns once this gateway has had the ledger's roster, or has had its time to get that.
+    pub(crate) async fn heard_or_missed(&self) {
+        let mut was_heard = self.was_heard.subscribe();
+        _ = timeout_at(self.started + FIRST_HEARD_WITHIN, was_heard.wait_for(|it| *it)).await;
     }
 
     /// Returns once this gateway has had the ledger's roster, and a majority has answered since.
@@ -304,6 +314,7 @@ impl Ledger {
             core.reported.notify_waiters();
             match (std::mem::replace(&mut had_lease, has_lease), has_lease) {
                 (false, true) => {
+                    core.node.keyring.handle_ledger_heard();
                     self.was_heard.send_replace(true);
                     tracing::info!("a majority of verifiers is reachable");
                 }
