@@ -2,8 +2,8 @@
 
 import os
 import re
-import signal
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -11,8 +11,9 @@ from pathlib import Path
 from typing import IO
 
 import pytest
-from common import eventually, hearthmesh
+from common import BINARY, eventually, hearthmesh
 from pool import Pool
+from pool.ailments import NO_WAY, preloaded
 from pool.machines import JOINED, JOINED_AGAIN, by_word, complete
 from test_nat import inside, new_namespace, sh  # noqa: F401
 
@@ -99,8 +100,17 @@ def test_its_cap_holds_for_the_packets_that_go_through_the_relay(home: IO[str], 
     assert rate_kbit < 1.1 * cap_kbit
 
 
-# Now and then the other volunteer shows the tensor before it is killed, and the cap holds.
-K89 = pytest.mark.xfail(strict=False, reason="K89: openings are not paced, since a late one means quarantine")
+K89 = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K89: openings are not paced, since a late one means quarantine"
+)
+
+
+def start_out_of_the_auditors_reach(pool: Pool, stage: int) -> None:
+    [auditor] = tomllib.loads(Path(pool.cluster["pool"]).read_text())["auditors"]
+    prefix, switch = preloaded(pool.folder, "hidden", NO_WAY.replace("PORT", auditor["address"].rsplit(":", 1)[1]))
+    switch.touch()
+    options = "--invitation", pool.invite(stage), "--class", "q8", "--threads", 1, "--device", "cpu"
+    pool.run("hidden", *prefix, BINARY, "volunteer", "--join", pool.url, *options).says(JOINED)
 
 
 @pytest.mark.no_canaries("its one answer must come from volunteers")
@@ -109,15 +119,13 @@ def test_its_cap_holds_while_it_shows_tensors_to_an_auditor(home: IO[str], tmp_p
     cap_kbit = 500
     sh("nft -f -", input=COUNT_AND_BLOCK_UDP)
     with Pool.by_hand(tmp_path, POOL_HOST, options=["--model", "tiny", "--stages", 2, "--weights", weights]) as pool:
-        first = by_word(pool, "first", 1, "--class", "q8")
-        first.says(JOINED)
+        # Or a coin would decide which of the two shows the tensor between them.
+        start_out_of_the_auditors_reach(pool, 1)
         with inside(home):
             by_word(pool, "machine", 2, "--class", "q8", "--upload-kbit", cap_kbit).says(JOINED)
 
         def check_a_long_answer() -> None:
             receipt = complete(pool, [10] * 2000).json()["id"]
-            # A coin decides which of the two is asked first for the tensor between them.
-            first.stop(signal.SIGKILL)
             assert pool.gateways[0].call("POST", f"/v1/receipts/{receipt}/check").ok
             eventually(lambda: pool.gateways[0].status({"receipt": receipt}) == "checked", "it is checked", 60)
 
@@ -128,7 +136,9 @@ def test_its_cap_holds_while_it_shows_tensors_to_an_auditor(home: IO[str], tmp_p
                 time.sleep(2)
                 rates_kbit.append((sent_kbit() - before) / (time.monotonic() - began))
         checked.result()
-        assert max(rates_kbit) < 1.1 * cap_kbit
+        print(f"it sent {[round(it) for it in rates_kbit]} kbit/s")
+        if max(rates_kbit) >= 1.1 * cap_kbit:
+            pytest.fail("it has passed its cap")
 
 
 @pytest.mark.no_canaries("its one answer must come from volunteers")

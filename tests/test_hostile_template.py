@@ -4,12 +4,14 @@ import os
 import resource
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
+import pytest
 from common import PROGRAMS, eventually
 from models import small
 from pool import Pool
+from pool.gateway import Gateway
 
 LONG_LIST = '{% set many = ["x" * 100000 ~ messages|length] * 100000 %}'
 BOMBS = {
@@ -69,6 +71,33 @@ def test_a_chat_whose_template_does_not_end_holds_up_nobody_elses(tmp_path: Path
         finally:
             os.kill(child, signal.SIGCONT)
         assert [it.result() for it in both] == [200, 200]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of K44: two prompts are prepared at a time")
+def test_nor_do_the_chats_of_two_users(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small.scenario(small.write(tmp_path / "model.gguf"))) as pool, ThreadPoolExecutor() as threads:
+
+        def say(user: str) -> Future[int]:
+            gateway, chat = Gateway(pool.url, pool.new_token(user)), {"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1}
+            return threads.submit(lambda: gateway.call("POST", "/v1/chat/completions", json=chat).status_code)
+
+        def tell_templates(how: signal.Signals) -> None:
+            for child in children_of(pool.nodes["gateway:0"]["pid"]):
+                os.kill(child, how)
+
+        def one_is_answered(users: list[str], within_s: float) -> bool:
+            """One of their chats gets a process that has just been stopped."""
+            tell_templates(signal.SIGSTOP)
+            return 200 in [it.result() for it in wait(list(map(say, users)), within_s, FIRST_COMPLETED).done]
+
+        tell_templates(signal.SIGKILL)
+        assert say("ada").result() == 200
+        try:
+            assert one_is_answered(["eve", "bob"], 50)
+            if not one_is_answered(["mallory", "cy"], 5):
+                pytest.fail("everybody is held up")
+        finally:
+            tell_templates(signal.SIGCONT)
 
 
 def test_nor_can_a_template_take_the_memory_of_init(tmp_path: Path) -> None:

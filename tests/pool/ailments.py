@@ -87,14 +87,20 @@ extern "C" int listen(int socket, int backlog) noexcept {
 """
 
 
+def preloaded(folder: Path, name: str, source: str) -> tuple[list[str], Path]:
+    """What to put before a command so that it has these functions in place of the C library's, and their switch."""
+    library, switch = (folder / f"{name.replace(':', '-')}.{suffix}" for suffix in ("so", "switch"))
+    subprocess.run(["c++", "-shared", "-fPIC", "-x", "c++", "-o", library, "-"], input=PRELUDE + source, text=True, check=True)
+    return ["env", f"LD_PRELOAD={library}", f"SWITCH={switch}"], switch
+
+
 def restart_with(pool, name, source, awaits=True, is_on=False):
     """Starts a node again with these functions in place of the C library's. Gives the switch, which exists only if it `is_on`."""
-    library, switch = (pool.folder / f"{name.replace(':', '-')}.{suffix}" for suffix in ("so", "switch"))
-    subprocess.run(["c++", "-shared", "-fPIC", "-x", "c++", "-o", library, "-"], input=PRELUDE + source, text=True, check=True)
+    prefix, switch = preloaded(pool.folder, name, source)
     pool.kill(name)
     if is_on:
         switch.touch()
-    pool.nodes[name]["command"][:0] = ["env", f"LD_PRELOAD={library}", f"SWITCH={switch}"]
+    pool.nodes[name]["command"][:0] = prefix
     (pool.restart if awaits else pool.start)(name)
     return switch
 
@@ -142,8 +148,12 @@ class Line(contextlib.AbstractContextManager):
     def accept(self):
         with contextlib.suppress(OSError):
             while near := self.listener.accept()[0]:
-                with contextlib.suppress(ConnectionError):
+                try:
                     far = socket.create_connection(self.far)
+                except ConnectionError:
+                    # Or its caller would wait for a handshake, long after `far` is back.
+                    near.close()
+                else:
                     for ends in (near, far, False), (far, near, True):
                         ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                         threading.Thread(target=self.carry, args=ends, daemon=True).start()

@@ -257,6 +257,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is probed")]
+    fn known_issue_k43_a_neighbour_can_aim_probes_at_the_rest_of_a_home_with_a_48() {
+        let printer = "2001:db8:0:1::1".parse::<Ipv6Addr>().unwrap().octets();
+        let frame = [&[0x80, 0x3d, 0x7f, 0x93, 7][..], &printer, &[0, 53]].concat();
+        assert_ne!(screened(&frame, Scope::Public), Some(frame), "it is probed");
+    }
+
+    #[test]
     fn a_private_address_goes_however_it_is_written_and_whatever_comes_before() {
         let mapped = "::ffff:192.168.0.1".parse::<Ipv6Addr>().unwrap().octets();
         let named = [

@@ -583,6 +583,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "floods add up")]
+    async fn known_issue_k59_several_users_floods_slow_a_crowd_by_over_half() {
+        let pace = Pace::of_streams(0.02, 2);
+        let _others = Vec::from_iter((16..4_016).map(|user| pace.enter(user)));
+        let before = pace.slowness();
+        let _floods = Vec::from_iter((0..16 * 2_048).map(|it| pace.enter(it % 16)));
+        assert!(pace.slowness() <= 1.5 * before, "floods add up");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_busy_users_displaced_answers_stay_on_time_when_its_allowance_shrinks() {
         for (others, at_once) in [(4_000, 2), (0, 64)] {
             let pace = Pace::of_streams(0.02, at_once);

@@ -246,6 +246,34 @@ async fn gateways_that_share_an_auditor_seldom_ask_it_for_too_much_together() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "too many are late")]
+async fn known_issue_k80_gateways_with_one_session_each_ask_their_auditor_for_too_much() {
+    let (mut rng, gateways, share) = (StdRng::seed_from_u64(1), 8, 0.2);
+    let (reference, echo) = open(4_096, share);
+    *echo.gateways.lock() = gateways;
+    reference.call_roll(0).await;
+    let _place = reference.enter(0);
+    let on_time = PROMPTS_AT_ONCE as f64 * reference.prompts.slowness();
+    let mut toss = || 1 + (1..gateways).filter(|_| rng.random_bool(share)).count();
+    assert!((0..5_000).filter(|_| toss() as f64 > on_time).count() <= 12, "too many are late");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the canary is later than a real session")]
+async fn known_issue_k79_an_auditor_that_suddenly_slows_makes_a_canary_late() {
+    let (reference, echo) = open(4_096, 0.02);
+    let places = reference.enter(1);
+    let floor = Floor::new(places.clone(), reference.costs().unwrap(), 0..10);
+    let mut displaced = Seat::new(&reference, places, 70, None);
+    displaced.begin(&[5; 10], 0, false).await.unwrap();
+    floor.open();
+    *echo.step_time.lock() = Duration::from_millis(500);
+    let real = floor.wait_for_token(2).map(|()| Instant::now());
+    let (real, canary) = tokio::join!(real, displaced.go_on(5).map(|_| Instant::now()));
+    assert!(canary <= real, "the canary is later than a real session");
+}
+
+#[tokio::test(start_paused = true)]
 async fn in_a_crowd_an_auditor_that_is_slow_in_all_its_work_is_given_the_time_for_it() {
     let allowance = async |slowness, steady_slowness| {
         let (reference, echo) = open(4_096, 0.02);

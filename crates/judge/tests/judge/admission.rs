@@ -66,6 +66,32 @@ fn a_strangers_binding_counts_only_with_an_issuers_invitation() {
 }
 
 #[test]
+#[should_panic(expected = "the thief's binding counts")]
+fn known_issue_k39_a_restore_from_an_older_backup_revives_the_verifiers_stolen_secret() {
+    let (stolen, terms) = (key(VERIFIER).public_key(), machine(2).terms(Stage::FIRST));
+    let pool = Pool { evidence: key(20).public_key(), former_evidence: vec![stolen], ..pool() };
+    let counts = |it: &Register| it.has_lost(&pool, &invitation(ISSUER, terms), &binding(terms, 2));
+    let mut register = Register::default();
+    assert!(!counts(&register));
+    register.handle_restore();
+    assert!(!counts(&register), "the thief's binding counts");
+}
+
+/// Format 2 listed both among the former keys of all roles, and the backup knows only the first.
+#[test]
+#[should_panic(expected = "its volunteer is put out")]
+fn known_issue_2268_a_restore_forgets_the_second_of_two_issuers_that_format_2_replaced() {
+    let (issuers, terms) = ([FORMER_ISSUER, 31], machine(2).terms(Stage::FIRST));
+    let former_keys = Vec::from(issuers.map(|it| key(it).public_key()));
+    let register = Register { unnamed_issuers: vec![former_keys[0]], ..Register::default() };
+    let pool = Pool { former_keys, former_issuers: Vec::new(), ..pool() };
+    let [first, second] =
+        issuers.map(|it| register.has_lost(&pool, &invitation(it, terms), &binding(terms, 2)));
+    assert!(first);
+    assert!(second, "its volunteer is put out");
+}
+
+#[test]
 fn only_an_issuers_key_revokes() {
     let pool = Pool { routine_keys: vec![key(GATEWAY).public_key()], ..pool() };
     let counts = |signer| match Notice::revoke(Serial::Token(1), &key(signer)) {

@@ -61,6 +61,19 @@ fn only_a_binding_that_the_verifiers_signed_makes_a_member() {
 }
 
 #[test]
+#[should_panic(expected = "its first holder is put out")]
+fn known_issue_k28_a_second_key_that_is_first_at_the_restored_ledger_expels_the_first() {
+    let (mut bench, backup, bindings) = joined_since_a_backup();
+    restore(&mut bench, &backup);
+    let Report::Enrol(first) = bench.enrolment(THIRD) else { panic!() };
+    let second = Enrolment { key: key(20).public_key(), ..first.clone() };
+    let keys = [first.key, second.key];
+    bench.submit(vec![Report::Enrol(second)]);
+    deliver(&mut bench, vec![Report::Bindings(bindings)]);
+    assert_ne!(standings(&bench, keys)[0], Some(Standing::Revoked), "its first holder is put out");
+}
+
+#[test]
 fn two_keys_of_one_invitation_are_both_out_for_good_and_only_the_signer_of_hits_is_blamed() {
     let (mut bench, backup, bindings) = joined_since_a_backup();
     let mut hits = [(); 3].map(|()| Report::Audit(hit(&mut bench)));

@@ -67,13 +67,17 @@ mod tests {
     /// Each of 100 canaries and 1,000 users' conversations is sent whole with all these `prompts`, and is given 10 tokens
     /// each time, which count on from the prompt's last row. Rows from 5,000 on are the same in all conversations.
     fn finds_a_replay(prompts: &[&[Range<u32>]]) -> bool {
+        finds_one_if(prompts, true)
+    }
+
+    fn finds_one_if(prompts: &[&[Range<u32>]], is_first_stage_tapped: bool) -> bool {
         let (mut hops, mut texts) = (Vec::new(), Texts::default());
         for (input, prompt) in (0..1_100).flat_map(|it| prompts.iter().map(move |one| (it, one))) {
             let mut text = Vec::from_iter(prompt.iter().cloned().flatten());
             let (request, rows, last) = (hops.len() as u64, text.len(), text[text.len() - 1]);
             text.extend(last + 1..=last + 10);
             text.iter_mut().filter(|it| **it < 5_000).for_each(|it| *it += 10_000 * input as u32);
-            texts.insert(request, text);
+            texts.extend(is_first_stage_tapped.then_some((request, text)));
             let rows = rows as u32;
             hops.push(TappedHop { request, input, rows, tokens: 10, ..Default::default() });
         }
@@ -90,6 +94,12 @@ mod tests {
         assert!(!finds_a_replay(&[FIRST, SECOND]));
         assert!(!finds_a_replay(&[FIRST, SECOND, &[0..210, 1_000..1_061]]));
         assert!(!finds_a_replay(&[FIRST, SECOND, &[0..210, 1_000..1_055, 2_000..2_050]]));
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for a replay")]
+    fn known_issue_2045_a_later_turn_that_passes_no_tapped_first_stage_is_taken_for_one() {
+        assert!(!finds_one_if(&[FIRST, SECOND], false), "it passes for a replay");
     }
 
     #[test]

@@ -95,6 +95,19 @@ mod tests {
         assert_eq!(prompt.count(), 1_400);
     }
 
+    /// A burst has left seven seconds of work, and from then on steps come just as fast as they are served.
+    #[test]
+    #[should_panic(expected = "it loses every race")]
+    fn known_issue_k70_a_queue_that_stands_just_under_the_limit_makes_every_step_late() {
+        let (start, mut queue) = (Instant::now(), OnlySteps::default());
+        let waits = (0..3_000).filter_map(|tick| {
+            let now = start + GAP * tick;
+            queue.push(now, now);
+            (tick >= 70).then(|| now - queue.pop_next(now).unwrap())
+        });
+        assert!(waits.min().unwrap() < Duration::from_secs(3), "it loses every race");
+    }
+
     #[test]
     fn each_step_is_either_served_within_a_ticket_s_life_or_expires() {
         let Outcome { served, expired } = serve(3_000, 2);

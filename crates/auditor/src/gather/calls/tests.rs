@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use super::*;
+use crate::gather::OPEN_TIMEOUT;
 
 const WIDTH: usize = 256;
 const FRAME_LIMIT_BYTES: usize = 64 << 20;
@@ -104,6 +105,15 @@ async fn a_recheck_waits_for_a_volunteer_that_is_still_sending_an_earlier_openin
     let rig = Rig::with_busy_line().await;
     let opening = open_patiently(&rig.volunteers, rig.key, input_of(3), LIMIT).await;
     assert_eq!(opening.and_then(|it| it.input).map(|it| it.rows()), Some(3));
+}
+
+/// The line's pauses are on the same thread as the limit, so no host carries the opening in time.
+#[tokio::test]
+#[should_panic(expected = "it counts as silent")]
+async fn known_issue_2039_a_first_audit_does_not_wait_for_it() {
+    let rig = Rig::with_busy_line().await;
+    let opening = open_within(&rig.volunteers, rig.key, input_of(3), OPEN_TIMEOUT).await;
+    assert!(opening.is_some(), "it counts as silent");
 }
 
 #[tokio::test]
