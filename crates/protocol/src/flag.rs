@@ -12,7 +12,7 @@ const DRIFT_CONTEXT: &str = "hearthmesh flag on drift";
 /// It stays true whatever becomes of the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Flag {
-    /// Who is blamed, as answers of formats 1 and 2 [know it](Holder::by_invitation).
+    /// Who is blamed, as answers of formats 1 and 2 [know it](Holder::for_flag).
     pub holder: Holder,
     /// Its node key.
     pub key: PublicKey,
@@ -32,9 +32,10 @@ impl Flag {
 
     /// Whether it is about `holder`, under whatever name.
     pub fn blames(&self, holder: &Holder) -> bool {
-        match holder.mark {
-            Mark::Key(_) => holder.mark == Mark::of(self.key),
-            Mark::Invitation(_) => holder.identity() == self.holder.identity(),
+        match (holder.mark, self.holder.mark) {
+            (Mark::Key(_), _) => holder.mark == Mark::of(self.key),
+            (Mark::Invitation(_), Mark::Key(_)) => holder.name == self.holder.name,
+            (Mark::Invitation(_), _) => holder.identity() == self.holder.identity(),
         }
     }
 

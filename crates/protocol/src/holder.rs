@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, PublicKey, Stage};
+use crate::{Name, PublicKey, Stage, Terms};
 
 /// To find a key that begins like any of a thousand others takes 2^62 tries.
 const KEY_BYTES: usize = 9;
@@ -45,6 +45,15 @@ impl Holder {
             bits = bits << 16 | u32::from(u16::from_le_bytes([key.0[0], key.0[1]]));
         }
         Self { name, mark: Mark::Invitation(bits) }
+    }
+
+    /// The same for a [flag](crate::Flag::holder). A machine can choose a link's secret so as to have a founder's bits,
+    /// and then gets none: its old answers are known by its name.
+    pub fn for_flag(name: Name, terms: Terms, key: PublicKey) -> Self {
+        match terms.link_use().is_some() && terms.serial & COUNTED_MASK == COUNTED {
+            true => Self::new(name, key),
+            false => Self::by_invitation(name, terms.serial, key),
+        }
     }
 
     /// What is the same under any name.

@@ -280,10 +280,14 @@ impl Membership {
         let others =
             self.terms(volunteer).into_iter().flat_map(|it| register.bindings_of_machine(it));
         let others = others.filter(|it| it.key != member.key);
-        let others =
-            others.map(|it| (Holder::by_invitation(it.name, it.terms.serial, it.key), it.key));
-        let names =
-            Vec::from_iter([(member.holder_by_invitation(), member.key)].into_iter().chain(others));
+        let holder = |name, terms: Terms, key| match self.rules() {
+            Rules::V2 => Holder::by_invitation(name, terms.serial, key),
+            Rules::V3 => Holder::for_flag(name, terms, key),
+        };
+        let own = self.terms(volunteer).map(|terms| holder(member.name, terms, member.key));
+        let own = (own.unwrap_or(member.holder_by_invitation()), member.key);
+        let others = others.map(|it| (holder(it.name, it.terms, it.key), it.key));
+        let names = Vec::from_iter([own].into_iter().chain(others));
         for (holder, key) in names {
             let flag = match self.rules() == Rules::V3 && self.may_return.contains(&holder.name) {
                 true => Flag::on_drift(evidence, holder, key),

@@ -2,8 +2,8 @@
 
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Address, Cause, Enrolment, Identity, Invitation, Member, Notice, Pool, Report, Serial, Stage,
-    Standing, Terms, VolunteerId,
+    Address, Cause, Enrolment, Holder, Identity, Invitation, Mark, Member, Name, Notice, Pool,
+    Report, Serial, Stage, Standing, Terms, VolunteerId,
     message::Refusal,
     placed::{FLAGS_TO_CLOSE, JoinLink, LinkTerms, LinkUse, PROBATION_HOPS},
 };
@@ -153,6 +153,28 @@ fn a_flag_is_signed_for_every_name_of_its_machine_and_for_no_other() {
     names.sort();
     flagged.sort();
     assert_eq!(flagged, names);
+}
+
+#[test]
+fn a_flag_on_a_machine_that_chose_a_founders_bits_reaches_its_own_old_answers_and_not_the_founders()
+{
+    let mut bench = Bench::new(Class::Exact);
+    let mut terms = machine(1).terms(Stage::FIRST);
+    terms.serial = terms.serial % (1 << 36) + (16 << 36);
+    let cheater = join(&mut bench, terms.link_use().unwrap()).unwrap();
+    let own = member(&bench, cheater).holder_by_invitation();
+    let Mark::Invitation(bits) = own.mark else { panic!("{own:?}") };
+    let name = Name { index: bits >> 16, ..own.name };
+    let founder =
+        Holder::by_invitation(name, name.counted_serial(), identity(cheater).public_key());
+    assert!(founder.identity() == own.identity() && founder.name != own.name);
+    convict(&mut bench, cheater);
+    bench.judge.sign(&bench.verdicts, &Identity::generate());
+    let is_blamed = |holder| bench.judge.roster().flags.iter().any(|it| it.blames(&holder));
+    assert_eq!(
+        [member(&bench, cheater).holder(), own, founder].map(is_blamed),
+        [true, true, false]
+    );
 }
 
 #[test]

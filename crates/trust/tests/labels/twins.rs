@@ -80,8 +80,8 @@ fn a_flag_taints_an_answer_of_format_2() {
 
 #[test]
 #[should_panic(expected = "its twin's flag taints it")]
-fn known_issue_2037_an_answer_of_format_2_cannot_tell_twins_apart() {
-    let ([(honest, cheater), _], mut ledger) = (twins(), Ledger::new());
+fn known_issue_2037_an_answer_of_format_2_cannot_tell_twins_of_one_name_apart() {
+    let ([_, (honest, cheater)], mut ledger) = (twins(), Ledger::new());
     let mut run = ledger.start(0, 1);
     let [answer, _] = answers_through(&mut ledger, &mut run, honest.holder_by_invitation());
     flag(&mut ledger, &cheater);
