@@ -1,4 +1,4 @@
-"""The operator changes the pool file while two honest neighbours, who have kept their hops, are away from a recheck."""
+"""The operator changes the pool file while two honest neighbours are away from a recheck."""
 
 import re
 import shutil
@@ -9,7 +9,7 @@ import pytest
 from common import eventually
 from pool import Pool
 from pool.machines import JOINED, by_word, complete, tiny_pool
-from test_power_cuts import cases, request
+from test_power_cuts import cases, lose_hops_in, request
 
 
 def lower_max_rows(pool: Pool) -> None:
@@ -19,8 +19,11 @@ def lower_max_rows(pool: Pool) -> None:
 
 
 @pytest.mark.no_canaries("its one stream must come from volunteers")
-@pytest.mark.parametrize("change", ["model", "max_rows", "model without its folder"])
-def test_the_pair_is_not_stopped(tmp_path: Path, change: str) -> None:
+@pytest.mark.parametrize(
+    ("change", "has_hops"),
+    [("model", True), ("max_rows", True), ("model without its folder", True), ("model", False), ("max_rows", False)],
+)
+def test_the_pair_is_not_stopped(tmp_path: Path, change: str, has_hops: bool) -> None:
     with tiny_pool(tmp_path, stages=3) as pool:
         machines = [by_word(pool, f"stage-{stage}", stage, "--class", "fp32") for stage in (1, 2, 3)]
         names = [it.says(JOINED) for it in machines]
@@ -44,9 +47,11 @@ def test_the_pair_is_not_stopped(tmp_path: Path, change: str) -> None:
             shutil.rmtree(pool.files / "model")
         pool.restart(*pool.named("auditor"))
         for machine in machines[:2]:
+            if not has_hops:
+                lose_hops_in(next(machine.folder.rglob("hops")))
             machine.start()
         eventually(lambda: complete(pool, [5]).ok, "the pair is back", 90)
-        if change == "model without its folder":
+        if change == "model without its folder" or not has_hops:
             # Several rounds of asking for lost rechecks.
             time.sleep(8)
             assert (

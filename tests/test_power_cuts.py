@@ -61,10 +61,13 @@ def has_none(pool: Pool, metric: str) -> bool:
 
 def lose_hops(pool: Pool, *names: str) -> None:
     for name in names:
-        hops = Path(pool.nodes[name]["data_dir"]) / "hops"
-        if (hops / "ram").is_symlink():
-            shutil.rmtree((hops / "ram").readlink())
-        shutil.rmtree(hops)
+        lose_hops_in(Path(pool.nodes[name]["data_dir"]) / "hops")
+
+
+def lose_hops_in(hops: Path) -> None:
+    if (hops / "ram").is_symlink():
+        shutil.rmtree((hops / "ram").readlink())
+    shutil.rmtree(hops)
 
 
 def change_class(pool: Pool, name: str, former: str, new: str) -> None:

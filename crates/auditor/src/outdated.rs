@@ -4,7 +4,7 @@
 
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{
-    Findings, Outcome, Stage, encode,
+    Findings, Outcome, encode,
     message::{AuditJob, AuditReply, PartEnd},
 };
 
@@ -14,10 +14,7 @@ impl Auditor {
     /// The model for which the hops of `job` were signed, unless its folder has gone.
     pub(super) fn model_of(&self, AuditJob { trail, scope, .. }: &AuditJob) -> Option<&Model> {
         let (pool, model) = (&self.node.pool, &self.node.model);
-        let is_signed = |id: &[u8; 32]| {
-            scope.is_recheck() && trail.ticket.check(*id, Stage::FIRST, &trail.signed_hops).is_ok()
-        };
-        match pool.former_models.iter().map(|it| it.model).find(is_signed) {
+        match scope.is_recheck().then(|| pool.former_model_of(trail)).flatten() {
             Some(id) => Some(model.or_former(id)).filter(|it| it.id() == id),
             None => Some(model),
         }

@@ -80,6 +80,9 @@ pub struct Findings {
     /// See [`PartEnd::lost`](crate::message::PartEnd::lost). For the gateway alone.
     #[serde(skip)]
     pub lost: StageSet,
+    /// Nobody could have computed those again, since the model has changed or `max_rows` was lowered.
+    #[serde(skip)]
+    pub is_outdated: bool,
     /// Those with an auditor's hit that nobody could recompute. They count as unopened, whatever excuses silence.
     #[serde(skip)]
     pub unconfirmed: StageSet,
@@ -214,8 +217,10 @@ impl Findings {
             witnessed,
             was_cached,
             lost,
+            is_outdated,
             unconfirmed,
         } = later;
+        self.is_outdated |= is_outdated;
         self.unconfirmed = self.unconfirmed.union(unconfirmed);
         self.lost = self.lost.union(lost);
         self.was_cached |= was_cached;

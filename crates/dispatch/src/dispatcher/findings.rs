@@ -134,7 +134,7 @@ impl Dispatcher {
             recheck.missing((unseen, lost), attempt, &self.volunteers);
         // With no auditor, nobody was asked.
         let awaited = recheck.reported.without(attempt.audits.cleared);
-        let withheld = findings.map_or(StageSet::NONE, |_| withheld);
+        let withheld = findings.filter(|it| !it.is_outdated).map_or(StageSet::NONE, |_| withheld);
         conclusion.tainted |= recheck.taints() && !withheld.is_empty();
         attempt.audits.is_tainted |= conclusion.tainted;
         if !unseen.is_empty() && !attempt.audits.is_tainted {

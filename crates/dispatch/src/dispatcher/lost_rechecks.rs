@@ -142,7 +142,8 @@ impl Dispatcher {
         let ends = StageSet::at(0..1).union(StageSet::at(route.len() - 1..route.len()));
         let lack_only_that = ends.intersection(neighbours(findings.recomputed(), route.len()));
         let withheld = withheld.without(lack_only_that);
-        let stopped = if recheck.stops { withheld.intersection(*unshown) } else { StageSet::NONE };
+        let stops = recheck.stops && !findings.is_outdated;
+        let stopped = if stops { withheld.intersection(*unshown) } else { StageSet::NONE };
         for stage in stopped.iter() {
             self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
         }

@@ -452,6 +452,22 @@ fn an_heir_stops_no_first_stage_for_a_tensor_whose_other_holder_was_the_gateway(
 }
 
 #[test]
+fn hops_that_can_no_longer_be_computed_stop_nobody_and_taint_nothing() {
+    for is_outdated in [false, true] {
+        let mut street = Street::new(1);
+        street.fail_rechecks(0);
+        let gateway = &mut street.pool.gateways[0];
+        let order = gateway.poll_audit().unwrap();
+        let hops = order.scope.hops.iter().map(|stage| Finding { stage, outcome: Outcome::Unseen });
+        let lost = StageSet::at(2..3);
+        let findings = Findings { hops: hops.collect(), lost, is_outdated, ..Findings::default() };
+        let conclusion = gateway.handle_findings(street.pool.now_ms, &order, Some(findings));
+        street.wait(1_000);
+        assert_eq!([conclusion.tainted, !street.withheld().is_empty()], [!is_outdated; 2]);
+    }
+}
+
+#[test]
 fn a_pair_that_stalls_in_many_inherited_rechecks_leaves_room_for_another_pairs() {
     let mut street = Street::new(1);
     let (gateway, route) = (&mut street.pool.gateways[0], (1..=8).map(|it| seat(it, 0)).collect());

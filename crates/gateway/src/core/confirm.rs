@@ -38,9 +38,14 @@ pub(super) async fn audit(
 ) -> Option<Findings> {
     let turn = serial as usize;
     let (mut findings, finders) = auditors.audit((turn, &[]), &job).await?;
+    let pool = node.keyring.pool();
+    let is_outdated = !findings.lost.is_empty()
+        && (job.trail.ticket.rows as usize > pool.max_rows
+            || pool.former_model_of(&job.trail).is_some());
     if job.scope.patient || !findings.withheld.is_empty() {
         findings = with_others_tensors(auditors, (turn, &finders), job, findings).await;
     }
+    findings.is_outdated = is_outdated;
     let (mut refuted, pool) = (Vec::new(), node.keyring.pool());
     for hop in findings.hops.iter_mut().filter(|it| matches!(it.outcome, Outcome::Beyond { .. })) {
         // Where the ledger asks for two auditors' signatures, one that did another part of the audit may be the second.

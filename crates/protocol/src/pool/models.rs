@@ -3,7 +3,7 @@
 use hearthmesh_model::KnownAnswers;
 use serde::{Deserialize, Serialize};
 
-use crate::Pool;
+use crate::{Pool, Stage, Trail};
 
 /// The fields of a [`Pool`] that change with its model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,13 @@ impl Pool {
     /// The id of the model that it was founded with.
     pub fn first_model(&self) -> [u8; 32] {
         self.former_models.first().map_or(self.model, |it| it.model)
+    }
+
+    /// The former model for which the hops of `trail` were signed, if any.
+    pub fn former_model_of(&self, trail: &Trail) -> Option<[u8; 32]> {
+        let is_signed =
+            |id: &[u8; 32]| trail.ticket.check(*id, Stage::FIRST, &trail.signed_hops).is_ok();
+        self.former_models.iter().map(|it| it.model).filter(|id| *id != self.model).find(is_signed)
     }
 
     /// The same pool with `next` in the place of its model, unsigned.
