@@ -145,6 +145,9 @@ pub enum ToGateway {
     Turns(Bytes),
     /// A call from the relay or an auditor that has yet to hear from the ledger. The reply is a set of members' hashes.
     Members,
+    /// Whether the sender is too slow to show tensors in an audit's time, and so asks to serve in `exact`,
+    /// where none are wanted. Sent before each [`Line`].
+    NeedsExact(bool),
 }
 
 /// A volunteer introduces itself.
@@ -179,8 +182,6 @@ pub struct Line {
     pub row_time: Duration,
     /// Whether it has the embedding.
     pub takes_tokens: bool,
-    /// It is too slow to show tensors in an audit's time, so it asks to serve in `exact`, where none are wanted.
-    pub needs_exact: bool,
 }
 
 /// The volunteer is enrolled.

@@ -74,25 +74,29 @@ pub async fn keep_told(node: &Node, link: &Link) {
     let (config, mut speed) = (&node.config, node.upload.speed.subscribe());
     let tell = async {
         loop {
-            let line = line(config, *speed.borrow_and_update());
-            _ = link.send(encode(&ToGateway::Line(line)));
+            let bytes_per_s = *speed.borrow_and_update();
+            let needs_exact = needs_exact(config, bytes_per_s);
+            let class = if needs_exact { Class::Exact } else { config.class };
+            _ = link.send(encode(&ToGateway::NeedsExact(needs_exact)));
+            _ = link.send(encode(&ToGateway::Line(line(config, class, bytes_per_s))));
             _ = speed.changed().await;
         }
     };
     tokio::join!(tell, keep_measuring(node, link));
 }
 
-fn line(config: &Config, bytes_per_s: f64) -> Line {
+fn needs_exact(config: &Config, bytes_per_s: f64) -> bool {
     // Tensors for an auditor cannot wait for the pacer, so only a line that is slower than a cap holds them to that.
     let is_capped = config.upload_bytes_per_s.is_some_and(|cap| bytes_per_s >= USED_SHARE * cap);
     // Only in integers does one hop in `exact` spare its whole route the showing of tensors.
-    let needs_exact =
-        (is_capped || bytes_per_s < OPENING_BYTES_PER_S) && config.exact_element == Element::Int8;
-    let class = if needs_exact { Class::Exact } else { config.class };
+    (is_capped || bytes_per_s < OPENING_BYTES_PER_S) && config.exact_element == Element::Int8
+}
+
+fn line(config: &Config, class: Class, bytes_per_s: f64) -> Line {
     let row_bytes = config.element(class).row_bytes(config.pool.width);
     let row_bytes = with_headers((row_bytes as f64 * padding(config)) as usize) as f64;
     let row_time = Duration::from_secs_f64(row_bytes / bytes_per_s);
-    Line { row_time, takes_tokens: config.embedding.is_some(), needs_exact }
+    Line { row_time, takes_tokens: config.embedding.is_some() }
 }
 
 async fn keep_measuring(Node { config, upload, sessions, .. }: &Node, link: &Link) {

@@ -157,6 +157,10 @@ impl GatewayHandler {
                 presences.on(link).into_iter().for_each(|presence| presence.contact.line = line);
                 presences.review(dispatcher, link.peer());
             }
+            // The line that follows has it reviewed.
+            (Some(_), ToGateway::NeedsExact(is_so)) => {
+                presences.on(link).into_iter().for_each(|presence| presence.needs_exact = is_so);
+            }
             _ => link.close(),
         }
     }

@@ -39,6 +39,7 @@ pub(super) struct Presence {
     pub(super) ping: Ping,
     /// What its last ping took. One that is far from a quick pool would else seem gone on every attempt.
     pub(super) round_trip: Duration,
+    pub(super) needs_exact: bool,
     pub(super) probe: Option<Probe>,
     enrolment: Enrolment,
     hello: Hello,
@@ -205,6 +206,7 @@ impl Presences {
             contact,
             ping,
             round_trip,
+            needs_exact: false,
             probe: None,
             enrolment,
             hello,
@@ -377,14 +379,14 @@ impl Presences {
             it.stay != Stay::Leaving && self.answer(dispatcher.roster(), &it.enrolment).is_ok()
         });
         dispatcher.handle_reachable(id, fit.is_some());
-        if let Some(Presence { hello, contact, round_trip, .. }) = fit {
+        if let Some(Presence { hello, contact, round_trip, needs_exact, .. }) = fit {
             // One that keeps no KV caches has room for any number.
             dispatcher
                 .handle_sessions_max(id, Some(hello.sessions_max).filter(|it| *it < u32::MAX));
             dispatcher.handle_exact_speed(id, hello.exact_speed);
             dispatcher.handle_round_trip(id, *round_trip);
             dispatcher.handle_uplink(id, contact.line.row_time);
-            dispatcher.handle_need_of_exact(id, contact.line.needs_exact);
+            dispatcher.handle_need_of_exact(id, *needs_exact);
         }
     }
 }

@@ -123,7 +123,7 @@ impl Claimant {
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        let line = Line { row_time: claims.row_time, takes_tokens: true, needs_exact: false };
+        let line = Line { row_time: claims.row_time, takes_tokens: true };
         link.send(encode(&ToGateway::Line(line))).unwrap();
         link.send(encode(&ToGateway::Behind(claims.attempt_cost_us))).unwrap();
         link.call(encode(&ToGateway::Probe(Bytes::new())), LONG).await.unwrap();

@@ -44,11 +44,7 @@ mod tests {
     fn a_claim_comes_as_it_was_made_unless_it_is_beyond_its_bound() {
         let usual = Duration::from_micros(1_234);
         for (row_time, expected) in [(usual, usual), (Duration::MAX, ROW_TIME_MAX)] {
-            let line = received(ToGateway::Line(Line {
-                row_time,
-                takes_tokens: true,
-                needs_exact: false,
-            }));
+            let line = received(ToGateway::Line(Line { row_time, takes_tokens: true }));
             assert!(matches!(line, ToGateway::Line(it) if it.row_time == expected), "{line:?}");
         }
         for (cost_us, expected) in [(50_000, 50_000), (u32::MAX, ATTEMPT_COST_US_MAX)] {

@@ -68,7 +68,7 @@ impl Handler for Ear {
     }
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
-        if !matches!(decode(&body), Ok(ToGateway::Line(_))) {
+        if !matches!(decode(&body), Ok(ToGateway::Line(_) | ToGateway::NeedsExact(_))) {
             let _ = self.heard.send((link.clone(), self.restored(body), reply));
         }
     }
