@@ -160,7 +160,10 @@ def test_one_process_serves_several_adjacent_stages(tmp_path: Path) -> None:
         pool.run("alone", BINARY, "volunteer", "--join", pool.command("invite"), "--stages", 2).says("--uses 2")
 
 
-def test_machines_with_several_stages_come_back_to_their_own_and_one_moves_if_others_stay_away(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("how", "code"), [(signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL)])
+def test_machines_with_several_stages_come_back_to_their_own_and_one_moves_if_others_stay_away(
+    tmp_path: Path, how: signal.Signals, code: int
+) -> None:
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 4]) as pool:
         link, machines = pool.command("invite", "--uses", 6), []
         for number in range(3):
@@ -168,7 +171,7 @@ def test_machines_with_several_stages_come_back_to_their_own_and_one_moves_if_ot
             eventually(lambda: len(online(pool)) == 2 * len(machines), "it serves both its stages", 60)
         stages = [sorted(re.findall(r"Joined as s(\d)", it.log.read_text())) for it in machines]
         twins = [it for it, own in zip(machines, stages, strict=True) if stages.count(own) == 2]
-        assert [it.stop(signal.SIGTERM) for it in machines] == [0, 0, 0]
+        assert [it.stop(how) for it in machines] == [code] * 3
         # The gateway forgets them.
         time.sleep(17)
         for twin in twins:

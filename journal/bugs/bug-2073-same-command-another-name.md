@@ -8,7 +8,7 @@
 
 **Fix.** A machine gets the stage in its offer, or else that of its newest name, if it still fits. The usual moves even things out later. One with several stages is looked at once, 10 s after it is back, and moved whole if other stages still have fewer machines ([bug 2246](bug-2246-returning-runs-pile-up.md)). The 10 s before a rescue count from when there is somebody to send.
 
-At first that look could take a machine out of a working pool whose stage it alone served, and every request failed until it had fetched its new stages. An independent test of the fix found that. Such a machine is now moved only if some other stage is empty.
+At first that look could take a machine out of a working pool whose stage it alone served, and every request failed until it had fetched its new stages. An independent test of the fix found that. That mend was incomplete: see [bug 2860](bug-2860-a-review-emptied-a-stage.md).
 
 **Test.** `a_machine_with_several_stages_is_not_taken_…`, `machines_that_come_back_…`, `machines_with_several_stages_…` and `a_pool_whose_machines_all_rest_…` in `crates/dispatch/tests/placer.rs`.
 

@@ -1,6 +1,6 @@
 //! When a gateway moves machines, in virtual time.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use hearthmesh_dispatch::placement::{Applicant, Demand, Placer, Size, View};
 use hearthmesh_model::Class;
@@ -9,6 +9,7 @@ use hearthmesh_protocol::{
     VolunteerId,
     placed::{LinkTerms, LinkUse},
 };
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const DEMAND: Demand = Demand { fixed_bytes: 100, layers: 4 };
 
@@ -240,12 +241,160 @@ fn a_machine_with_several_stages_is_not_taken_from_a_whole_pool_that_needs_it() 
 }
 
 #[test]
-#[should_panic(expected = "the last two stages stay empty")]
-fn known_issue_2702_machines_with_several_stages_fill_no_gap_after_a_power_cut() {
+fn machines_with_several_stages_fill_a_gap_after_a_power_cut() {
     let mut pool = Pool::of_runs(4, 6, 2);
     (0..6).for_each(|stage| pool.crash(stage));
     pool.wait(30_000, &[]);
     let back = [0, 1, 4, 5];
     assert_eq!(back.map(|stage| pool.join(stage)), [0, 1, 0, 1]);
     assert_eq!(pool.wait(60, &back), [0, 1, 2, 3], "the last two stages stay empty");
+}
+
+#[test]
+fn one_machine_is_sent_to_a_gap_of_two_stages_and_the_next_only_if_that_is_late() {
+    let mut pool = Pool::of_runs(4, 10, 2);
+    [2, 3, 6, 7].into_iter().for_each(|stage| pool.crash(stage));
+    let left = [0, 1, 4, 5, 8, 9];
+    assert_eq!(pool.wait(9, &left), [0, 0, 0, 1, 1, 1]);
+    assert_eq!(pool.wait(19, &left), [0, 0, 1, 1, 2, 3]);
+    assert_eq!(pool.wait(300, &left), [0, 1, 2, 2, 3, 3]);
+}
+
+#[test]
+fn a_machine_that_is_alone_in_one_of_its_stages_fills_only_a_gap_that_outlasts_a_reboot() {
+    let mut pool = Pool::new(3, 0);
+    let hosts = [(1, 0), (1, 2), (2, 0)].map(|(stages, first)| Host::new(&mut pool, stages, first));
+    hosts.iter().for_each(|it| it.join(&mut pool));
+    pool.wait(20, &[2, 3]);
+    pool.crash(1);
+    // The first never asks again, so it cannot be moved.
+    assert_eq!(pool.wait(600, &[2, 3]), [0, 1]);
+    assert_eq!(pool.wait(60, &[2, 3]), [1, 2]);
+}
+
+#[test]
+fn a_machine_with_several_stages_that_is_back_before_the_others_keeps_a_stage_that_it_alone_serves()
+{
+    let mut pool = Pool::new(4, 0);
+    let hosts = [(1, 3), (2, 2)].map(|(stages, first)| Host::new(&mut pool, stages, first));
+    hosts.iter().for_each(|it| it.join(&mut pool));
+    [1, 2].into_iter().for_each(|stage| pool.leave(stage));
+    pool.wait(30_000, &[]);
+    hosts[1].join(&mut pool);
+    assert_eq!(pool.wait(600, &[1, 2]), [2, 3]);
+}
+
+/// A machine with any number of stages.
+struct Host {
+    /// Its numbers in the pool.
+    own: Range<usize>,
+    /// When it has booted, or fetched its stages. None while it serves.
+    ready_s: Option<u64>,
+}
+
+impl Host {
+    /// One that has served so many `stages` before, from the position `first` on.
+    fn new(pool: &mut Pool, stages: usize, first: usize) -> Self {
+        let own = pool.machines.len()..pool.machines.len() + stages;
+        let claim = LinkTerms::new(7, 100).claim([own.start as u8; 32]);
+        let at =
+            |offset| Machine { claim: claim.at_offset(offset), last: Stage::at(first + offset) };
+        pool.machines.extend((0..stages).map(at));
+        Self { own, ready_s: None }
+    }
+
+    fn positions(&self, pool: &Pool) -> Vec<usize> {
+        self.own.clone().map(|it| pool.machines[it].last.unwrap().position()).collect()
+    }
+
+    fn join(&self, pool: &mut Pool) {
+        pool.run = self.own.len();
+        self.own.clone().for_each(|it| _ = pool.join(it));
+    }
+
+    /// Asks for its places, and leaves if they are others. Gives whether it did.
+    fn obey(&self, pool: &mut Pool) -> bool {
+        pool.run = self.own.len();
+        let is_sent = self.own.clone().any(|it| Some(pool.ask(it).1) != pool.machines[it].last);
+        if is_sent {
+            self.own.clone().for_each(|it| pool.leave(it));
+            for machine in self.own.clone() {
+                let (claim, stage) = pool.ask(machine);
+                pool.machines[machine] = Machine { claim, last: Some(stage) };
+            }
+        }
+        is_sent
+    }
+}
+
+/// How many of the `hosts` serve each of so many `stages` now.
+fn heads(pool: &Pool, hosts: &[Host], stages: usize) -> Vec<usize> {
+    let serving = hosts.iter().filter(|it| it.ready_s.is_none());
+    let served = Vec::from_iter(serving.flat_map(|it| it.positions(pool)));
+    (0..stages).map(|stage| served.iter().filter(|it| **it == stage).count()).collect()
+}
+
+/// Machines of one to three stages crash or leave. Most come back within a minute, in which the gateway restarts.
+#[test]
+fn moves_fill_every_gap_that_one_can_and_stop_no_working_pool_and_come_to_rest() {
+    const ASK_EVERY_S: u64 = 4;
+    for seed in 0..120 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let stages = random.random_range(3..=6);
+        let (mut pool, mut hosts) = (Pool::new(stages, 0), Vec::new());
+        for _ in 0..random.random_range(2..=7) {
+            let run = *[1, 2, 2, 3].choose(random).unwrap();
+            hosts.push(Host::new(&mut pool, run, random.random_range(0..=stages - run)));
+        }
+        hosts.iter().for_each(|it| it.join(&mut pool));
+        for host in &mut hosts {
+            let end = if random.random() { Pool::crash } else { Pool::leave };
+            host.own.clone().for_each(|it| end(&mut pool, it));
+            host.ready_s = Some(random.random_range(0..60));
+        }
+        hosts.retain(|_| random.random_bool(0.8));
+        pool.wait(30_000, &[]);
+        let (restart_s, download_s) =
+            (random.random_range(0..60), [2, 100, 900][seed as usize % 3]);
+        let (mut moves, mut moved_s, mut broken_s, end_s) = (0, 0, 0, 3_600 + 8 * download_s);
+        for now_s in (0..end_s).step_by(ASK_EVERY_S as usize) {
+            pool.wait(ASK_EVERY_S as usize, &[]);
+            if (now_s..now_s + ASK_EVERY_S).contains(&restart_s) {
+                pool.placer = Placer::new(vec![DEMAND; stages]);
+            }
+            let before = heads(&pool, &hosts, stages);
+            for host in &mut hosts {
+                if host.ready_s.is_some_and(|it| now_s < it) {
+                    continue;
+                } else if host.obey(&mut pool) {
+                    (moves, moved_s, host.ready_s) = (moves + 1, now_s, Some(now_s + download_s));
+                } else if host.ready_s.take().is_some() {
+                    host.join(&mut pool);
+                }
+            }
+            let after = heads(&pool, &hosts, stages);
+            let is_emptied = before.iter().zip(&after).any(|(was, is)| *was > 0 && *is == 0);
+            assert!(!is_emptied || now_s > 600, "seed {seed}: {before:?} became {after:?}");
+            if after.contains(&0) {
+                // A machine that was sent just before the pool was whole hears of it at its next question.
+                assert!(
+                    now_s <= broken_s + 2 * ASK_EVERY_S,
+                    "seed {seed}: a move stopped the pool"
+                );
+                broken_s = now_s;
+            }
+        }
+        assert!(moved_s + 1_500 + download_s < end_s, "seed {seed}: they still move");
+        assert!(moves <= 3 * hosts.len(), "seed {seed}: {moves} moves");
+        let heads = heads(&pool, &hosts, stages);
+        for own in hosts.iter().map(|it| it.positions(&pool)) {
+            assert!(own.windows(2).all(|it| it[0] + 1 == it[1]), "seed {seed}: {own:?} is no run");
+            let mut places = (own.len()..=stages).map(|end| end - own.len()..end);
+            let would_help = |place: Range<usize>| {
+                own.iter().all(|it| heads[*it] > 1 || place.contains(it))
+                    && heads[place].contains(&0)
+            };
+            assert!(!places.any(would_help), "seed {seed}: {own:?} could fill a gap in {heads:?}");
+        }
+    }
 }

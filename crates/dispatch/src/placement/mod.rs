@@ -4,10 +4,13 @@
 //!
 //! Invariants:
 //! - No machine is sent to a stage that it does not fit.
-//! - No move takes the last machine that is online out of a stage.
+//! - No move takes the last machine that is online out of a stage. One with several may have to fetch such a stage
+//!   again, but only while another is empty.
 //! - Whatever memory its machines claim, a stage with too few of them is the first to get another.
 
 mod placer;
+
+use std::ops::Range;
 
 pub use placer::{Applicant, Placer, View};
 
@@ -71,6 +74,13 @@ pub struct Move {
     pub to: usize,
 }
 
+/// What is to be done for a stage that has nobody online.
+struct Help {
+    moves: Vec<Move>,
+    /// Until the machine has fetched its stages, one that it alone serves has nobody.
+    empties_a_stage: bool,
+}
+
 /// Who is where.
 pub struct Layout<'a> {
     /// One for each stage.
@@ -93,11 +103,15 @@ impl Layout<'_> {
     /// the one whose weakest stage is weakest, and then its second weakest, and so on.
     pub fn place(&self, size: Size, stages: usize) -> Option<usize> {
         let order = self.weakest_first(&self.strengths());
-        let runs = (0..=self.demands.len().checked_sub(stages)?).map(|first| first..first + stages);
-        let runs = runs
-            .filter(|run| self.demands[run.clone()].iter().all(|it| it.capacity(size).is_some()));
-        let best = runs.max_by_key(|run| Vec::from_iter(order.iter().map(|it| run.contains(it))));
-        best.map(|run| run.start)
+        first_in(&order, self.runs_for(size, stages)).map(|run| run.start)
+    }
+
+    /// Each run of so many adjacent `stages` that a machine fits, with this `size` for each.
+    fn runs_for(&self, size: Size, stages: usize) -> impl Iterator<Item = Range<usize>> {
+        let runs = (stages..=self.demands.len()).map(move |end| end - stages..end);
+        runs.filter(move |run| {
+            self.demands[run.clone()].iter().all(|it| it.capacity(size).is_some())
+        })
     }
 
     /// Whether somebody is online in the stage at this position.
@@ -113,6 +127,29 @@ impl Layout<'_> {
             Some((left, Move { machine, to }))
         });
         strongest(options)
+    }
+
+    /// The same, where only a machine with several stages is to spare. Each of `runs` lists one's indices, all online.
+    /// It keeps any stage in which it is alone.
+    fn rescue_by_run(&self, to: usize, runs: &[Vec<usize>]) -> Option<Help> {
+        let strengths = self.strengths();
+        let online = |stage: usize| strengths[stage].heads - strengths[stage].arriving;
+        let mut order = self.weakest_first(&strengths);
+        order.sort_by_key(|stage| online(*stage) > 0);
+        let options = runs.iter().filter_map(|run| {
+            let own = Vec::from_iter(run.iter().map(|it| self.machines[*it].stage));
+            let others_in =
+                |stage: &usize| online(*stage) - own.iter().filter(|it| *it == stage).count();
+            let kept = Vec::from_iter(own.iter().filter(|it| others_in(it) == 0));
+            let places = self.runs_for(self.machines[run[0]].size, run.len());
+            let place =
+                first_in(&order, places.filter(|it| kept.iter().all(|own| it.contains(own))))?;
+            let is_needed = place.contains(&to) && (kept.is_empty() || strengths[to].heads == 0);
+            let moves = run.iter().zip(place).map(|(&machine, to)| Move { machine, to }).collect();
+            let help = Help { moves, empties_a_stage: !kept.is_empty() };
+            is_needed.then(|| (own.iter().map(others_in).min(), help))
+        });
+        options.max_by_key(|(fewest_left, _)| *fewest_left).map(|(_, help)| help)
     }
 
     /// The move, or the swap, that does most for the weakest stage that can be helped. Empty if none is worth it.
@@ -196,6 +233,11 @@ impl Layout<'_> {
         }
         (stages[0] != stages[1]).then(|| after.map(|it| self.ranked(it)))
     }
+}
+
+/// Of these `runs`, the one with the stage that comes first in this `order`, and then the second, and so on.
+fn first_in(order: &[usize], runs: impl Iterator<Item = Range<usize>>) -> Option<Range<usize>> {
+    runs.max_by_key(|run| Vec::from_iter(order.iter().map(|it| run.contains(it))))
 }
 
 fn order(a: &Strength, b: &Strength) -> std::cmp::Ordering {

@@ -13,13 +13,15 @@ use hearthmesh_protocol::{
     Roster, Stage, Standing, VolunteerId, message::Refusal, placed::LinkUse,
 };
 
-use super::{Demand, Layout, Machine, Move, Size};
+use super::{Demand, Help, Layout, Machine, Move, Size};
 
 const PLAN_EVERY_MS: u64 = 1_000;
 /// A stage with nobody online gets help after this long, which lets a volunteer restart. If that help does not
 /// arrive, more is sent at doubling intervals.
 const RESCUE_AFTER_MS: u64 = 10_000;
 const RESCUE_WAIT_MS_MAX: u64 = 600_000;
+/// A move that empties a further stage for a download waits so much longer: the gap's machine may only be rebooting.
+const EMPTY_ANOTHER_AFTER_MS: u64 = 600_000;
 /// Moves that only even things out come no faster, nor sooner after a newcomer.
 const IMPROVE_EVERY_MS: u64 = 5_000;
 /// A machine that has not asked for so long cannot be told to move. If it is offline too, it is gone.
@@ -56,6 +58,18 @@ struct Known {
 struct Rescue {
     due_ms: u64,
     wait_ms: u64,
+}
+
+impl Rescue {
+    fn first(now_ms: u64) -> Self {
+        Self { due_ms: now_ms + RESCUE_AFTER_MS, wait_ms: RESCUE_AFTER_MS }
+    }
+
+    /// Somebody has been sent.
+    fn put_off(&mut self, now_ms: u64) {
+        self.wait_ms = RESCUE_WAIT_MS_MAX.min(2 * self.wait_ms);
+        self.due_ms = now_ms + self.wait_ms;
+    }
 }
 
 /// The pool as the gateway sees it now.
@@ -206,7 +220,7 @@ impl Placer {
     }
 
     /// Moves each machine with several stages that came back a while ago, if others have stayed away and their stages
-    /// need it more. That is its only move, so it is not made before they have had time to come back too.
+    /// need it more. Only a rescue moves it later, so this waits until they have had time to come back too.
     fn review_runs(&mut self, view: View, online: &HashSet<VolunteerId>) {
         let due =
             self.machines.iter().filter(|(_, it)| it.review_ms.is_some_and(|ms| ms <= view.now_ms));
@@ -220,7 +234,7 @@ impl Placer {
             let moves = needed
                 .into_iter()
                 .flat_map(|to| (0..stages).map(move |machine| Move { machine, to: to + machine }));
-            self.send(moves, &run, view.now_ms);
+            self.send_help(moves.collect(), &run, view.now_ms);
         }
     }
 
@@ -231,9 +245,7 @@ impl Placer {
         online: &HashSet<VolunteerId>,
         run: &[LinkUse],
     ) -> Option<usize> {
-        let names =
-            run.iter().flat_map(|it| self.names_of(view, it.numbered(self.machines[it].number)));
-        if names.filter_map(|id| view.roster.members.get(&id)).any(|it| it.orders.is_marked()) {
+        if run.iter().any(|it| self.is_marked(view, it)) {
             return None;
         }
         let (mut layout, listed) = self.layout(view, online);
@@ -247,14 +259,34 @@ impl Placer {
             heads
         };
         let Known { stage, size, .. } = self.machines[&run[0]];
-        let own = stage.position()..stage.position() + run.len();
         // A move leaves all its stages for a while, even one that it is to have again.
-        let empty = Vec::from_iter((0..self.demands.len()).filter(|it| !layout.is_manned(*it)));
-        if !empty.is_empty() && empty.iter().all(|it| own.contains(it)) {
+        if !run.iter().all(|it| layout.is_manned(self.machines[it].stage.position())) {
             return None;
         }
         let needed = layout.place(size, run.len())?;
-        (heads_from(needed) < heads_from(own.start)).then_some(needed)
+        (heads_from(needed) < heads_from(stage.position())).then_some(needed)
+    }
+
+    /// The machines with several stages that can be told to move, each as its indices in a `layout`.
+    fn movable_runs(&self, view: View, layout: &Layout, listed: &[LinkUse]) -> Vec<Vec<usize>> {
+        let movable = |own: LinkUse| {
+            let index = listed.binary_search(&own).ok()?;
+            let listens = view.now_ms < self.machines[&own].asked_ms + SILENCE_MS;
+            let is_movable =
+                listens && layout.machines[index].is_online && !self.is_marked(view, &own);
+            is_movable.then_some(index)
+        };
+        let firsts = self.machines.iter().filter(|(own, it)| own.offset() == 0 && it.stages > 1);
+        let run = |(first, known): (&LinkUse, &Known)| {
+            (0..known.stages).map(|offset| movable(first.at_offset(offset))).collect()
+        };
+        firsts.filter_map(run).collect()
+    }
+
+    /// Whether any name of a known `machine` has something on its record.
+    fn is_marked(&self, view: View, machine: &LinkUse) -> bool {
+        let names = self.names_of(view, machine.numbered(self.machines[machine].number));
+        names.filter_map(|id| view.roster.members.get(&id)).any(|it| it.orders.is_marked())
     }
 
     fn fits(&self, position: usize, size: Size) -> bool {
@@ -314,17 +346,28 @@ impl Placer {
             self.rescues[stage] = None;
             return;
         }
-        let help = layout.rescue(stage);
-        let first = Rescue { due_ms: now_ms + RESCUE_AFTER_MS, wait_ms: RESCUE_AFTER_MS };
+        let single =
+            layout.rescue(stage).map(|it| Help { moves: vec![it], empties_a_stage: false });
+        let help = single
+            .or_else(|| layout.rescue_by_run(stage, &self.movable_runs(view, &layout, &listed)));
+        let first = Rescue::first(now_ms);
         let rescue = self.rescues[stage].get_or_insert(first);
-        if help.is_none() {
+        let Some(Help { moves, empties_a_stage }) = help else {
             // When a whole pool comes back, the quickest are not sent where the others are about to be.
             rescue.due_ms = rescue.due_ms.max(first.due_ms);
-        } else if now_ms >= rescue.due_ms {
-            rescue.wait_ms = RESCUE_WAIT_MS_MAX.min(2 * rescue.wait_ms);
-            rescue.due_ms = now_ms + rescue.wait_ms;
-            self.send(help, &listed, now_ms);
+            return;
+        };
+        if now_ms >= rescue.due_ms + if empties_a_stage { EMPTY_ANOTHER_AFTER_MS } else { 0 } {
+            self.send_help(moves, &listed, now_ms);
         }
+    }
+
+    /// Each stage that these `moves` fill waits for them before it gets more.
+    fn send_help(&mut self, moves: Vec<Move>, listed: &[LinkUse], now_ms: u64) {
+        for Move { to, .. } in &moves {
+            self.rescues[*to].get_or_insert(Rescue::first(now_ms)).put_off(now_ms);
+        }
+        self.send(moves, listed, now_ms);
     }
 
     fn send(&mut self, moves: impl IntoIterator<Item = Move>, listed: &[LinkUse], now_ms: u64) {
@@ -335,7 +378,7 @@ impl Placer {
         }
     }
 
-    /// Also gives whom its first machines stand for. The others have said nothing of their size, and are taken
+    /// Also gives whom its first machines stand for, in order. The others have said nothing of their size, and are taken
     /// to be of the median.
     fn layout(&self, view: View, online: &HashSet<VolunteerId>) -> (Layout<'_>, Vec<LinkUse>) {
         let members = online.iter().filter_map(|id| Some((*id, view.roster.members.get(id)?)));
