@@ -85,6 +85,7 @@ def taint_in_an_outage(pool, *also_down, settling_s=0):
     owner, (spoilt, other) = pool.gateways[0], settled_answers(pool)
     time.sleep(settling_s)
     pool.copy_disk(OWNER)
+    pool.copy_disk("auditor:0")
     lose_majority(pool)
     pool.kill(*also_down)
     holders = OWNER, "auditor:0", "verifier:2" if PEER in also_down else PEER

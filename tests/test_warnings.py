@@ -230,14 +230,20 @@ def test_a_taint_whose_every_copy_is_destroyed_before_it_is_saved_leaves_no_list
             assert (listed["complete_from_ms"] or math.inf) > max(it["time_ms"] for it in said)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K2: an auditor that has lost its disk passes for a witness"
+LOOKS_WHOLE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K2: an old disk looks like the latest"
 )
-def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp_path: Path) -> None:
+
+
+@pytest.mark.parametrize("disk", ["empty", pytest.param("old", marks=LOOKS_WHOLE)])
+def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp_path: Path, disk: str) -> None:
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         spoilt, _ = taint_in_an_outage(pool, PEER, settling_s=4)
         pool.kill(OWNER, "auditor:0", "verifier:2")
-        outbox_of(pool, "auditor:0").unlink()
+        outbox = outbox_of(pool, "auditor:0")
+        outbox.unlink()
+        if disk == "old":
+            shutil.copy(Path(f"{outbox.parent}.old", outbox.name), outbox)
         # Those two prove that they are caught up only with the third, whose copy is put aside meanwhile.
         outbox_of(pool, "verifier:2").rename(tmp_path / "aside")
         pool.restart(*pool.named("verifier"))
@@ -246,8 +252,18 @@ def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp
         pool.restart("auditor:0")
         come_back(pool, "old")
         eventually(lambda: pool.gateways[0].call("GET", "/v1/verdicts").ok, "the ledger goes on", 60)
-        if ever_vouches(pool.gateways[0], spoilt, 60):
+        if ever_vouches(pool.gateways[0], spoilt, 60 if disk == "old" else 8):
             pytest.fail("it says `audited`")
+
+        # Its new disk has records by now, and a restart must not make it seem older.
+        eventually(outbox.exists, "the auditor is given the bans")
+        pool.kill("auditor:0")
+        pool.restart("auditor:0")
+        come_back(pool, "same", PEER)
+        eventually(lambda: "any auditor" in look_up(pool.gateways[1], spoilt).text, "the other refuses too", 60)
+        assert not ever_vouches(pool.gateways[1], spoilt, 5)
+        pool.start("verifier:2")
+        eventually(lambda: first_word(pool.gateways[1], spoilt)["status"] == "tainted", "its holder delivers it")
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])

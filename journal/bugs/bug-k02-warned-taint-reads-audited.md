@@ -18,8 +18,25 @@
 2. They are cut off together, find a taint, and warn a user on their side.
 
 The first try refused whenever all of them were silent, which is safe in both. But any gateway is promised to show any receipt in the first, so now it refuses only after an outage that it has seen itself.
-A taint is also missed if the only witness that answers was away when it was found, or is of another cell, or has lost its disk since.
+A taint is also missed if the only witness that answers was away when it was found, or is of another cell.
 
 To be safe in both histories, a look-up would need a fresh word of the answer's gateway or of every auditor. Then one dead auditor and one restarted gateway would refuse an hour's answers, with a majority present. [The limits](../../docs/limits.md#histories-that-cannot-be-told-apart) have the row. The tests above hold the safe part: whoever has seen an outage refuses, and the taint is shown once one holder is back.
 
-An auditor that has lost its disk still passes for a witness: `test_no_gateway_vouches_on_the_word_of_an_auditor_…` is expected to fail. To pass over every auditor that started empty would also pass over those of a new pool. It would have to say since when it has its outbox, and be held to each answer's age. That is not built.
+## An auditor's disk
+
+**How it showed.** The answer's gateway and the last holder of a taint were away, and the auditor came back on an empty disk. It said that no taint waited, and the look-up said `audited`.
+
+**Fix.** An outbox's file says since when it has been kept. An auditor is a witness only of younger answers, and a gateway that has started takes over just that much of its word. So a new pool's auditors count from the start, and so do those of an upgraded one. Once every trusted node has said that no taint waits, none is left to miss, and any answer is shown.
+
+**Tests.** `test_no_gateway_vouches_on_the_word_of_an_auditor_…[empty]` in `tests/test_warnings.py`; `an_auditor_speaks_only_for_answers_younger_…` in `keeping.rs`.
+
+**Cost.** If all of a cell's auditors have new disks and any trusted node is away, look-ups of earlier `audited` answers get a 503 after an outage or a gateway's start, until they expire. That is not so while their own gateway has run throughout. Some 10 bytes in each reply between outboxes.
+
+**No fix exists for a disk that goes back.** Two histories look the same:
+
+1. The power fails, and a gateway's machine does not come back.
+2. It had just found a taint in an outage, and the auditor's disk goes back to before that.
+
+Only a rule that no restarted auditor is a witness would be safe in the second. It would refuse an hour's receipts in the first, where any gateway is promised to show any receipt. The test's `[old]` case is expected to fail.
+
+Nor are answers doubted where every holder has come back empty. That the lost disks had seen an outage is lost with them. So each loss of a machine with a gateway and the only auditor would take `audited` from an hour's answers, which the ledger has saved.

@@ -254,7 +254,7 @@ impl AnswerBook {
     }
 
     /// This machine's date, unless the verifiers' shows that to be wrong.
-    fn date_ms(&self) -> u64 {
+    pub fn date_ms(&self) -> u64 {
         let (own_ms, theirs_ms) = (date_ms(), self.keyring.date_ms());
         if own_ms.abs_diff(theirs_ms) > SKEW_MAX_MS { theirs_ms } else { own_ms }
     }

@@ -5,7 +5,8 @@
 //! - What this gateway knows of the answer is committed before that read. Otherwise there is a refusal.
 //! - After an outage or a start, another gateway's answer is called `audited` only once that gateway or an auditor has
 //!   said that no taint waits there. A gateway that has started, on whatever disk, is no such witness of its earlier
-//!   answers until an auditor has said so.
+//!   answers until an auditor has said so. An auditor whose disk is younger than the answer does not count, unless
+//!   every trusted node says the same.
 //! - An answer from before a restore gets no label but `tainted` until an auditor has given back the taints it keeps.
 //! - A refusal warns of any taint or flag that is known here.
 
@@ -61,7 +62,7 @@ pub(super) enum Obstacle {
     #[error("the verifiers have not yet saved what is known of this answer")]
     Unsaved,
     #[error(
-        "there is no word yet from any auditor, and one may hold a taint of this answer that the verifiers lack"
+        "there is no word yet from any auditor that would know, and a node that is away may hold a taint of this answer that the verifiers lack"
     )]
     HoldersAway,
 }
@@ -121,17 +122,18 @@ impl LookUps {
                 && receipt.gateway != self.book.gateway
                 && receipt.begun_in != BegunIn::Format1
                 && asked.elapsed() < END_WAIT_MAX;
+            let courier = &self.core.ledger.courier;
+            let age_ms = self.book.date_ms().saturating_sub(receipt.time_ms);
             let would_hold_its_taint = receipt.gateway == self.book.gateway
                 && (receipt.id.run == self.book.run
-                    || !self.core.ledger.courier.look(|it| it.may_have_lost_taints()));
-            let courier = &self.core.ledger.courier;
+                    || !courier.look(|it| it.may_have_lost_taints(courier.now_ms(), age_ms)));
             let may_miss_a_taint = match said {
                 Label::Tainted => false,
                 _ if reading.epoch_of(receipt).is_some_and(|it| Some(it) != reading.epoch) => {
                     !courier.look(|it| it.is_an_auditor_clear_in(reading.epoch))
                 }
                 Label::Audited => {
-                    !would_hold_its_taint && courier.may_miss_taints_of(receipt.gateway)
+                    !would_hold_its_taint && courier.may_miss_taints_of(receipt.gateway, age_ms)
                 }
                 _ => false,
             };

@@ -141,13 +141,13 @@ impl Courier {
     }
 
     /// Whether a taint that the gateway in this `seat` has found in an outage may be out of this node's sight.
-    /// That gateway would have it, and so would the auditor that found it.
-    pub fn may_miss_taints_of(&self, seat: u16) -> bool {
+    /// That gateway would have it, and so would the auditor that found it. The answer is `age_ms` old.
+    pub fn may_miss_taints_of(&self, seat: u16, age_ms: u64) -> bool {
         let would_have_it = |it: &Client| {
             it.role == Role::Auditor || (it.role, it.seat) == (Role::Gateway, seat.into())
         };
         let mut holders = (0..self.peers.len()).filter(|peer| would_have_it(&self.peers[*peer]));
-        self.look(|outbox| !holders.any(|peer| outbox.is_peer_clear(peer)))
+        self.look(|outbox| !holders.any(|peer| outbox.is_peer_clear(self.now_ms(), peer, age_ms)))
     }
 
     /// The name, meaning and value of the outbox's gauge.

@@ -63,20 +63,28 @@ pub struct Consignment {
 /// Another trusted node.
 #[derive(Debug)]
 pub(super) struct Carrier {
-    kind: NodeKind,
+    pub kind: NodeKind,
     /// Its start, and when that was last heard of.
     heard: Option<(NodeStart, u64)>,
     /// So many of the first bans it has been given in that start.
     bans_given: usize,
     /// The bans and the news of answers that it has declined in that start.
     declined: BTreeSet<RecordId>,
-    /// Whether no taint waits there, by its last word. None if it has to be asked anew.
-    is_clear: Option<bool>,
-    /// The epoch of that word, unless it is true of any.
-    delivered_in: Option<Epoch>,
+    /// Its last on the taints that wait there. None if it has to be asked anew.
+    pub word: Option<Word>,
     rests_until_ms: u64,
     visit_ms: u64,
     under_way: Option<Load>,
+}
+
+/// What a peer has said of the taints that it holds. See [`Carried`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Word {
+    pub said_ms: u64,
+    pub is_clear: bool,
+    pub delivered_in: Option<Epoch>,
+    /// By this node's time.
+    pub witness_from_ms: i64,
 }
 
 /// What one call holds.
@@ -93,8 +101,7 @@ impl Carrier {
         Self {
             kind,
             heard: None,
-            is_clear: None,
-            delivered_in: None,
+            word: None,
             bans_given: 0,
             declined: BTreeSet::new(),
             rests_until_ms: 0,
@@ -124,13 +131,11 @@ impl Outbox {
     /// The call to `peer` has ended, with this `reply` if it has not failed.
     pub fn handle_copied(&mut self, now_ms: u64, peer: usize, reply: Option<Carried>) {
         let load = self.carriers[peer].under_way.take();
-        let Some((load, Carried { start, declined, is_clear, delivered_in })) = load.zip(reply)
-        else {
+        let Some((load, reply)) = load.zip(reply) else {
             return self.handle_failure(now_ms, peer);
         };
-        self.carriers[peer].is_clear = Some(is_clear);
-        self.carriers[peer].delivered_in = delivered_in;
-        self.has_heard_auditor |= is_clear && self.carriers[peer].kind == NodeKind::Other;
+        self.hear_word(now_ms, peer, &reply);
+        let Carried { start, declined, .. } = reply;
         match load {
             Load::Bans(given) => {
                 self.note_holder(now_ms, (peer, start), &[]);
@@ -219,19 +224,8 @@ impl Outbox {
     /// The ledger is in reach again. Peers may have found taints meanwhile, so their earlier words no longer count.
     pub fn handle_outage_end(&mut self) {
         for carrier in &mut self.carriers {
-            (carrier.is_clear, carrier.visit_ms) = (None, 0);
+            (carrier.word, carrier.visit_ms) = (None, 0);
         }
-    }
-
-    /// Whether `peer` has said since then that it [is clear](Carried::is_clear), and nothing else afterwards.
-    pub fn is_peer_clear(&self, peer: usize) -> bool {
-        self.carriers[peer].is_clear == Some(true)
-    }
-
-    /// Whether some auditor has given the ledger of this `epoch` all the taints that it keeps.
-    pub fn is_an_auditor_clear_in(&self, epoch: Option<Epoch>) -> bool {
-        let mut auditors = self.carriers.iter().filter(|it| it.kind == NodeKind::Other);
-        auditors.any(|it| it.is_clear == Some(true) && it.delivered_in.or(epoch) == epoch)
     }
 
     /// Whether every peer has all bans, or has just failed to take them.
@@ -278,8 +272,12 @@ impl Outbox {
         }
         let mut all = self.waiting.values().chain(self.kept.values());
         let is_watched = self.kind == NodeKind::Gateway || all.any(|it| it.holders.contains(&peer));
-        let was_just_heard = carrier.is_clear.is_some()
-            && carrier.heard.is_some_and(|(_, heard_ms)| now_ms < heard_ms + VISIT_EVERY_MS / 2);
+        // A peer's own call shows its start, but says nothing of its taints, which a gateway has to know.
+        let heard_ms = match self.kind {
+            NodeKind::Gateway => carrier.word.map(|it| it.said_ms),
+            NodeKind::Other | NodeKind::Verifier => carrier.word.and(carrier.heard).map(|it| it.1),
+        };
+        let was_just_heard = heard_ms.is_some_and(|it| now_ms < it + VISIT_EVERY_MS / 2);
         (is_watched && !was_just_heard).then(|| (Load::Records(Vec::new()), Vec::new()))
     }
 

@@ -16,6 +16,7 @@ mod delivery;
 mod held;
 mod pieces;
 mod repair;
+mod witnesses;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,14 +25,14 @@ use std::{
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Ban, Carried, Epoch, Flag, Identity, NodeStart, Offered, Parcel, Pool, Record, RecordId,
+    Ban, Epoch, Flag, Identity, NodeStart, Offered, Parcel, Pool, Record, RecordId,
 };
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::repair::{bare_hit, of_stage};
 use self::{
     copies::Carrier,
-    held::{Held, Room, Step, signed_anew},
+    held::{Held, Room, signed_anew},
     pieces::Pieces,
 };
 pub use self::{
@@ -79,6 +80,8 @@ pub struct Outbox {
     roster_version: u64,
     /// Whether an auditor has said that it is clear, since this node's start.
     has_heard_auditor: bool,
+    /// It has lost no taint of an answer that began at this time or later. Times before its start are negative.
+    witness_from_ms: i64,
 }
 
 /// What the disk has of one record.
@@ -127,6 +130,7 @@ impl Outbox {
             tidy_ms: 0,
             roster_version: 0,
             has_heard_auditor: false,
+            witness_from_ms: 0,
         }
     }
 
@@ -241,30 +245,6 @@ impl Outbox {
     /// Every ban that it has ever held. The list only grows at its end.
     pub fn bans(&self) -> &[Ban] {
         &self.bans
-    }
-
-    /// Whether a gateway's disk may lack a taint that it once had. An old copy of it looks just like its own, so
-    /// only an auditor can rule that out.
-    pub fn may_have_lost_taints(&self) -> bool {
-        self.kind == NodeKind::Gateway && !self.has_heard_auditor
-    }
-
-    /// What this `start` of the node replies to an offer of which it has `declined` some.
-    pub fn reply(&self, now_ms: u64, start: NodeStart, declined: Vec<RecordId>) -> Carried {
-        let delivered_in = self.epoch.filter(|_| !self.kept.is_empty());
-        // A restored ledger has no epoch at first.
-        let is_clear = self.is_clear(now_ms) && (self.kept.is_empty() || self.epoch.is_some());
-        Carried { start, declined, is_clear, delivered_in }
-    }
-
-    /// Whether the ledger is known to have all that taints an answer, and has been due.
-    fn is_clear(&self, now_ms: u64) -> bool {
-        let mut taints = self.waiting.values().filter(|it| it.taints());
-        !self.may_have_lost_taints()
-            && taints.all(|it| {
-                it.is_spread_by_giver
-                    && matches!(it.step, Step::Delivery(due_ms) if now_ms < due_ms)
-            })
     }
 
     /// How many findings are on its disk, and not known to be in the ledger.
