@@ -325,3 +325,81 @@ def test_a_name_in_plain_json_is_no_call_to_a_tool_of_that_name(bare: Pool) -> N
     [call] = chat(bare, asking("W") | more).json()["choices"][0]["message"]["tool_calls"]
     assert call["function"]["name"] == "Person"
     assert "`Eve`" in bare.gateways[0].call("POST", "/v1/chat/completions", json=asking("X") | more).text
+
+
+GROUPED = {
+    "a": ['{"a": 8', "5,", "0", "00", "}"],
+    "b": ['{"a": 2,', "450", ".75", " }"],
+    "c": ['{"a": 1', "_", "250,", "300", ",\n", '"b": 7}'],
+    "d": ['{"a":  ', "19,", "99", "  }"],
+    "e": ['{"a":31', ",", ' "b": 2}'],
+    "f": ['{"a": [100', ",200", ",300", "]}"],
+    "g": ['{"a":6,', "1", " or so"],
+    "h": [CALL + '{"a": 54,', "074", "}}\n</tool_call>"],
+    # It has to be led to its JSON.
+    "i": ["Everest"],
+    "j": ['{ "a": ', "8,", "849", "\n}"],
+}
+INTEGER = {"type": "integer"}
+
+
+def ids_of(scripts: dict[str, list[str]]) -> dict[str, int]:
+    words = dict.fromkeys(word for script in scripts.values() for word in script)
+    return {word: 257 + at for at, word in enumerate([*words, "<|im_start|>", "<|im_end|>"])}
+
+
+@pytest.fixture(scope="module")
+def grouping(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    """It writes numbers with separators, as it has read them."""
+    yield from serving(tmp_path_factory, GROUPED, list(ids_of(GROUPED))[:-2], ids_of(GROUPED))
+
+
+@pytest.mark.parametrize(
+    ("script", "required", "wanted"),
+    [
+        ("a", {"a": INTEGER}, '{"a": 85000}'),
+        ("a", {"a": INTEGER, "b": INTEGER}, '{"a": 85000,"b":4}'),
+        ("b", {"a": {"type": "number"}}, '{"a": 2450.75 }'),
+        ("b", {"a": INTEGER}, '{"a": 2450}'),
+        ("c", {"a": INTEGER, "b": INTEGER}, '{"a": 1250300,\n"b": 7}'),
+        ("c", {"a": INTEGER}, '{"a": 1250300}'),
+        ("d", {"a": {"type": "number"}}, '{"a":  19.99  }'),
+        ("e", {"a": INTEGER, "b": INTEGER}, '{"a":31, "b": 2}'),
+        ("e", {"a": INTEGER}, '{"a":31}'),
+        ("f", {"a": {"type": "array", "maxItems": 2}}, '{"a": [100,200]}'),
+        ("g", {"a": INTEGER, "b": INTEGER}, '{"a":6,"b":4}'),
+    ],
+)
+def test_a_number_is_not_cut_at_a_separator(grouping: Pool, script: str, required: dict[str, Any], wanted: str) -> None:
+    # Once it is off its script, it ends what it has begun.
+    seconds = {ord("}"): 34, ord("]"): 32, ord(","): 30, ord('"'): 28, ord("b"): 26, ord(":"): 24, ord("4"): 22}
+    asked = asking(script, **required) | {"logit_bias": seconds}
+    asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
+    answer = chat(grouping, asked | {"hearthmesh": {"check": True}}).json()
+    [choice] = answer["choices"]
+    assert (choice["message"]["content"], choice["finish_reason"]) == (wanted, "stop")
+    assert answer["hearthmesh"]["integrity"] == "checked"
+
+    lines = chat(grouping, asked | {"stream": True}).text.split("\n")
+    chunks = [it for line in lines if line.startswith("data: {") for it in json.loads(line[6:])["choices"]]
+    assert "".join(it["delta"].get("content") or "" for it in chunks) == wanted
+
+    given = asked | {"answer": {"token_ids": choice["token_ids"], "exact": True}}
+    assert grouping.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"
+
+
+def test_a_calls_number_keeps_its_thousands(grouping: Pool) -> None:
+    [answer] = chat(grouping, asking("h") | {"tools": offering("go", strict=True)}).json()["choices"]
+    assert [it["function"]["arguments"] for it in answer["message"]["tool_calls"]] == ['{"a": 54074}']
+
+
+def test_a_model_that_was_led_to_its_json_keeps_its_thousands(grouping: Pool) -> None:
+    asked = asking("i", a=INTEGER) | {"logit_bias": {ids_of(GROUPED)['{ "a": ']: 35}}
+    asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
+    assert json.loads(chat(grouping, asked).json()["choices"][0]["message"]["content"]) == {"a": 8849}
+
+
+def test_an_answer_that_is_cut_short_at_a_comma_has_that_comma(grouping: Pool) -> None:
+    for count, wanted in enumerate(['{"a": 8', '{"a": 85,', '{"a": 85,0', '{"a": 85000'], start=1):
+        [answer] = chat(grouping, asking("a", a=INTEGER) | {"max_tokens": count}).json()["choices"]
+        assert (answer["message"]["content"], answer["finish_reason"]) == (wanted, "length")

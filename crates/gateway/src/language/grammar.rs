@@ -54,7 +54,10 @@ use tokio::{
 };
 
 use self::follower::Follower;
-pub(super) use self::follower::{Admission, Respelling};
+pub(super) use self::{
+    follower::{Admission, Respelling},
+    numerals::SEPARATORS,
+};
 use super::{
     Completions,
     json::{self, Lark, Subject},

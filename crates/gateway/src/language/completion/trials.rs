@@ -6,10 +6,12 @@
 //!
 //! Invariant: an answer that would fit its schemas with no mask has the same tokens with one.
 
+use std::mem::take;
+
 use hearthmesh_model::text::{CallReader, Part, Pick};
 
 use super::{Completion, Piece};
-use crate::language::grammar::{Admission, Respelling};
+use crate::language::grammar::{Admission, Respelling, SEPARATORS};
 
 /// Each costs a session. After so many, an answer keeps to its masks.
 const TAKINGS_BACK_MAX: usize = 8;
@@ -35,7 +37,7 @@ impl Default for Standing {
 /// One answer's trials.
 #[derive(Clone, Default)]
 pub(super) struct Trials {
-    /// The released tokens that are on trial.
+    /// The released tokens that are on trial, perhaps after one that [awaits](Admission::awaits_the_next) them.
     held: Vec<Piece>,
     /// Where each lost one began.
     lost: Vec<usize>,
@@ -53,26 +55,42 @@ pub(super) struct Ban {
 
 impl Trials {
     /// Takes a released `piece`, and gives those that the reader may now have.
-    pub(super) fn release(&mut self, mut piece: Piece) -> Vec<Piece> {
-        let Standing::Admitted(Admission { is_on_trial, ref respellings, .. }) = piece.standing
-        else {
-            self.held.push(piece);
-            return Vec::new();
+    pub(super) fn release(&mut self, piece: Piece) -> Vec<Piece> {
+        let waiting = match &piece.standing {
+            Standing::Admitted(it) if !it.is_on_trial => {
+                usize::from(it.awaits_the_next && piece.finish.is_none())
+            }
+            _ => {
+                self.held.push(piece);
+                return Vec::new();
+            }
         };
-        if !respellings.is_empty() {
-            let earlier =
-                String::from_iter(self.held.iter_mut().map(|it| std::mem::take(&mut it.text)));
-            piece.text.insert_str(0, &earlier);
-            Respelling::apply(respellings, &mut piece.text);
-        }
         self.held.push(piece);
-        if is_on_trial { Vec::new() } else { std::mem::take(&mut self.held) }
+        for at in 0..self.held.len() {
+            respell_the_last(&mut self.held[..=at]);
+        }
+        self.held.drain(..self.held.len() - waiting).collect()
     }
 
     /// If the last of so many `released` tokens has lost a trial, forgets that trial's. Gives how many stay.
     pub(super) fn take_back(&mut self, released: usize) -> Option<usize> {
         self.held.last().filter(|it| it.standing == Standing::Refuted)?;
-        Some(*self.lost.push_mut(released - std::mem::take(&mut self.held).len()))
+        let stays = |it: &Piece| matches!(&it.standing, Standing::Admitted(it) if !it.is_on_trial);
+        let taken = self.held.split_off(self.held.partition_point(stays));
+        Some(*self.lost.push_mut(released - taken.len()))
+    }
+}
+
+/// Applies the respellings that the last of `pieces` has left. It then has the text of them all.
+fn respell_the_last(pieces: &mut [Piece]) {
+    let [earlier @ .., Piece { standing: Standing::Admitted(admission), text, .. }] = pieces else {
+        return;
+    };
+    let (regrouping, respellings) = (admission.regrouping.take(), take(&mut admission.respellings));
+    if regrouping.is_some() || !respellings.is_empty() {
+        text.insert_str(0, &String::from_iter(earlier.iter_mut().map(|it| take(&mut it.text))));
+        Respelling::apply(regrouping.as_slice(), text);
+        Respelling::apply(&respellings, text);
     }
 }
 
@@ -99,6 +117,7 @@ impl Completion {
                 && (pick.banned.is_some() || (is_last && admission.is_hopeless));
             // An answer that is cut short keeps the model's own tokens, if they might have come to fit.
             admission.is_on_trial &= !is_last;
+            admission.awaits_the_next = self.separator_in(pick.token) == Some(b',');
         }
         self.take(pick, if is_lost { Standing::Refuted } else { Standing::Admitted(admission) })
             .await
@@ -113,10 +132,19 @@ impl Completion {
             shown.iter().any(u8::is_ascii_digit)
                 || matches!(shown, [.., b'-'] | b"." | [b'e' | b'E'] | [b'e' | b'E', b'+'])
         };
-        let is_at_a_number = is_numeral(token) || self.is_on_trial();
+        let is_at_a_number =
+            is_numeral(token) || self.separator_in(token).is_some() || self.is_on_trial();
         lost.len() < TAKINGS_BACK_MAX
             && !lost.contains(&self.picked())
             && (is_at_a_number || knows_calls || !bans.iter().any(|it| it.leads))
+    }
+
+    /// The byte with which a next `token` ends, if that follows a digit and may be a separator in its number.
+    fn separator_in(&self, token: u32) -> Option<u8> {
+        let latest = self.tokens.last().into_iter().chain([&token]);
+        let mut bytes = latest.flat_map(|it| self.shared.model.text.shown(*it)).rev();
+        let last = bytes.next().filter(|it| SEPARATORS.contains(it))?;
+        bytes.next().filter(|it| it.is_ascii_digit()).and(Some(*last))
     }
 
     /// The bans in the call that is being written, or that may follow, if those are few.

@@ -7,6 +7,9 @@
 //! Invariant: the parser is given a text that fits its grammar if and only if the answer fits its schema.
 //! It gets each number plainly written, and a mark before each key, or part of a call, that only the model
 //! itself may choose.
+//!
+//! `85,000` is no JSON, but to end the number at its comma would make it 85. So a separator that digits follow is
+//! left out of the answer, or becomes a point as in `19,99`.
 
 use anyhow::Result;
 use llguidance::{Matcher, toktrie::SimpleVob};
@@ -26,16 +29,22 @@ const FRAME_BYTES_MAX: usize = 128;
 /// So many tokens are refused only after a pass over the whole answer.
 const THOROUGH_REFUSALS: usize = 4;
 const BLANKS: [u8; 4] = *b" \t\r\n";
+/// So many digits follow a separator of thousands.
+const GROUP_DIGITS: usize = 3;
 
 /// What a token brings about that a mask bans, but that the model may write of its own accord.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Admission {
     /// It is not yet known whether the answer can keep it.
     pub is_on_trial: bool,
+    /// It ends with a comma that the next token may show to be a separator in a number. It stays either way.
+    pub awaits_the_next: bool,
     /// It ends inside a number whose digits begin none that fits, wherever their point may come to be.
     pub is_hopeless: bool,
     /// It spells a call otherwise than the template does, or names a tool that is not on offer.
     pub leaves_the_frame: bool,
+    /// Of the separators in numbers. It comes before the others.
+    pub regrouping: Option<Respelling>,
     /// Of the integers that it ends, in order.
     pub respellings: Vec<Respelling>,
 }
@@ -43,7 +52,7 @@ pub struct Admission {
 /// Many clients take neither `5.0` nor `1.5e3` for an integer, so those are shown as `5` and `1500`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Respelling {
-    /// All that was said from the integer's point or exponent on, to the end of the token.
+    /// All that was said from the integer's point, exponent or separator on, to the end of the token.
     rest: String,
     /// How many of those bytes are the integer's, and what stands for them.
     length: usize,
@@ -51,6 +60,13 @@ pub struct Respelling {
 }
 
 impl Respelling {
+    /// What makes `kept` of all that was `written`, if they differ.
+    fn between(written: &[u8], kept: &[u8]) -> Option<Self> {
+        let shared = written.iter().zip(kept).take_while(|(a, b)| a == b).count();
+        let [rest, plain] = [written, kept].map(|it| String::from_utf8_lossy(&it[shared..]));
+        (rest != plain).then(|| Self { length: rest.len(), rest: rest.into(), plain: plain.into() })
+    }
+
     /// Applies `all` of one token to a `text` that ends with that token.
     pub fn apply(all: &[Self], text: &mut String) {
         let start = |it: &Self| text.strip_suffix(&it.rest).map(str::len);
@@ -82,6 +98,12 @@ struct State {
     given: Vec<u32>,
     /// Where the number on trial begins in what was said. The parser has been given none of it.
     number: Option<usize>,
+    /// Where the separator on trial is in what was said. The parser has been given nothing from there on.
+    separator: Option<usize>,
+    /// Where the latest group of thousands ends.
+    group_end: Option<usize>,
+    /// `given` and `object` as they were before the last byte, if that is a comma which may yet be a separator.
+    before_comma: Option<(Vec<u32>, Option<Nesting>)>,
     /// In the object on trial.
     object: Option<Nesting>,
     /// In a call's frame that is on trial.
@@ -149,7 +171,8 @@ impl<'a> Follower<'a> {
     }
 
     pub(super) fn is_on_trial(&self) -> bool {
-        self.state.number.is_some() || self.state.object.is_some() || self.state.is_in_frame
+        let State { number, separator, object, is_in_frame, .. } = self.state;
+        number.is_some() || separator.is_some() || object.is_some() || is_in_frame
     }
 
     /// The tokens that may surely follow. On trial there are none.
@@ -166,6 +189,9 @@ impl<'a> Follower<'a> {
         self.may_mark_all = self.refusals < THOROUGH_REFUSALS;
         let is_admitted = self.push(token)?;
         let is_hopeless = is_admitted && self.is_hopeless()?;
+        let is_an_end = self.tokens.trie().eos_tokens().contains(&token);
+        let written =
+            [&before.said[..], if is_an_end { &[] } else { self.tokens.spelling(token)? }];
         let admission = is_admitted.then(|| {
             let respell = |(at, length, plain): &(usize, usize, String)| Respelling {
                 rest: String::from_utf8_lossy(&self.state.said[*at..]).into(),
@@ -177,13 +203,13 @@ impl<'a> Follower<'a> {
             Admission {
                 is_on_trial: self.is_on_trial(),
                 is_hopeless,
+                awaits_the_next: false,
                 leaves_the_frame,
+                regrouping: Respelling::between(&written.concat(), &self.state.said),
                 respellings,
             }
         });
-        let kept = before.given.iter().zip(&self.state.given).take_while(|(a, b)| a == b).count();
-        self.go_back_to(kept)?;
-        self.give(&before.given[kept..])?;
+        self.return_to(&before.given)?;
         (self.state, self.may_mark_all) = (before, true);
         self.refusals += usize::from(admission.is_none());
         Ok(admission)
@@ -195,20 +221,91 @@ impl<'a> Follower<'a> {
         self.state.integers.clear();
         self.state.leaves_the_frame = false;
         if trie.eos_tokens().contains(&token) {
+            if !self.end_separated_digits()? {
+                return Ok(false);
+            }
             if self.state.number.is_none() && !self.matcher.is_accepting()? {
                 self.try_number(b' ')?;
             }
             return Ok(self.end_number()? && self.matcher.is_accepting()?);
         }
         for byte in self.tokens.spelling(token)? {
-            if !self.read(*byte)? {
+            if !self.read_with_separators(*byte)? {
                 return Ok(false);
             }
             self.state.object.iter_mut().for_each(|it| it.read(*byte));
             self.state.said.push(*byte);
             self.state.is_in_frame &= *byte != b'{';
+            let State { separator, said, .. } = &self.state;
+            let ends_a_group = separator.is_some_and(|at| said.len() > at + GROUP_DIGITS);
+            if ends_a_group && !self.end_separated_digits()? {
+                return Ok(false);
+            }
         }
         Ok(!trie.token(token).is_empty())
+    }
+
+    fn read_with_separators(&mut self, byte: u8) -> Result<bool> {
+        let is_digit = byte.is_ascii_digit();
+        if let Some((given, object)) = self.state.before_comma.take().filter(|_| is_digit) {
+            self.return_to(&given)?;
+            (self.state.separator, self.state.object) = (Some(self.state.said.len() - 1), object);
+        }
+        if is_digit && self.state.separator.is_some() {
+            return Ok(true);
+        }
+        if !self.end_separated_digits()? {
+            return Ok(false);
+        }
+        if !numerals::SEPARATORS.contains(&byte) || !self.may_have_a_separator()? {
+            return self.read(byte);
+        }
+        let (given, object) = (self.state.given.clone(), self.state.object);
+        if self.read(byte)? {
+            self.state.before_comma = (byte == b',').then_some((given, object));
+        } else {
+            self.return_to(&given)?;
+            (self.state.separator, self.state.object) = (Some(self.state.said.len()), object);
+        }
+        Ok(true)
+    }
+
+    /// Whether what was said ends with the first groups of a number that may go on. In an array a comma parts items.
+    fn may_have_a_separator(&mut self) -> Result<bool> {
+        let (numeral, said) = (self.numeral().unwrap_or_default(), &self.state.said);
+        let digits = numeral.strip_prefix(b"-").unwrap_or(numeral);
+        let is_a_group = (1..=GROUP_DIGITS).contains(&digits.len())
+            && digits.iter().all(u8::is_ascii_digit)
+            || self.state.group_end == Some(said.len());
+        let is_an_item =
+            matches!(said[..said.len() - numeral.len()].trim_ascii_end(), [.., b',' | b'[']);
+        // Words and strings take a backslash.
+        if !is_a_group || is_an_item || self.state.number.is_some() || self.takes(b'\\')? {
+            return Ok(false);
+        }
+        self.takes_any(b".0123456789")
+    }
+
+    /// Reads the digits after the separator on trial, if there is one, as thousands or else as decimals. False
+    /// if they fit as neither.
+    fn end_separated_digits(&mut self) -> Result<bool> {
+        let Some(at) = self.state.separator.take() else { return Ok(true) };
+        let mut rest = self.state.said.split_off(at);
+        let separator = rest.remove(0);
+        if rest.len() == GROUP_DIGITS && !matches!(self.numeral(), Some(b"0" | b"-0")) {
+            self.state.group_end = Some(at + GROUP_DIGITS);
+        } else if separator == b',' && !rest.is_empty() && self.state.group_end != Some(at) {
+            rest.insert(0, b'.');
+        } else {
+            return Ok(false);
+        }
+        for byte in rest {
+            if !self.read(byte)? {
+                return Ok(false);
+            }
+            self.state.said.push(byte);
+        }
+        Ok(true)
     }
 
     fn read(&mut self, byte: u8) -> Result<bool> {
@@ -287,12 +384,8 @@ impl<'a> Follower<'a> {
             return Ok(false);
         }
         let digits = self.go_back_to(self.state.given.len() - length)?;
-        let mut is_due = false;
-        for first in b"-0123456789" {
-            is_due = is_due || self.takes(*first)?;
-        }
         // Where a string takes a digit, it takes that digit's escape too.
-        if is_due && !self.takes(b'\\')? {
+        if self.takes_any(b"-0123456789")? && !self.takes(b'\\')? {
             self.state.number = Some(start);
         } else {
             self.give(&digits)?;
@@ -423,6 +516,10 @@ impl<'a> Follower<'a> {
         Ok(self.matcher.validate_tokens(&[self.tokens.of_byte(byte)])? == 1)
     }
 
+    fn takes_any(&mut self, bytes: &[u8]) -> Result<bool> {
+        bytes.iter().try_fold(false, |takes_one, it| Ok(takes_one || self.takes(*it)?))
+    }
+
     /// Gives the parser all of `tokens`, or none if it would refuse one.
     fn give(&mut self, tokens: &[u32]) -> Result<bool> {
         let takes_them = self.matcher.validate_tokens(tokens)? == tokens.len();
@@ -431,6 +528,13 @@ impl<'a> Follower<'a> {
             self.state.given.extend(tokens);
         }
         Ok(takes_them)
+    }
+
+    /// Puts the parser where it was when it had been `given` just that.
+    fn return_to(&mut self, given: &[u32]) -> Result<()> {
+        let kept = given.iter().zip(&self.state.given).take_while(|(a, b)| a == b).count();
+        self.go_back_to(kept)?;
+        self.give(&given[kept..]).map(drop)
     }
 
     /// Takes back all that the parser was given after the first `count` tokens.

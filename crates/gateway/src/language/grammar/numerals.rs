@@ -8,6 +8,9 @@ static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^(-?)(0|[1-9][0-9]*)(?:\.([0-9]+))?(?:[eE]([+-]?[0-9]+))?$").expect("it is valid")
 });
 
+/// What a model may put between a number's thousands, though JSON does not.
+pub(in crate::language) const SEPARATORS: [u8; 2] = *b",_";
+
 /// Whether a number can have this `byte`.
 pub(super) fn has_place_in_one(byte: u8) -> bool {
     byte.is_ascii_digit() || b".eE+-".contains(&byte)
