@@ -403,3 +403,25 @@ def test_an_answer_that_is_cut_short_at_a_comma_has_that_comma(grouping: Pool) -
     for count, wanted in enumerate(['{"a": 8', '{"a": 85,', '{"a": 85,0', '{"a": 85000'], start=1):
         [answer] = chat(grouping, asking("a", a=INTEGER) | {"max_tokens": count}).json()["choices"]
         assert (answer["message"]["content"], answer["finish_reason"]) == (wanted, "length")
+
+
+OVERSHOOTING = {
+    "k": ['<tool_call>\n{"name": "set", "arguments": {"v": [', "99", " ]"],
+    "l": ["3", ", ", "99"],
+    "m": ["]}", "}\n</tool_call>\n" + CALL, '{"path"', ': "/a"}}\n</tool_call>'],
+}
+
+
+@pytest.fixture(scope="module")
+def overshooting(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    """It writes 99 for each item of a list."""
+    yield from serving(tmp_path_factory, OVERSHOOTING, list(ids_of(OVERSHOOTING))[:-2], ids_of(OVERSHOOTING))
+
+
+def test_a_call_keeps_its_arguments_after_any_number_of_values_were_taken_back(overshooting: Pool) -> None:
+    values = {"type": "array", "items": {"type": "integer", "maximum": 5}, "minItems": 10, "maxItems": 10}
+    tools = offering("go") + offering("set", parameters={"properties": {"v": values}})
+    seconds = {ids_of(OVERSHOOTING)[OVERSHOOTING[it][0]]: 35 for it in "lm"}
+    [answer] = chat(overshooting, asking("k") | {"tools": tools, "logit_bias": OTHERWISE | seconds}).json()["choices"]
+    arguments = [json.loads(it["function"]["arguments"]) for it in answer["message"]["tool_calls"]]
+    assert arguments == [{"v": [3] * 10}, {"path": "/a"}]

@@ -770,8 +770,14 @@ mod tests {
             let refusal = grammar.reply().await.expect_err(family);
             assert!(refusal.contains(start.lines().last().unwrap()), "{refusal}");
 
-            let of_no_tool = format!("{start}ne>");
-            assert_eq!(read(&text, &allowed, &of_no_tool).await, Some(of_no_tool));
+            let mark = start.lines().last().unwrap();
+            grammar.ask(&text.encode(&format!("{start}ne>")).unwrap()).await;
+            let refusal = grammar.reply().await.expect_err("the tool is not on offer");
+            assert!(refusal.contains(&format!("{mark}ne")), "{refusal}");
+
+            for quoted in [format!("Write `{mark}ne>`."), format!("```\n{mark}ne>\n```")] {
+                assert_eq!(read(&text, &allowed, &quoted).await, Some(quoted));
+            }
             assert_eq!(read(&text, &allowed, &call("go", "{}")).await.as_deref(), Some("|go{}"));
         }
     }

@@ -21,8 +21,12 @@ use super::{
 const NAME: &str = "probe_name";
 const ARGUMENTS: &str = r#"{"probe_key": 1}"#;
 const SAID: &str = "probe_text";
-/// What a model may write in the name of a tool that is not on offer. One in quotation marks may have spaces too.
+/// What a model may write in the name of a tool that is not on offer, if that is in no quotation marks.
 const NAME_LETTERS: &str = r"A-Za-z0-9_.\/:\x{80}-\x{10ffff}\-";
+/// It may have these too, unless they are in the mark that ends it.
+const RARE_NAME_LETTERS: &str = "!#$%&'()*+,;=?@\\^`|~";
+/// After the name of a tool on offer, these are a slip in ending that name.
+const SLIP_RULE: &str = "/[,'({}]/";
 /// The blanks after thinking where the answer has a form. With more, a model could fill it with them.
 const GAP_RULE: &str = r"/[ \n]{1,4}/";
 
@@ -186,14 +190,20 @@ impl CallFormat {
         marks.chain(&self.between).chain(&self.unread_mark).map(String::as_str)
     }
 
-    /// The start of a call to one of `tools` in the model's own format, if `words` have one that cannot be read.
+    /// The start of a call in the model's own format, if `words` have one that cannot be read. One to none of
+    /// the `tools` counts only where it is plainly no quotation.
     pub fn unread_call<'a>(&self, words: &'a str, tools: &[Tool]) -> Option<&'a str> {
         let mark = self.unread_mark.as_deref()?;
         words.match_indices(mark).find_map(|(at, _)| {
             let rest = &words[at + mark.len()..];
             let name =
                 &rest[..rest.find(|it: char| !it.is_alphanumeric() && !"_-.".contains(it))?];
-            tools.iter().any(|it| it.name == name).then(|| &words[at..at + mark.len() + name.len()])
+            let before = &words[..at];
+            let stands_alone = (before.is_empty() || before.ends_with(['\n', '>']))
+                && before.matches('`').count().is_multiple_of(2);
+            let is_a_call = tools.iter().any(|it| it.name == name)
+                || (mark.starts_with('<') && stands_alone && !name.is_empty());
+            is_a_call.then(|| &words[at..at + mark.len() + name.len()])
         })
     }
 
@@ -375,15 +385,10 @@ impl CallFormat {
         rules.push(format!("offered_call: {}", calls.format(" | ")));
         // With only the names on offer, `delete_file` would become `delete_folder`.
         let names = allowed.tools.iter().map(|it| quote(&it.name)).format(" | ");
-        let space = if self.middle.starts_with('"') { " " } else { "" };
-        let any_name = format!("/[{NAME_LETTERS}][{space}{NAME_LETTERS}]{{0,127}}/");
+        let (names, any_name) = (format!("({names}) ({SLIP_RULE} TEXT)?"), self.any_name());
         // A small model copies the words that stand for a name in our own instructions, and so chooses no tool.
         let is_like_a_name = allowed.tools.iter().any(|it| it.name.starts_with("its"));
-        let or_copied = if allowed.must_call && !self.is_native && !is_like_a_name {
-            r#"| "its" TEXT"#
-        } else {
-            ""
-        };
+        let or_copied = if !self.is_native && !is_like_a_name { r#"| "its" TEXT"# } else { "" };
         rules.push(format!("OTHER_NAME: {any_name} & ~({names} {or_copied})"));
         let own = if is_free { "" } else { "own_way" };
         rules.push(format!("call: offered_call | {own} OTHER_NAME {any_middle} any_arguments"));
@@ -392,6 +397,18 @@ impl CallFormat {
         rules.push(format!("calls: {lead} {first} further_calls"));
         rules.push(format!("further_calls: \"\" {more} {close}"));
         rules
+    }
+
+    /// The regular expression for the name of any tool.
+    fn any_name(&self) -> String {
+        if self.middle.starts_with('"') {
+            // In bare JSON, it is the brace of the arguments that shows a name to be a tool's.
+            let barred = format!(r#"\x00-\x1f"{}"#, if self.is_bare() { "{" } else { "" });
+            return format!("/[^ {barred}][^{barred}]{{0,127}}/");
+        }
+        let rare = RARE_NAME_LETTERS.chars().filter(|it| !self.middle.contains(*it));
+        let rare = rare.map(|it| format!(r"\x{:02x}", u32::from(it))).join("");
+        format!("/[{rare}{NAME_LETTERS}]{{1,128}}/")
     }
 
     /// For a template that knows nothing of tools: puts `tools` in the first message, calls in the

@@ -13,7 +13,7 @@ use hearthmesh_model::text::{CallReader, Part, Pick};
 use super::{Completion, Piece};
 use crate::language::grammar::{Admission, Respelling, SEPARATORS};
 
-/// Each costs a session. After so many, an answer keeps to its masks.
+/// Each costs a session. After so many, an answer has no more trials.
 const TAKINGS_BACK_MAX: usize = 8;
 
 /// A model that knows how to call may have to be led away from words, and to the tool that is forced.
@@ -109,6 +109,7 @@ impl Completion {
             if let Some((token, logprob)) = own
                 && let Some(admitted) = grammar.admission(token).await
                 && (is_own_call || !admitted.leaves_the_frame)
+                && (self.trials.lost.len() < TAKINGS_BACK_MAX || !admitted.is_on_trial)
             {
                 (pick, admission) = (Pick { token, logprob, banned: None, ..pick }, admitted);
             }
@@ -134,8 +135,7 @@ impl Completion {
         };
         let is_at_a_number =
             is_numeral(token) || self.separator_in(token).is_some() || self.is_on_trial();
-        lost.len() < TAKINGS_BACK_MAX
-            && !lost.contains(&self.picked())
+        !lost.contains(&self.picked())
             && (is_at_a_number || knows_calls || !bans.iter().any(|it| it.leads))
     }
 

@@ -122,6 +122,11 @@ fn a_name_that_is_not_on_offer_is_the_models_own_to_write_unless_the_request_for
         "löschen",
         "go on",
         "go ",
+        "mail_ann@y.org",
+        "go@2",
+        "@fs/go",
+        "c++#1",
+        "stay(now), or go}",
     ];
     for ((family, frame), (seed, other)) in
         FAMILIES.into_iter().cartesian_product((0..).zip(others))
@@ -158,7 +163,18 @@ fn a_name_that_is_not_on_offer_is_the_models_own_to_write_unless_the_request_for
 }
 
 #[test]
-fn a_forced_model_that_copies_our_own_example_has_named_no_tool() {
+fn punctuation_after_a_name_that_is_on_offer_makes_no_other_name() {
+    let (text, tools) = (published("qwen2_5"), vec![Tool::new("go", &Value::Null, false).unwrap()]);
+    let matcher = matcher(&text, &Allowed { tools, ..Allowed::default() }).unwrap();
+    let said = |name| format!(r#"<tool_call>{{"name": "{name}", "arguments": {{}}}}</tool_call>"#);
+    assert!(follows(&matcher, &said("go"), true) && follows(&matcher, &said("stay()"), true));
+    for name in ["go()", "go, ", "go', ", "go}"] {
+        assert!(!follows(&matcher, &said(name), true), "{name}");
+    }
+}
+
+#[test]
+fn a_model_that_copies_our_own_example_has_named_no_tool() {
     let (text, tools) = (published("smollm2"), vec![Tool::new("go", &Value::Null, false).unwrap()]);
     let matcher =
         matcher(&text, &Allowed { tools, must_call: true, ..Allowed::default() }).unwrap();
@@ -166,6 +182,9 @@ fn a_forced_model_that_copies_our_own_example_has_named_no_tool() {
     assert!(
         follows(&matcher, &said("my name"), true) && !follows(&matcher, &said("its name"), true)
     );
+    let tools = vec![Tool::new("go", &Value::Null, false).unwrap()];
+    let free = self::matcher(&text, &Allowed { tools, ..Allowed::default() }).unwrap();
+    assert!(follows(&free, &said("my name"), true) && !follows(&free, &said("its name"), true));
     let tools = vec![Tool::new("itsm_close", &Value::Null, false).unwrap()];
     let alike = self::matcher(&text, &Allowed { tools, must_call: true, ..Allowed::default() });
     assert!(follows(&alike.unwrap(), &said("itsm_delete"), true));

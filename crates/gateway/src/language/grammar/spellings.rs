@@ -375,6 +375,25 @@ fn a_tool_that_lists_no_properties_takes_any_object() {
 }
 
 #[test]
+fn no_blanks_after_an_opening_leave_a_model_only_its_end() {
+    let call = |rest| format!("<tool_call>{{\"name\": \"go\", \"arguments\": {rest}}}</tool_call>");
+    let listing = json!({ "properties": { "a": { "type": "array" } } });
+    for schema in [json!({ "type": "object" }), listing] {
+        let tools = vec![Tool::new("go", &schema, false).unwrap()];
+        let matcher = matcher(Allowed { tools, ..Allowed::default() }).unwrap();
+        let passes = |arguments| passes(&matcher, &call(arguments));
+        assert!(passes("{\n\n\n\"a\": [\n\n\n1]}".into()), "{schema}");
+        for (blank, count) in [" ", "\n", "\r\n", "\n  "].into_iter().cartesian_product(0..10) {
+            let gap = blank.repeat(count);
+            let is_taken = passes(format!("{{{gap}}}"));
+            assert_eq!(passes(format!("{{{gap}\"a\": []}}")), is_taken, "{gap:?}");
+            assert_eq!(passes(format!("{{\"a\": [{gap}]}}")), is_taken, "{gap:?}");
+            assert_eq!(passes(format!("{{\"a\": [{gap}1]}}")), is_taken, "{gap:?}");
+        }
+    }
+}
+
+#[test]
 fn no_model_is_led_into_what_only_its_own_choice_makes_right() {
     for (schema, said) in [
         (json!({ "required": ["path"] }), r#"{"note": 1, "path": 2}"#),

@@ -1,9 +1,10 @@
 //! Rules for arrays.
 
 use anyhow::Result;
+use itertools::Itertools;
 use serde_json::Value;
 
-use super::{Compiler, cases::Case, lark::times};
+use super::{Brackets, Compiler, cases::Case, lark::times};
 
 impl Compiler<'_> {
     /// The arrays that fit `case`, if any do.
@@ -26,7 +27,7 @@ impl Compiler<'_> {
             return Ok(None);
         }
 
-        let [open, comma, close] = [r"\[ ", " , ", r" \]"].map(|it| self.punctuation(it));
+        let Brackets { open, comma, close, close_empty } = self.brackets(['[', ']']);
         let mut rest = String::new();
         for (place, item) in places.iter().enumerate().rev() {
             let filled = place as u64 + 1;
@@ -36,11 +37,13 @@ impl Compiler<'_> {
             }
             let separator = if place == 0 { "" } else { &comma };
             rest = self.lark.rule(&format!("{separator} {item} {rest}"));
-            if filled > least {
+            if filled > least && place > 0 {
                 rest += "?";
             }
         }
-        Ok(Some(format!("{open} {rest} {close}")))
+        let filled = (!places.is_empty()).then(|| format!("{rest} {close}"));
+        let mut bodies = filled.into_iter().chain((least == 0).then_some(close_empty));
+        Ok(Some(format!("{open} ({})", bodies.join(" | "))))
     }
 }
 

@@ -62,6 +62,15 @@ pub(super) fn define(lark: &mut Lark, name: &str, schema: &Value, subject: Subje
     Ok(())
 }
 
+/// The terminals around and between an object's members, or an array's items.
+struct Brackets {
+    open: String,
+    comma: String,
+    close: String,
+    /// It has no blanks before it, or a model that wrote many after the opening would be left no other way.
+    close_empty: String,
+}
+
 struct Compiler<'a> {
     lark: &'a mut Lark,
     /// What a `$ref` points into.
@@ -137,6 +146,15 @@ impl Compiler<'_> {
         };
         self.lark.scalars.insert(key, made.clone());
         Ok(made)
+    }
+
+    fn brackets(&mut self, [open, close]: [char; 2]) -> Brackets {
+        Brackets {
+            open: self.punctuation(&format!(r"\{open}  ")),
+            comma: self.punctuation(" , "),
+            close: self.punctuation(&format!(r" \{close}")),
+            close_empty: self.punctuation(&format!(r"\{close}")),
+        }
     }
 
     /// The terminal for a `regex`, in which each space stands for any blanks.

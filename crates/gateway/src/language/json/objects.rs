@@ -12,7 +12,7 @@ use anyhow::Result;
 use itertools::Itertools;
 use serde_json::Value;
 
-use super::{Compiler, MARK_RULE, cases::Case, strings};
+use super::{Brackets, Compiler, MARK_RULE, cases::Case, strings};
 
 /// So many unlisted keys may come while a required one is missing, if the schema asks for such keys in so
 /// many words. Otherwise none may: a model that was not shown the schema would begin by inventing its own.
@@ -87,8 +87,8 @@ impl Compiler<'_> {
     /// Any object, though a mask allows only the empty one.
     pub(super) fn object_of_own_members(&mut self) -> Result<String> {
         let member = self.members(&Case::default())?.unwrap_or_default().unlisted.join(" | ");
-        let [open, comma, close] = [r"\{ ", " , ", r" \}"].map(|it| self.punctuation(it));
-        Ok(format!("{open} ({MARK_RULE} {member} ({comma} {member})*)? {close}"))
+        let Brackets { open, comma, close, close_empty } = self.brackets(['{', '}']);
+        Ok(format!("{open} ({MARK_RULE} {member} ({comma} {member})* {close} | {close_empty})"))
     }
 
     /// None if nothing fits a required one.
@@ -182,8 +182,8 @@ impl Compiler<'_> {
             is_whole.push(format!("bit_count_ge({}, {least})", field(&flags)));
         }
 
-        let [open, comma, close] = [r"\{ ", " , ", r" \}"].map(|it| self.punctuation(it));
-        let end = format!("{close} %if {}", all_of(&is_whole));
+        let Brackets { open, comma, close, close_empty } = self.brackets(['{', '}']);
+        let [end, empty] = [close, close_empty].map(|it| format!("{it} %if {}", all_of(&is_whole)));
         let or_any = |steps: &[Step], separator: &str| -> String {
             let write = |it: &Step| {
                 format!(" | {separator} {} {} %if {}", it.member, it.then, it.condition)
@@ -195,7 +195,7 @@ impl Compiler<'_> {
                 + &or_any(&marked_steps, &format!("{MARK_RULE} {separator}"))
         };
         for (name, body) in [
-            (&first, format!("{end}{}{}", or_any(&listed_steps, ""), or_unlisted(""))),
+            (&first, format!("{empty}{}{}", or_any(&listed_steps, ""), or_unlisted(""))),
             (&next, format!("{next_listed}::_{}", or_unlisted(&comma))),
             (&next_listed, format!("{end}{}", or_any(&listed_steps, &comma))),
         ] {
