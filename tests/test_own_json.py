@@ -200,6 +200,16 @@ def offering(*names: str, **more: Any) -> list[dict[str, Any]]:
     return [{"type": "function", "function": {"name": it, "parameters": {"type": "object"}} | more} for it in names]
 
 
+def after_a_call_to(name: str, said: str) -> list[dict[str, Any]]:
+    call = {"id": "a", "type": "function", "function": {"name": name, "arguments": "{}"}}
+    return [
+        {"role": "user", "content": "Hi"},
+        {"role": "assistant", "tool_calls": [call]},
+        {"role": "tool", "tool_call_id": "a", "content": "Done"},
+        {"role": "user", "content": said},
+    ]
+
+
 def only(name: str, mode: str) -> dict[str, Any]:
     return {"type": "allowed_tools", "allowed_tools": {"mode": mode, "tools": offering(name)}}
 
@@ -209,11 +219,14 @@ def only(name: str, mode: str) -> dict[str, Any]:
     [
         ("O", {}, "delete_file"),
         ("O", {"tools": offering("delete_folder", strict=True)}, None),
-        ("O", {"tool_choice": "required"}, None),
+        ("O", {"tools": offering("delete_folder", "go"), "tool_choice": "required"}, None),
+        ("O", {"tool_choice": "required", "messages": after_a_call_to("delete_file", "O")}, None),
         ("O", {"tools": offering("delete_file", "delete_folder"), "tool_choice": only("delete_folder", "auto")}, None),
         # These ask for a call to that tool, whatever the model would do.
         ("O", {"tool_choice": {"type": "function", "function": {"name": "delete_folder"}}}, "delete_folder"),
         ("O", {"tool_choice": only("delete_folder", "required")}, "delete_folder"),
+        ("O", {"tool_choice": "required"}, "delete_folder"),
+        ("O", {"tool_choice": "required", "messages": after_a_call_to("delete_folder", "O")}, "delete_folder"),
         ("P", {"tool_choice": "required"}, "delete_folder"),
     ],
 )
@@ -321,8 +334,8 @@ def bare(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
 
 
 def test_a_name_in_plain_json_is_no_call_to_a_tool_of_that_name(bare: Pool) -> None:
-    more = {"tools": offering("Person"), "tool_choice": "required", "parallel_tool_calls": False}
-    [call] = chat(bare, asking("W") | more).json()["choices"][0]["message"]["tool_calls"]
+    more = {"tools": offering("Person", "Pet"), "tool_choice": "required", "parallel_tool_calls": False}
+    [call] = chat(bare, asking("W") | more | {"logit_bias": OTHERWISE | {ord("r"): 20}}).json()["choices"][0]["message"]["tool_calls"]
     assert call["function"]["name"] == "Person"
     assert "`Eve`" in bare.gateways[0].call("POST", "/v1/chat/completions", json=asking("X") | more).text
 

@@ -170,14 +170,16 @@ impl Conversation {
         self.offer(json!({ "type": "function", "function": function }), tool["strict"] == true)
     }
 
-    /// To be called once all tools are on offer.
+    /// To be called once it has all its messages and tools.
     pub fn choose(&mut self, choice: Choice, parallel: bool) -> Result<(), Problem> {
         let refuse = |why: &str| Err(Problem::invalid("tool_choice", why));
+        let only_tool = self.only_tool();
         let allowed = &mut self.allowed;
         allowed.parallel = parallel && !matches!(choice, Choice::Only(_));
         let (names, must_call) = match choice {
             Choice::Auto => (None, false),
-            Choice::Required => (None, true),
+            // To require a call, where there is no other tool to mean, is to pick that one.
+            Choice::Required => (only_tool.map(|it| vec![it]), true),
             Choice::Only(name) => (Some(vec![name]), true),
             Choice::Among { names, must_call } => (Some(names), must_call),
             Choice::None => {
@@ -198,6 +200,13 @@ impl Conversation {
             return refuse("it asks for a call, and there are no `tools` to call");
         }
         Ok(())
+    }
+
+    /// The name of the one tool on offer, if no other is, nor has been called.
+    fn only_tool(&self) -> Option<String> {
+        let [Tool { name, .. }] = &self.allowed.tools[..] else { return None };
+        let mut calls = self.messages.iter().filter_map(|it| it["tool_calls"].as_array()).flatten();
+        calls.all(|it| it["function"]["name"] == **name).then(|| name.clone())
     }
 
     /// Holds an answer that calls no tool to a format of this `kind`.
