@@ -335,7 +335,8 @@ def bare(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
 
 def test_a_name_in_plain_json_is_no_call_to_a_tool_of_that_name(bare: Pool) -> None:
     more = {"tools": offering("Person", "Pet"), "tool_choice": "required", "parallel_tool_calls": False}
-    [call] = chat(bare, asking("W") | more | {"logit_bias": OTHERWISE | {ord("r"): 20}}).json()["choices"][0]["message"]["tool_calls"]
+    asked = asking("W") | more | {"logit_bias": OTHERWISE | {ord("r"): 20}}
+    [call] = chat(bare, asked).json()["choices"][0]["message"]["tool_calls"]
     assert call["function"]["name"] == "Person"
     assert "`Eve`" in bare.gateways[0].call("POST", "/v1/chat/completions", json=asking("X") | more).text
 

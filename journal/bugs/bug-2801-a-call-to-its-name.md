@@ -6,7 +6,7 @@
 
 **Cause.** Those words stand for a name in what we tell a model whose template knows no tools. Since [bug 2275](bug-2275-a-call-went-to-another-tool.md) it may write any name, and only a forced call was kept from copying them.
 
-**Fix.** No call may copy them.
+**Fix.** No call may copy them. That alone gave a call to `add34`, so with such a template a model that has been led in a call gets only the names on offer, as in a forced call.
 
 **Test.** `a_model_that_copies_our_own_example_has_named_no_tool`.
 

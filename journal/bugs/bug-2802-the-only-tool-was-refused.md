@@ -10,4 +10,4 @@
 
 **Test.** `test_a_call_to_a_tool_that_is_not_on_offer_keeps_its_name_or_is_refused_by_it`. Its case of one tool and no history wanted the 400. That is now wanted with two tools, and with such a history.
 
-**Cost.** None. With several tools, a name that the model invents still fails the request, since nothing tells which of them it meant.
+**Cost.** A model that invents `delete_file`, where `delete_folder` is the one tool and a call is required, is led to that, as if it had been forced by name. With several tools, a name that the model invents still fails the request, since nothing tells which of them it meant.

@@ -185,6 +185,7 @@ fn a_model_that_copies_our_own_example_has_named_no_tool() {
     let tools = vec![Tool::new("go", &Value::Null, false).unwrap()];
     let free = self::matcher(&text, &Allowed { tools, ..Allowed::default() }).unwrap();
     assert!(follows(&free, &said("my name"), true) && !follows(&free, &said("its name"), true));
+    assert!(!follows(&free, &said("go34"), false), "it is then led only to a name on offer");
     let tools = vec![Tool::new("itsm_close", &Value::Null, false).unwrap()];
     let alike = self::matcher(&text, &Allowed { tools, must_call: true, ..Allowed::default() });
     assert!(follows(&alike.unwrap(), &said("itsm_delete"), true));
