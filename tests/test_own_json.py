@@ -439,3 +439,26 @@ def test_a_call_keeps_its_arguments_after_any_number_of_values_were_taken_back(o
     [answer] = chat(overshooting, asking("k") | {"tools": tools, "logit_bias": OTHERWISE | seconds}).json()["choices"]
     arguments = [json.loads(it["function"]["arguments"]) for it in answer["message"]["tool_calls"]]
     assert arguments == [{"v": [3] * 10}, {"path": "/a"}]
+
+
+@pytest.mark.parametrize(
+    ("listed", "required", "wanted"),
+    [
+        ("min max", "max min", "min max"),
+        ("winner loser", "winner loser", "winner loser"),
+        ("mix more all max", "mix all max", "mix all max more"),
+    ],
+)
+def test_a_model_whose_own_key_is_banned_is_led_in_the_schemas_order(
+    pool: Pool, listed: str, required: str, wanted: str
+) -> None:
+    # Its own is always `~`. Of the others, it likes those of the later keys best.
+    likes = {ord(it): 45 - at for at, it in enumerate('~,}":4alm')}
+    asked = asking("Z", **{it: {"const": 4} for it in listed.split()}) | {"logit_bias": likes}
+    schema = asked["response_format"]["json_schema"]["schema"]
+    schema |= {"required": required.split(), "additionalProperties": False}
+    [answer] = chat(pool, asked).json()["choices"]
+    assert list(json.loads(answer["message"]["content"])) == wanted.split()
+
+    given = asked | {"answer": {"token_ids": answer["token_ids"], "exact": True}}
+    assert pool.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"

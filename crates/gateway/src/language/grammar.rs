@@ -102,7 +102,7 @@ type Reply<T> = (Duration, usize, Result<T, String>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Masks {
     pub(super) allowed: Bytes,
-    /// Those of them that are [`Unusual`].
+    /// Those of them that are [`Unusual`], or that go on with a key out of its schema's order.
     pub(super) unusual: Bytes,
     /// The groups of tokens that begin or end a string alike, allowed or not.
     pub(super) quoting: Arc<[Vec<u32>]>,
@@ -111,7 +111,8 @@ pub struct Masks {
 }
 
 /// What is worked out once for a vocabulary. After the model's tokens, the parser has one for each byte of
-/// text, one for the [mark](json::MARK_RULE) of a member, and one for that of a call's own way.
+/// text, one for the [mark](json::MARK_RULE) of a member, one for that of a call's own way, and one for the
+/// [order](json::ORDER_RULE) of keys.
 struct Tokens {
     /// How many the model has.
     count: u32,
@@ -402,7 +403,9 @@ impl Tokens {
     fn new((mut words, ends): (Vec<Vec<u8>>, Vec<u32>)) -> Result<Self> {
         let count = words.len() as u32;
         words.extend((0..SPECIAL).map(|byte| vec![byte]));
-        words.extend(["<mark>", "<own way>"].map(|it| [&[SPECIAL], it.as_bytes()].concat()));
+        words.extend(
+            ["<mark>", "<own way>", "<in order>"].map(|it| [&[SPECIAL], it.as_bytes()].concat()),
+        );
         let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, ends[0]), &words);
         let tokens: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(&ends)));
         let mut factory = ParserFactory::new_simple(&tokens)?;
@@ -439,9 +442,13 @@ impl Tokens {
         self.mark() + 1
     }
 
+    fn in_order(&self) -> u32 {
+        self.mark() + 2
+    }
+
     /// Leaves only the model's own in `tokens`.
     fn drop_the_parsers(&self, tokens: &mut SimpleVob) {
-        (self.count..=self.own_way()).for_each(|it| tokens.disallow_token(it));
+        (self.count..=self.in_order()).for_each(|it| tokens.disallow_token(it));
     }
 }
 
@@ -517,6 +524,11 @@ fn masks(
     let (mut mask, is_on_trial) = (follower.mask()?, follower.is_on_trial());
     let last = follower.said().last().copied();
     let mut unusual = tokens.unusual.among(&mask, &mut follower.matcher, last)?;
+    if let Some(in_order) = follower.mask_in_order()? {
+        let mut others = mask.clone();
+        others.sub(&in_order);
+        unusual.or(&others);
+    }
     tokens.drop_the_parsers(&mut mask);
     tokens.drop_the_parsers(&mut unusual);
     let validation = validation.as_ref().map_err(|why| anyhow!("{why}"))?;
@@ -550,9 +562,13 @@ fn compile(tokens: &Tokens, format: &CallFormat, allowed: &mut Allowed) -> Resul
             let subject = Subject::Arguments { is_strict: false };
             json::define(&mut schemas, "any_arguments", &any_object(), subject)?;
         }
-        let (mark, own_way) = (tokens.mark(), tokens.own_way());
-        let marks = format!("{}: <[{mark}]>\nown_way: <[{own_way}]>", json::MARK_RULE);
-        let lark = format!("{frame}\n{marks}{}", schemas.into_text());
+        let marks = [
+            (json::MARK_RULE, tokens.mark()),
+            ("own_way", tokens.own_way()),
+            (json::ORDER_RULE, tokens.in_order()),
+        ];
+        let marks = marks.map(|(rule, token)| format!("\n{rule}: <[{token}]>")).concat();
+        let lark = format!("{frame}{marks}{}", schemas.into_text());
         tokens.factory.create_parser(TopLevelGrammar::from_lark(lark))
     };
     for tool in allowed.tools.iter_mut().filter(|it| !it.is_strict) {

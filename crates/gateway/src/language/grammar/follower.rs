@@ -26,6 +26,8 @@ const STEP_DECIMALS_MAX: usize = 9;
 const FIRST_BLANKS_MAX: usize = 8;
 /// No tool's name is longer, nor what a template writes on either side of it.
 const FRAME_BYTES_MAX: usize = 128;
+/// Keys are told apart by then.
+const KEY_BYTES_MAX: usize = 64;
 /// So many tokens are refused only after a pass over the whole answer.
 const THOROUGH_REFUSALS: usize = 4;
 const BLANKS: [u8; 4] = *b" \t\r\n";
@@ -181,6 +183,29 @@ impl<'a> Follower<'a> {
             true => Ok(self.tokens.trie().alloc_token_set()),
             false => self.matcher.compute_mask_or_eos(),
         }
+    }
+
+    /// Inside a key, the tokens that go on with one which is next in its schema's order, if any do.
+    pub(super) fn mask_in_order(&mut self) -> Result<Option<SimpleVob>> {
+        let Some(start) = self.start_of_key().filter(|_| !self.is_on_trial()) else {
+            return Ok(None);
+        };
+        let key = self.go_back_to(start)?;
+        let is_next = self.give(&[&[self.tokens.in_order()], &key[..]].concat())?;
+        let mask = is_next.then(|| self.matcher.compute_mask()).transpose()?;
+        self.go_back_to(start)?;
+        self.give(&key)?;
+        Ok(mask)
+    }
+
+    /// Where the parser was given the opening quotation mark, if it may be inside a key.
+    fn start_of_key(&self) -> Option<usize> {
+        let is =
+            |token: &u32, bytes: &[u8]| bytes.iter().any(|it| *token == self.tokens.of_byte(*it));
+        let given = &self.state.given;
+        let mut latest = given.len().saturating_sub(KEY_BYTES_MAX)..given.len();
+        let start = latest.rfind(|at| is(&given[*at], b"\""))?;
+        is(given[..start].iter().rfind(|it| !is(it, &BLANKS))?, b"{,").then_some(start)
     }
 
     /// What would come of this `token`. None if no answer that fits goes on so.

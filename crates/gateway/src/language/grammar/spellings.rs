@@ -419,6 +419,38 @@ fn no_model_is_led_into_what_only_its_own_choice_makes_right() {
 }
 
 #[test]
+fn whatever_a_mask_allows_can_be_completed_and_the_order_of_keys_takes_nothing_from_it() {
+    for seed in 0..400 {
+        let mut maker = Maker { rng: StdRng::seed_from_u64(seed) };
+        let schema = maker.schema(0);
+        let Ok(matcher) = matcher_of(&schema) else { continue };
+        let (mut follower, value) = (Follower::new(&TOKENS, matcher, true), maker.value(&schema));
+        // It wants one more member than it has.
+        let said = value.to_string().replace('}', ",\"");
+        for token in TEXT.encode(&said).unwrap() {
+            let mask = follower.mask().unwrap();
+            if let Some(mut in_order) = follower.mask_in_order().unwrap() {
+                assert!(!in_order.is_zero() && mask == follower.mask().unwrap(), "seed {seed}");
+                in_order.sub(&mask);
+                assert!(in_order.is_zero(), "seed {seed}: {said} under {schema}");
+            }
+            if !mask.is_allowed(token) {
+                break;
+            }
+            assert!(follower.push(token).unwrap());
+            let mut next = follower.mask().unwrap();
+            TOKENS.drop_the_parsers(&mut next);
+            let is_blank = |it: u32| TOKENS.trie().token(it).trim_ascii().is_empty();
+            assert!(!next.iter().all(is_blank), "seed {seed}: {said} under {schema}");
+        }
+    }
+    let closed = json!({ "properties": { "a": {}, "b": {} }, "required": ["a"], "additionalProperties": false });
+    let mut follower = Follower::new(&TOKENS, matcher_of(&closed).unwrap(), true);
+    let mut tokens = TEXT.encode(r#"{"a":[],"b":[],"#).unwrap().into_iter();
+    assert!(!tokens.all(|it| follower.push(it).unwrap()), "no key is left");
+}
+
+#[test]
 fn digits_in_a_string_are_no_number() {
     let matcher = matcher_of(&json!({ "pattern": "^[0-9,]+$" })).unwrap();
     assert!(passes(&matcher, r#""1,20""#) && !passes(&matcher, r#""1,2e1""#));

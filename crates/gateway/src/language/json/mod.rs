@@ -30,6 +30,9 @@ const BLANKS: &str = r"[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?";
 /// The rule that stands before a member which only the model itself may choose to write. No text fits it.
 pub(super) const MARK_RULE: &str = "own_member";
 
+/// After this rule, a key has to be next in its schema's order. No text fits it.
+pub(super) const ORDER_RULE: &str = "in_order";
+
 /// What a schema is of.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Subject {

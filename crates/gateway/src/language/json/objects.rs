@@ -4,7 +4,8 @@
 //! count the *unlisted* ones. So no listed key comes twice, and no object ends without its required ones.
 //!
 //! A model that does not know the keys would invent its own without end. So a mask allows few unlisted
-//! ones, and any further one comes after a [mark](MARK_RULE).
+//! ones, and any further one comes after a [mark](MARK_RULE). Nor would it know which listed key is for which of
+//! its values. So the parser can be [asked](ORDER_RULE) which of them are next in the schema's order.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -12,7 +13,7 @@ use anyhow::Result;
 use itertools::Itertools;
 use serde_json::Value;
 
-use super::{Brackets, Compiler, MARK_RULE, cases::Case, strings};
+use super::{Brackets, Compiler, MARK_RULE, ORDER_RULE, cases::Case, strings};
 
 /// So many unlisted keys may come while a required one is missing, if the schema asks for such keys in so
 /// many words. Otherwise none may: a model that was not shown the schema would begin by inventing its own.
@@ -25,6 +26,8 @@ const COUNTED_MAX: u64 = 500;
 struct Members {
     required: Vec<String>,
     optional: Vec<String>,
+    /// For each optional one, how many required ones the schema lists before it.
+    required_before: Vec<usize>,
     unlisted: Vec<String>,
     /// It has `additionalProperties`, and not as false, or a pattern that says how such keys begin.
     invites_unlisted: bool,
@@ -112,7 +115,11 @@ impl Compiler<'_> {
             {
                 (Some(member), true) => members.required.push(member),
                 (None, true) => return Ok(None),
-                (member, false) => members.optional.extend(member),
+                (Some(member), false) => {
+                    members.optional.push(member);
+                    members.required_before.push(members.required.len());
+                }
+                (None, false) => {}
             }
         }
         let mut not_taken = String::new();
@@ -141,7 +148,7 @@ impl Compiler<'_> {
 
     /// An object with the required `members`, and from `least` to `most` of the others.
     fn in_any_order(&mut self, members: &Members, least: u64, most: Option<u64>) -> String {
-        let Members { required, optional, unlisted, invites_unlisted } = members;
+        let Members { required, optional, required_before, unlisted, invites_unlisted } = members;
         // What may follow the opening brace, a member, and an uncounted run of unlisted members.
         let [first, next, next_listed] = [(); 3].map(|()| self.lark.new_rule_name());
         let early = if required.is_empty() || !invites_unlisted { 0 } else { EARLY_UNLISTED_MAX };
@@ -149,7 +156,7 @@ impl Compiler<'_> {
         let mut bits = Bits::default();
         let count = bits.counter(counted);
 
-        let (mut listed_steps, mut marked_steps, mut is_whole) =
+        let (mut listed_steps, mut marked_steps, mut is_whole, required_flags) =
             self.required_steps(required, &mut bits, &next);
         let flags = bits.flags(optional.len());
         listed_steps.extend(optional_steps(optional, &flags, most, &next));
@@ -190,14 +197,25 @@ impl Compiler<'_> {
             };
             steps.iter().map(write).collect()
         };
+        let earlier = (0..required.len()).chain(required_before.iter().copied());
+        let in_order = (!required.is_empty() && listed_steps.len() > 1)
+            .then(|| self.in_order(listed_steps.iter().zip(earlier), &required_flags));
+        let or_listed = |separator: &str| {
+            // While a required member is missing, this allows no separator that leads nowhere.
+            let asked = in_order.as_ref().map(|rule| {
+                let flags = field(&required_flags);
+                format!(" | {separator} {ORDER_RULE} {rule}::_ %if not(is_ones({flags}))")
+            });
+            or_any(&listed_steps, separator) + &asked.unwrap_or_default()
+        };
         let or_unlisted = |separator: &str| {
             or_any(&unlisted_steps, separator)
                 + &or_any(&marked_steps, &format!("{MARK_RULE} {separator}"))
         };
         for (name, body) in [
-            (&first, format!("{empty}{}{}", or_any(&listed_steps, ""), or_unlisted(""))),
+            (&first, format!("{empty}{}{}", or_listed(""), or_unlisted(""))),
             (&next, format!("{next_listed}::_{}", or_unlisted(&comma))),
-            (&next_listed, format!("{end}{}", or_any(&listed_steps, &comma))),
+            (&next_listed, format!("{end}{}", or_listed(&comma))),
         ] {
             // In a union, another kind of object may need a mark where this one does not.
             let or_marked = if *name == next_listed {
@@ -210,15 +228,34 @@ impl Compiler<'_> {
         format!("{open} {first}::0")
     }
 
-    /// The steps for the required `members`, those that need a mark, and the conditions that hold once all have
-    /// come. Those for which there is no flag left are counted, so a mask has them in their order. The model
+    /// The name of a rule for those `steps` that skip no required member. Each comes with the number of those that
+    /// are listed before it, the first of which have these `flags`.
+    fn in_order<'a>(
+        &mut self,
+        steps: impl Iterator<Item = (&'a Step, usize)>,
+        flags: &Range<usize>,
+    ) -> String {
+        let mut options = steps.map(|(Step { member, then, condition }, earlier)| {
+            let earlier = flags.start..flags.end.min(flags.start + earlier);
+            let mut conditions = vec![condition.clone()];
+            conditions
+                .extend((!earlier.is_empty()).then(|| format!("is_ones({})", field(&earlier))));
+            format!("{member} {then} %if {}", all_of(&conditions))
+        });
+        let name = self.lark.new_rule_name();
+        self.lark.define(&format!("{name}::_"), &options.join(" | "));
+        name
+    }
+
+    /// The steps for the required `members`, those that need a mark, the conditions that hold once all have
+    /// come, and their flags. Those for which there is no flag left are counted, so a mask has them in their order. The model
     /// itself may write them in any, with the object on trial.
     fn required_steps(
         &mut self,
         members: &[String],
         bits: &mut Bits,
         next: &str,
-    ) -> (Vec<Step>, Vec<Step>, Vec<String>) {
+    ) -> (Vec<Step>, Vec<Step>, Vec<String>, Range<usize>) {
         let count = (members.len() > bits.left()).then(|| bits.counter(members.len() as u64));
         let flags = bits.flags(members.len());
         let (flagged, counted) = members.split_at(flags.len());
@@ -239,7 +276,7 @@ impl Compiler<'_> {
             marked.push(step(any, format!("lt({count}, {})", counted.len())));
             have_come.push(format!("eq({count}, {})", counted.len()));
         }
-        (steps, marked, have_come)
+        (steps, marked, have_come, flags)
     }
 }
 
