@@ -179,3 +179,11 @@ def test_machines_with_several_stages_come_back_to_their_own_and_one_moves_if_ot
             assert twin.says(r"needs this machine in stage (\d)") == max(stages, key=stages.count)[0]
         eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1, 1, 1], "one has filled the gap", 90)
         checked_answer(pool)
+
+
+def test_a_machine_has_all_its_stages_before_it_fetches_any(tmp_path: Path) -> None:
+    """A gateway forgets it in a download of ten minutes, and could then give it no adjacent one."""
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 4]) as pool:
+        machine = by_link(pool, "run", pool.command("invite", "--uses", 2), "--stages", 2)
+        said_first = machine.says(r"(?s)(.*?)Fetching")
+        assert re.findall(r"needs this machine in stage (\d)", said_first) == ["1", "2"]

@@ -30,6 +30,13 @@ pub struct Place {
     pub placing: Option<Placing>,
 }
 
+/// The same, before its files are there.
+struct Given {
+    home: Home,
+    invitation: Invitation,
+    placing: Option<Placing>,
+}
+
 struct Joiner<'a> {
     args: &'a Args,
     seed: [u8; 32],
@@ -55,7 +62,7 @@ pub fn find_places(
     let mut joiner = Joiner { args, seed, link, is_guarded, given, was_denied: false };
     let (mut pause, mut said) = (FIRST_PAUSE, String::new());
     loop {
-        let why = match (0..joiner.given.len()).map(|offset| joiner.try_place(offset)).collect() {
+        let why = match joiner.try_places() {
             Ok(places) => return Ok(places),
             Err(Setback::Final(error)) => return Err(error),
             Err(Setback::Denied(error)) if joiner.was_denied => return Err(error),
@@ -79,8 +86,18 @@ pub fn find_places(
 }
 
 impl Joiner<'_> {
-    /// Takes each step once, for the stage at this `offset` among its own.
-    fn try_place(&mut self, offset: usize) -> Result<Result<Place, Refusal>, Setback> {
+    /// Takes each step once. It asks for all its stages first: during a long download the gateway would forget where
+    /// its first one is, and give it others that are not beside that.
+    fn try_places(&mut self) -> Result<Result<Vec<Place>, Refusal>, Setback> {
+        let asked = (0..self.given.len()).map(|offset| self.ask(offset));
+        match asked.collect::<Result<Result<Vec<_>, _>, _>>()? {
+            Ok(all) => all.into_iter().map(|it| self.fetch(it)).collect::<Result<_, _>>().map(Ok),
+            Err(refusal) => Ok(Err(refusal)),
+        }
+    }
+
+    /// For the stage at this `offset` among its own.
+    fn ask(&mut self, offset: usize) -> Result<Result<Given, Refusal>, Setback> {
         let (args, home) = (self.args, self.args.home.home().at_offset(offset));
         fs::create_dir_all(&home.0).with_context(|| format!("cannot make {}", home.0.display()))?;
         let offer = Offer { invitation: self.link, stages: args.stages, means: self.means() };
@@ -102,9 +119,13 @@ impl Joiner<'_> {
             }
             Some(Err(wrong_option)) => return Err(Setback::Final(wrong_option.into())),
         };
-        let identity = identity(self.seed, invitation.terms.serial);
+        Ok(Ok(Given { home, invitation, placing }))
+    }
+
+    fn fetch(&self, Given { home, invitation, placing }: Given) -> Result<Place, Setback> {
+        let (args, identity) = (self.args, identity(self.seed, invitation.terms.serial));
         let files = PoolArgs {
-            pool: match url {
+            pool: match &args.join {
                 Some(url) => home.fetch(url, &Pass::new(invitation, &identity))?,
                 None => args.pool.pool.clone(),
             },
@@ -112,7 +133,7 @@ impl Joiner<'_> {
         let pool = files.load().map_err(Setback::Final)?;
         let runtime = Builder::new_current_thread().enable_all().build();
         runtime.context("cannot start")?.block_on(route_to(&pool))?;
-        Ok(Ok(Place { home, files, invitation, identity, placing }))
+        Ok(Place { home, files, invitation, identity, placing })
     }
 
     /// What it has for each stage now.
