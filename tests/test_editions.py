@@ -13,6 +13,7 @@ import pytest
 from common import BINARY, eventually, fetch, get, hearthmesh, normal
 from pool import Pool, lay_out, own_loopback_address, small
 from pool.gateway import INFER, Gateway, request_for
+from pool.machines import JOINED, JOINED_AGAIN, by_word, tiny_pool
 from test_added_nodes import list_another, start_second
 
 TWO_GATEWAYS = small(1).replace("gateways = 1", "gateways = 2")
@@ -179,6 +180,16 @@ def test_a_gateway_follows_two_auditors(tmp_path: Path) -> None:
         edit_and_publish(desk_of(pool), "two_auditors = false", "two_auditors = true")
         lacks_one = {"majority": True, "auditors": 1, "auditing": False}
         eventually(lambda: lacks_one.items() <= pool.get("/v1/status").items(), "it asks for two", 60)
+
+
+def test_a_coarse_member_serves_on_in_exact_once_its_pool_takes_nothing_else(tmp_path: Path) -> None:
+    with tiny_pool(tmp_path) as pool:
+        coarse = by_word(pool, "coarse", 1, "--class", "q8")
+        name = coarse.says(JOINED)
+        eventually((coarse.folder / "volunteer-data/joined.json").exists, "it has noted its name")
+        edit_and_publish(desk_of(pool), "exact = false", "exact = true")
+        assert coarse.says(JOINED_AGAIN) == name
+        eventually(lambda: pool.get(f"/v1/volunteers/{name}").get("class") == "exact", "the pool has its class")
 
 
 def test_a_gateway_takes_its_new_port(tmp_path: Path) -> None:

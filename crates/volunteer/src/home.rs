@@ -113,6 +113,11 @@ impl Home {
         replace(&self.joined_file(), &[&serde_json::to_vec(&Joined { name, gateways })?])
     }
 
+    /// Whether a volunteer has ever joined from this folder.
+    pub fn has_joined(&self) -> bool {
+        self.joined_file().exists()
+    }
+
     /// Asks each gateway in turn for this volunteer's public standing.
     pub fn standing(&self) -> Result<(Name, Standing)> {
         #[derive(Deserialize)]

@@ -203,6 +203,11 @@ fn load(args: &mut Args, place: Place, device: &mut Option<OpenDevice>) -> Resul
         return Err(start_afresh().into());
     }
     let giving = Giving::open(&home);
+    // Nobody may be there to change the options of a member that starts afresh on such an edition.
+    if pool.exact && args.compute.asks_for_coarse() && args.home.home().has_joined() {
+        say!("The pool now takes only the class exact, so this volunteer serves in that.");
+        args.compute.class = Some(Class::Exact);
+    }
     if invitation.terms.is_shared() || pool.exact {
         args.compute.class.get_or_insert(Class::Exact);
     }
