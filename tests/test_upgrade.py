@@ -2,6 +2,7 @@
 
 import json
 import os
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -9,6 +10,7 @@ from typing import NamedTuple
 import pytest
 from common import eventually, fetch, hearthmesh
 from pool import Pool
+from test_editions import desk_of, held_by
 from upgrade import sample
 from upgrade.sample import Json
 
@@ -98,3 +100,19 @@ def test_a_number_that_is_raised_by_hand_makes_no_file_a_later_one(upgraded: Upg
     assert "the pool has no edition 9" in hearthmesh("publish", "--pool", copy, expect=2).stderr
     hearthmesh("publish", "--pool", copy, "--offline")
     assert "the pool has no edition 9" in hearthmesh("publish", "--pool", copy, expect=2).stderr
+
+
+def test_a_restored_ledger_takes_a_published_file_though_it_lacks_editions_of_the_release(upgraded: Upgraded) -> None:
+    pool, verifiers = upgraded.pool, upgraded.pool.named("verifier")
+    shared, desk = Path(pool.cluster["pool"]), desk_of(pool)
+    at_the_backup, own = shared.read_text(), desk / "pool.toml"
+    # The raised number stands for editions that the release signed after the backup.
+    own.write_text(at_the_backup.replace("\nedition = ", "\nedition = 9"))
+    hearthmesh("publish", "--offline", cwd=desk)
+    for text in own.read_text(), at_the_backup:
+        pool.kill(*verifiers)
+        shared.write_text(text)
+        sample.restore_verifiers(pool, pool.folder / "ledger.backup")
+        assert held_by(pool, verifiers[0]) == tomllib.loads(text)
+        hearthmesh("publish", cwd=desk)
+    eventually(lambda: held_by(pool, verifiers[0]) == tomllib.loads(own.read_text()), "the ledger has it again")

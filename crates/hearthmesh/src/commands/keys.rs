@@ -146,7 +146,25 @@ impl Args {
     }
 
     pub(super) fn check(&self, next: &Pool) -> Result<()> {
-        if self.offline { Ok(()) } else { register::check_succession(next) }
+        if self.offline {
+            return Ok(());
+        }
+        register::check_succession(next, self.upgraded_at())
+    }
+
+    fn upgraded_at(&self) -> Option<u64> {
+        fs::read_to_string(self.pool.dir().upgraded_file()).ok()?.trim().parse().ok()
+    }
+
+    /// Only this tells a file that was `saved` from one whose number was raised by hand, after a restore.
+    fn note_upgrade(&self, saved: &Pool) {
+        let (last, file) = (saved.last_edition_before_format_3(), self.pool.dir().upgraded_file());
+        if last > 0
+            && self.upgraded_at() != Some(last)
+            && let Err(error) = replace(&file, &[format!("{last}\n").as_bytes()])
+        {
+            tracing::warn!("cannot write {}: {error}", file.display());
+        }
     }
 
     pub(super) fn root(&self, pool: &Pool) -> Result<Identity> {
@@ -177,6 +195,7 @@ impl Args {
             let saved = register::save(&pool, &Notice::Pool(pool.clone()));
             saved.context("the ledger has not saved it; run `hearthmesh publish`")?;
             println!("The ledger has saved it.");
+            self.note_upgrade(&pool);
         }
         Ok(Outcome::Fine)
     }

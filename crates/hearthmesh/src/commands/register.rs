@@ -66,14 +66,14 @@ fn files_at(nodes: &[Peer], pool: &Pool) -> Vec<(String, SignedPool)> {
 }
 
 /// Fails if `next` cannot follow the file that the pool has. A verifier that had been away might take it, until
-/// it had caught up.
-pub fn check_succession(next: &Pool) -> Result<()> {
+/// it had caught up. The pool is known to have been `upgraded_at` that edition, which a restored ledger may lack.
+pub fn check_succession(next: &Pool, upgraded_at: Option<u64>) -> Result<()> {
     let answers = held_files(next);
     if let Some((url, latest)) = answers.iter().max_by_key(|(_, it)| it.edition) {
         let claimed = next.last_edition_before_format_3();
         ensure!(
-            !next.skips_past(latest),
-            "the pool has no edition {claimed}. Nothing was changed. If that was signed and never sent, `publish` it unedited first. Otherwise put {url} in the place of yours, and leave `edition` as it is"
+            !next.skips_past(latest) || upgraded_at == Some(claimed),
+            "the pool has no edition {claimed}. Nothing was changed. If that was signed and never sent, `publish` it unedited first. If the ledger has been restored, start the verifiers from your file. Otherwise put {url} in the place of yours, and leave `edition` as it is"
         );
     }
     let others = answers.iter().filter(|(_, held)| held.text != next.text);

@@ -289,6 +289,11 @@ impl PoolDir {
         self.0.join("issuer.revoked")
     }
 
+    /// In a pool from before format 3: the number of its last edition of that time, once the ledger has saved a later one.
+    pub fn upgraded_file(&self) -> PathBuf {
+        self.0.join("upgraded-at-edition")
+    }
+
     /// For the relay's machine only.
     pub fn relay_key_file(&self) -> PathBuf {
         self.0.join("keys/relay.key")
