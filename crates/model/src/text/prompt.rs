@@ -127,6 +127,15 @@ impl Text {
         }
     }
 
+    /// Ends a chat's `prompt` with what the assistant has `thought` before its answer, if anything.
+    pub fn add_thought(&self, prompt: &mut String, thought: &str) -> Result<(), TextError> {
+        if !thought.is_empty() {
+            let lost = || TextError::LeftOut("the thinking in the assistant's last message".into());
+            self.marks.ok_or_else(lost)?.add_thought(prompt, thought);
+        }
+        Ok(())
+    }
+
     /// Ends a chat's `prompt` with the assistant's first `words`, if there are any. Gives whether what
     /// the model then writes begins with thinking.
     pub fn prefill(&self, prompt: &mut String, words: &str) -> Thinking {

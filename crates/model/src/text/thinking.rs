@@ -17,6 +17,8 @@ const MARKS: [(&str, &str); 6] = [
     ("<|START_THINKING|>", "<|END_THINKING|>"),
     (channels::THINKING, channels::END),
 ];
+/// Models write these, and their closing ones, on lines of their own.
+const MARKS_ON_LINES: [&str; 2] = ["<think>", "<thought>"];
 /// Digits, since no template escapes those.
 const DISGUISE: &str = "840917362550418273094651";
 /// Around a mark these belong to neither the thinking nor the answer.
@@ -75,6 +77,20 @@ impl Marks {
             prompt if prompt.ends_with(self.close()) => Thinking::None,
             _ => Thinking::Optional(self),
         }
+    }
+
+    /// Ends `prompt` with all that the model has `thought` before its answer.
+    pub(super) fn add_thought(self, prompt: &mut String, thought: &str) {
+        let gap = if MARKS_ON_LINES.contains(&self.open()) { "\n" } else { "" };
+        // A template that is told not to think has closed the marks.
+        if let Some(before) = prompt.trim_end_matches(BLANKS).strip_suffix(self.close()) {
+            prompt.truncate(before.len());
+        }
+        if let Some(before) = prompt.trim_end_matches(BLANKS).strip_suffix(self.open()) {
+            prompt.truncate(before.len());
+        }
+        let after = if self == Self::CHANNELS { channels::NEXT } else { &gap.repeat(2) };
+        prompt.extend([self.open(), gap, thought, gap, self.close(), after]);
     }
 
     /// Ends `prompt` with the answer's first `words`, which are thinking only if they open or close it themselves.

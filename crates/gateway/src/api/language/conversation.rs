@@ -23,6 +23,8 @@ pub(super) struct Conversation {
     pub messages: Vec<Value>,
     /// The start of the assistant's next turn, from which the answer goes on.
     pub prefill: String,
+    /// What it has thought before that.
+    pub prefills_thought: String,
     pub allowed: Allowed,
     tools: Vec<Value>,
     variables: Map<String, Value>,
@@ -287,6 +289,8 @@ impl Conversation {
         match text.conversation(self.messages, self.tools, self.variables, time_s as i64) {
             Ok(prompt) => {
                 let mut prompt = self.long_integers.put_back(prompt);
+                text.add_thought(&mut prompt, &self.prefills_thought)
+                    .map_err(|why| Problem::invalid(param, why))?;
                 let thinking = text.prefill(&mut prompt, &self.prefill);
                 Ok((prompt, thinking))
             }

@@ -149,10 +149,24 @@ fn take_prefill(chat: &mut Conversation, messages: &[Value]) -> Result<(), Probl
     }
     let says_nothing = |it: &Value| it["role"] == "system" && it["content"] == json!([]);
     let parts = messages.rsplit(|it| !is_assistants(it) && !says_nothing(it)).next();
+    let mut thoughts = Vec::new();
     for content in parts.into_iter().flatten().map(|it| &it["content"]) {
-        let texts = content.as_array().into_iter().flatten().filter(|it| it["type"] == "text");
-        chat.prefill.extend(texts.map(|it| &it["text"]).chain([content]).filter_map(Value::as_str));
+        chat.prefill.extend(content.as_str());
+        for block in content.as_array().into_iter().flatten() {
+            match block["type"].as_str() {
+                Some("text") => chat.prefill.extend(block["text"].as_str()),
+                Some("thinking") if block["thinking"] == "" => {}
+                Some("thinking") if !chat.prefill.is_empty() => {
+                    return refuse(
+                        "in the assistant's last words, no `thinking` may follow `text`",
+                    );
+                }
+                Some("thinking") => thoughts.extend(block["thinking"].as_str()),
+                _ => {}
+            }
+        }
     }
-    chat.set_thinking(false);
+    chat.set_thinking(!thoughts.is_empty());
+    chat.prefills_thought = thoughts.join("\n\n");
     Ok(())
 }

@@ -286,6 +286,43 @@ fn a_prefill_that_comes_in_parts_is_one() {
     }
 }
 
+#[test]
+fn a_prefills_thinking_reaches_the_model_or_is_refused_by_name() {
+    let thought = json!({ "type": "thinking", "thinking": "Hm.", "signature": "unsigned" });
+    let words = json!({ "type": "text", "text": "It is" });
+    let after = |family, parts: &[Value]| {
+        let turns = parts.iter().map(|it| json!({ "role": "assistant", "content": it }));
+        let messages =
+            Value::from_iter([json!({ "role": "user", "content": "Hi" })].into_iter().chain(turns));
+        prompt(&published(family), Messages, &json!({ "messages": messages }))
+    };
+    let tagged = "assistant\n<think>\nHm.\n</think>\n\n";
+    let in_channels = "assistant<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant";
+    for (family, end, header) in [
+        ("qwen3", tagged, ""),
+        ("qwen3_thinking_2507", tagged, ""),
+        ("smollm3", tagged, ""),
+        ("deepseek_r1_distill", "｜><think>\nHm.\n</think>\n\n", ""),
+        ("mistral_medium_3_5", "[/INST][THINK]Hm.[/THINK]", ""),
+        ("gptoss", in_channels, "<|channel|>final<|message|>"),
+    ] {
+        let (found, thinking) = after(family, &[json!([thought])]).unwrap();
+        assert!(
+            found.ends_with(end) && !matches!(thinking, Thinking::Begun(_)),
+            "{family}: {found}"
+        );
+        for parts in [vec![json!([thought, words])], vec![json!([thought]), json!("It is")]] {
+            let (whole, thinking) = after(family, &parts).unwrap();
+            assert_eq!(whole, format!("{found}{header}It is"));
+            assert!(!matches!(thinking, Thinking::Begun(_)), "{family}");
+        }
+    }
+    for (family, blocks) in [("qwen3", json!([words, thought])), ("smollm2", json!([thought]))] {
+        let refusal = after(family, &[blocks]).unwrap_err().message;
+        assert!(refusal.contains("thinking"), "{refusal}");
+    }
+}
+
 fn greeting_with(tool: Value) -> Value {
     json!({ "messages": [{ "role": "user", "content": "Hi" }], "tools": [tool] })
 }
