@@ -13,6 +13,7 @@
 //! - No one user makes the others' clocks more than half as slow again.
 //! - Only a crowd is an [overload](Pace::is_overloaded). A busy machine and long prompts cost time alone.
 
+mod choosers;
 mod displacement;
 mod floor;
 
@@ -28,8 +29,8 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::displacement::Displacement;
 pub(super) use self::floor::Floor;
+use self::{choosers::Choosers, displacement::Displacement};
 use crate::reference::Costs;
 
 /// The chance that more answers are displaced at once than the number of sessions allows for.
@@ -66,8 +67,6 @@ pub(super) const LONG_WAIT: Duration = Duration::from_secs(10);
 /// times as long. The rest is for the sessions that come after it, and for its volunteers.
 const WAIT_SHARES: [f64; 2] = [0.8, 0.5];
 const CROWDED: f64 = 2.0;
-/// A user who may be choosing its answers is remembered this long, and for as long as it then has sessions.
-const CHOOSER_KEPT: Duration = Duration::from_secs(600);
 /// Among many users, one may have so many answers computed at once for each of them. At the usual share of
 /// canaries that is half of the least that they ask for together.
 const OWN_ANSWERS_PER_USER: f64 = 0.01;
@@ -106,8 +105,7 @@ struct Clock {
     usual: f64,
     users: HashMap<u64, OwnClock>,
     displacement: Displacement,
-    /// When each user was last [noted](Place::note_choosing).
-    choosers: HashMap<u64, Instant>,
+    choosers: Choosers,
 }
 
 struct OwnClock {
@@ -298,7 +296,7 @@ impl Pace {
     /// Counts so many `more` sessions of `user`, and gives the reading of its clock.
     fn count(&self, clock: &mut Clock, user: u64, more: f64) -> f64 {
         let now = clock.advance();
-        let is_choosing = clock.choosers.get(&user).is_some_and(|it| it.elapsed() < CHOOSER_KEPT);
+        let is_choosing = clock.choosers.contains(user);
         let new = OwnClock {
             read: (now, now),
             sessions: 0.0,
@@ -438,8 +436,7 @@ impl Place {
     pub(super) fn note_choosing(&self) {
         let Clock { choosers, users, .. } = &mut *self.pace.clock.lock();
         users.entry(self.user).and_modify(|it| it.is_choosing = true);
-        choosers.retain(|_, it| it.elapsed() < CHOOSER_KEPT);
-        choosers.insert(self.user, Instant::now());
+        choosers.note(self.user);
     }
 
     /// Whether its session is to be refused now, in an overload, so that others are on time: even a much smaller

@@ -73,3 +73,51 @@ fn a_chunk_behind_a_booked_prompt_is_not_late_but_no_claim_holds_it_for_long() {
     assert_eq!([attempts_after(0, 6_000), attempts_after(4, 6_000)], [2, 1]);
     assert_eq!(attempts_after(4, 10_000), 2);
 }
+
+#[test]
+fn a_volunteer_cannot_have_its_accomplices_answer_replayed_again_and_again() {
+    let breaks: [fn(RequestId) -> Event; 3] = [
+        |it| Event::Failed(it, None),
+        |it| Event::Failed(it, Some(stage(3))),
+        |it| Event::Full(it, stage(3)),
+    ];
+    for (seed, break_off) in (0..10).flat_map(|seed| breaks.map(|it| (seed, it))) {
+        let mut pool = Pool::new(2, 1, seed);
+        let mut user = User::new(&mut pool, 100, 200);
+        let hostile = user.third();
+        while user.result.is_none() {
+            let request = user.current();
+            pool.now_ms += 300;
+            pool.clear_audits(0);
+            pool.sync_all();
+            user.bring_back(&mut pool, request);
+            if user.result.is_none() && user.attempts[&request].route[2] == hostile {
+                user.tell(&mut pool, break_off(request));
+            }
+        }
+        assert_eq!((user.result, user.attempts.len()), (Some(Ok(())), 2), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a prompt waits")]
+fn known_issue_k45_one_users_replays_close_every_uplink_to_others() {
+    let mut pool = Pool::new(3, 1, 1);
+    (0..3).for_each(|it| pool.gateways[0].handle_uplink(seat(2, it), Duration::from_millis(4)));
+    (0..24).for_each(|id| pool.gateways[0].handle_sessions_max(VolunteerId(id), Some(1_000)));
+    let hostile = seat(3, 0);
+    let mut own = Vec::new();
+    while own.len() < 6 {
+        let payload = Payload { rows: 384, streams: true, user: Some(1), ..REAL };
+        let mut user = User::of(&mut pool, payload, 10);
+        user.steps(&mut pool, 8);
+        match user.third() == hostile {
+            true => own.push(user),
+            false => user.tell(&mut pool, Event::Cancelled),
+        }
+    }
+    assert_eq!(User::new(&mut pool, 1, 2).open().count(), 1, "the pool has room");
+    pool.gateways[0].handle_reachable(hostile, false);
+    own.iter_mut().for_each(|it| it.tell(&mut pool, Event::Stranded(it.current())));
+    assert_eq!(User::new(&mut pool, 1, 2).open().count(), 1, "a prompt waits");
+}
