@@ -1,9 +1,9 @@
 //! The one task that each link has: reads frames for the handler, and writes those that had to
 //! queue. An idle link holds no buffer and no timer here.
 //!
-//! Invariant: the task lets others run after a hundred or so frames, and after each of a stranger's,
-//! however many have come. One read can hold thousands, thousands of strangers may be waiting, and a
-//! node may serve all its links on one thread.
+//! Invariant: the task lets others run after a hundred or so frames, after each of a stranger's, and
+//! within a long one, however much has come. One read can hold thousands, thousands of strangers may be
+//! waiting, and a node may serve all its links on one thread.
 
 use std::{collections::VecDeque, io, pin::pin, time::Duration};
 
@@ -29,6 +29,8 @@ const SLOWEST_BYTES_PER_MS: u64 = 64;
 const LINGER: Duration = Duration::from_secs(1);
 /// Frames that a wire holds back before reading stops and the peer feels it.
 const HELD_FRAMES: usize = 1024;
+/// So much of one frame is read before other tasks run. Tokio would allow 16 MiB, which can take a tenth of a second.
+const TURN_BYTES: usize = 512 << 10;
 
 /// Serves `link` until it ends.
 pub(crate) async fn run(
@@ -117,13 +119,17 @@ async fn next_frame(
     deframer: &mut Deframer,
     uncut: &mut Bytes,
 ) -> Result<Frame, Closed> {
-    let mut began = None;
+    let (mut began, mut turn_bytes) = (None, 0);
     loop {
         if let Some(frame) = deframer.next(uncut, link.frame_limit_bytes())? {
             return Ok(frame);
         }
         // Though empty, it would pin its buffer.
         *uncut = Bytes::new();
+        if turn_bytes >= TURN_BYTES {
+            turn_bytes = 0;
+            yield_now().await;
+        }
         let piece = match deframer.unfinished_bytes() as u64 {
             0 => source.next().await,
             bytes => {
@@ -134,5 +140,42 @@ async fn next_frame(
             }
         };
         *uncut = piece.ok_or(Closed::Remotely)??;
+        turn_bytes += uncut.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    };
+
+    use hearthmesh_protocol::PublicKey;
+
+    use super::*;
+    use crate::{frame::Kind, wire::Path};
+
+    /// Bug 2880. Its sender is so quick that no read has to wait.
+    #[tokio::test]
+    async fn other_tasks_run_while_a_long_frame_is_read() {
+        const READ_BYTES: usize = 128 << 10;
+        let frame = Frame { kind: Kind::Message, call: 0, body: vec![7; 64 * READ_BYTES].into() };
+        let (bytes, reads) =
+            ([&frame.head()[..], &frame.body].concat(), Arc::<AtomicUsize>::default());
+        let count = reads.clone();
+        let pieces = Vec::from_iter(bytes.chunks(READ_BYTES).map(Bytes::copy_from_slice));
+        let pieces = stream::iter(pieces).inspect(move |_| _ = count.fetch_add(1, Relaxed));
+        let path = Path { wire: None, peer: PublicKey([0; 32]) };
+        let link = Link::new(path, 0, None, usize::MAX, 0, Arc::default());
+        let (mut source, (mut deframer, mut uncut)) = (pieces.map(Ok).boxed(), Default::default());
+        let mut reading = pin!(next_frame(&link, &mut source, &mut deframer, &mut uncut));
+        loop {
+            let polled = futures::poll!(&mut reading);
+            assert!(reads.swap(0, Relaxed) <= 4, "it keeps the thread");
+            if polled.is_ready() {
+                return assert_eq!(polled, Ok(frame).into());
+            }
+        }
     }
 }
