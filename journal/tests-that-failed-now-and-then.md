@@ -30,12 +30,21 @@ That check also noted that K98's test does not assert that its paired runs share
 
 `a_cheater_is_flagged_and_the_verdict_outlives_the_leader_…` failed at a load of 135 on 32 cores, since under 200 of an outage's 360 requests ended within it. The drill's own checks held. On three cores, 20ced15e and the mended programs both answered each such request within 0.5 s.
 
-`test_large_frames_at_the_auditors_leave_every_answer_audited` failed once at a load of about 200: the gateway missed its auditor for 0.2 s. `both_kinds_of_scores_agree_with_a_drill` and `test_a_taint_reaches_a_later_turn_though_the_gateways_lose_their_link_during_it` each failed once on four shared cores. None was traced.
+## Traced later
+
+| test | cause | what was done |
+| --- | --- | --- |
+| `test_large_frames_at_the_auditors_…` | [The product](bugs/bug-2880-long-frames-held-up-an-auditor.md). | Fixed, and the test is unchanged. |
+| `test_a_taint_reaches_a_later_turn_though_…` | The test's proxy. If its far end was down it left the caller's connection open, so a gateway's first call to its restarted peer ran out of time. Four tries in five were of no use, and there are twenty. | The proxy hangs up. Each of six first turns then moved, where none had. |
+| `both_kinds_of_scores_agree_with_a_drill` | The host. Its drill keeps 3.5 cores busy and must answer every request. On two cores it answered 9,669 of 10,876. | It takes three of nextest's places, so fewer pools run beside it. It can still fail on four slow cores. |
+| `test_each_request_gets_a_whole_answer_…`, in two runs of its load by hand | The test. It wanted each user to be given a new answer after the loss. In the run that was traced, the busiest user's first streams filled its share until the end. | A user starves if it gets none, and is refused while it has no stream left. The limit of 30 s [can still fail on a shared core](bugs/bug-2661-long-waits-in-an-overload-again.md). |
 
 ## A known issue that passed by chance
 
 `test_its_cap_holds_while_it_shows_tensors_to_an_auditor[original]` is expected to fail, and passed in 5 of 11 runs. A coin picks the odd or the even stages to show a draw's tensors, so half of the time the capped volunteer was never asked.
-The test now kills the other one once it has the answer, and waits for `checked`. It then showed the burst in 32 of 33 runs whose reason was read; the other's outcome was not kept. An audit can beat the kill, so the mark is no longer strict.
+The other one now cannot reach the auditor at all. The mark is strict, and allows only the failure of the cap.
+
+K2's test looked up a receipt once, and a refusal at that moment would have passed. It now looks until it has seen `audited`.
 
 ## Loosened by mistake, and restored
 

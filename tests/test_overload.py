@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import os
 import random
 import resource
@@ -35,6 +36,7 @@ class Request:
     first_word_s: float | None = None
     tokens: int = 0
     refusal: int | None = None
+    ended: float = math.inf
 
 
 async def ask(http: aiohttp.ClientSession, user: int, token: str) -> Request:
@@ -49,6 +51,7 @@ async def ask(http: aiohttp.ClientSession, user: int, token: str) -> Request:
                 request.first_word_s = request.first_word_s or time.monotonic() - request.began
                 request.refusal = event.get("error", {}).get("status")
                 request.tokens += sum(len(it.get("token_ids") or []) for it in event.get("choices", []))
+    request.ended = time.monotonic()
     return request
 
 
@@ -65,6 +68,16 @@ async def overload(pool: Pool, tokens: list[str]) -> list[Request]:
         return await asyncio.gather(*asked)
 
 
+def starves(user: int, requests: list[Request]) -> bool:
+    """Whether all that it asks after the loss is refused, and some of that while it has no stream left.
+
+    On a slow host the busiest user's first streams fill its share until the end.
+    """
+    later = [it for it in requests[LOSS_AT_S * REQUESTS_A_SECOND :] if it.user == user]
+    streams_until = max((it.ended for it in requests if it.user == user and it.tokens), default=-math.inf)
+    return not any(it.tokens for it in later) and any(it.ended > streams_until for it in later)
+
+
 @pytest.mark.long
 def test_each_request_gets_a_whole_answer_or_a_timely_refusal_and_no_user_starves(tmp_path: Path) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -78,5 +91,4 @@ def test_each_request_gets_a_whole_answer_or_a_timely_refusal_and_no_user_starve
     outcomes = {(it.tokens, it.refusal) for it in requests}
     assert {(TOKENS, None)} < outcomes <= {(TOKENS, None), (0, 429), (0, 503)}
     assert max(it.first_word_s for it in requests) < 30
-    after_the_loss = requests[LOSS_AT_S * REQUESTS_A_SECOND :]
-    assert {it.user for it in after_the_loss if it.tokens} == set(range(USERS))
+    assert [user for user in range(USERS) if starves(user, requests)] == []

@@ -19,3 +19,5 @@ A first audit's time was left alone. It holds up settlement, so a pair that drip
 **Slow lines.** Since [K89](bug-k89-openings-pass-the-cap.md), a volunteer of a converted pool whose line is under 8 Mbit/s serves in `exact`, and is asked for nothing.
 
 **What is left.** In a pool that is not converted, or on a line that is far slower than it measured, a pair still goes into quarantine until its recheck has passed. With over ten minutes of openings queued it is taken to withhold, and so is a holder whose link to an auditor carries under 0.5 Mbit/s, which the transport closes.
+
+**Expected to fail.** `known_issue_2039_…` in `crates/auditor/src/gather/calls/tests.rs` shows the first audit that does not wait.

@@ -12,3 +12,5 @@ What such a turn adds has to be new, which was not checked before, and the class
 **What is left.** Of a pool with over 32 volunteers in a stage only a tenth is tapped. A turn that passes no tapped first stage still counts as a repeat there.
 
 **Test.** The three in `crates/lab/src/redteam/turns.rs`. The drill that showed it reported replays before the fix and none after, in one run each. It is far too small to decide the AUC.
+
+**Expected to fail.** `known_issue_2045_…` in `crates/lab/src/redteam/turns.rs` shows the turn that passes no tapped first stage.

@@ -13,3 +13,5 @@
 **Test.** `test_a_restore_keeps_the_volunteers_of_an_issuer_that_the_file_does_not_name` in `tests/test_admission.py`.
 
 **Cost.** None.
+
+**Expected to fail.** `known_issue_2268_…` in `crates/judge/tests/judge/admission.rs` shows the issuer in the middle.

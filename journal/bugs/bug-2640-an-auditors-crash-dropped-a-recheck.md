@@ -11,3 +11,5 @@
 **Tests.** `a_recheck_that_no_auditor_could_end_is_made_again_…` and the next in `crates/dispatch/tests/gateway/power_cuts.rs`.
 
 **Cost.** A job that makes auditors fail does so eleven times in 17 minutes.
+
+**Seen to fail.** With no second try both tests fail. With each try counted as a return of the pair, the second does.

@@ -20,3 +20,12 @@ A neighbour that is away excuses only the tensor that it holds. Each volunteer h
 **Tests.** `an_accomplice_that_stays_away_saves_no_pair_behind_it_from_its_stop` and the four others on inputs in `crates/dispatch/tests/gateway/power_cuts.rs`; `one_that_stalls_takes_no_time_from_an_honest_pair_behind_it` in `crates/auditor/tests/auditor/redo.rs`.
 
 **Cost.** An auditor's reply has two more bytes. Each accomplice can drag a recheck out by ten minutes, in quarantine. An honest pair in the same recheck is cleared only at its end, and its past is doubted after ten minutes.
+
+**Seen to fail.** Each part of the fix was taken out alone.
+
+| taken out | tests of `power_cuts.rs` that fail |
+| --- | --- |
+| 2642: holders wait for one that was never reported | `an_honest_pair_waits_for_an_input_…`, and two of heirs |
+| 2642: the auditor's word on which outputs are lost | those, and `a_pair_that_has_its_input_waits_for_nobody` |
+| 2644: the end of that wait | both of accomplices, and one of heirs |
+| 2644: an absent neighbour excuses only its own tensor | `an_accomplice_that_stays_away_…` |

@@ -11,3 +11,5 @@
 **Test.** `test_a_drawn_hit_that_cannot_be_confirmed_starts_a_term_too` in `tests/test_hung_disks.py`.
 
 **Cost.** None.
+
+**A damaged file,** unlike a hung one, starts no term. The gateway is then unready and its answers are `unverified`, which promise 2 does not count. So no test is expected to fail.

@@ -12,3 +12,5 @@
 Two block-level clones of the operator's disk from the pool's first hour still issue the same invitation. It serves its first key, now through a restore too.
 
 **Test.** `test_a_restore_gives_a_used_invitation_to_no_other_key` in `tests/test_admission.py`.
+
+**Expected to fail.** `known_issue_k28_…` in `crates/judge/tests/judge/restores.rs` shows the two keys that are both put out.

@@ -19,3 +19,5 @@
 **Tests.** `tests/test_thefts.py`, and `a_later_secret_opens_for_the_keys_of_its_role_and_for_no_other` in `crates/protocol/src/pool/secrets.rs`.
 
 **Cost.** About 170 bytes of the pool file for each node of that role. Later evidence begins `hearthmesh evidence 5`, and carries its key with the root's signature, so that any edition will do for it. The watch list's headings are learned again. In an outage, an id that a gateway cannot read gets a 503 and not a 404.
+
+**Expected to fail.** `known_issue_k39_…` in `crates/judge/tests/judge/admission.rs` shows that a restore from an older backup revives the verifiers' stolen secret.

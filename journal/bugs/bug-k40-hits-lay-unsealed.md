@@ -13,3 +13,5 @@
 **Test.** `test_no_outbox_shows_the_rows_of_a_hit_that_waits` in `tests/test_secrecy.py`.
 
 **Cost.** One pass of AES over each finding.
+
+**Expected to fail.** `known_issue_k40_…` in `crates/trust/tests/labels/known_issues.rs` shows that any trusted node's key taints any answer.

@@ -11,3 +11,5 @@
 **Test.** `a_public_address_in_the_volunteers_own_home_counts_as_private` in `crates/transport/src/screen.rs`.
 
 **Cost.** Two volunteers in one /56 talk through the relay, unless they are given `--private-network`.
+
+**Expected to fail.** `known_issue_k43_…` in `crates/transport/src/screen.rs` shows a probe into a home with a /48.

@@ -9,3 +9,5 @@
 **Fix.** There is a process for each prompt that is prepared, which makes the one for long conversations needless. `init` and `change-model` use one too. Two users together can still hold the others up, for 20 s with each chat.
 
 **Test.** The last two of `tests/test_hostile_template.py`. The first now kills each such process, and not the only one.
+
+**Expected to fail.** `test_nor_do_the_chats_of_two_users` in `tests/test_hostile_template.py` shows two users who hold up the others.

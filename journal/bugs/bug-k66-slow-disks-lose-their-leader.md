@@ -11,3 +11,5 @@
 **Test.** `disks_whose_writes_take_seconds_cost_no_leader_its_place` in `ledger/tests/schedules/slowness.rs`. The run on real processes was not repeated.
 
 **Cost.** A slow disk that then hangs is noticed up to 3 s later. A restart on such disks is as slow as before.
+
+**Expected to fail.** `known_issue_k66_…` in `crates/ledger/tests/schedules/slowness.rs` shows a restart that saves nothing for 44 s.

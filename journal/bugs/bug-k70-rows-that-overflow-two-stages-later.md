@@ -12,3 +12,5 @@ The gateway checks that size, since a stream's earlier tokens turn `unverified` 
 **Test.** `test_one_whose_rows_overflow_two_stages_later_is_flagged` in `tests/test_rows_beyond_f16.py`.
 
 **Cost.** None. K70's other half, on queues, is not touched.
+
+**Expected to fail.** `known_issue_k70_…` in `crates/volunteer/src/worker/only_steps.rs` shows the standing queue.

@@ -12,3 +12,5 @@ The shelf takes from the user who has most, so with other coins any of those cou
 **What is left.** A turn that begins in the quarter of a second before a roll call tells of its loss ends early, and counts as late. So does a canary whose auditor fails under it.
 
 **Test.** `a_canary_whose_caches_gave_way_goes_on_at_the_same_floor_as_a_real_turn_like_it` in `crates/gateway/src/core/turns.rs`. No pool of real processes has filled a shelf.
+
+**Expected to fail.** `known_issue_k79_…` in `crates/gateway/src/reference/tests.rs` shows a canary that is late since its auditor has suddenly slowed.
