@@ -144,6 +144,13 @@ impl Book {
         true
     }
 
+    /// Trusted machines compute a part of it. That outlasts the window, so it is noted only if its receipt does not say so.
+    pub fn add_gateway(&mut self, now_ms: u64, receipt: &Receipt) {
+        if !receipt.first_route.is_empty() {
+            self.mark(now_ms, receipt.id.number, Fact::ByGateway);
+        }
+    }
+
     /// Notes a `fact` about one of its answers.
     pub fn mark(&mut self, now_ms: u64, number: u64, fact: Fact) {
         if !self.own.rows.add_fact(number, fact) {

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::RunId;
 
+/// So many numbers in a set take about the room of one later volunteer.
+const NUMBERS_FOR_A_HOLDER: u64 = 8;
+
 /// Something that is true of an answer, and stays true.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fact {
@@ -26,7 +29,7 @@ pub enum Fact {
     Tainted,
     /// Every hop was in the class `exact`.
     Exact,
-    /// Trusted machines computed some or all of it.
+    /// Trusted machines computed some or all of it. A receipt with no first route says so by itself.
     ByGateway,
 }
 
@@ -42,9 +45,10 @@ impl Fact {
         matches!(self, Self::Doubted | Self::Tainted)
     }
 
-    /// Whether it is still known after its answer has expired. `Ended` then says that the whole route is.
+    /// Whether it is still known after its answer has expired. `Ended` then says that the whole route is, of which
+    /// `ByGateway` is a part.
     fn outlasts_expiry(self) -> bool {
-        matches!(self, Self::Ended | Self::Tainted)
+        matches!(self, Self::Ended | Self::Tainted | Self::ByGateway)
     }
 }
 
@@ -311,21 +315,30 @@ impl Rows {
         self.checks = self.checks.split_off(&number);
     }
 
-    /// How many later volunteers the answers below `number` have in all.
-    pub(crate) fn later_count_below(&self, number: u64) -> usize {
-        self.later.range(..number).map(|(_, later)| later.len()).sum()
+    /// The room that the routes of the answers below `number` take, in later volunteers.
+    pub(crate) fn route_size_below(&self, number: u64) -> usize {
+        let later: usize = self.later.range(..number).map(|(_, later)| later.len()).sum();
+        let by_gateway = number.checked_sub(1).map_or(0, |it| self.with(Fact::ByGateway).rank(it));
+        later + (by_gateway / NUMBERS_FOR_A_HOLDER) as usize
     }
 
-    /// Gives up the routes of the older half of the answers below `number` that have later volunteers. Those that one
-    /// of these `flags` taints stay tainted.
+    /// Gives up the routes of the older half of the answers below `number` whose receipts do not name all who served
+    /// them. Those that one of these `flags` taints stay tainted.
     pub(crate) fn forget_older_routes(&mut self, number: u64, flags: &[Flag]) {
-        let count = self.later.range(..number).count().div_ceil(2);
-        for (number, later) in Vec::from_iter(self.moves().take(count)) {
-            if later.iter().any(|holder| flags.iter().any(|flag| flag.blames(holder))) {
+        let mut all = self.with(Fact::ByGateway) | RoaringTreemap::from_iter(self.later.keys());
+        all.remove_range(number..);
+        for number in all.iter().take(all.len().div_ceil(2) as usize) {
+            if self
+                .row(number)
+                .later
+                .iter()
+                .any(|holder| flags.iter().any(|flag| flag.blames(holder)))
+            {
                 self.add_fact(number, Fact::Tainted);
             }
             self.later.remove(&number);
             self.facts[Fact::Ended as usize].remove(number);
+            self.facts[Fact::ByGateway as usize].remove(number);
         }
     }
 }

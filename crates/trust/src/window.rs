@@ -111,7 +111,7 @@ pub(crate) fn expire_all<'a>(
     for window in &mut windows {
         has_any_moved |= window.expire(horizon_ms);
     }
-    let size = |it: &Window| it.rows.later_count_below(it.start());
+    let size = |it: &Window| it.rows.route_size_below(it.start());
     while has_any_moved
         && windows.iter().map(|it| size(it)).sum::<usize>() > EXPIRED_LATER_MAX
         && let Some(largest) = windows.iter_mut().max_by_key(|it| size(it))

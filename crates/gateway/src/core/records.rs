@@ -311,7 +311,7 @@ impl<'a> Draft<'a> {
         let mut parts = self.parts.lock();
         let served = &mut parts.get_or_insert_with(|| self.open(&[], cached_tokens)).served;
         served.by_gateway = true;
-        self.book.mark(served.entry.number(), Fact::ByGateway);
+        self.book.with(|book, now_ms| book.add_gateway(now_ms, &served.entry.receipt));
     }
 
     fn open(&self, route: &[Holder], cached_tokens: u32) -> Parts {

@@ -41,7 +41,7 @@ fn snapshot_bytes(answers_per_s: u64) -> usize {
             let (receipt, fate) = (book.open(now_ms, DATE_MS, 7, &[]), rng.random_range(0..1_000));
             match fate {
                 0..200 => book.mark(now_ms, receipt.id.number, Fact::Checked),
-                200..220 => book.mark(now_ms, receipt.id.number, Fact::ByGateway),
+                200..220 => book.add_gateway(now_ms, &receipt),
                 220 => _ = book.add_route(now_ms, &receipt, &other_route),
                 _ => {}
             }
@@ -75,4 +75,30 @@ fn a_window_of_1200_answers_a_second_takes_little_over_a_megabyte() {
 #[ignore = "takes ten times as long"]
 fn a_window_of_12000_answers_a_second_takes_ten_times_that() {
     assert!(snapshot_bytes(12_000) < 13_000_000);
+}
+
+#[test]
+fn the_gateways_part_in_an_expired_answer_is_known_for_as_long_as_its_route_is_called_complete() {
+    let mut ledger = Ledger::new();
+    let mut run = ledger.start(0, 1);
+    let [oldest, mut newest] = [(); 2].map(|()| ledger.answer(&mut run));
+    let said = |ledger: &Ledger, receipt| {
+        let row = ledger.table.read(&receipt, &ledger.roster).row;
+        (row.is_route_complete(), row.has(Fact::ByGateway))
+    };
+    run.book.add_gateway(0, &oldest);
+    ledger.commit(&mut run);
+    ledger.pass(RETENTION_MS + 15_000);
+    assert_eq!((ledger.label(&oldest), said(&ledger, oldest)), (Label::Expired, (true, true)));
+
+    ledger.renew(&mut run);
+    for _ in 0..1_100_000 {
+        newest = ledger.open(&mut run);
+        for fact in [Fact::ByGateway, Fact::Ended] {
+            run.book.mark(ledger.now_ms, newest.id.number, fact);
+        }
+    }
+    while ledger.commit(&mut run).is_some() {}
+    ledger.pass(RETENTION_MS + 15_000);
+    assert_eq!([oldest, newest].map(|it| said(&ledger, it)), [(false, false), (true, true)]);
 }
