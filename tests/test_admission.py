@@ -186,14 +186,18 @@ def test_the_verifiers_signature_alone_admits_nobody(pool: Pool) -> None:
     assert thief.says(JOINED_OR_REFUSED) == REFUSED
 
 
+def replace_issuer_as_format_2_did(pool: Pool) -> None:
+    file = Path(pool.cluster["pool"])
+    old = tomllib.loads(file.read_text())["issuer"]
+    file.write_text(file.read_text().replace(f'issuer = "{old}"', f'issuer = "{"7" * 64}"\nformer_keys = ["{old}"]'))
+
+
 def test_a_restore_keeps_the_volunteers_of_an_issuer_that_the_file_does_not_name(pool: Pool) -> None:
     """Format 2 noted a stolen issuer's key only among the former keys of all roles."""
     pool.command("publish")
     pool.command("backup", pool.folder / "backup")
     member, name = join_and_switch_off(pool, "member", pool.invite(1))
-    file = Path(pool.cluster["pool"])
-    old = tomllib.loads(file.read_text())["issuer"]
-    file.write_text(file.read_text().replace(f'issuer = "{old}"', f'issuer = "{"7" * 64}"\nformer_keys = ["{old}"]'))
+    replace_issuer_as_format_2_did(pool)
     pool.command("publish")
     restore(pool, "gateway:0", "auditor:0")
     member.start()
@@ -205,12 +209,35 @@ def test_a_revocation_by_an_issuer_that_the_file_does_not_name_outlasts_a_restor
     _, name = join_and_switch_off(pool, "unwanted", pool.invite(1))
     pool.command("backup", pool.folder / "backup")
     pool.command("revoke", "invitation", name)
-    file = Path(pool.cluster["pool"])
-    old = tomllib.loads(file.read_text())["issuer"]
-    file.write_text(file.read_text().replace(f'issuer = "{old}"', f'issuer = "{"7" * 64}"\nformer_keys = ["{old}"]'))
+    replace_issuer_as_format_2_did(pool)
     pool.command("publish")
     restore(pool)
     eventually(lambda: pool.get(f"/v1/volunteers/{name}").get("standing") == "revoked", "the ledger has it again")
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_a_gateway_that_starts_empty_in_an_outage_heeds_such_a_revocation(tmp_path: Path, is_saved: bool) -> None:
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        word = pool.invite(1)
+        machines = [start(pool, "unwanted", word), start(pool, "member", pool.invite(1))]
+        names, peer = [it.says(JOINED) for it in machines], pool.gateways[1]
+
+        def standings(volunteers: list[dict[str, str]]) -> list[str]:
+            return [it["standing"] for name in names for it in volunteers if it["name"] == name]
+
+        if is_saved:
+            pool.command("revoke", "invitation", word)
+        known = ["revoked" if is_saved else "serving", "serving"]
+        eventually(lambda: standings(peer.get("/v1/volunteers")["volunteers"]) == known, "the other gateway follows")
+        pool.kill(*pool.named("verifier"), "auditor:0", "gateway:0")
+        if not is_saved:
+            pool.command("revoke", "invitation", word, expect=2)
+        replace_issuer_as_format_2_did(pool)
+        pool.command("publish", "--offline")
+        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        pool.start("gateway:0")
+        shown = eventually(lambda: pool.get("/v1/volunteers"), "it has caught up from the other", 60)
+        assert standings(shown["volunteers"]) == ["revoked", "serving"]
 
 
 def test_a_restore_revives_no_issuer_though_a_freed_seat_has_gone_to_another_cell(tmp_path: Path) -> None:

@@ -32,6 +32,8 @@ const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
 const LEDGER_FIRST: Duration = Duration::from_millis(300);
 /// Enough for tens of thousands of signatures.
 const CHECKING_WAIT: Duration = Duration::from_secs(5);
+/// Each may be held against every member, and a thief can make up any number.
+const UNSAVED_MAX: usize = 256;
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// Refuses whatever depends on the roster while that cannot be believed.
@@ -118,6 +120,7 @@ impl Peers {
         let Briefing { is_serving, mut roster, time, date_ms, flags, taints, revoked, pool } =
             briefing;
         self.keyring.swap_pool(pool);
+        roster.iter_mut().for_each(|it| show_unsaved(&revoked, it));
         if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
             tracing::error!(
                 "another gateway tells of flags that no verifier signed; replace its key"
@@ -194,5 +197,18 @@ impl Peers {
             && self
                 .book
                 .with(|book, _| flagged.all(|it| book.flags().iter().any(|flag| it.has(flag))))
+    }
+}
+
+/// Puts the revocations that a peer has `said`, and that the ledger lacks, among the standings on its `roster`. Those
+/// need no proof, which a true one lacks if format 2 has replaced its issuer, and last only until the ledger is heard.
+fn show_unsaved(said: &Signed, Roster { members, register, .. }: &mut Roster) {
+    let unsaved = said.iter().filter(|(serial, _)| !register.revoked.contains_key(serial));
+    let unsaved = Signed::from_iter(unsaved.take(UNSAVED_MAX).map(|(serial, by)| (*serial, *by)));
+    for member in members.values_mut().filter(|it| it.standing == Standing::Serving) {
+        let binding = register.bound.get(&member.invitation);
+        if binding.is_some_and(|it| register.puts_out(&unsaved, it.terms)) {
+            member.standing = Standing::Revoked;
+        }
     }
 }
