@@ -10,4 +10,4 @@
 
 **Tests.** `a_machine_with_several_stages_that_is_back_before_…` and `moves_fill_every_gap_…` in `crates/dispatch/tests/placer.rs`.
 
-**Cost.** A gap that such a machine can fill only by shifting stays open for 10 minutes, where a clean return closed it in 10 s.
+**Cost.** A gap that such a machine can fill only by shifting stays open for up to 10 minutes, by the size of its stages, where a clean return closed it in 10 s.

@@ -11,7 +11,8 @@ use hearthmesh_protocol::{
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-const DEMAND: Demand = Demand { fixed_bytes: 100, layers: 4 };
+const DEMAND: Demand = Demand { fixed_bytes: 5 << 30, layers: 4 };
+const SMALL: Demand = Demand { fixed_bytes: 50 << 20, ..DEMAND };
 
 /// What a machine remembers.
 #[derive(Clone, Copy)]
@@ -66,7 +67,7 @@ impl Pool {
             has_majority: self.has_majority,
             now_ms: self.now_ms,
         };
-        let applicant = Applicant { claim, last, size: Size::of(400), stages: self.run };
+        let applicant = Applicant { claim, last, size: Size::of(20 << 30), stages: self.run };
         self.placer.handle_offer(view, applicant, |_, _| Ok(())).unwrap().unwrap()
     }
 
@@ -284,6 +285,23 @@ fn a_machine_with_several_stages_that_is_back_before_the_others_keeps_a_stage_th
     assert_eq!(pool.wait(600, &[1, 2]), [2, 3]);
 }
 
+#[test]
+fn a_machine_that_a_reboot_has_moved_is_soon_back_where_it_is_needed_if_its_stages_are_small() {
+    let mut pool = Pool::new(3, 0);
+    pool.placer = Placer::new(vec![SMALL; 3]);
+    let hosts =
+        [(1, 0), (1, 1), (1, 2), (2, 0)].map(|(run, first)| Host::new(&mut pool, run, first));
+    hosts.iter().for_each(|it| it.join(&mut pool));
+    pool.wait(20, &[3, 4]);
+    pool.crash(2);
+    assert_eq!(pool.wait(25, &[3, 4]), [1, 2]);
+    assert!(hosts[3].obey(&mut pool));
+    hosts[2..].iter().for_each(|it| it.join(&mut pool));
+    pool.wait(60, &[3, 4]);
+    [0, 1].into_iter().for_each(|machine| pool.leave(machine));
+    assert_eq!(pool.wait(40, &[3, 4]), [0, 1]);
+}
+
 /// A machine with any number of stages.
 struct Host {
     /// Its numbers in the pool.
@@ -342,6 +360,8 @@ fn moves_fill_every_gap_that_one_can_and_stop_no_working_pool_and_come_to_rest()
         let random = &mut StdRng::seed_from_u64(seed);
         let stages = random.random_range(3..=6);
         let (mut pool, mut hosts) = (Pool::new(stages, 0), Vec::new());
+        let (demand, patience_s) = [(DEMAND, 600), (SMALL, 16)][seed as usize % 2];
+        pool.placer = Placer::new(vec![demand; stages]);
         for _ in 0..random.random_range(2..=7) {
             let run = *[1, 2, 2, 3].choose(random).unwrap();
             hosts.push(Host::new(&mut pool, run, random.random_range(0..=stages - run)));
@@ -360,7 +380,7 @@ fn moves_fill_every_gap_that_one_can_and_stop_no_working_pool_and_come_to_rest()
         for now_s in (0..end_s).step_by(ASK_EVERY_S as usize) {
             pool.wait(ASK_EVERY_S as usize, &[]);
             if (now_s..now_s + ASK_EVERY_S).contains(&restart_s) {
-                pool.placer = Placer::new(vec![DEMAND; stages]);
+                pool.placer = Placer::new(vec![demand; stages]);
             }
             let before = heads(&pool, &hosts, stages);
             for host in &mut hosts {
@@ -374,7 +394,7 @@ fn moves_fill_every_gap_that_one_can_and_stop_no_working_pool_and_come_to_rest()
             }
             let after = heads(&pool, &hosts, stages);
             let is_emptied = before.iter().zip(&after).any(|(was, is)| *was > 0 && *is == 0);
-            assert!(!is_emptied || now_s > 600, "seed {seed}: {before:?} became {after:?}");
+            assert!(!is_emptied || now_s > patience_s, "seed {seed}: {before:?} became {after:?}");
             if after.contains(&0) {
                 // A machine that was sent just before the pool was whole hears of it at its next question.
                 assert!(

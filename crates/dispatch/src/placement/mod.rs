@@ -77,8 +77,8 @@ pub struct Move {
 /// What is to be done for a stage that has nobody online.
 struct Help {
     moves: Vec<Move>,
-    /// Until the machine has fetched its stages, one that it alone serves has nobody.
-    empties_a_stage: bool,
+    /// The size of what the machine has to fetch while a stage that it alone serves has nobody. Zero if there is no such stage.
+    stopped_for_bytes: u64,
 }
 
 /// Who is where.
@@ -145,8 +145,9 @@ impl Layout<'_> {
             let place =
                 first_in(&order, places.filter(|it| kept.iter().all(|own| it.contains(own))))?;
             let is_needed = place.contains(&to) && (kept.is_empty() || strengths[to].heads == 0);
+            let bytes = self.demands[place.clone()].iter().map(|it| it.fixed_bytes).sum();
             let moves = run.iter().zip(place).map(|(&machine, to)| Move { machine, to }).collect();
-            let help = Help { moves, empties_a_stage: !kept.is_empty() };
+            let help = Help { moves, stopped_for_bytes: if kept.is_empty() { 0 } else { bytes } };
             is_needed.then(|| (own.iter().map(others_in).min(), help))
         });
         options.max_by_key(|(fewest_left, _)| *fewest_left).map(|(_, help)| help)

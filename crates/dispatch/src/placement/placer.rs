@@ -20,8 +20,9 @@ const PLAN_EVERY_MS: u64 = 1_000;
 /// arrive, more is sent at doubling intervals.
 const RESCUE_AFTER_MS: u64 = 10_000;
 const RESCUE_WAIT_MS_MAX: u64 = 600_000;
-/// A move that empties a further stage for a download waits so much longer: the gap's machine may only be rebooting.
-const EMPTY_ANOTHER_AFTER_MS: u64 = 600_000;
+/// A move that empties a further stage first waits about as long as its download takes, since the gap's own machine
+/// may be back sooner. This is 100 Mbit/s, of the memory that its stages take, which is more than their files.
+const DOWNLOAD_BYTES_PER_MS: u64 = 12_500;
 /// Moves that only even things out come no faster, nor sooner after a newcomer.
 const IMPROVE_EVERY_MS: u64 = 5_000;
 /// A machine that has not asked for so long cannot be told to move. If it is offline too, it is gone.
@@ -346,18 +347,19 @@ impl Placer {
             self.rescues[stage] = None;
             return;
         }
-        let single =
-            layout.rescue(stage).map(|it| Help { moves: vec![it], empties_a_stage: false });
+        let single = layout.rescue(stage).map(|it| Help { moves: vec![it], stopped_for_bytes: 0 });
         let help = single
             .or_else(|| layout.rescue_by_run(stage, &self.movable_runs(view, &layout, &listed)));
         let first = Rescue::first(now_ms);
         let rescue = self.rescues[stage].get_or_insert(first);
-        let Some(Help { moves, empties_a_stage }) = help else {
+        let Some(Help { moves, stopped_for_bytes }) = help else {
             // When a whole pool comes back, the quickest are not sent where the others are about to be.
             rescue.due_ms = rescue.due_ms.max(first.due_ms);
             return;
         };
-        if now_ms >= rescue.due_ms + if empties_a_stage { EMPTY_ANOTHER_AFTER_MS } else { 0 } {
+        if now_ms
+            >= rescue.due_ms + RESCUE_WAIT_MS_MAX.min(stopped_for_bytes / DOWNLOAD_BYTES_PER_MS)
+        {
             self.send_help(moves, &listed, now_ms);
         }
     }
