@@ -6,10 +6,10 @@ import time
 from pathlib import Path
 
 import pytest
-from common import eventually
+from common import eventually, hearthmesh
 from pool import Pool
 from pool.machines import JOINED, by_word, complete, tiny_pool
-from test_power_cuts import cases, lose_hops_in, request
+from test_power_cuts import POOL, cases, lose_hops_in, request
 
 
 def lower_max_rows(pool: Pool) -> None:
@@ -60,3 +60,18 @@ def test_the_pair_is_not_stopped(tmp_path: Path, change: str, has_hops: bool) ->
         else:
             eventually(lambda: pool.ledger() or not cases(pool), "their terms are undone, or published", 90)
         assert not pool.ledger()
+
+
+def test_a_pair_that_withholds_is_stopped_while_the_nodes_still_lack_the_next_model(tmp_path: Path) -> None:
+    ways = 'attack = "skip"\nshare = 1.0\nevade = ["withhold", "behave-when-exact"]\n'
+    pair = [f'[[cheater]]\nvolunteer = "s{it}-0"\npartner = "s{3 - it}-0"\n{ways}' for it in (1, 2)]
+    with Pool.up(tmp_path, POOL % "fp32" + "".join(pair)) as pool:
+        desk = shutil.copytree(pool.files, tmp_path / "desk", ignore=shutil.ignore_patterns("logs", "hops"))
+        changed = hearthmesh("change-model", "tiny", "--weights", "original", "--pool", desk / "pool.toml")
+        assert "The ledger has saved it" in changed.stdout
+
+        def is_stopped() -> bool:
+            complete(pool)
+            return "stopped" in [it["kind"] for it in pool.ledger()]
+
+        eventually(is_stopped, "the pair is stopped", 90)

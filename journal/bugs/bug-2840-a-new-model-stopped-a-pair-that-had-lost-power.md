@@ -10,6 +10,8 @@
 
 **Tests.** `test_the_pair_is_not_stopped` in `tests/test_outdated_rechecks.py`, with the hops lost; `hops_that_can_no_longer_be_computed_…` in `crates/dispatch/tests/gateway/power_cuts.rs`.
 
+**A regression.** At first the gateway went by the newest edition. An independent test published a change whose model the nodes still lacked, and no pair that withheld was stopped meanwhile. It now goes by the edition that it runs: `test_a_pair_that_withholds_is_stopped_while_…`.
+
 **Cost.** A pair that hid a tensor, and stayed away until the change, is not published either. Its answer stays `unverified`.
 
-**What is left.** Nothing can clear the honest pair, so it serves its term, and its past answers turn `unverified` after ten minutes. A recheck that 20ced15e left waiting has no first input, and still stops a pair that has lost its hops.
+**What is left.** Nothing can clear the honest pair, so it serves its term, and its past answers turn `unverified` after ten minutes. A recheck that 20ced15e left waiting still stops a pair that has lost its hops, for a reason that was not traced.

@@ -38,7 +38,8 @@ pub(super) async fn audit(
 ) -> Option<Findings> {
     let turn = serial as usize;
     let (mut findings, finders) = auditors.audit((turn, &[]), &job).await?;
-    let pool = node.keyring.pool();
+    // Until it has the model of a later edition, the pool serves on as it is.
+    let pool = &node.pool;
     let is_outdated = !findings.lost.is_empty()
         && (job.trail.ticket.rows as usize > pool.max_rows
             || pool.former_model_of(&job.trail).is_some());
