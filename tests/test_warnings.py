@@ -17,6 +17,7 @@ from pool import CHEATER, WITH_CHEATER, Pool, ailments
 from pool.gateway import Gateway
 from pool.wrong_answer import undrawn_wrong_answer
 from test_date_steps import pool_with_a_date
+from test_editions import without_gateway
 from test_gateway_disks import (
     OWNER,
     PEER,
@@ -307,3 +308,19 @@ def test_after_a_restore_a_gateway_with_no_disk_takes_no_taint_back_while_its_ho
         eventually(names_the_cause, "the look-up is refused", 60)
         pool.start("auditor:0")
         assert first_word(gateway, spoilt)["status"] == "tainted"
+
+
+def test_no_look_up_waits_for_the_word_of_a_node_that_was_taken_out(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        gateway, (_, answer) = pool.gateways[0], settled_answers(pool)
+        # Time for it to settle.
+        time.sleep(4)
+        pool.kill(OWNER, PEER, "auditor:0")
+        shutil.rmtree(pool.nodes["auditor:0"]["data_dir"])
+        pool.start("auditor:0")
+        come_back(pool, "same")
+        eventually(lambda: "any auditor" in look_up(gateway, answer).text, "the dead gateway may hold a taint", 60)
+        file = pool.files / "pool.toml"
+        file.write_text(without_gateway(file.read_text(), 1))
+        pool.command("publish")
+        assert first_word(gateway, answer)["status"] == "audited"

@@ -26,9 +26,9 @@ To be safe in both histories, a look-up would need a fresh word of the answer's 
 
 **How it showed.** The answer's gateway and the last holder of a taint were away, and the auditor came back on an empty disk. It said that no taint waited, and the look-up said `audited`.
 
-**Fix.** An outbox's file says since when it has been kept. An auditor is a witness only of younger answers, and a gateway that has started takes over just that much of its word. So a new pool's auditors count from the start, and so do those of an upgraded one. Once every trusted node has said that no taint waits, none is left to miss, and any answer is shown.
+**Fix.** An outbox's file says since when it has been kept. An auditor is a witness only of younger answers, and a gateway that has started takes over just that much of its word. So a new pool's auditors count from the start, and so do those of an upgraded one. Once every trusted node has said that no taint waits, none is left to miss, and any answer is shown. At first that also waited for a node that had been taken out of the pool file, which an independent test of the fix found.
 
-**Tests.** `test_no_gateway_vouches_on_the_word_of_an_auditor_…[empty]` in `tests/test_warnings.py`; `an_auditor_speaks_only_for_answers_younger_…` in `keeping.rs`.
+**Tests.** `test_no_gateway_vouches_on_the_word_of_an_auditor_…[empty]` and `test_no_look_up_waits_for_…` in `tests/test_warnings.py`; `an_auditor_speaks_only_for_answers_younger_…` in `keeping.rs`.
 
 **Cost.** If all of a cell's auditors have new disks and any trusted node is away, look-ups of earlier `audited` answers get a 503 after an outage or a gateway's start, until they expire. That is not so while their own gateway has run throughout. Some 10 bytes in each reply between outboxes.
 

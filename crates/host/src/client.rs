@@ -69,7 +69,7 @@ impl Client {
     }
 
     /// Who has the seat now. No volunteer of this cell dials another cell's auditor, so that is never called.
-    fn peer(&self) -> Option<Peer> {
+    pub(crate) fn peer(&self) -> Option<Peer> {
         let peer = self.keyring.peer(self.role, self.seat)?;
         let has_turned_foreign = self.role == Role::Auditor && peer.cell != self.own_cell;
         (!self.is_foreign && !has_turned_foreign).then_some(peer)

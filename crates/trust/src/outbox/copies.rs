@@ -72,6 +72,8 @@ pub(super) struct Carrier {
     declined: BTreeSet<RecordId>,
     /// Its last on the taints that wait there. None if it has to be asked anew.
     pub word: Option<Word>,
+    /// Whether the pool file has lost its seat since this node's start.
+    pub is_retired: bool,
     rests_until_ms: u64,
     visit_ms: u64,
     under_way: Option<Load>,
@@ -102,6 +104,7 @@ impl Carrier {
             kind,
             heard: None,
             word: None,
+            is_retired: false,
             bans_given: 0,
             declined: BTreeSet::new(),
             rests_until_ms: 0,

@@ -69,7 +69,12 @@ impl Outbox {
     }
 
     fn are_all_peers_clear(&self) -> bool {
-        self.carriers.iter().all(|it| it.word.is_some_and(|it| it.is_clear))
+        self.carriers.iter().all(|it| it.is_retired || it.word.is_some_and(|it| it.is_clear))
+    }
+
+    /// Whether the pool file still has `peer`'s seat. If not, nobody waits for its word.
+    pub fn handle_seat(&mut self, peer: usize, is_listed: bool) {
+        self.carriers[peer].is_retired = !is_listed;
     }
 
     /// Whether some auditor has given the ledger of this `epoch` all the taints that it keeps.
