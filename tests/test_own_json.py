@@ -462,3 +462,28 @@ def test_a_model_whose_own_key_is_banned_is_led_in_the_schemas_order(
 
     given = asked | {"answer": {"token_ids": answer["token_ids"], "exact": True}}
     assert pool.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"
+
+
+INDENTING = {
+    "n": ['{"a": [\n   ', " {"],
+    "o": ['{"a":[\n', "   ", " {"],
+    "p": ['{"a":  [', " {"],
+    "q": [" -", "12]}"],
+    " ": ["250]}"],
+}
+
+
+@pytest.fixture(scope="module")
+def indenting(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    """It would begin a list with an object. As in real vocabularies, a space is part of ` -`, and of no digit."""
+    yield from serving(tmp_path_factory, INDENTING, list(ids_of(INDENTING))[:-2], ids_of(INDENTING))
+
+
+@pytest.mark.parametrize("script", "nop")
+@pytest.mark.parametrize(("space", "wanted"), [(35, 250), (25, -12)])
+def test_a_model_that_is_led_to_a_number_chooses_its_sign(
+    indenting: Pool, script: str, space: int, wanted: int
+) -> None:
+    asked = asking(script, a={"type": "array", "items": INTEGER})
+    answer = chat(indenting, asked | {"logit_bias": {ord(" "): space, ids_of(INDENTING)[" -"]: 30}}).json()
+    assert json.loads(answer["choices"][0]["message"]["content"]) == {"a": [wanted]}

@@ -474,7 +474,7 @@ fn follow(
     };
     let validation = Validation::new(format, allowed).map_err(first_line);
     let (mut follower, mut answer, mut questions) = (begin(), Vec::new(), 0);
-    let first = masks(tokens, &mut follower, &validation);
+    let first = masks(tokens, &mut follower, None, &validation);
     write_reply(&mut socket, confine()?, first)?;
     loop {
         match read_frame(&mut socket)? {
@@ -500,7 +500,9 @@ fn follow(
                 let pushed = answer[kept..].iter().try_for_each(|token| {
                     follower.push(*token)?.then_some(()).context("a token does not fit it")
                 });
-                let next = pushed.and_then(|()| masks(tokens, &mut follower, &validation));
+                let next = pushed.and_then(|()| {
+                    masks(tokens, &mut follower, answer.last().copied(), &validation)
+                });
                 write_reply(&mut socket, 0, next)?;
             }
         }
@@ -519,11 +521,12 @@ fn write_reply<T: Serialize>(
 fn masks(
     tokens: &Tokens,
     follower: &mut Follower,
+    latest: Option<u32>,
     validation: &Result<Validation, String>,
 ) -> Result<Masks> {
     let (mut mask, is_on_trial) = (follower.mask()?, follower.is_on_trial());
     let last = follower.said().last().copied();
-    let mut unusual = tokens.unusual.among(&mask, &mut follower.matcher, last)?;
+    let mut unusual = tokens.unusual.among(&mask, &mut follower.matcher, latest, last)?;
     if let Some(in_order) = follower.mask_in_order()? {
         let mut others = mask.clone();
         others.sub(&in_order);

@@ -27,6 +27,8 @@ pub(super) struct Unusual {
     in_numbers: SimpleVob,
     /// Texts by which a grammar is asked where it is.
     line_break: Vec<u32>,
+    space: Vec<u32>,
+    spaced_digits: Vec<Vec<u32>>,
     needed_escapes: Vec<Vec<u32>>,
     zones: [Vec<u32>; 2],
     no_zone: Vec<u32>,
@@ -59,15 +61,18 @@ impl Unusual {
             no_zone: tokens_of("ZZ"),
             any_text: tokens_of("~"),
             line_break: tokens_of("\n"),
+            space: tokens_of(" "),
+            spaced_digits: (0..10).map(|it| tokens_of(&format!(" {it}"))).collect(),
             needed_escapes: ["\\\"", r"\\", r"\n", r"\t"].map(tokens_of).into(),
         }
     }
 
-    /// Those among the `allowed`, after the `last` byte that was said.
+    /// Those among the `allowed`, after the `latest` token, which ended with the byte `last`.
     pub(super) fn among(
         &self,
         allowed: &SimpleVob,
         matcher: &mut Matcher,
+        latest: Option<u32>,
         last: Option<u8>,
     ) -> Result<SimpleVob> {
         let mut may_follow = |tokens: &[u32]| -> Result<bool> {
@@ -97,6 +102,15 @@ impl Unusual {
         let is_between_values = may_follow(&self.line_break)?;
         if is_after_blank || (is_between_values && !matches!(last, Some(b':' | b','))) {
             unusual.or(&self.only_spaces);
+            // Many vocabularies have ` -`, but no ` 2`. Without a lone space, a number could only be negative.
+            if let Some(space) = self.space.first().filter(|it| latest != Some(**it)) {
+                for number in self.spaced_digits.iter().filter(|it| it.starts_with(&self.space)) {
+                    if may_follow(number)? {
+                        unusual.disallow_token(*space);
+                        break;
+                    }
+                }
+            }
         }
         // Anything more would change the value of a number that could end here.
         if is_between_values && last.is_some_and(|it| it.is_ascii_digit()) {
