@@ -345,10 +345,10 @@ GROUPED = {
     "a": ['{"a": 8', "5,", "0", "00", "}"],
     "b": ['{"a": 2,', "450", ".75", " }"],
     "c": ['{"a": 1', "_", "250,", "300", ",\n", '"b": 7}'],
-    "d": ['{"a":  ', "19,", "99", "  }"],
+    "d": ['{"a":  19', ",99", "  }"],
     "e": ['{"a":31', ",", ' "b": 2}'],
     "f": ['{"a": [100', ",200", ",300", "]}"],
-    "g": ['{"a":6,', "1", " or so"],
+    "g": ['{"a":6,', "01", " or so"],
     "h": [CALL + '{"a": 54,', "074", "}}\n</tool_call>"],
     # It has to be led to its JSON.
     "i": ["Everest"],
@@ -377,7 +377,9 @@ def grouping(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
         ("b", {"a": INTEGER}, '{"a": 2450}'),
         ("c", {"a": INTEGER, "b": INTEGER}, '{"a": 1250300,\n"b": 7}'),
         ("c", {"a": INTEGER}, '{"a": 1250300}'),
-        ("d", {"a": {"type": "number"}}, '{"a":  19.99  }'),
+        # These may be two numbers.
+        ("d", {"a": {"type": "number"}}, '{"a":  19}'),
+        ("d", {"a": {"type": "number"}, "b": INTEGER}, '{"a":  19,"b":4}'),
         ("e", {"a": INTEGER, "b": INTEGER}, '{"a":31, "b": 2}'),
         ("e", {"a": INTEGER}, '{"a":31}'),
         ("f", {"a": {"type": "array", "maxItems": 2}}, '{"a": [100,200]}'),
@@ -400,6 +402,20 @@ def test_a_number_is_not_cut_at_a_separator(grouping: Pool, script: str, require
 
     given = asked | {"answer": {"token_ids": choice["token_ids"], "exact": True}}
     assert grouping.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2800: the comma may part two numbers")
+def test_a_number_keeps_its_thousands_though_another_key_is_due(grouping: Pool) -> None:
+    answer = chat(grouping, asking("b", a={"type": "number"}, b=INTEGER) | {"max_tokens": 5}).json()
+    assert "2450" in answer["choices"][0]["message"]["content"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2806: after its comma it is led to a key")
+def test_a_model_is_led_to_no_optional_key(grouping: Pool) -> None:
+    asked = asking("e", a=INTEGER)
+    closed = {"properties": {"phone": {"const": 4}, "a": INTEGER}, "additionalProperties": False}
+    asked["response_format"]["json_schema"]["schema"] |= closed
+    assert json.loads(chat(grouping, asked).json()["choices"][0]["message"]["content"]) == {"a": 31}
 
 
 def test_a_calls_number_keeps_its_thousands(grouping: Pool) -> None:

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_model_that_is_led_to_a_number_chooses_its_sign`.
 
-**Cost.** At most one more token before such a number.
+**Cost.** At most one more token before such a number. The sign is still the likelier of ` -` and the space: 15 of that test's 16 answers are now those of 20ced15e, and in one the model prefers the minus.

@@ -8,8 +8,8 @@
 //! It gets each number plainly written, and a mark before each key, or part of a call, that only the model
 //! itself may choose.
 //!
-//! `85,000` is no JSON, but to end the number at its comma would make it 85. So a separator that digits follow is
-//! left out of the answer, or becomes a point as in `19,99`.
+//! `85,000` is no JSON, but to end the number at its comma would make it 85. So a separator that three digits
+//! follow is left out of the answer. Where a further member may come, `15,230` may be two numbers, but not `15,023`.
 
 use anyhow::Result;
 use llguidance::{Matcher, toktrie::SimpleVob};
@@ -246,7 +246,7 @@ impl<'a> Follower<'a> {
         self.state.integers.clear();
         self.state.leaves_the_frame = false;
         if trie.eos_tokens().contains(&token) {
-            if !self.end_separated_digits()? {
+            if self.state.separator.is_some() {
                 return Ok(false);
             }
             if self.state.number.is_none() && !self.matcher.is_accepting()? {
@@ -261,9 +261,7 @@ impl<'a> Follower<'a> {
             self.state.object.iter_mut().for_each(|it| it.read(*byte));
             self.state.said.push(*byte);
             self.state.is_in_frame &= *byte != b'{';
-            let State { separator, said, .. } = &self.state;
-            let ends_a_group = separator.is_some_and(|at| said.len() > at + GROUP_DIGITS);
-            if ends_a_group && !self.end_separated_digits()? {
+            if !self.end_group()? {
                 return Ok(false);
             }
         }
@@ -271,16 +269,15 @@ impl<'a> Follower<'a> {
     }
 
     fn read_with_separators(&mut self, byte: u8) -> Result<bool> {
-        let is_digit = byte.is_ascii_digit();
-        if let Some((given, object)) = self.state.before_comma.take().filter(|_| is_digit) {
+        let State { before_comma, said, group_end, .. } = &mut self.state;
+        let follows_a_group = group_end.is_some_and(|at| at + 1 == said.len());
+        let begins_a_group = byte == b'0' || (follows_a_group && byte.is_ascii_digit());
+        if let Some((given, object)) = before_comma.take().filter(|_| begins_a_group) {
             self.return_to(&given)?;
             (self.state.separator, self.state.object) = (Some(self.state.said.len() - 1), object);
         }
-        if is_digit && self.state.separator.is_some() {
-            return Ok(true);
-        }
-        if !self.end_separated_digits()? {
-            return Ok(false);
+        if self.state.separator.is_some() {
+            return Ok(byte.is_ascii_digit());
         }
         if !numerals::SEPARATORS.contains(&byte) || !self.may_have_a_separator()? {
             return self.read(byte);
@@ -308,27 +305,21 @@ impl<'a> Follower<'a> {
         if !is_a_group || is_an_item || self.state.number.is_some() || self.takes(b'\\')? {
             return Ok(false);
         }
-        self.takes_any(b".0123456789")
+        self.takes_any(b"0123456789")
     }
 
-    /// Reads the digits after the separator on trial, if there is one, as thousands or else as decimals. False
-    /// if they fit as neither.
-    fn end_separated_digits(&mut self) -> Result<bool> {
-        let Some(at) = self.state.separator.take() else { return Ok(true) };
-        let mut rest = self.state.said.split_off(at);
-        let separator = rest.remove(0);
-        if rest.len() == GROUP_DIGITS && !matches!(self.numeral(), Some(b"0" | b"-0")) {
-            self.state.group_end = Some(at + GROUP_DIGITS);
-        } else if separator == b',' && !rest.is_empty() && self.state.group_end != Some(at) {
-            rest.insert(0, b'.');
-        } else {
-            return Ok(false);
-        }
-        for byte in rest {
-            if !self.read(byte)? {
+    /// Leaves out the separator on trial, if a whole group has followed it. False if those digits do not fit.
+    fn end_group(&mut self) -> Result<bool> {
+        let State { separator, said, group_end, .. } = &mut self.state;
+        let Some(at) = separator.take_if(|at| said.len() > *at + GROUP_DIGITS) else {
+            return Ok(true);
+        };
+        *group_end = Some(at + GROUP_DIGITS);
+        for digit in said.split_off(at).into_iter().skip(1) {
+            if !self.read(digit)? {
                 return Ok(false);
             }
-            self.state.said.push(byte);
+            self.state.said.push(digit);
         }
         Ok(true)
     }
