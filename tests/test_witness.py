@@ -2,12 +2,14 @@
 
 import os
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from common import eventually, get, hearthmesh
 from pool import Pool
+from pool.date import Date
 
 SCENARIO = """pool = { stages = 2, pipelines = 2, spares = 0, verifiers = 1, gateways = 1, auditors = 1 }
 cheater = [{ volunteer = "s2-1", share = 1.0 }]"""
@@ -102,3 +104,34 @@ def test_a_checkpoint_that_takes_long_to_read_is_still_shown(pool: Pool) -> None
     checkpoint.write_bytes(saved)
     replica = pool.nodes[VERIFIER]["url"] + "/v1/replica"
     eventually(lambda: "a gateway has seen" in str(get(replica).get("fault")), "the new ledger stops")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="2823: a checkpoint keeps its first date")
+def test_a_checkpoint_that_was_dated_ahead_stops_no_restored_ledger(tmp_path: Path) -> None:
+    date = Date(tmp_path)
+    with Pool.up(tmp_path, SCENARIO) as pool:
+        disk, url = pool.nodes[VERIFIER]["data_dir"], pool.nodes[VERIFIER]["url"]
+        checkpoint = Path(pool.nodes[AUDITOR]["data_dir"]) / "checkpoint"
+        pool.command("backup", tmp_path / "backup")
+        pool.kill(VERIFIER)
+        pool.nodes[VERIFIER]["command"][:0] = date.prefix
+        date.set_off(600)
+        pool.restart(VERIFIER)
+        pool.catch_cheater()
+        eventually(checkpoint.exists, "the auditor has saved what it saw")
+        date.set_off(0)
+        # Time to be shown the checkpoint under the right date.
+        time.sleep(3)
+        pool.kill(VERIFIER, "gateway:0")
+        seen = checkpoint.read_bytes()
+        shutil.rmtree(disk)
+        (pool.files / "keys/verifier-0.pin").unlink(missing_ok=True)
+        hearthmesh("restore", tmp_path / "backup", "--data-dir", disk)
+        pool.start(VERIFIER)
+
+        def has_stopped() -> bool:
+            return "has seen a verdict" in str(get(url + "/v1/replica").get("fault"))
+
+        eventually(lambda: has_stopped() or checkpoint.read_bytes() != seen, "it is shown the checkpoint", 60)
+        if has_stopped():
+            pytest.fail("the restored ledger stops")

@@ -19,3 +19,5 @@
 - Trusted nodes could keep `checked` and give it back. But in one history a later verdict tainted the answer and was lost with its copies, and the answer would go from `tainted` to `checked`. `a_restore_vouches_for_no_answer_…` in `crates/trust/tests/labels/alike.rs` plays both.
 - The restored ledger's time could jump ahead, so that `expired` returns at once. By the date it would also expire young answers after any long outage, and drop them from lists. It would also say "never tainted" sooner.
 - Nodes could keep a recheck's outcome. Where that record is lost, a pair that showed its hop and has since dropped it looks like one that hid it. The test above holds that neither is stopped.
+
+An independent reading argued that a backup's own `checked` could stay, since such an answer is right in both histories. It was left as it is. The runbook promises `unverified`, a user who was told `tainted` would then be told `checked`, and a checked answer can still be tainted through the caches that it stands on.

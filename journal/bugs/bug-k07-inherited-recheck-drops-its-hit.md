@@ -23,3 +23,5 @@
 **Tests.** `test_a_tensor_that_is_withheld_after_a_restart_…` and `test_the_hit_of_a_draw_that_is_taken_over_counts` in `tests/test_inherited_duties.py`.
 
 **What is left.** A coarse draw is still erased if its volunteers do not show their tensors to the heir's auditor, or its job has given way. The ledger keeps a gateway's latest 1,024 rechecks.
+
+For the first there is no fix but that of bug 2242: the heir cannot tell a tensor that is withheld from one that was shown to the dead gateway's auditor and rightly dropped, and a coarse hop cannot be judged without it. The other two are bounds on what one gateway's key can make the ledger and the auditors hold. Larger ones only move the edge, and none was tried. `known_issue_k7_…` in `lost_rechecks.rs` shows the 1,025th recheck push out the first.

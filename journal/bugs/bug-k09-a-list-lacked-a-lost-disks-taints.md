@@ -19,3 +19,11 @@
 **Cost.** Each index is twice as large, and takes up to ten more syncs a second. At each start a gateway and its two neighbours send each other the whole window. A list looks each answer up twice.
 
 **What is left.** A pool with one gateway has no copies, which has a test that is expected to fail. Nor has a gateway whose next is down. A crash can cost the last tenth of a second, so the list still says `complete: false` after one.
+
+**For one gateway a fix is possible, and was not built.** Auditors could keep the copies, with the same code: `Index` would move to `host`, and pages would cross the outboxes' links both ways. It was weighed on paper only:
+
+- Each auditor would take the gateway's whole window on its disk, with up to ten syncs a second beside its audits.
+- An auditor whose threads hang has to answer every call at once, or its gateway closes the link and begins its watch anew. A page can wait 5 s for a scan.
+- An auditor's thief could read whose each receipt is, and plant lines in users' lists.
+
+Meanwhile no list is wrong: it says `complete: false`, and each receipt reads `tainted`.

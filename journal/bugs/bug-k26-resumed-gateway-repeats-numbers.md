@@ -13,3 +13,5 @@
 **Cost.** Receipts' ids are some 7 characters longer. Each leap stays in the ledger, at some 30 bytes.
 
 **What is left.** A finding that the resumed run makes before it hears a leader can still be taken for a repeat. Its taint is not, and its auditor has the draw reported as erased.
+
+`known_issue_k26_…` in `crates/trust/tests/outbox/counting.rs` shows it: nine hits that flag under a new run's id flag nobody under the old one's. No fix was built. Findings could leap as answers do, but the ledger takes a gap in their numbers for findings that are still to come, and replays later ones when those arrive. That rule would have to change too.

@@ -201,3 +201,21 @@ fn a_spool_of_format_1_counts_once_though_parts_of_it_are_imported_again() {
     }
     assert_eq!(ledger.blamed(), Some(three_hits().1));
 }
+
+#[test]
+#[should_panic(expected = "they are taken for repeats")]
+fn known_issue_k26_the_hits_of_a_resumed_run_count() {
+    let is_flagged_by = |later_run| {
+        let mut ledger = Ledger::new();
+        let (before, after) = ((1..10).map(silence).collect(), (10..19).map(hit).collect());
+        for (run, reports) in [(7, before), (later_run, after)] {
+            let mut run = Run::new(&ledger, 0, run);
+            run.gather(vec![begun(20)]);
+            run.gather(reports);
+            ledger.serve(0, &mut run.outbox);
+        }
+        ledger.blamed().is_some()
+    };
+    assert!(is_flagged_by(8));
+    assert!(is_flagged_by(7), "they are taken for repeats");
+}

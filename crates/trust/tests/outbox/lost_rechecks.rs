@@ -103,3 +103,14 @@ fn the_hits_of_inherited_draws_stand_among_few_uncounted_hops() {
     };
     assert!(blamed_if(true).1 > blamed_if(false).1);
 }
+
+#[test]
+#[should_panic(expected = "the oldest recheck has given way")]
+fn known_issue_k7_a_gateway_that_goes_leaves_only_its_latest_1024_rechecks() {
+    let first_lost = |silences| {
+        let Ledger { intake, judge, .. } = with_rechecks(2_000, silences).0;
+        intake.lost_rechecks(&judge, (&[FIRST], None), |_, _| true)[0].recheck.request
+    };
+    assert_eq!(first_lost(600), request(1));
+    assert_eq!(first_lost(1_025), request(1), "the oldest recheck has given way");
+}
