@@ -105,6 +105,16 @@ def test_an_edition_that_a_gateway_was_started_from_spreads_only_once_it_is_publ
         eventually(lambda: takers() == others, "all have it", 60)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of 2704: it cannot know what the ledger has")
+def test_nor_does_it_spread_from_a_gateway_that_starts_in_an_outage(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(1)) as pool:
+        pool.kill("verifier:0", "gateway:0")
+        pool.command("rotate", "issuer", "--offline")
+        pool.start("gateway:0")
+        given = eventually(lambda: fetch(pool.url + "/v1/pool.toml?for_node=true", 30), "it answers a node", 60)
+        assert tomllib.loads(given.decode())["edition"] == 1
+
+
 def test_no_gateway_takes_an_edit_that_the_ledger_has_not_saved(tmp_path: Path) -> None:
     with Pool.up(tmp_path, small(1)) as pool:
         file = desk_of(pool) / "pool.toml"

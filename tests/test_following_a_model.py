@@ -12,6 +12,7 @@ from pool import Pool, lay_out, own_loopback_address
 from test_draining import ask, last_event
 from test_exact import checked_answer
 from test_experts import MODEL as MIXTURE
+from upgrade.sample import restore_verifiers
 
 TINY = ["--model", "tiny", "--stages", 2]
 TO_ORIGINAL = ["change-model", "tiny", "--weights", "original", "--max-rows", 1000]
@@ -142,3 +143,21 @@ def test_guarded_volunteers_follow_to_a_model_that_is_not_converted(tmp_path: Pa
         for volunteer in volunteers:
             volunteer.says("(?s)Joined.*Joined", 120)
         checked_answer(pool)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2864: newcomers are given only the ledger's pool file")
+def test_a_newcomer_joins_before_a_restored_ledger_has_the_new_model_again(tmp_path: Path) -> None:
+    with Pool.by_hand(tmp_path, options=TINY) as pool:
+        file, backup, verifiers = Path(pool.cluster["pool"]), tmp_path / "ledger.backup", pool.named("verifier")
+        old = str(shutil.copy(file, pool.files / "old.toml"))
+        pool.command("backup", backup)
+        pool.command(*TO_ORIGINAL)
+        await_new_model(pool.url)
+        pool.kill(*pool.nodes)
+        for name in verifiers:
+            pool.nodes[name]["command"] = [word.replace(str(file), old) for word in pool.nodes[name]["command"]]
+        restore_verifiers(pool, backup)
+        pool.start("gateway:0")
+        eventually(lambda: get(pool.url + "/v1/status").get("majority"), "it has heard the ledger", 60)
+        newcomer = pool.volunteer("newcomer", pool.invite(1))
+        assert newcomer.says("Fetching|has yet to take") == "Fetching"

@@ -323,6 +323,12 @@ def test_code_with_no_fence_keeps_its_indents_and_stars(chat: Chat, page: Page) 
         button(page, "Clear the chat").click()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of 2274: this is good Markdown too")
+def test_a_formula_with_no_fence_keeps_its_stars(chat: Chat) -> None:
+    text = "(a *b) + (c* d)"
+    assert chat.ask("Repeat", text).locator(".said").text_content() == text
+
+
 def test_a_receipt_is_looked_up_with_its_label_in_front(page: Page, pool: Pool) -> None:
     shows(look_up(page, pool, "audited:" + complete(pool)["receipt"]), GOOD)
 

@@ -8,6 +8,8 @@
 
 **Fix.** Such a machine gets its old stages. Ten seconds later it is moved whole, if they have more machines than those that a newcomer would get. A first fix decided that at once, so machines that came back together changed names. It also passed over the first to return, so a gap could stay open for good.
 
+Gaps after a crash were [bug 2702](bug-2702-a-gap-stays-after-a-power-cut.md).
+
 **Tests.** `machines_with_several_stages_…` in `crates/dispatch/tests/placer.rs`, and `test_machines_with_several_stages_…` in `tests/test_joining.py`.
 
 **Cost.** A machine that has to fill a gap loads its old stages first.

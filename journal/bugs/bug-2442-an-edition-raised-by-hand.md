@@ -13,3 +13,5 @@
 **Test.** `test_a_number_that_is_raised_by_hand_makes_no_file_a_later_one` in `tests/test_upgrade.py`.
 
 **Cost.** None.
+
+**Expected to fail.** `known_issue_2442_…` in `crates/protocol/src/pool/succession.rs`. No rule at a node can pass it: format 2 kept no lineage, so the very same file is an honest one if format 2 signed editions that moved the address back. [Bug 2861](bug-2861-publish-was-refused-after-a-restore.md) is what refusing such a file cost.

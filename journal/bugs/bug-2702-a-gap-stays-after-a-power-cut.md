@@ -18,3 +18,5 @@ At first it always waited 10 minutes. An independent test had a reboot move a sp
 It keeps 120 seeds. Four plain cases are beside it, and `test_machines_with_several_stages_…` in `tests/test_joining.py` now also kills its machines.
 
 **Cost.** A machine with several stages is now moved when another one reboots for over 10 s and leaves a stage empty, as single ones are.
+
+**Expected to fail.** `known_issue_2702_…`, in the same file, shows the chain.

@@ -19,3 +19,7 @@ A verifier that is started from an edition publishes it, and so does a node whos
 **Test.** `test_an_edition_that_a_gateway_was_started_from_spreads_only_once_it_is_published` in `tests/test_editions.py`.
 
 **Cost.** In an outage, a node learns of an edition from a gateway no sooner than 5 s after that has started.
+
+It also caused [bug 2864](bug-2864-newcomers-wait-after-a-restore.md).
+
+**Expected to fail.** `test_nor_does_it_spread_from_a_gateway_that_starts_in_an_outage`, in the same file.

@@ -302,6 +302,23 @@ fn a_machine_that_a_reboot_has_moved_is_soon_back_where_it_is_needed_if_its_stag
     assert_eq!(pool.wait(40, &[3, 4]), [0, 1]);
 }
 
+#[test]
+#[should_panic(expected = "the last stage stays empty")]
+fn known_issue_2702_a_gap_that_takes_two_moves_is_not_filled() {
+    let mut pool = Pool::new(5, 0);
+    let hosts = [(1, 0), (2, 0), (2, 2)].map(|(stages, first)| Host::new(&mut pool, stages, first));
+    hosts.iter().for_each(|it| it.join(&mut pool));
+    for _ in 0..3_600 {
+        pool.wait(1, &[]);
+        for host in &hosts[1..] {
+            if host.obey(&mut pool) {
+                host.join(&mut pool);
+            }
+        }
+    }
+    assert_eq!(heads(&pool, &hosts, 5), [1; 5], "the last stage stays empty");
+}
+
 /// A machine with any number of stages.
 struct Host {
     /// Its numbers in the pool.

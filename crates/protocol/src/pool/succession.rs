@@ -248,6 +248,16 @@ mod tests {
         assert!(edited(&second, |_| {}).skips_past(&first));
     }
 
+    #[test]
+    #[should_panic(expected = "it undoes the move")]
+    fn known_issue_2442_a_node_takes_an_old_copy_whose_number_was_raised() {
+        let first = Pool { lineage: Default::default(), ..first() };
+        let mut moved = Pool { edition: first.edition + 1, ..first.clone() };
+        moved.gateways[0].address = "elsewhere:7100".into();
+        let raised = edited(&Pool { edition: 9, ..first }, |_| {});
+        assert!(!raised.succeeds(&moved), "it undoes the move");
+    }
+
     /// Anything that an operator may try, allowed or not.
     fn edit_at_random(pool: &mut Pool, rng: &mut StdRng) {
         let earlier = pool.clone();

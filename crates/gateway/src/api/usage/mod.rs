@@ -166,6 +166,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is spent twice")]
+    fn known_issue_k88_gateways_that_are_cut_off_each_spend_a_whole_budget() {
+        let [first, second] = <[Arc<Usage>; 2]>::default();
+        ask(&first, &ADA, 1_000).unwrap().charge(1_000);
+        assert!(ask(&second, &ADA, 1_000).is_err(), "it is spent twice");
+    }
+
+    #[test]
     fn what_a_request_set_aside_and_did_not_use_is_given_back() {
         let usage = Arc::<Usage>::default();
         drop(ask(&usage, &ADA, 5_000).unwrap());
