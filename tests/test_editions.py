@@ -105,6 +105,21 @@ def test_an_edition_that_a_gateway_was_started_from_spreads_only_once_it_is_publ
         eventually(lambda: takers() == others, "all have it", 60)
 
 
+def test_nor_does_it_spread_from_an_auditor_that_volunteers_dial_as_it_starts(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, small(3).replace("pipelines = 1", "pipelines = 4")) as pool:
+        desk, early = desk_of(pool), pool.nodes["auditor:0"]
+        hearthmesh("rotate", "gateway-0", "--offline", cwd=desk)
+        own = str(shutil.copy(desk / "pool.toml", pool.files / "own.toml"))
+        early["command"] = [word.replace(pool.cluster["pool"], own) for word in early["command"]]
+        # It asks this one first, and waits some seconds for it.
+        pool.signal("verifier:0", signal.SIGSTOP)
+        eventually(lambda: fetch(pool.nodes["verifier:1"]["url"] + "/v1/verdicts", 10), "the others lead", 60)
+        pool.kill("auditor:0")
+        pool.start("auditor:0").says("serving HTTP")
+        time.sleep(12)
+        assert not [name for name in pool.named("volunteer") if "new edition" in pool.log(name).read_text()]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of 2704: it cannot know what the ledger has")
 def test_nor_does_it_spread_from_a_gateway_that_starts_in_an_outage(tmp_path: Path) -> None:
     with Pool.up(tmp_path, small(1)) as pool:

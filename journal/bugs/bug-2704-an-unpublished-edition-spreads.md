@@ -9,6 +9,7 @@ Once, where the edition replaced their keys, the relay stopped and answers turne
 
 **Fix.** A node that has heard the ledger passes on the ledger's file in the place of one that it was started from. That goes for volunteers, newcomers, briefings and nodes that ask over HTTP, which now say so in their query.
 A gateway that has just started makes such an asker wait up to 5 s for the ledger's word; without that the finder's script still showed the bug.
+An independent test then found that a starting auditor still told the volunteers who dialled it at once. It now tells them when it has heard the ledger, or every verifier has failed it.
 An edition that a running gateway is handed by `publish` in an outage spreads as before. Auditors and the relay again ask a gateway only once every verifier has failed them; they still ask the verifiers at once.
 
 A plain `GET /v1/pool.toml` still gives the gateway's own file. After a restore that can be a published edition which the ledger has lost, and the operator must not edit an older one.
@@ -16,7 +17,7 @@ A plain `GET /v1/pool.toml` still gives the gateway's own file. After a restore 
 **What is left.** A node that cannot hear the ledger after its start passes its file on. It has to: that is how a gateway whose key was replaced in an outage gets back to its peers. So does one whose own key the edition replaces.
 A verifier that is started from an edition publishes it, and so does a node whose records the leader refuses for want of it.
 
-**Test.** `test_an_edition_that_a_gateway_was_started_from_spreads_only_once_it_is_published` in `tests/test_editions.py`.
+**Test.** `test_an_edition_that_a_gateway_was_started_from_spreads_only_once_it_is_published` and `test_nor_does_it_spread_from_an_auditor_…` in `tests/test_editions.py`.
 
 **Cost.** In an outage, a node learns of an edition from a gateway no sooner than 5 s after that has started.
 

@@ -473,7 +473,9 @@ impl Handler for LinkHandler {
                 link.confine(VOLUNTEER_QUEUE_BYTES);
                 link.accept(auditor.node.pool.max_message_bytes(2));
                 auditor.volunteers.add(link, invitation);
-                auditor.node.keyring.tell([link]);
+                if auditor.node.keyring.has_tried_ledger() {
+                    auditor.node.keyring.tell([link]);
+                }
                 reply.send(encode(&Ok::<_, Refusal>(())));
             }
             _ => link.close(),

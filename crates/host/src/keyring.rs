@@ -62,6 +62,8 @@ pub struct Keyring {
     register: RwLock<Arc<Register>>,
     /// Whether that has been current at some time. One from a peer may be older than the node's pool file.
     has_heard_ledger: AtomicBool,
+    /// Whether every verifier has at some time failed it in turn.
+    has_missed_ledger: AtomicBool,
     earlier_members: OnceLock<members::Members>,
     gateways_members: RwLock<members::Members>,
     /// The revocations that this node has heard of.
@@ -91,6 +93,7 @@ impl Keyring {
             pool: watch::Sender::new(pool),
             register,
             has_heard_ledger: AtomicBool::new(false),
+            has_missed_ledger: AtomicBool::new(false),
             earlier_members: OnceLock::new(),
             gateways_members: RwLock::default(),
             revocations,
@@ -118,6 +121,12 @@ impl Keyring {
     /// Notes that the register is current.
     pub fn handle_ledger_heard(&self) {
         self.has_heard_ledger.store(true, Relaxed);
+    }
+
+    /// For a node that [follows verifiers](Self::follow_verifiers): whether they have had their chance to show that the
+    /// ledger lacks its pool file. All volunteers [are told](Self::keep_telling) once they have.
+    pub fn has_tried_ledger(&self) -> bool {
+        self.has_heard_ledger.load(Relaxed) || self.has_missed_ledger.load(Relaxed)
     }
 
     /// As far as this node has followed it.
@@ -282,7 +291,9 @@ impl Keyring {
                             async { date_at(seat).await.map(|ms| self.follow_date(ms)) };
                         tokio::join!(hear_date, sleep(FOLLOW_EVERY));
                     }
-                    failures_in_a_row.fetch_add(1, Relaxed);
+                    if failures_in_a_row.fetch_add(1, Relaxed) + 1 == seats {
+                        self.pool.send_if_modified(|_| !self.has_missed_ledger.swap(true, Relaxed));
+                    }
                     has_failed.notify_one();
                 }
                 sleep(FOLLOW_EVERY).await;
