@@ -67,6 +67,8 @@ def test_lists_and_streams_outlive_each_gateways_disk_in_turn_though_the_verdict
         time.sleep(3)
         come_back(pool, "empty")
         eventually(lambda: pool.gateways[0].call("GET", "/readyz").ok, "it serves again", 60)
+        # It may have caught up from its peer alone.
+        eventually(lambda: pool.get("/v1/status")["majority"], "it reaches the ledger")
         pool.catch_cheater()
 
         def lose_once_the_other_has_all(lost: str, how: str) -> None:

@@ -133,3 +133,24 @@ def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path:
             return True
 
     eventually(moves_before_it_is_drawn, "a spoilt turn moves", 120)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of 2500: only caches carry the coin")
+def test_a_conversation_keeps_its_coin_at_another_gateway_though_it_is_too_old_to_move(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Otherwise only a real one is sent again whole. That 30 new coins fall alike has a chance of one in a billion."""
+    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0.5")
+    scenario = SCENARIO.replace("gateways = 12", "gateways = 2").replace("pipelines = 2", "pipelines = 1\nspares = 0")
+    with Pool.up(tmp_path, scenario) as pool, ThreadPoolExecutor(8) as users:
+        (first, other), prompts = pool.gateways, [words(60) for _ in range(30)]
+
+        def is_displaced(gateway: Gateway, prompt: list[int]) -> bool:
+            return bool(ask(gateway, prompt, max_tokens=1)["hearthmesh"].get("served_by"))
+
+        before, crowd = [is_displaced(first, it) for it in prompts], pool.new_token("crowd")
+        # A cache is too old after 1,024 further sessions.
+        list(users.map(lambda _: ask(first, words(2), crowd, max_tokens=1), range(1_100)))
+        if [is_displaced(other, it + words(20)) for it in prompts] != before:
+            pytest.fail("some have new coins")

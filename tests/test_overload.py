@@ -7,6 +7,7 @@ import os
 import random
 import resource
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -91,4 +92,9 @@ def test_each_request_gets_a_whole_answer_or_a_timely_refusal_and_no_user_starve
     outcomes = {(it.tokens, it.refusal) for it in requests}
     assert {(TOKENS, None)} < outcomes <= {(TOKENS, None), (0, 429), (0, 503)}
     assert max(it.first_word_s for it in requests) < 30
-    assert [user for user in range(USERS) if starves(user, requests)] == []
+    later = requests[LOSS_AT_S * REQUESTS_A_SECOND :]
+    held = Counter(it.user for it in requests[: -len(later)] if it.tokens and it.ended > later[0].began)
+    unserved = set(range(USERS)) - {it.user for it in later if it.tokens}
+    assert unserved <= {user for user, _ in held.most_common(1)}
+    assert all(it.refusal == 429 for it in later if it.user in unserved)
+    assert not any(starves(user, requests) for user in unserved)

@@ -11,3 +11,7 @@
 **Test.** `after_a_taint_a_canarys_conversation_is_sent_again_whole_as_a_real_one_is` in `crates/gateway/src/core/turns.rs`.
 
 **Cost.** None. A turn that cannot move to another gateway, because it is tainted or too old, still gets a new coin there.
+
+**Seen to fail** with the search passing over tainted turns again.
+
+**Expected to fail.** `test_a_conversation_keeps_its_coin_at_another_gateway_…` in `tests/test_moved_turns.py` shows the new coin of a turn that is too old. Turns that are young enough to move kept theirs.

@@ -29,3 +29,5 @@ A neighbour that is away excuses only the tensor that it holds. Each volunteer h
 | 2642: the auditor's word on which outputs are lost | those, and `a_pair_that_has_its_input_waits_for_nobody` |
 | 2644: the end of that wait | both of accomplices, and one of heirs |
 | 2644: an absent neighbour excuses only its own tensor | `an_accomplice_that_stays_away_…` |
+
+With one limit for all volunteers of a recheck again, 2645's test fails: the honest pair is not cleared.

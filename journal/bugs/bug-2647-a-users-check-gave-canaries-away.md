@@ -14,3 +14,5 @@ The same probe then gave 0.54 (0.45 to 0.62), and 0.47 (0.38 to 0.55) in `exact`
 **Tests.** `tests/test_checks_of_canaries.py`; `the_check_of_a_canary_in_exact_is_over_at_once_…` in `crates/dispatch/tests/gateway/draw.rs`.
 
 **Cost.** The check of a displaced answer takes as long as any other, and on a coarse route as much of the auditors.
+
+**No test is expected to fail** for the answer of several choices. It shows only in which of two audits ends first.

@@ -13,3 +13,5 @@
 **The rest.** The hit that could not be confirmed now counts as a hop that its volunteer alone has not shown. So it serves a term in quarantine, in `exact`, at every gateway. The same test holds it to that.
 
 **Cost.** That one hit never counts, and a cheater that behaves in `exact` is flagged only if it cheats again after its term. Nobody else is caught through that gateway meanwhile, as when no auditor is up.
+
+**No test is expected to fail.** One was tried, which lets the disk answer again just after the term begins. A hit then counted after all in 3 of 11 runs, probably by the look-back, so it would have passed by chance.

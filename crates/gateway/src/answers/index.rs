@@ -466,21 +466,23 @@ mod tests {
     #[tokio::test]
     async fn a_list_waits_for_no_crowd_of_followers() {
         let dir = tempfile::tempdir().unwrap();
-        let (index, scans) = (Index::new(dir.path()), Arc::new(Mutex::new(0)));
+        let (index, order) = (Index::new(dir.path()), Arc::new(Mutex::new(Vec::new())));
         fill(&index, 2);
         let scan = async |reader| {
-            let scans = scans.clone();
-            let count = move |_: &Line| {
-                *scans.lock() += 1;
+            let order = order.clone();
+            let note = move |_: &Line| {
+                order.lock().push(reader);
                 true
             };
-            index.scan(reader, (1, 0), 9, count).await
+            index.scan(reader, (1, 0), 9, note).await
         };
+        // No scan begins until all have asked.
+        let turn = index.scan_turn.lock().await;
         let followers = futures::future::join_all((0..30).map(|_| scan(Reader::Follower)));
-        let list = async { (scan(Reader::List).await, *scans.lock()) };
-        let (followed, (listed, scans_by_then)) = tokio::join!(biased; followers, list);
+        let (followed, listed, ()) =
+            tokio::join!(biased; followers, scan(Reader::List), async { drop(turn) });
         assert!(listed.is_some() && followed.iter().all(Option::is_some));
-        assert!(scans_by_then <= 3, "{scans_by_then} scans");
+        assert_eq!(order.lock().iter().position(|it| matches!(it, Reader::List)), Some(1));
     }
 
     #[test]
