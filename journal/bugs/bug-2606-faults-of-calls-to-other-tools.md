@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | A call that `allowed_tools` barred was streamed, or returned if `max_tokens` came first. | Its name was checked only where the answer could end. | The reader gives out nothing from such a call on. | `test_no_part_of_a_barred_call_is_given_out` |
 | After one led value, a later `delete_file` still became `delete_folder`. | Being led counted for the whole answer. | It counts for each call. | `test_a_later_call_keeps_its_name_though_a_value_of_the_first_was_led` |
-| A blank ended a name, so `delete all` was `delete`. A led model was refused for calling `r`, or `its name`. | Blanks were taken inside the quotation marks, and banned blanks never counted as leading. SmolLM2 copies our own example. | A name keeps its spaces. A second ban in a call counts, whatever it is. A forced model that begins to copy the example is led. | `test_tool_choice_says_whether_and_which_and_how_many`, and `a_model_that_copies_our_own_example_has_named_no_tool` |
+| A blank ended a name, so `delete all` was `delete`. A led model was refused for calling `r`, or `its name`. | Blanks were taken inside the quotation marks, and banned blanks never counted as leading. SmolLM2 copies our own example. | A name keeps its spaces. A second ban in a call counts, whatever it is. A forced model that begins to copy the example is led. | `test_tool_choice_says_whether_and_which_and_how_many`, and `a_forced_model_that_copies_our_own_example_has_named_no_tool` |
 | Beyond 60 required keys, a repeated one stood for a missing one. | Those are only counted. | An object that repeats a key loses its trial. | `very_many_required_keys_may_come_in_any_order` |
 
 **Cost.** Each token of an object on trial takes one more question to its grammar. Under `required`, with a template that knows no calls, a name that begins with `its` is led to one on offer, unless one of those begins so too.

@@ -767,7 +767,7 @@ mod tests {
     async fn a_call_to_a_tool_that_is_not_on_offer_keeps_its_name() {
         let tools = vec![Tool::new("charge", &Value::Null, false).unwrap()];
         let allowed = Allowed { tools, ..Allowed::default() };
-        let given = read(&published("qwen2_5"), &allowed, &call("refund", "{}")).await;
+        let given = read(&shared().model.text, &allowed, &call("refund", "{}")).await;
         assert_eq!(given.as_deref(), Some("|refund{}"));
     }
 

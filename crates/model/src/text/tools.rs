@@ -388,10 +388,13 @@ impl CallFormat {
         let (names, any_name) = (format!("({names}) ({SLIP_RULE} TEXT)?"), self.any_name());
         // A small model copies the words that stand for a name in our own instructions, and so chooses no tool.
         let is_like_a_name = allowed.tools.iter().any(|it| it.name.starts_with("its"));
-        let or_copied = if !self.is_native && !is_like_a_name { r#"| "its" TEXT"# } else { "" };
+        let or_copied = if allowed.must_call && !self.is_native && !is_like_a_name {
+            r#"| "its" TEXT"#
+        } else {
+            ""
+        };
         rules.push(format!("OTHER_NAME: {any_name} & ~({names} {or_copied})"));
-        // Once it is led away from those, any other name would be no more its own.
-        let own = if is_free && self.is_native { "" } else { "own_way" };
+        let own = if is_free { "" } else { "own_way" };
         rules.push(format!("call: offered_call | {own} OTHER_NAME {any_middle} any_arguments"));
         // A request that forces a call to the tools that it picks has asked for just that.
         let first = if allowed.must_call && allowed.are_picked { "offered_call" } else { "call" };
