@@ -17,3 +17,6 @@ These replace `test_a_call_that_lacks_a_blank_keeps_its_arguments`, whose first 
 **Still open.** A model that is led more often loses its unlisted arguments, since nothing tells them from invented ones. The second test's second case shows that, and is expected to fail.
 
 **Wrong guesses.** With any spelling in the mask, a led model wrote `{" name"`. With any arguments in the mask, SmolLM2 invented them in 11 calls of 11, and ran to `length` in 6.
+
+**Measured again.** The invented arguments are the model's own. In 45 required calls of SmolLM2-135M to such a tool, it never chose the empty object itself. The pool took that at a log-probability of -4.8 to -13.8 in 44, and in one let it write its arguments, which it began at -0.0.
+So an error in place of the lost arguments would fail nearly all such requests, which 20ced15e answered.
