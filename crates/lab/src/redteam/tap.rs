@@ -160,10 +160,8 @@ impl Tap {
         let rewind = ticket.rewinds.0.last().filter(|it| it.row == ticket.position);
         let back = rewind.map_or(0, |it| it.back);
         if ticket.position > 0 && resume.is_none() {
-            let is_early_chunk = job.input.rows().is_multiple_of(CHUNK_ROWS_MIN as usize)
-                && ticket.rows.is_power_of_two()
-                && ticket.rows <= STEP_ROWS_MAX;
-            if let Some(digest) = ticket.input.filter(|_| is_early_chunk) {
+            let renames = gives_a_name(job.input.rows() as u32, ticket.rows);
+            if let Some(digest) = ticket.input.filter(|_| renames) {
                 let (request, input) = (fingerprint(&ticket.request.0), fingerprint(&digest.hash));
                 _ = self.records.send(Box::new(move || Some(Record::Input { request, input })));
             }
@@ -212,6 +210,16 @@ impl Tap {
         let request = fingerprint(&request.0);
         _ = self.records.send(Box::new(move || Some(Record::Step { request, rows, back, at_us })));
     }
+}
+
+/// Whether an attempt is known by its input up to a step of so many `rows`, which makes so many `in_all`. The truth has
+/// a prompt's start at each power of two, and the whole of a short one. Only its last chunk is uneven.
+fn gives_a_name(rows: u32, in_all: u32) -> bool {
+    let is_known = match rows.is_multiple_of(CHUNK_ROWS_MIN) {
+        true => in_all.is_power_of_two(),
+        false => rows > 1,
+    };
+    is_known && in_all <= STEP_ROWS_MAX
 }
 
 fn first_step(job: &Job, computed: &Tensor, at_us: u64, signed_us: u64) -> Option<Box<TappedHop>> {
@@ -299,4 +307,33 @@ fn read_one(mut bytes: &[u8], texts: &mut Texts) -> impl Iterator<Item = TappedH
 
 fn now_us() -> u64 {
     (unix_s() * 1e6) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rows by which an attempt is known once it has taken these `steps`.
+    fn named_rows(steps: &[u32]) -> u64 {
+        let mut in_all = steps[0];
+        let first = TappedHop { input: in_all.into(), rows: in_all, ..Default::default() };
+        let mut records = vec![Record::Hop(first.into())];
+        for &rows in &steps[1..] {
+            in_all += rows;
+            let name = Record::Input { request: 0, input: in_all.into() };
+            records.extend(gives_a_name(rows, in_all).then_some(name));
+            records.push(Record::Step { request: 0, rows, back: 0, at_us: 0 });
+        }
+        let bytes = Vec::from_iter(records.iter().flat_map(encode));
+        read_one(&bytes, &mut Texts::default()).next().unwrap().input
+    }
+
+    #[test]
+    fn a_short_prompt_in_chunks_is_known_by_all_its_rows_and_by_none_of_its_answer() {
+        assert_eq!(named_rows(&[8, 5, 1, 1]), 13);
+        assert_eq!(named_rows(&[8, 8, 8, 3, 1, 4]), 27);
+        assert_eq!(named_rows(&[8, 8, 1, 3, 8]), 16);
+        assert_eq!(named_rows(&[8, 8, 8]), 16);
+        assert_eq!(named_rows(&[64, 64, 5]), 128);
+    }
 }
