@@ -27,7 +27,18 @@ The rows for 400 ms, 30 ms and 200 s were measured before volunteers that say th
 | Avoid whoever has held any one step. | 0 to 3,515: a step on its way makes a quick one look guilty. |
 | A window that grows by 2% in each round trip. | 0 at 30 ms too. But a neighbour's lies could then keep an honest volunteer from its share for a minute at a time. |
 
-**Why it was undone.** An independent drill paused one of two honest pipelines for 7 s in every 12, at 150 requests a second. About 600 of 8,220 requests failed, where none had before. That was put down to the windows, and not confirmed: a volunteer that is back from a pause would have a window of one. The same drill then showed no difference on quiet cores, or in the simulator, and the two builds were not optimised alike. So 298ef3ce may be sound, and is worth a fair comparison.
-A next attempt should lift the window of one that was silent, and run such a drill.
+**Why it was undone.** An independent drill paused one of two honest pipelines for 7 s in every 12, at 150 requests a second. About 600 of 8,220 requests failed, where none had before. That was put down to the windows, and not confirmed: a volunteer that is back from a pause would have a window of one. The same drill then showed no difference on quiet cores, or in the simulator, and the two builds were not optimised alike.
+
+**A fair comparison** then ran that drill on one build with a switch, both side by side on four cores of a very busy machine.
+
+| | with windows | without |
+| --- | --- | --- |
+| links of 40 to 60 ms, 3 runs: refused as overloaded | 0 | 0 |
+| on time | 89% to 96% | 94% to 99% |
+| links of 70 to 80 ms, 8 runs: refused as overloaded | 488 and 80, in two runs | 80, in one |
+| on time | 36% to 80%, and 66% on average | 47% to 79%, and 64% |
+
+In the simulator, 32 runs at 150 to 300 requests a second gave the same failures with both. With the windows back, all of `lab/tests/simulate.rs` passed, half of each stage included.
+So no harm was shown, but eight such runs cannot rule it out, and the windows stay out. A next attempt should lift the window of one that was silent, and run the drill on quiet cores.
 
 **Test.** `known_issue_half_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests` in `lab/tests/simulate.rs`.

@@ -150,3 +150,39 @@ fn moves(roster: &Roster) -> BTreeMap<Name, Name> {
     let serving = BTreeMap::from_iter(names(Standing::Serving));
     names(Standing::Away).filter_map(|(own, name)| Some((name, *serving.get(&own)?))).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_model::Class;
+    use hearthmesh_protocol::{
+        Address, Binding, BindingState, Change, PublicKey, Stage, VolunteerId, placed::LinkTerms,
+    };
+
+    use super::*;
+
+    /// Whether the first name of a machine that has moved leads to its second, which has this `standing`.
+    fn leads_on(standing: Standing) -> bool {
+        let (mut roster, own) =
+            (Roster::default(), LinkTerms::new(7, 1).claim([1; 32]).numbered(1));
+        for ((stage, standing), at) in Stage::all(2).zip([Standing::Away, standing]).zip(0..) {
+            let (terms, name) = (own.terms(stage), Name { stage, index: 0 });
+            let (id, key, class) = (VolunteerId(at.into()), PublicKey([at; 32]), Class::Exact);
+            let state = BindingState::Unsigned;
+            roster.apply(Change::Bind(Binding { terms, key, member: id, name, class, state }));
+            let (invitation, address, orders) =
+                (terms.serial, Address::Tcp(String::new()), Default::default());
+            roster.apply(Change::Member(
+                id,
+                Member { name, key, invitation, class, address, standing, orders },
+            ));
+        }
+        !moves(&roster).is_empty()
+    }
+
+    #[test]
+    #[should_panic(expected = "it only seems to be away")]
+    fn known_issue_2843_the_former_name_of_a_flagged_machine_leads_nowhere() {
+        assert!(leads_on(Standing::Serving));
+        assert!(leads_on(Standing::Flagged), "it only seems to be away");
+    }
+}

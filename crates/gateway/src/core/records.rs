@@ -419,4 +419,24 @@ mod tests {
         };
         assert_eq!(Vec::from_iter((0..5).filter(taints_its_answer)), [1, 3, 4]);
     }
+
+    #[test]
+    #[should_panic(expected = "only a real answer is made again")]
+    fn known_issue_2845_a_verdict_on_a_canarys_route_does_not_hold_up_the_answer_that_it_displaced()
+    {
+        let (book, mut dispatcher) =
+            (AnswerBook::for_tests(), crate::core::turns::tests::dispatcher());
+        let mut payload = hearthmesh_dispatch::Payload { rows: 1, ..Default::default() };
+        let departure = dispatcher.start(0, &mut payload, &[]).unwrap();
+        let (serial, _) =
+            dispatcher.end(0, &departure, hearthmesh_dispatch::Ending::Complete).unwrap();
+        let [real, displaced] = [(); 2].map(|()| Draft::new(UserId(0), &book));
+        real.enter(dispatcher.roster(), &departure);
+        real.link(&mut Records::new(book.clone()), serial, true);
+        displaced.enter_displaced(0);
+        displaced.note_canary(serial, true);
+        dispatcher.handle_flag(hearthmesh_protocol::PublicKey([0; 32]));
+        assert_eq!(real.is_fit(&dispatcher), Some(false));
+        assert_eq!(displaced.is_fit(&dispatcher), Some(false), "only a real answer is made again");
+    }
 }

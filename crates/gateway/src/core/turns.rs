@@ -297,7 +297,7 @@ impl Turns {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use hearthmesh_dispatch::{Config, Departure, Payload};
     use hearthmesh_model::{Class, Element, Matrix};
     use hearthmesh_protocol::{
@@ -309,7 +309,8 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    fn departure() -> Departure {
+    /// With one volunteer in each of two stages. Both have the key of all zeros.
+    pub(in crate::core) fn dispatcher() -> Dispatcher {
         let mut roster = Roster::default();
         for (stage, id) in Stage::all(2).zip([0, 1].map(VolunteerId)) {
             let member = Member {
@@ -338,7 +339,11 @@ mod tests {
         };
         let mut dispatcher = Dispatcher::new(config, roster);
         (0..2).for_each(|id| dispatcher.handle_reachable(VolunteerId(id), true));
-        dispatcher.start(0, &mut Payload { rows: 1, ..Payload::default() }, &[]).unwrap()
+        dispatcher
+    }
+
+    fn departure() -> Departure {
+        dispatcher().start(0, &mut Payload { rows: 1, ..Payload::default() }, &[]).unwrap()
     }
 
     /// With 4 MiB of tensors, however few of its rows can be reused. Gives the bytes of all that are parked.
