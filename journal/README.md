@@ -207,6 +207,8 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [measurements-of-version-1](measurements-of-version-1.md) | The promises, cost and scale before the fixes. |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | Each fix of version 1 that cost speed or availability. |
 | [histories-that-blame-cannot-tell-apart](histories-that-blame-cannot-tell-apart.md) | Why K14, K31, K34 and the rests of K35 and 2037 may have no fix. |
+| [a-review-of-the-histories](a-review-of-the-histories.md) | Most of the arguments that lost labels have no fix fell to an independent review. |
+| [contradictions](contradictions.md) | Where the documents promised less than the cooperative, and which of those are known issues. |
 | [what-rotate-cannot-undo](what-rotate-cannot-undo.md) | What a thief leaves behind, and the fixes that were considered. |
 | [full-scale](full-scale.md) | 4,000 volunteer processes on one machine. |
 | [the-whole-load](the-whole-load.md) | 4,000 volunteers in cells on 74 machines: seven bottlenecks, of which three are open. |

@@ -7,7 +7,7 @@ An independent reading of 20ced15e listed 30 places where a document promised le
 | | the promise | what stood against it | today |
 | --- | --- | --- | --- |
 | 1 | A cheater is flagged however it hides. | One right behind another was only stopped, and the page allowed just 6,000 failed attempts. | Behind another it is flagged, unless both withhold their tensor, which the promise excepts. The 6,000 have left the promise. **Known issues:** that limit, and a pair whose first hit a full check or a look-back found. |
-| 2 | If both holders withhold a tensor, the answers are tainted. | The page said so only of drawn answers. | The page has the cooperative's words again. **Known issue:** answers that nobody can show to be wrong end `unverified`. |
+| 2 | If both holders withhold a tensor, the answers are tainted. | The page said so only of drawn answers. | Settled by the cooperative's ruling: withholding taints only the answers whose drawn tensor was withheld. |
 | 3 | The ledger publishes a stop. | After a restore it may not. | The page had left the publishing out, and now has it. **Known issues:** a restore, a new model or a lower `max_rows` can leave a term unpublished. |
 | 7 | A fault costs time, and never a right answer. | An overloaded pool that lost a fifth of its machines failed 33% of requests. A coarse pair's power cut tainted answers. | The page now has this promise. A pair that has lost its hops computes them again. **Known issues:** pairs that cannot, and the 33%, which the list had not named. |
 | 8 | Nobody waits for data that may be recomputed. | With a hung disk an answer got a 503 after 24 s. | The page now has this promise. That request is [answered](bugs/bug-k65-hung-model-disk.md). **Known issue:** it first waits 15 s or more, and nobody is flagged through that gateway. |

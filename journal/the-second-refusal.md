@@ -23,7 +23,7 @@ Also its weaker test of floods, its mend of an overload that only its own floors
 
 ## Bugs that only its notes knew of
 
-All were seen on its code, and none has been tried on this.
+All were seen on its code. [The table of bugs](bugs/README.md) has their state on this.
 
 | bug | what happens | shown by |
 | --- | --- | --- |

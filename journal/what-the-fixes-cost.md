@@ -191,15 +191,16 @@ And for the last fixes. The ranges overlap in every row.
 
 ## Since 20ced15e
 
-`tests/manual/pool_speed.py` with SmolLM2-135M in W8, on 32 idle cores of an AMD EPYC. The two commits ran in turn, three times each: the median, and the range. 69a43a59 has most of the fixes, but not the new grammars, which this does not use.
+`tests/manual/pool_speed.py` with SmolLM2-135M in W8, on 32 idle cores of an AMD EPYC. The two commits ran in turn, three times each: the median, and the range. cd471994 has every fix on this path.
 
-| | 20ced15e | 69a43a59 |
+| | 20ced15e | cd471994 |
 | --- | --- | --- |
-| one stream, tokens a second | 92 (92 to 95) | 91 (81 to 97) |
-| 32 streams | 823 (778 to 824) | 797 (776 to 856) |
-| first token after 2,000, in seconds | 4.3 (4.1 to 4.3) | 4.1 (3.7 to 4.2) |
+| one stream, tokens a second | 83 (82 to 92) | 91 (88 to 95) |
+| 32 streams | 767 (762 to 828) | 803 (767 to 810) |
+| first token after 2,000, in seconds | 4.2 (3.8 to 4.3) | 4.3 (3.7 to 4.5) |
+| a whole run's CPU, in seconds | 106 (102 to 107) | 111 (103 to 111) |
 
-No difference shows. Each bug's file has its own cost, and these are the largest. Only those with counts were measured.
+The ranges overlap in every row. Each bug's file has its own cost, and these are the largest. Only those with counts were measured.
 
 | fix | cost |
 | --- | --- |
@@ -213,5 +214,8 @@ No difference shows. Each bug's file has its own cost, and these are the largest
 | [A model's own spelling of JSON](json-spellings.md) | A stream pauses while a value is on trial, and taking one back is a further session. On SmolLM2, 36 of 256 answers run to `max_tokens`, where 42 did, and one ends with `invalid_schema`, where none did. |
 | [2643](bugs/bug-2643-the-built-in-engine-could-not-repeat-a-batched-hop.md), [2648](bugs/bug-2648-a-later-turn-could-not-be-computed-again.md) | On one thread of a CPU, a lone row in a float class takes 1.6 to 1.7 times as long, and a prompt on K-quants 1.3 to 1.8. The furthest of 202 answers in `q8` is 0.06 nats off, where it was 0.02. |
 | [2275](bugs/bug-2275-a-call-went-to-another-tool.md) | With strict tools and a history of calls, 6 of 96 answers of SmolLM2 fail by name, where they were led to a tool on offer. |
-| [K9](bugs/bug-k09-a-list-lacked-a-lost-disks-taints.md), K2, [2621](bugs/bug-2621-tainted-read-unverified-after-a-restore.md) | A gateway's index is twice as large. After a start or a restore, look-ups of earlier answers wait for an auditor. |
+| [K9](bugs/bug-k09-a-list-lacked-a-lost-disks-taints.md), K2, [2621](bugs/bug-2621-tainted-read-unverified-after-a-restore.md) | A gateway's index is twice as large. After a start or a restore, look-ups of earlier answers wait for an auditor. If all auditors have new disks, they wait for every trusted node. |
+| [2820](bugs/bug-2820-an-auditor-was-no-witness.md) | Each auditor reads the ledger once a second. Its stolen key, with a verifier's, can stop the ledger. |
+| [2701](bugs/bug-2701-a-far-volunteer-never-gets-its-share-back.md), [2842](bugs/bug-2842-lost-hops-ran-out-of-time-in-their-queue.md) | A lost step on a far route is tried again after up to 0.5 s, and not 0.25. A pair can drag a recheck out for two hours. |
+| [2803](bugs/bug-2803-a-led-model-got-any-key.md), 2801, 2805, 2806 | Small models that have to be led do worse than at 20ced15e: 89 of 108 values were right, against 94, on a set that favours the schema's order, and 75 of 96 against 70 on another. They may call `its name`, or make up optional keys. |
 | [2483](bugs/bug-2483-no-answers-after-the-relays-rotation.md), K89 | Volunteers stay on a thief's relay for 25 s after `rotate`. In a converted pool, an upload cap overrides `--class`. |
