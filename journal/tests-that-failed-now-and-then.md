@@ -37,7 +37,7 @@ That check also noted that K98's test does not assert that its paired runs share
 | `test_large_frames_at_the_auditors_…` | [The product](bugs/bug-2880-long-frames-held-up-an-auditor.md). | Fixed, and the test is unchanged. |
 | `test_a_taint_reaches_a_later_turn_though_…` | The test's proxy. If its far end was down it left the caller's connection open, so a gateway's first call to its restarted peer ran out of time. Four tries in five were of no use, and there are twenty. | The proxy hangs up. Each of six first turns then moved, where none had. |
 | `both_kinds_of_scores_agree_with_a_drill` | The host. Its drill keeps 3.5 cores busy and must answer every request. On two cores it answered 9,669 of 10,876. | It takes three of nextest's places, so fewer pools run beside it. It can still fail on four slow cores. |
-| `test_each_request_gets_a_whole_answer_…`, in two runs of its load by hand | The test. It wanted each user to be given a new answer after the loss. In the run that was traced, the busiest user's first streams filled its share until the end. | Only the user who held most at the loss may get none, and only by 429s while a stream of its own is left. An independent check rejected a first mend that excused any user. At a load of 210 it still failed in two of two runs, in which two and four users got no new answer. The limit of 30 s [can still fail on a shared core](bugs/bug-2661-long-waits-in-an-overload-again.md). |
+| `test_each_request_gets_a_whole_answer_…`, in two runs of its load by hand | The test. It wanted each user to be given a new answer after the loss. In the run that was traced, the busiest user's first streams filled its share until the end. | Only the user who held most at the loss may get none, and only by 429s while a stream of its own is left. An independent check rejected a first mend that excused any user. It still depends on speed. At loads of 165 to 250, with 32 threads in the gateway, it failed in seven of eight runs: 2 to 40 users got no new answer. In the five that were read, those got only 429s, and each had a stream of its own left. The limit of 30 s [can still fail on a shared core](bugs/bug-2661-long-waits-in-an-overload-again.md). |
 | `a_list_waits_for_no_crowd_of_followers`, in 3 of 50 runs | The test. Quick scans could end before the list had asked. | No scan begins until all have asked, and the list must be the second. It passed 150 of 150. |
 | `test_lists_and_streams_outlive_…`, once | It read the verdicts at a gateway that was ready, but had not yet reached a majority. Why that read was refused is not known: 24 such reads were answered. | It waits for the majority. |
 | `a_cheater_is_flagged_and_the_verdict_outlives_the_leader_…`, again at a load of 150 | As above. | It takes two of nextest's places. |
