@@ -17,6 +17,6 @@ At first it always waited 10 minutes. An independent test had a reboot move a sp
 **Tests.** In `crates/dispatch/tests/placer.rs`, `moves_fill_every_gap_…` plays seeded pools of mixed machines that crash or leave, with a gateway's restart and downloads of up to 15 minutes. No move may stop a working pool or empty a stage early, the moves must end, and no gap may be left that one move would fill.
 It keeps 120 seeds. Four plain cases are beside it, and `test_machines_with_several_stages_…` in `tests/test_joining.py` now also kills its machines.
 
-**Cost.** A machine with several stages is now moved when another one reboots for over 10 s and leaves a stage empty, as single ones are.
+**Cost.** A machine with several stages is now moved when another one reboots for over 10 s and leaves a stage empty, as single ones are. A shift can make an outage longer: on SmolLM2 and a line of 10 Mbit/s, a machine was off for 90 s, and the pool gave 503s for 30 s after it was back, where it had given none. Half of that download was a stage that the shifted machine already had in another folder.
 
 **Expected to fail.** `known_issue_2702_…`, in the same file, shows the chain.
