@@ -12,6 +12,8 @@ If three digits follow, it is left out of the answer. Otherwise the number has e
 **Wrong guess.** At first any three digits counted, and before fewer the comma became a point. An independent test then had Gemma turn "Add 7,8" into 7.8 and 8, and "Add 15,230" into 15230 and 230.
 
 **Still open.** So where another key may follow, `2,450` is still 2, as in 20ced15e, and `19,99` is 19 anywhere. `test_a_number_keeps_its_thousands_though_another_key_is_due` is expected to fail.
+A further independent test found two more on SmolLM2-135M. Told of $23,750, it writes a point after `23`, and a call's integer is then 23, in 5 of 8 such prompts; 20ced15e had all right. Letting digits follow a point that was taken back would make 1999 of 19.99, and was not tried.
+And since [2803](bug-2803-a-led-model-got-any-key.md) leads to keys in their order, a rent of 1,450 before a currency is 1 again, as in 20ced15e.
 
 **Test.** `test_a_number_is_not_cut_at_a_separator`, `test_a_calls_number_keeps_its_thousands` and `test_a_model_that_was_led_to_its_json_keeps_its_thousands`.
 
