@@ -6,7 +6,7 @@ CI refused a submission for four tests, in a run that took 2,251 s where 1,000 a
 | --- | --- | --- | --- |
 | K99 | `test_upload_is_capped_…` | The test. It averaged a volunteer's first three lines of status, and on a slow host the first was from before the load: 0, 497 and 569 kbit/s. | It counts only lines from within the load. Its limits are the same, and on such a host the uncapped volunteer is still near its own. |
 | K99 | `test_the_only_volunteer_of_a_stage_holds_its_cap_…` | The failure above left two volunteers running, which took this one's work. | A fixture stops them. |
-| K100 | `test_a_canary_has_the_steps_guesses_…` | The test, by reading. One step lacked its guesses. A gateway sends none while its audits are 15 s behind, and the test compares two gateways whose audits differ. It did not fail again. | Each turn waits until they are under 5 s behind. |
+| K100 | `test_a_canary_has_the_steps_guesses_…` | The test, by reading. One step lacked its guesses. A gateway sends none while its audits are 15 s behind, and the test compares two gateways whose audits differ. | Each turn waits until they are under 5 s behind. That is not all: see below. |
 | K101 | `test_a_crowd_of_long_prompts_…` | [The product](bugs/bug-k101-a-prompt-fails-while-it-waits-its-turn.md). It failed at the first try. | Fixed, and the test is unchanged. |
 | K98 | `both_kinds_of_scores_agree_with_a_drill` | The test. Its yardstick was the mean of two simulated runs, 7.98, and one of them is the highest of 600, whose mean is 5.3. | That mean is corrected by the luck of the same two seeds among twenty. |
 | K102 | `streams_are_whole_and_right_…` | Its gaps are the processor time of replays. In five drills the longest was 0.9 to 1.6 s, of 2.5 allowed. | **Nothing.** It can still fail on starved cores. |
@@ -41,6 +41,9 @@ That check also noted that K98's test does not assert that its paired runs share
 | `a_list_waits_for_no_crowd_of_followers`, in 3 of 50 runs | The test. Quick scans could end before the list had asked. | No scan begins until all have asked, and the list must be the second. It passed 150 of 150. |
 | `test_lists_and_streams_outlive_…`, once | It read the verdicts at a gateway that was ready, but had not yet reached a majority. Why that read was refused is not known: 24 such reads were answered. | It waits for the majority. |
 | `a_cheater_is_flagged_and_the_verdict_outlives_the_leader_…`, again at a load of 150 | As above. | It takes two of nextest's places. |
+
+K100's test failed once more, at a load of about 180: one step of the real session lacked its guesses. By reading, there is a second cause. A route gets no guesses while its steps take 25 ms more than their best, and the test compares two sessions that met different loads. Nothing outside a gateway shows that, so the test cannot wait for it, and it is as it was.
+In the same run `test_overload.py` had a first word after 47 s, which is [bug 2661](bugs/bug-2661-long-waits-in-an-overload-again.md).
 
 ## A known issue that passed by chance
 
