@@ -43,7 +43,8 @@ That check also noted that K98's test does not assert that its paired runs share
 | `a_cheater_is_flagged_and_the_verdict_outlives_the_leader_…`, again at a load of 150 | As above. | It takes two of nextest's places. |
 
 K100's test failed once more, at a load of about 180: one step of the real session lacked its guesses. By reading, there is a second cause. A route gets no guesses while its steps take 25 ms more than their best, and the test compares two sessions that met different loads. Nothing outside a gateway shows that, so the test cannot wait for it, and it is as it was.
-In the same run `test_overload.py` had a first word after 47 s, which is [bug 2661](bugs/bug-2661-long-waits-in-an-overload-again.md).
+A second independent reader holds that the last assertion of `test_overload.py` is still looser than it was, by that one user.
+In the run at that load, `test_overload.py` had a first word after 47 s, which is [bug 2661](bugs/bug-2661-long-waits-in-an-overload-again.md).
 
 ## A known issue that passed by chance
 

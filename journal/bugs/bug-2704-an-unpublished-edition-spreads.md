@@ -21,6 +21,8 @@ A verifier that is started from an edition publishes it, and so does a node whos
 
 **Cost.** In an outage, a node learns of an edition from a gateway no sooner than 5 s after that has started.
 
+**A lead,** from an independent reading. A gateway tells volunteers and peers its edition once a peer has briefed it, which can be before it has heard the ledger. Only `/v1/pool.toml` waits the 5 s. That has not been run.
+
 It also caused [bug 2864](bug-2864-newcomers-wait-after-a-restore.md).
 
 **Expected to fail.** `test_nor_does_it_spread_from_a_gateway_that_starts_in_an_outage`, in the same file.

@@ -11,3 +11,4 @@
 **Test.** `the_gateways_part_in_an_expired_answer_…` in `crates/trust/tests/labels/window.rs`.
 
 **Cost.** Some two bytes in the ledger for each such answer. Beyond a million of them the oldest read `unverified`, as other answers do whose routes are given up.
+The test of a window's size notes displaced answers as the gateway now does, and so stores nothing for them. If one answer in fifty were displaced only in part, it would exceed its 1.3 MB.

@@ -87,3 +87,13 @@ fn known_issue_2037_an_answer_of_format_2_cannot_tell_twins_of_one_name_apart() 
     flag(&mut ledger, &cheater);
     assert_ne!(ledger.label(&answer), Label::Tainted, "its twin's flag taints it");
 }
+
+#[test]
+#[should_panic(expected = "its twin's flag taints it")]
+fn known_issue_2037_nor_a_twin_that_was_flagged_before_the_upgrade() {
+    let ([(honest, cheater), _], mut ledger) = (twins(), Ledger::new());
+    let mut run = ledger.start(0, 1);
+    let [answer, _] = answers_through(&mut ledger, &mut run, honest.holder_by_invitation());
+    flag(&mut ledger, &cheater);
+    assert_ne!(ledger.label(&answer), Label::Tainted, "its twin's flag taints it");
+}
