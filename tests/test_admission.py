@@ -316,7 +316,7 @@ def test_a_machine_that_has_moved_since_the_backup_is_soon_back(pool: Pool) -> N
 def test_a_start_by_mistake_takes_no_folder_of_format_2_from_its_pool(pool: Pool, node: str) -> None:
     pool.kill(node)
     disk = Path(pool.nodes[node]["data_dir"])
-    (disk / "format-3").rename(disk / "format-2")
+    next(disk.glob("format-*")).rename(disk / "format-2")
     for mark in disk.glob("of-pool-*"):
         mark.unlink()
     (pool.folder / "other").mkdir()
@@ -335,7 +335,7 @@ def test_a_start_by_mistake_takes_no_folder_of_format_2_from_its_pool(pool: Pool
 def test_a_gateway_refuses_another_pools_folder_of_format_2(pool: Pool) -> None:
     pool.kill("gateway:0")
     disk = Path(pool.nodes["gateway:0"]["data_dir"])
-    (disk / "format-3").rename(disk / "format-2")
+    next(disk.glob("format-*")).rename(disk / "format-2")
     for mark in disk.glob("of-pool-*"):
         mark.unlink()
     (pool.folder / "other").mkdir()

@@ -296,7 +296,7 @@ impl Judge {
         let model = |it: &Self| it.roster().register.pool.as_ref().map(|pool| pool.model);
         let before = model(self);
         self.membership.take_notice(notice);
-        if self.rules() == Rules::V3 && model(self) != before {
+        if self.rules() >= Rules::V3 && model(self) != before {
             self.records.handle_new_model();
         }
     }
@@ -364,7 +364,9 @@ impl Judge {
         hits.add(counted_ms, hit).then(|| self.tally.hits += 1)?;
         let untold = |told, since_ms| match rules {
             Rules::V2 => 0,
-            Rules::V3 => self.budget.untold_hops(told, self.applied.processes_since(since_ms)),
+            Rules::V3 | Rules::V4 => {
+                self.budget.untold_hops(told, self.applied.processes_since(since_ms))
+            }
         };
         let Some(proof) = hits.proof(&self.budget, self.budget.for_hits(id), untold) else {
             record.handle_hit(self.clock.now_ms);

@@ -44,7 +44,7 @@ impl Judge {
                 let notice = Notice::Revoke(serial, by);
                 let pool = self.roster().register.pool.as_ref();
                 // Version 2 took only the present issuer's.
-                if self.rules() == Rules::V3 || pool.is_some_and(|it| notice.is_from(it)) {
+                if self.rules() >= Rules::V3 || pool.is_some_and(|it| notice.is_from(it)) {
                     self.membership.take_notice(&notice);
                 }
             }

@@ -58,7 +58,7 @@ impl Records {
             (Signs::new(class, budget), Default::default());
         if let Some(earlier) = self.forgotten.remove(&key) {
             (hits, quarantine) = (earlier.hits, earlier.quarantine);
-            if rules == Rules::V3 {
+            if rules >= Rules::V3 {
                 signs = earlier.signs;
                 signs.handle_class(class, budget, rules);
             }
@@ -73,7 +73,7 @@ impl Records {
         let has_past = |it: &Record| {
             it.hits.tries() > 0
                 || it.quarantine.has_past()
-                || rules == Rules::V3 && it.signs.has_past()
+                || rules >= Rules::V3 && it.signs.has_past()
         };
         if let Some(record) = self.take(id).filter(|it| has_past(it)) {
             self.forgotten.insert(record.key, record);

@@ -72,7 +72,7 @@ fn stands(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> bool {
             .is_some_and(|it| it.covers(hop, audit.request, member.key))
     });
     signers.take(needed).count() == needed
-        || roster.register.rules == Rules::V3
+        || roster.register.rules >= Rules::V3
             && hop.is_attested_by_retired(pool, &audit.findings.attestations)
 }
 

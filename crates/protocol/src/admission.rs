@@ -33,7 +33,7 @@ impl Register {
     /// Whether `invitation` is to another stage for a machine that has joined by its link.
     fn is_move(&self, pool: &Pool, invitation: &Invitation) -> bool {
         let Some(own) = invitation.terms.link_use() else { return false };
-        self.rules == Rules::V3
+        self.rules >= Rules::V3
             && self.uses_of(own.link).any(|(it, _)| it == own)
             && self.was_issued(pool, invitation)
     }

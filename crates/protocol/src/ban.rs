@@ -32,6 +32,6 @@ impl Ban {
     pub fn is_from_unnamed_issuer(&self, register: &Register) -> bool {
         let Self::Revocation(serial, signature) = self else { return false };
         let has_signed = |key: &_| Notice::is_revocation_by(*key, *serial, signature);
-        register.rules == Rules::V3 && register.unnamed_issuers.iter().any(has_signed)
+        register.rules >= Rules::V3 && register.unnamed_issuers.iter().any(has_signed)
     }
 }

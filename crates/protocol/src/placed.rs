@@ -190,7 +190,7 @@ impl Register {
     /// one machine. That holds even if a restore has lost the name's binding.
     pub fn puts_out(&self, revoked: &Revoked, terms: Terms) -> bool {
         let is_revoked = |it: Terms| revoked.contains_key(&Serial::Invitation(it.serial));
-        let Some(own) = terms.link_use().filter(|_| self.rules == Rules::V3) else {
+        let Some(own) = terms.link_use().filter(|_| self.rules >= Rules::V3) else {
             return is_revoked(terms);
         };
         let is_own_name = |serial: &Serial| {
@@ -284,7 +284,7 @@ impl Roster {
         let flags = self.register.uses_of(own.link).filter(|(_, it)| self.is_flagged(it.member));
         let flagged = match self.register.rules {
             Rules::V2 => flags.count(),
-            Rules::V3 => BTreeSet::from_iter(flags.map(|(it, _)| it.machine())).len(),
+            Rules::V3 | Rules::V4 => BTreeSet::from_iter(flags.map(|(it, _)| it.machine())).len(),
         };
         if !self.register.admit_use(own)? && flagged >= FLAGS_TO_CLOSE {
             return Err(Refusal::LinkClosed);

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::decode;
 
 /// The newest version, which this program speaks, and in which it writes its own disk.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 /// All whose files it can read.
 pub const VERSIONS: RangeInclusive<u32> = 1..=VERSION;
 

@@ -37,7 +37,7 @@ impl Membership {
             self.expel(present.member, Standing::Revoked);
             self.expel(id, Standing::Revoked);
         }
-        if let Some(own) = lost.terms.link_use().filter(|_| self.rules() == Rules::V3) {
+        if let Some(own) = lost.terms.link_use().filter(|_| self.rules() >= Rules::V3) {
             self.to_flag.insert(id);
             self.stand_down_other_names(id);
             // Another machine may have taken a link for one meanwhile.
@@ -63,7 +63,7 @@ impl Membership {
         if let Some((&id, _)) = self.roster.members.iter().find(|(_, it)| it.key == flag.key) {
             self.expel(id, Standing::Flagged);
             self.stand_down_other_names(id);
-            self.to_flag.extend((self.rules() == Rules::V3).then_some(id));
+            self.to_flag.extend((self.rules() >= Rules::V3).then_some(id));
         }
     }
 
@@ -116,7 +116,7 @@ impl Membership {
         let is_revoked = register.puts_out(&register.revoked, terms);
         // Its signed binding shows that it was rightly invited back, though the verdicts on that may be lost.
         let lacks_verdict =
-            self.rules() == Rules::V3 && !register.bound.contains_key(&terms.serial);
+            self.rules() >= Rules::V3 && !register.bound.contains_key(&terms.serial);
         let standing = if self.has_flag(key) {
             Standing::Flagged
         } else if is_revoked {

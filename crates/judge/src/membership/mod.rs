@@ -215,7 +215,7 @@ impl Membership {
     /// Casts doubt on a member's work until this date.
     pub fn stop(&mut self, id: VolunteerId, date_ms: u64) {
         let Some(member) = self.member(id) else { return };
-        let by_key = (self.rules() == Rules::V3).then(|| member.holder());
+        let by_key = (self.rules() >= Rules::V3).then(|| member.holder());
         for holder in [member.holder_by_invitation()].into_iter().chain(by_key) {
             let earlier_ms = self.roster.stops.get(&holder).copied().unwrap_or(0);
             self.change(Change::Stop(holder, date_ms.max(earlier_ms + 1)));
@@ -229,7 +229,7 @@ impl Membership {
             Notice::Pool(next) => {
                 let follows = |pool: &SignedPool| match self.rules() {
                     Rules::V2 => next.is_later_than(pool) && next.keeps_cells_of(pool),
-                    Rules::V3 => next.succeeds(pool),
+                    Rules::V3 | Rules::V4 => next.succeeds(pool),
                 };
                 if self.roster.register.pool.as_ref().is_none_or(follows) {
                     self.change(Change::Pool(next.clone()));
@@ -252,7 +252,7 @@ impl Membership {
                 let named = register.bound.get(&serial).into_iter();
                 named.chain(placed.map(|(_, it)| it)).map(|it| it.member).collect()
             }
-            Rules::V3 => {
+            Rules::V3 | Rules::V4 => {
                 let news = [(Serial::Invitation(serial), signature)].into();
                 let out = register.bound.values().filter(|it| register.puts_out(&news, it.terms));
                 out.map(|it| it.member).collect()
@@ -282,14 +282,14 @@ impl Membership {
         let others = others.filter(|it| it.key != member.key);
         let holder = |name, terms: Terms, key| match self.rules() {
             Rules::V2 => Holder::by_invitation(name, terms.serial, key),
-            Rules::V3 => Holder::for_flag(name, terms, key),
+            Rules::V3 | Rules::V4 => Holder::for_flag(name, terms, key),
         };
         let own = self.terms(volunteer).map(|terms| holder(member.name, terms, member.key));
         let own = (own.unwrap_or(member.holder_by_invitation()), member.key);
         let others = others.map(|it| (holder(it.name, it.terms, it.key), it.key));
         let names = Vec::from_iter([own].into_iter().chain(others));
         for (holder, key) in names {
-            let flag = match self.rules() == Rules::V3 && self.may_return.contains(&holder.name) {
+            let flag = match self.rules() >= Rules::V3 && self.may_return.contains(&holder.name) {
                 true => Flag::on_drift(evidence, holder, key),
                 false => Flag::new(evidence, holder, key),
             };
@@ -341,7 +341,7 @@ impl Membership {
         let Some(terms) = self.terms(volunteer) else { return };
         for id in Vec::from_iter(self.roster.names_of_machine(terms).map(|(id, _)| id)) {
             match self.terms(id).map(|it| self.roster.admit_use(it)) {
-                Some(Err(Refusal::Revoked | Refusal::Contested)) if self.rules() == Rules::V3 => {
+                Some(Err(Refusal::Revoked | Refusal::Contested)) if self.rules() >= Rules::V3 => {
                     self.expel(id, Standing::Revoked);
                 }
                 Some(Err(_)) => self.leave(id),

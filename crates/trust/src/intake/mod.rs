@@ -212,11 +212,11 @@ impl Intake {
             Record::Finding(it)
                 if it.body.edition <= pool.edition
                     && (it.is_from(&pool)
-                        || judge.rules() == Rules::V3
+                        || judge.rules() >= Rules::V3
                             && it.body.hits().next().is_none()
                             && it.is_from_retired(&pool))
                     && (it.body.is_attested(&pool)
-                        || judge.rules() == Rules::V3 && it.body.is_attested_by_retired(&pool)) =>
+                        || judge.rules() >= Rules::V3 && it.body.is_attested_by_retired(&pool)) =>
             {
                 let mut finding = Cow::Borrowed(it);
                 // A key that is out of use is not guarded, and false counts would shield a cheater for good.
@@ -243,7 +243,7 @@ impl Intake {
         vet(pool.root, judge.roster(), &mut batch);
         verdicts.extend(judge.apply_unnumbered(&batch));
         for report in batch.reports {
-            if judge.rules() == Rules::V3 {
+            if judge.rules() >= Rules::V3 {
                 self.deadlines.follow(&report);
             }
             match report {
@@ -283,7 +283,7 @@ impl Intake {
     /// was first heard, and how many of its earlier hops at one volunteer the log may lack.
     fn inheritance(&self, judge: &Judge, found: &Found) -> Option<(u64, u64)> {
         let has_totals = found.subjects.iter().flatten().any(|it| it.begun.is_some());
-        let audit = found.audit().filter(|_| !has_totals && judge.rules() == Rules::V3)?;
+        let audit = found.audit().filter(|_| !has_totals && judge.rules() >= Rules::V3)?;
         // A recheck comes with its run's totals.
         let of_recheck = self.rechecks.owner_of(audit.request).zip(Some(0));
         let of_draw = || self.draws.owner_of(audit.request).zip(Some(HOPS_AHEAD_OF_A_DRAW_MAX));
