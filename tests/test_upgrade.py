@@ -18,7 +18,7 @@ from formats import FORMATS
 
 # upgrade/under_load.py records larger ones.
 SAMPLES = Path(os.environ.get("HEARTHMESH_SAMPLES", FORMATS))
-RELEASED = [f"{version}/{model}" for version in [1, 2] for model in sample.MODELS]
+RELEASED = [f"{version}/{model}" for version in [1, 2, 3] for model in sample.MODELS]
 
 
 class Upgraded(NamedTuple):

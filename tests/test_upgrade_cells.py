@@ -1,4 +1,4 @@
-"""A pool of format 2 with two cells, links, later routes and a changed model opens whole on these programs."""
+"""A released pool with two cells, links, later routes and a changed model opens whole on these programs."""
 
 import json
 from collections.abc import Iterator
@@ -11,16 +11,16 @@ from upgrade.sample import Json
 
 from formats import FORMATS
 
-BEFORE = json.loads((FORMATS / "2/cells.json").read_text())
+# The pool, its notes, and what its own release showed of it.
+Upgraded = tuple[Pool, Json, Json]
 
-Upgraded = tuple[Pool, Json]
 
-
-@pytest.fixture(scope="module")
-def upgraded(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Upgraded]:
-    with sample.unpacked(FORMATS / "2/cells.tar.xz", tmp_path_factory.mktemp("cells")) as (pool, notes):
+@pytest.fixture(scope="module", params=["2", "3"])
+def upgraded(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Upgraded]:
+    pinned = FORMATS / request.param
+    with sample.unpacked(pinned / "cells.tar.xz", tmp_path_factory.mktemp("cells")) as (pool, notes):
         cells.start(pool, notes)
-        yield pool, notes
+        yield pool, notes, json.loads((pinned / "cells.json").read_text())
 
 
 def await_routes(pool: Pool, receipts: Json) -> None:
@@ -34,25 +34,25 @@ def await_routes(pool: Pool, receipts: Json) -> None:
 
 
 def test_receipts_verdicts_and_members_read_the_same_in_both_cells(upgraded: Upgraded) -> None:
-    pool, notes = upgraded
-    on_several_routes = [it for it in BEFORE["receipts"].values() if len(it["route"]) > 2]
+    pool, notes, before = upgraded
+    on_several_routes = [it for it in before["receipts"].values() if len(it["route"]) > 2]
     assert {it["status"] for it in on_several_routes} >= {"audited", "tainted", "unverified"}
-    await_routes(pool, BEFORE["receipts"])
-    assert cells.read(pool, notes) == BEFORE
+    await_routes(pool, before["receipts"])
+    assert cells.read(pool, notes) == before
 
 
 def test_evidence_about_the_former_model_can_be_rechecked(upgraded: Upgraded) -> None:
-    pool, _ = upgraded
-    [index] = [it["index"] for it in BEFORE["verdicts"] if it["kind"] == "flagged"]
+    pool, _, before = upgraded
+    [index] = [it["index"] for it in before["verdicts"] if it["kind"] == "flagged"]
     file = pool.folder / "evidence"
     file.write_bytes(pool.gateways[0].call("GET", f"/v1/verdicts/{index}/evidence", pool.operator).content)
     assert "The verdict holds" in pool.command("evidence", "check", file)
 
 
 def test_an_open_link_takes_a_newcomer_and_a_revoked_machine_stays_out(upgraded: Upgraded) -> None:
-    pool, notes = upgraded
+    pool, notes, before = upgraded
     name = cells.run_member(pool, "newcomer", ["--join", notes["open_link"]]).says(r"Joined as (s\d-\d+)")
-    assert not any(name in roster for roster in BEFORE["volunteers"])
+    assert not any(name in roster for roster in before["volunteers"])
     revoked = cells.run_member(pool, "revoked", notes["revoked"]["options"])
     revoked.says("the operator withdrew the invitation")
     assert revoked.child.wait(60) == 1
@@ -61,14 +61,14 @@ def test_an_open_link_takes_a_newcomer_and_a_revoked_machine_stays_out(upgraded:
 
 
 def test_its_backup_is_restored_with_every_verdict_and_taint(upgraded: Upgraded) -> None:
-    pool, notes = upgraded
+    pool, notes, before = upgraded
     pool.kill(*pool.nodes)
     sample.restore_verifiers(pool, pool.folder / "ledger.backup")
     pool.restart(*pool.named("auditor"), *pool.named("gateway"))
     sample.await_service(pool)
     gateway = pool.gateways[0]
-    assert gateway.get("/v1/verdicts")["verdicts"] == BEFORE["verdicts"]
-    tainted = [it for it, was in BEFORE["receipts"].items() if was["status"] == "tainted"]
+    assert gateway.get("/v1/verdicts")["verdicts"] == before["verdicts"]
+    tainted = [it for it, was in before["receipts"].items() if was["status"] == "tainted"]
     assert {sample.look_up(gateway, it, notes["token"])["status"] for it in tainted} == {"tainted"}
     # Some are later than the backup, and format 2 had left them in no outbox. A verdict would miss those.
-    await_routes(pool, BEFORE["receipts"])
+    await_routes(pool, before["receipts"])
