@@ -4,7 +4,8 @@ use std::{fs, io};
 
 use walkdir::WalkDir;
 
-const SOURCES: [&str; 3] = ["src", "../model/src/language", "../exact/src/definition"];
+const SOURCES: [&str; 4] =
+    ["src", "../model/src/language", "../text/src/calibration", "../exact/src/definition"];
 
 fn main() -> io::Result<()> {
     let mut hasher = blake3::Hasher::new();

@@ -18,4 +18,4 @@ A flip in its tree of tokens gives a wrong mask. But a model's own token is judg
 
 **Not covered:** such a flip can change which fitting token a model is led to.
 
-**Tests.** The two in `crates/model/src/text/tokenizer.rs`, and those in `mod.rs` and `template.rs` beside it, and `a_flipped_bit_in_a_grammars_vocabulary_fails_the_answers_that_have_that_token`.
+**Tests.** The two in `crates/text/src/tokenizer.rs`, and those in `mod.rs` and `template.rs` beside it, and `a_flipped_bit_in_a_grammars_vocabulary_fails_the_answers_that_have_that_token`.

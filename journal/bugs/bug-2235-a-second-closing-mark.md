@@ -8,4 +8,4 @@
 
 **Fix.** Not if the prefill closes it.
 
-**Test.** `a_prefill_that_closes_the_open_thinking_gets_no_second_mark` in `crates/model/src/text/thinking.rs`.
+**Test.** `a_prefill_that_closes_the_open_thinking_gets_no_second_mark` in `crates/text/src/thinking.rs`.

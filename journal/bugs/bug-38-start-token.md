@@ -7,7 +7,7 @@
 **Fix.** Chats, and the canaries that imitate them, go through `Text::prompt`, which adds the token unless it is there.
 A SentencePiece file that names no start token gets llama.cpp's default, and any other that wants one and names none is refused.
 
-**Tests.** `a_chat_has_one_start_token_*`, in `crates/model/tests/text` and `tests/test_right_answers.py`.
+**Tests.** `a_chat_has_one_start_token_*`, in `crates/text/tests/text` and `tests/test_right_answers.py`.
 
 **Cost.** None.
 

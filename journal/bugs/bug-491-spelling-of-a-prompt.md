@@ -5,7 +5,7 @@
 **Cause.** MiniJinja has Rust's floats and Unicode's whitespace, and departs from Jinja2 in other small ways: strings inside a printed list, the options of `tojson`, sorting beyond ASCII,
 `is sequence` for a string or a dict, and a dict's methods, which Jinja finds under `spec.items` and `spec['items']`.
 
-**Fix.** `crates/model/src/text/python.rs` has one writer for Python's `str`, `repr` and `json.dumps`. Printing, `~` and the filters that make text all use it. The rest is replaced there too.
+**Fix.** `crates/text/src/python.rs` has one writer for Python's `str`, `repr` and `json.dumps`. Printing, `~` and the filters that make text all use it. The rest is replaced there too.
 A few methods for which Rust has other classes of characters, such as `isdigit`, refuse text that is not ASCII.
 
 **Tests.** `test_a_prompt_is_spelt_as_python_would_spell_it` in `tests/test_right_answers.py` holds 27 ways of writing 25 values against Python.

@@ -9,7 +9,7 @@
 
 **Cause.** As in [bug 491](bug-491-spelling-of-a-prompt.md), MiniJinja departs from Jinja2.
 
-**Fix.** `crates/model/src/text/python.rs` has a generator, which may not be printed, and its own `indent`, `escape`, `e`, `min` and `max`. Four of the 19 were left, as [bug 594](bug-594-pythons-types-in-a-template.md).
+**Fix.** `crates/text/src/python.rs` has a generator, which may not be printed, and its own `indent`, `escape`, `e`, `min` and `max`. Four of the 19 were left, as [bug 594](bug-594-pythons-types-in-a-template.md).
 
 **Tests.** Five more spellings in `test_a_prompt_is_spelt_as_python_would_spell_it`, and `test_a_template_has_pythons_types`, in `tests/test_right_answers.py`.
 

@@ -8,7 +8,7 @@
 
 **Cause.** MiniJinja has no such types, and its operators cannot be replaced.
 
-**Fix.** In `crates/model/src/text/python.rs` each operator's instruction becomes a jump to a guard, which sees the operands before MiniJinja does. `+` then escapes as Jinja does.
+**Fix.** In `crates/text/src/python.rs` each operator's instruction becomes a jump to a guard, which sees the operands before MiniJinja does. `+` then escapes as Jinja does.
 These get an error that names them: printing, comparing or slicing a range, a view or a generator; a method, an index or a filter for texts on what `safe` or `escape` gave; and `autoescape`.
 
 **Test.** `test_a_template_has_pythons_types` in `tests/test_right_answers.py`.

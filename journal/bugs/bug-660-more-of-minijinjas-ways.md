@@ -14,7 +14,7 @@
 
 **Cause.** MiniJinja departs from Jinja2. What was left is [bug 661](bug-661-scopes-and-attributes-in-a-template.md).
 
-**Fix.** In `python.rs` and `template.rs` of `crates/model/src/text`.
+**Fix.** In `python.rs` and `template.rs` of `crates/text/src`.
 
 **Tests.** `test_a_template_has_pythons_types` in `tests/test_right_answers.py`, and `a_template_that_python_would_read_otherwise_is_refused` in the model's crate.
 

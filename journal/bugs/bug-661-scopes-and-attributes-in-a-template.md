@@ -15,7 +15,7 @@ A loop's `if`, and a filter on a generator, ran too early. A slice of a list sor
 
 **Fix.** The default is now to refuse, with an error that names the construct.
 
-| Where, in `crates/model/src/text` | What is accepted |
+| Where, in `crates/text/src` | What is accepted |
 | --- | --- |
 | `subset.rs`, on the syntax tree, as the model is loaded | `if`, `for` with no `else`, `set`, `break`, `continue`, `generation`, and macros at the top with constant defaults. `loop` only by its attributes |
 | `python.rs`, once it is reached | The filters, tests and methods on three lists. `format` for plain fields, and `/`, `//`, `%` and `**` for integers. A generator is used again only after a loop has come to its end |

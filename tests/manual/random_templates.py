@@ -1,7 +1,7 @@
 """Renders random templates, here and in `transformers`. Exits 1 if both give a text, and the two differ.
 
     pip install transformers jinja2
-    cargo build --release -p hearthmesh-model --example tokenize
+    cargo build --release -p hearthmesh-text --example tokenize
     SEED=1 python tests/manual/random_templates.py MODEL.gguf COUNT
 """
 

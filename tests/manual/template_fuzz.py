@@ -1,7 +1,7 @@
 """Renders random chats with each template, here and in `transformers`. Exits 1 if both give a text, and the two differ.
 
     pip install transformers jinja2 && pip install --no-deps trl      # trl has many models' templates in chat_templates/
-    cargo build --release -p hearthmesh-model --example tokenize
+    cargo build --release -p hearthmesh-text --example tokenize
     python tests/manual/template_fuzz.py MODEL.gguf CHATS TEMPLATE-FILE...
 """
 

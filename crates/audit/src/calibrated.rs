@@ -108,7 +108,9 @@ pub(crate) fn convert(
     stages: usize,
     options: &Options,
 ) -> Result<(Language, Quality), ModelError> {
-    let anew = || Language::convert(whole, stages, options, calibration::measure);
+    let anew = || {
+        Language::convert(whole, stages, options, hearthmesh_text::sessions, calibration::measure)
+    };
     match Conversions::for_source(whole) {
         Some(cache) => cache.get(whole, (stages, options.weights), anew),
         None => anew(),

@@ -150,7 +150,8 @@ mod tests {
         let get = |cache: &Conversions, source: &Gguf, stages| {
             let convert = || {
                 conversions.set(conversions.get() + 1);
-                Language::convert(&tiny(), stages, &Weights::W8.into(), calibration::measure)
+                let (options, sessions) = (Weights::W8.into(), hearthmesh_text::sessions);
+                Language::convert(&tiny(), stages, &options, sessions, calibration::measure)
             };
             let (model, quality) = cache.get(source, (stages, Weights::W8), convert).unwrap();
             (model.manifest().hash(), quality.to_string())

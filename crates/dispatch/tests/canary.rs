@@ -3,10 +3,8 @@
 use std::collections::HashSet;
 
 use hearthmesh_dispatch::canary::{BUILT_IN_CORPUS, Coin, Prompts, SHARE};
-use hearthmesh_model::{
-    language::tiny,
-    text::{Message, Text},
-};
+use hearthmesh_model::language::tiny;
+use hearthmesh_text::{Message, Text};
 use rand::{SeedableRng, rngs::StdRng};
 
 #[test]

@@ -9,11 +9,8 @@ use std::{collections::VecDeque, env, error::Error, fs, io, sync::Arc};
 
 use hearthmesh_batching::{Keeping, Step, to_rows};
 use hearthmesh_exact::cpu::{Cpu, CpuOptions};
-use hearthmesh_model::{
-    ExactStage, Matrix, Model,
-    language::Compute,
-    text::{Sampling, Steering},
-};
+use hearthmesh_model::{ExactStage, Matrix, Model, language::Compute};
+use hearthmesh_text::{Sampling, Steering};
 
 /// In every vocabulary.
 const TOKENS: std::ops::Range<u32> = 3..250;

@@ -7,7 +7,8 @@ use std::{env, error::Error, fs, sync::Arc, time::Instant};
 
 use hearthmesh_audit::Calibrated;
 use hearthmesh_engine::{Guarded, Options, Step, open};
-use hearthmesh_model::{Class, Element, Matrix, Model, Tensor, text::Text};
+use hearthmesh_model::{Class, Element, Matrix, Model, Tensor};
+use hearthmesh_text::Text;
 
 const PROSE: &str = include_str!("../../../docs/architecture.md");
 const CHUNK_ROWS: usize = 128;

@@ -12,8 +12,9 @@ use std::{error::Error, io::stdin, sync::Arc};
 use hearthmesh_audit::{Block, Calibrated, Transformer};
 use hearthmesh_emulator::Recording;
 use hearthmesh_engine::{Backend, Guarded, Options, Remote, Step, classes, open};
-use hearthmesh_model::{Class, Element, Matrix, Model, Tensor, text::Text};
+use hearthmesh_model::{Class, Element, Matrix, Model, Tensor};
 use hearthmesh_protocol::Stage;
+use hearthmesh_text::Text;
 use rand::Rng;
 use serde_json::json;
 

@@ -9,7 +9,8 @@ use std::{error::Error, io::stdin, sync::Arc};
 
 use hearthmesh_audit::{Calibrated, Expected, Form};
 use hearthmesh_engine::{Backend, Checked, Guarded, Options, References, Step, open};
-use hearthmesh_model::{Class, Element, Tensor, text::Text};
+use hearthmesh_model::{Class, Element, Tensor};
+use hearthmesh_text::Text;
 use serde_json::json;
 
 const STAGES: usize = 8;

@@ -7,12 +7,9 @@ use hearthmesh_engine::read_backend_answer;
 use hearthmesh_gateway::api::{Endpoint, inference_request};
 use hearthmesh_host::operator::{Grant, Rights};
 use hearthmesh_ledger::Head;
-use hearthmesh_model::{
-    WIDTH_MIN,
-    language::tiny,
-    text::{Message, Template, Text},
-};
+use hearthmesh_model::{WIDTH_MIN, language::tiny};
 use hearthmesh_protocol::{Invitation, Name, Pass, Peer, Pool, PublicKey, SignedPool, digest_of};
+use hearthmesh_text::{Message, Template, Text};
 use hearthmesh_verifier::{Checkpoint, Listing, Reader};
 use serde::Deserialize;
 use serde_json::json;

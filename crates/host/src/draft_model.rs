@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_audit::Form;
 use hearthmesh_model::{Model, STAGES_MIN, language::Manifest};
+use hearthmesh_text::Text;
 
 /// What a gateway says before the reason why it cannot load a draft model.
 pub const UNUSABLE: &str =
@@ -33,9 +34,11 @@ pub fn find(model: &Model) -> Result<Option<Model>> {
 
 /// Sees that `draft` can draft for `model`, and gives the number of tokens that both have.
 pub fn check(draft: &Model, model: &Model) -> Result<usize> {
-    let ours = model.language().context("only a language model can have a draft model")?.text()?;
+    let ours =
+        Text::load(model.language().context("only a language model can have a draft model")?)?;
     let language = draft.language().filter(|_| draft.is_converted());
-    let theirs = language.context("a draft model must be a language model in integers")?.text()?;
+    let theirs =
+        Text::load(language.context("a draft model must be a language model in integers")?)?;
     let (count, wanted) = (theirs.vocabulary(), ours.vocabulary());
     let rule = "a draft model must have the same tokenizer as the pool's model";
     // The sizes of one family often pad its vocabulary differently, with tokens that spell nothing.

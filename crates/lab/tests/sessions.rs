@@ -11,7 +11,8 @@ use hearthmesh_lab::{
     record::Stream,
     scenario::{Attack, InputKind, Traffic},
 };
-use hearthmesh_model::{Class, Matrix, Model, text::Text};
+use hearthmesh_model::{Class, Matrix, Model};
+use hearthmesh_text::Text;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;

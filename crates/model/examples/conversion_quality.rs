@@ -6,14 +6,12 @@
 
 use std::{env, error::Error, fs, io, path::Path, time::Instant};
 
-use hearthmesh_model::{
-    language::{
-        Ends, Gguf,
-        convert::{Options, Quality, Sessions, convert, is_hub_folder, open_hub_folder},
-        tiny,
-    },
-    text::Text,
+use hearthmesh_model::language::{
+    Ends, Gguf,
+    convert::{Options, Quality, Sessions, convert, is_hub_folder, open_hub_folder},
+    tiny,
 };
+use hearthmesh_text::{Text, sessions};
 
 const STAGES: usize = 8;
 const CHUNK: usize = 512;
@@ -35,7 +33,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             Some(("without", name)) => options.without.push(serde_json::from_value(name.into())?),
             Some(("text", file)) => {
                 let held_out = chunks(&Text::of(&ends)?, &fs::read_to_string(file)?)?;
-                let built_in = Sessions::built_in(&ends, options.weights)?;
+                let built_in = sessions(&ends, options.weights)?;
                 options.sessions = Some(Sessions { held_out, ..built_in });
             }
             _ => return Err(format!("`{setting}` is no setting").into()),
@@ -46,7 +44,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let stages: Vec<_> =
         (0..STAGES).map(|at| at * layers / STAGES..(at + 1) * layers / STAGES).collect();
     let (start, mut bytes) = (Instant::now(), [0; 2]);
-    let mut quality = convert(&source, &stages, &options, |position, file| {
+    let mut quality = convert(&source, &stages, &options, sessions, |position, file| {
         bytes[usize::from(position.is_none())] += file.write(&mut io::sink())?;
         Ok(())
     })?;

@@ -3,10 +3,8 @@
 use std::{env, error::Error, hint::black_box, time::Instant};
 
 use hearthmesh_audit::Calibrated;
-use hearthmesh_model::{
-    Model,
-    text::{Sampling, Text},
-};
+use hearthmesh_model::Model;
+use hearthmesh_text::{Sampling, Text};
 
 /// The least of several tries, since other work only ever adds to it.
 fn microseconds<T>(mut work: impl FnMut() -> T) -> u128 {

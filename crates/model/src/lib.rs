@@ -1,4 +1,4 @@
-//! Model files, text, hardware classes and the reference.
+//! Model files, hardware classes and the reference.
 //!
 //! A [`Model`] is a [`Language`] model or the stand-in, cut into stages. The *reference* of a stage is
 //! its result in `f32`, or in integers if the model was converted, with the same bits on every processor.
@@ -18,7 +18,6 @@ mod sealed;
 mod stalls;
 mod stand_in;
 mod tensor;
-pub mod text;
 mod tokens;
 
 pub use class::Class;
@@ -29,7 +28,7 @@ pub use known::KnownAnswers;
 pub use language::{ExactSession, ExactStage, Language};
 pub use model::Model;
 pub use rewinds::{Rewind, Rewinds};
-pub use sealed::Seal;
+pub use sealed::{Seal, stop_unless};
 pub use stalls::disk_stall;
 pub use stand_in::Weights;
 pub use tensor::{Matrix, ShapeError, Tensor};

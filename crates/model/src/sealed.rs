@@ -72,7 +72,7 @@ impl Seal {
 }
 
 /// Ends the process if a check of what it holds in memory has failed.
-pub(crate) fn stop_unless(is_intact: bool) {
+pub fn stop_unless(is_intact: bool) {
     assert!(
         is_intact,
         "the model's weights are damaged in memory; test this machine's memory, and start again"

@@ -7,10 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_model::{
-    Matrix,
-    text::{Message, Text, TextError},
-};
+use hearthmesh_model::Matrix;
+use hearthmesh_text::{Message, Text, TextError};
 use rand::{Rng, seq::IndexedRandom};
 use rand_distr::StandardNormal;
 

@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use hearthmesh_audit::{Block, Calibrated, Dither};
 use hearthmesh_emulator::{Arithmetic, Emulate, Recording};
 use hearthmesh_engine::{Options, open};
-use hearthmesh_model::{
-    language::{Attention, Cache, Machine},
-    text::Text,
-};
+use hearthmesh_model::language::{Attention, Cache, Machine};
+use hearthmesh_text::Text;
 use rand::{Rng, seq::IndexedRandom};
 use safetensors::SafeTensors;
 

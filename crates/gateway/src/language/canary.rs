@@ -13,10 +13,8 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use futures::FutureExt;
 use hearthmesh_dispatch::SessionError;
-use hearthmesh_model::{
-    Tensor,
-    text::{Sampling, Steering},
-};
+use hearthmesh_model::Tensor;
+use hearthmesh_text::{Sampling, Steering};
 use parking_lot::Mutex;
 use rand::Rng;
 use tokio::{

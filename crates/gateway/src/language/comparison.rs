@@ -2,11 +2,9 @@
 //!
 //! The user's word is all there is for what the answer was, so nothing follows for any volunteer.
 
-use hearthmesh_model::{
-    Class, Element, Matrix, Tensor,
-    text::{Sampling, Steering},
-};
+use hearthmesh_model::{Class, Element, Matrix, Tensor};
 use hearthmesh_protocol::{Roster, StageSet};
+use hearthmesh_text::{Sampling, Steering};
 use serde::Deserialize;
 
 use super::{

@@ -13,10 +13,8 @@ use std::{
 };
 
 use async_trait::async_trait;
-use hearthmesh_model::{
-    Tensor,
-    text::{Allowed, Decoder, Pick, Sampling, Steering},
-};
+use hearthmesh_model::Tensor;
+use hearthmesh_text::{Allowed, Decoder, Pick, Sampling, Steering};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use self::trials::{Ban, Standing, Trials};

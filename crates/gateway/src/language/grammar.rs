@@ -34,8 +34,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use hearthmesh_model::text::{Allowed, CallFormat, Text, Tool};
 use hearthmesh_protocol::{decode, encode};
+use hearthmesh_text::{Allowed, CallFormat, Text, Tool};
 use llguidance::{
     Matcher, ParserFactory, TokenParser,
     api::TopLevelGrammar,
@@ -644,11 +644,8 @@ mod tests {
     use std::{sync::Arc, thread};
 
     use hearthmesh_audit::Calibrated;
-    use hearthmesh_model::{
-        Model,
-        language::tiny,
-        text::{Allowed, CallReader, Part, Sampling},
-    };
+    use hearthmesh_model::{Model, language::tiny};
+    use hearthmesh_text::{Allowed, CallReader, Part, Sampling};
     use rand::{Rng, SeedableRng, rngs::StdRng};
     use serde_json::{Value, json};
 

@@ -14,10 +14,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_model::{
-    Matrix, Tensor,
-    text::{Pick, Sampling, Steering},
-};
+use hearthmesh_model::{Matrix, Tensor};
+use hearthmesh_text::{Pick, Sampling, Steering};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 

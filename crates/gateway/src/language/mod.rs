@@ -30,7 +30,8 @@ use std::{
 
 use anyhow::Result;
 use hearthmesh_dispatch::canary::Prompts;
-use hearthmesh_model::{Language, Model, Tensor, text::Text};
+use hearthmesh_model::{Language, Model, Tensor};
+use hearthmesh_text::Text;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 pub(super) use self::canary::Displaced;
@@ -75,7 +76,7 @@ impl Completions {
     /// Canaries' words come from `corpus`. None for the stand-in.
     pub fn open(model: &Model, context: usize, corpus: &str) -> Result<Option<Arc<Self>>> {
         let Some(language) = model.language() else { return Ok(None) };
-        let text = language.text()?;
+        let text = Text::load(language)?;
         let model = Arc::new(TextModel { text, model: model.clone() });
         // One core is left to the links.
         let head = Head::start(&model, (available_parallelism()?.get() - 1).max(1))?;

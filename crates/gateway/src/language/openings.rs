@@ -1,7 +1,7 @@
 //! The tokens with which prompts begin, if they begin with a given text. No I/O.
 
 use hearthmesh_host::date_ms;
-use hearthmesh_model::text::Text;
+use hearthmesh_text::Text;
 use serde_json::json;
 
 /// Whatever may follow a text, and change its last token.

@@ -2,7 +2,8 @@
 
 use std::{path::Path, process::Command};
 
-use hearthmesh_model::{language::tiny, text::Text};
+use hearthmesh_model::language::tiny;
+use hearthmesh_text::Text;
 
 fn output_of(command: &mut Command) -> String {
     let output = command.output().unwrap();

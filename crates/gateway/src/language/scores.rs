@@ -1,9 +1,7 @@
 //! How likely the model found tokens that were given to it, and not picked.
 
-use hearthmesh_model::{
-    Tensor,
-    text::{Pick, Sampling, Steering},
-};
+use hearthmesh_model::Tensor;
+use hearthmesh_text::{Pick, Sampling, Steering};
 
 use super::Completions;
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
-use hearthmesh_model::text::{TemplateJob, TextError};
+use hearthmesh_text::{TemplateJob, TextError};
 use parking_lot::Mutex;
 use rustix::{
     process::Resource,

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use hearthmesh_model::text::{Allowed, CallFormat, CallReader, Part, Tool};
+use hearthmesh_text::{Allowed, CallFormat, CallReader, Part, Tool};
 use jsonschema::{ValidationOptions, Validator};
 use regex::Regex;
 use serde_json::{Map, Value, json};

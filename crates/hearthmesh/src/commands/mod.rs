@@ -154,7 +154,7 @@ impl Command {
     pub fn run(self) -> Result<Outcome> {
         #[cfg(target_os = "linux")]
         if matches!(self, Self::Init(_) | Self::ChangeModel(_)) {
-            hearthmesh_model::text::Template::run_all_with(run_template);
+            hearthmesh_text::Template::run_all_with(run_template);
         }
         match self {
             Self::Verdicts(args) => verdicts::run(args),

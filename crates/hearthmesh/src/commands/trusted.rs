@@ -10,8 +10,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::Guard;
 use hearthmesh_host::{Trusted, disk, draft_model, operator::Role};
-use hearthmesh_model::text::Template;
 use hearthmesh_protocol::{Stage, StageSet};
+use hearthmesh_text::Template;
 
 use super::{Outcome, device::DeviceArgs, run_node};
 use crate::{edition_watch::EditionWatch, settings::TrustedArgs};

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use hearthmesh_model::{KnownAnswers, Language, Model, language::Manifest};
 use hearthmesh_protocol::{Pool, PoolModel};
+use hearthmesh_text::Text;
 
 use super::PoolDir;
 use crate::disk;
@@ -33,7 +34,7 @@ impl PoolDir {
     /// Saves `model`, and gives the pool that serves it. That has yet to be signed.
     pub fn add_model(&self, pool: &Pool, model: &Model, max_rows: usize) -> Result<Pool> {
         let language = model.language().context("it is no language model")?;
-        language.text()?;
+        Text::load(language)?;
         let next = PoolModel {
             manifest: language.manifest().hash().into(),
             model: model.id(),

@@ -14,6 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use hearthmesh_model::{KnownAnswers, Model, language::Manifest};
 use hearthmesh_protocol::{Cell, Identity, Peer, Pool, PublicKey, Relay, RoleSecret};
+use hearthmesh_text::Text;
 
 use super::{Issuer, read_secret, write_secret};
 use crate::disk;
@@ -121,7 +122,7 @@ impl PoolDir {
         self.check_vacant()?;
         self.check_room_for(&plan.model)?;
         if let Some(language) = plan.model.language() {
-            language.text()?;
+            Text::load(language)?;
         }
 
         let [root, issuer, relay] = [(); 3].map(|()| Identity::generate());

@@ -25,6 +25,7 @@ use hearthmesh_host::{
 };
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{Identity, Invitation, Name, Peer, Pool, PublicKey, Stage, digest_of};
+use hearthmesh_text::Text;
 
 use super::process::Recipe;
 use crate::{
@@ -143,7 +144,7 @@ impl Site {
         }
         let model = self.scenario.model()?;
         if let Some(language) = model.language().filter(|_| model.is_converted()) {
-            let prompts = Prompts::new(language.text()?, &self.scenario.traffic);
+            let prompts = Prompts::new(Text::load(language)?, &self.scenario.traffic);
             fs::write(self.system_prompt_file(), prompts.system())?;
         }
         Ok(())

@@ -11,6 +11,7 @@ pub use answer::answer_error;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
 use hearthmesh_model::{Class, Matrix, Model};
+use hearthmesh_text::Text;
 pub use prompts::{Prompt, Prompts};
 use rand::{
     Rng, SeedableRng,
@@ -56,7 +57,7 @@ impl Inputs {
     /// For any model. A language model's inputs are the prompts of `traffic`, whatever their kind.
     pub fn for_traffic(model: &Model, traffic: &Traffic) -> anyhow::Result<Self> {
         let Some(language) = model.language() else { return Ok(Self::new(model)) };
-        let prompts = Prompts::new(language.text()?, traffic);
+        let prompts = Prompts::new(Text::load(language)?, traffic);
         Ok(Self { prompts: Some(prompts), ..Self::new(model) })
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hearthmesh_engine::PAGE_ROWS;
 use hearthmesh_gateway::language::openings;
-use hearthmesh_model::text::Text;
+use hearthmesh_text::Text;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 

@@ -16,10 +16,10 @@ mod manifest;
 mod parts;
 mod reference;
 mod split;
+pub mod splitters;
 mod tiny;
 mod usual;
 mod weights;
-mod words;
 
 use std::{
     collections::HashMap,
@@ -47,7 +47,7 @@ pub use usual::{Calibration, Channels};
 pub use weights::LayerWeights;
 
 use self::{
-    convert::{Options, Quality},
+    convert::{BuiltIn, Options, Quality},
     integers::IntegerEnds,
 };
 use crate::{
@@ -110,9 +110,10 @@ impl Language {
         whole: &Gguf,
         stages: usize,
         options: &Options,
+        built_in: BuiltIn,
         calibrate: Calibrate,
     ) -> Result<(Self, Quality), ModelError> {
-        let made = split::converted(whole, stages, options, calibrate)?;
+        let made = split::converted(whole, stages, options, built_in, calibrate)?;
         Ok((Self::new(made.manifest, Source::Converted(made.files)), made.quality))
     }
 
@@ -220,6 +221,11 @@ impl Language {
     fn integer_ends(&self) -> Result<Option<&IntegerEnds>, ModelError> {
         let make = || IntegerEnds::load(self.file(&self.manifest.ends)?, self.compute());
         self.manifest.weights.map(|_| load(&self.integer_ends, make)).transpose()
+    }
+
+    /// What its file says of its tokenizer and the like. Loads the ends. None unless it was converted.
+    pub fn converted_metadata(&self) -> Result<Option<&Metadata>, ModelError> {
+        Ok(self.integer_ends()?.map(|ends| &ends.metadata))
     }
 
     /// The shape of its layers. Loads the ends.

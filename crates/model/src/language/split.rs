@@ -3,8 +3,7 @@
 use std::{collections::HashMap, ops::Range, thread};
 
 use super::{
-    convert::{self, Options, Quality},
-    ends::Ends,
+    convert::{self, BuiltIn, Options, Quality},
     family::Architecture,
     gguf::{Gguf, Quantisation},
     manifest::{Manifest, Part},
@@ -12,7 +11,7 @@ use super::{
     reference::Layers,
     usual::Calibration,
 };
-use crate::{Matrix, ModelError, STAGES_MAX, STAGES_MIN, progress::Progress, text::Text};
+use crate::{Matrix, ModelError, STAGES_MAX, STAGES_MIN, progress::Progress};
 
 /// Measures layers on an input, and gives their exact output too.
 pub type Calibrate = fn(&Layers, &Matrix) -> Result<(Calibration, Matrix), ModelError>;
@@ -60,13 +59,13 @@ pub(super) fn converted(
     whole: &Gguf,
     stages: usize,
     options: &Options,
+    built_in: BuiltIn,
     calibrate: Calibrate,
 ) -> Result<Conversion, ModelError> {
     let (model, mut x) = usual_input(whole)?;
     let cuts = cut(model.layers.len(), stages)?;
-    Text::of(&Ends::new(whole.clone())?).map_err(|it| ModelError::Unsupported(it.to_string()))?;
     let (mut parts, mut calibration, mut files) = (Vec::new(), Vec::new(), HashMap::new());
-    let quality = convert::convert(whole, &cuts, options, |position, file| {
+    let quality = convert::convert(whole, &cuts, options, built_in, |position, file| {
         if let Some(position) = position {
             // No noise bound rests on a mixture's calibration, so its source will do, which takes no memory.
             let layers = Layers::new(&match model.experts {

@@ -16,8 +16,8 @@ use hearthmesh_model::{
         },
         stage_of,
     },
-    text::{Allowed, CallReader, Part, Text, Tool},
 };
+use hearthmesh_text::{Allowed, CallReader, Part, Text, Tool};
 use serde_json::Value;
 
 use crate::{converted, error, to};

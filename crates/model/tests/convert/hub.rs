@@ -3,13 +3,11 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use hearthmesh_audit::Form;
-use hearthmesh_model::{
-    language::{
-        Architecture, Ends, Gguf, Layers,
-        convert::{is_hub_folder, open_hub_folder},
-    },
-    text::{Message, Text},
+use hearthmesh_model::language::{
+    Architecture, Ends, Gguf, Layers,
+    convert::{is_hub_folder, open_hub_folder},
 };
+use hearthmesh_text::{Message, Text};
 use safetensors::{Dtype, tensor::TensorView};
 use serde_json::{Value, json};
 
@@ -335,7 +333,7 @@ fn a_chat_has_the_special_tokens_that_its_template_writes_and_no_others() {
         edit(folder.path(), "tokenizer_config.json", key, json!(value));
     }
     let text = text_in(folder.path());
-    let chat = text.chat(&[hearthmesh_model::text::Message { role: "user", content: "Hi".into() }]);
+    let chat = text.chat(&[hearthmesh_text::Message { role: "user", content: "Hi".into() }]);
     assert_eq!(chat, text.encode("Hi<|im_end|><|im_start|>"));
     assert_eq!(text.prompt("").unwrap(), [1]);
 }

@@ -97,10 +97,16 @@ fn bytes_of(file: &Gguf) -> Vec<u8> {
 /// Two stages and the ends, as they are read from a disk.
 fn converted(source: &Gguf, options: &Options) -> Result<(Vec<Gguf>, Quality), ModelError> {
     let (mut files, layers) = (Vec::new(), Architecture::of(source)?.layers.len());
-    let quality = convert(source, &[0..layers / 2, layers / 2..layers], options, |_, file| {
-        files.push(Gguf::parse(bytes_of(&file).into())?);
-        Ok(())
-    })?;
+    let quality = convert(
+        source,
+        &[0..layers / 2, layers / 2..layers],
+        options,
+        hearthmesh_text::sessions,
+        |_, file| {
+            files.push(Gguf::parse(bytes_of(&file).into())?);
+            Ok(())
+        },
+    )?;
     Ok((files, quality))
 }
 

@@ -15,7 +15,7 @@ from tokenizers import pre_tokenizers
 from transformers.integrations.mxfp4 import convert_moe_packed_tensors
 
 HERE = Path(__file__).resolve().parent
-TRAINING = HERE.parents[1] / "src/language/convert/text/calibration.txt"
+TRAINING = HERE.parents[2] / "text/src/calibration/calibration.txt"
 TEXT = "The ferry's  horn sounded at 07:45, and THEY'RE late again.\n\tnaïveBayes(x) / 12345 isn't the answer. " * 2
 TOKENS = 320
 UPPER, LOWER = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]", r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]"

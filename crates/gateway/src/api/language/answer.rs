@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hearthmesh_model::text::{CallReader, Part, Pick};
+use hearthmesh_text::{CallReader, Part, Pick};
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 

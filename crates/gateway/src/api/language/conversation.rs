@@ -1,7 +1,7 @@
 //! A chat, whichever API it came by: its turns, its tools and what its answer may be. No I/O.
 
 use hearthmesh_host::http::Problem;
-use hearthmesh_model::text::{Allowed, Text, TextError, Thinking, Tool};
+use hearthmesh_text::{Allowed, Text, TextError, Thinking, Tool};
 use serde_json::{Map, Value, json};
 
 use super::{

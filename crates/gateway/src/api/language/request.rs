@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::UNIX_EPOCH};
 
 use hearthmesh_host::http::Problem;
-use hearthmesh_model::text::{Allowed, Text, Thinking};
+use hearthmesh_text::{Allowed, Text, Thinking};
 use serde::Deserialize;
 use serde_json::json;
 

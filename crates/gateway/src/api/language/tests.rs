@@ -6,7 +6,8 @@ use std::sync::{Arc, LazyLock};
 
 use hearthmesh_audit::Calibrated;
 use hearthmesh_host::{http::Problem, operator::UserId};
-use hearthmesh_model::{Model, language::tiny, text::Pick};
+use hearthmesh_model::{Model, language::tiny};
+use hearthmesh_text::Pick;
 use serde_json::{Value, json};
 
 use super::{
@@ -259,7 +260,7 @@ fn the_models_file_says_how_to_sample_as_far_as_a_request_does_not() {
     let mut metadata = tiny().metadata;
     metadata.set_number("general.sampling.temp", 0.5);
     metadata.set_integer("general.sampling.top_k", 20);
-    let text = hearthmesh_model::text::Text::new(&metadata).unwrap();
+    let text = hearthmesh_text::Text::new(&metadata).unwrap();
     for (more, wanted) in [(json!({}), (0.5, 20)), (json!({ "top_k": -1 }), (0.5, 0))] {
         let request = Responses.read(greeting(Responses, more).to_string().as_bytes(), &|_| None);
         let sampling = request.unwrap().fit(&text, 4096).unwrap().settings[0].sampling;

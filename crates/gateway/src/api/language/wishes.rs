@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hearthmesh_host::http::Problem;
-use hearthmesh_model::text::Sampling;
+use hearthmesh_text::Sampling;
 
 use super::fields::Fields;
 

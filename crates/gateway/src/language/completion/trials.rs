@@ -8,7 +8,7 @@
 
 use std::mem::take;
 
-use hearthmesh_model::text::{CallReader, Part, Pick};
+use hearthmesh_text::{CallReader, Part, Pick};
 
 use super::{Completion, Piece};
 use crate::language::grammar::{Admission, Respelling, SEPARATORS};

@@ -19,12 +19,9 @@ use std::{
 
 use anyhow::Result;
 use hearthmesh_host::draft_model;
-use hearthmesh_model::{
-    Language, Model, Tensor,
-    language::ExactSession,
-    text::{Sampling, Steering},
-};
+use hearthmesh_model::{Language, Model, Tensor, language::ExactSession};
 use hearthmesh_protocol::GUESSES_MAX;
+use hearthmesh_text::{Sampling, Steering};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, mpsc},

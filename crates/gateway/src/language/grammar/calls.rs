@@ -1,6 +1,6 @@
 //! A call that a model writes in its family's way, however it spells that, reaches its user whole.
 
-use hearthmesh_model::text::{Allowed, CallReader, Part, Text, Tool};
+use hearthmesh_text::{Allowed, CallReader, Part, Text, Tool};
 use itertools::Itertools;
 use llguidance::Matcher;
 use rand::{Rng, SeedableRng, rngs::StdRng};

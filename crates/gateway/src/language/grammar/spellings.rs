@@ -2,10 +2,8 @@
 
 use std::sync::LazyLock;
 
-use hearthmesh_model::{
-    language::tiny,
-    text::{Allowed, Text, Tool},
-};
+use hearthmesh_model::language::tiny;
+use hearthmesh_text::{Allowed, Text, Tool};
 use itertools::Itertools;
 use llguidance::Matcher;
 use rand::{

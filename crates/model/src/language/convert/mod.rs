@@ -17,7 +17,6 @@ mod observe;
 mod ordinary;
 mod projection;
 mod quality;
-mod sessions;
 
 use std::{fmt, ops::Range, path::PathBuf, str::FromStr};
 
@@ -29,7 +28,6 @@ pub use self::{
     hub::{is_hub_folder, name_of_folder, open_hub_folder, open_hub_folder_as_in_format_2},
     ordinary::ordinary,
     quality::{Comparison, Quality},
-    sessions::Sessions,
 };
 use self::{observe::Inputs, projection::Plan, quality::Trial};
 use super::{Architecture, Ends, Gguf, Layers, stage_of, usual_input};
@@ -63,6 +61,18 @@ pub struct Options {
     pub without: Vec<Technique>,
 }
 
+/// Tokens of the model that is being converted. No session is empty.
+#[derive(Clone, Debug)]
+pub struct Sessions {
+    /// These decide how the weights are rounded.
+    pub calibration: Vec<Vec<u32>>,
+    /// These measure the result.
+    pub held_out: Vec<Vec<u32>>,
+}
+
+/// Turns the built-in text into a model's tokens, as `hearthmesh_text::sessions` does.
+pub type BuiltIn = fn(&Ends, Weights) -> Result<Sessions, ModelError>;
+
 /// A way to lose less in rounding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -87,6 +97,7 @@ pub fn convert(
     source: &Gguf,
     stages: &[Range<usize>],
     options: &Options,
+    built_in: BuiltIn,
     mut keep: impl FnMut(Option<usize>, Gguf) -> Result<(), ModelError>,
 ) -> Result<Quality, ModelError> {
     if is_converted(source) {
@@ -98,7 +109,7 @@ pub fn convert(
     let ends = Ends::new(source.clone())?;
     let sessions = match &options.sessions {
         Some(sessions) => sessions.clone(),
-        None => Sessions::built_in(&ends, options.weights)?,
+        None => built_in(&ends, options.weights)?,
     };
     let what = format!("Converting the model to {}", options.weights);
     let progress = Progress::new(what, model.layers.len() as u64 + 1);

@@ -3,7 +3,7 @@
 use std::{fmt::Write, sync::Arc};
 
 use hearthmesh_host::http::LazyJson;
-use hearthmesh_model::text::{Pick, Text};
+use hearthmesh_text::{Pick, Text};
 use serde_json::{Map, Value, json};
 
 use crate::{api::language::Endpoint, language::TextModel};

@@ -1,7 +1,7 @@
 //! From an answer to a completion, whole or in chunks.
 
 use hearthmesh_host::http::{LazyJson, Problem};
-use hearthmesh_model::text::Text;
+use hearthmesh_text::Text;
 use serde_json::{Value, json};
 
 use super::{

@@ -1,10 +1,8 @@
 //! All that a client sends reaches the prompt, by each API, on the published template of each family.
 
 use hearthmesh_host::http::Problem;
-use hearthmesh_model::{
-    language::tiny,
-    text::{Text, Thinking},
-};
+use hearthmesh_model::language::tiny;
+use hearthmesh_text::{Text, Thinking};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::{Value, json};
 

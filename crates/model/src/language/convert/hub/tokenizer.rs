@@ -9,7 +9,10 @@ use super::{
     settings::{AddedToken, Settings},
     unsupported,
 };
-use crate::{ModelError, language::Metadata, text::splitter_with};
+use crate::{
+    ModelError,
+    language::{Metadata, splitters::splitter_with},
+};
 
 /// GGUF's numbers for the kinds of token.
 const NORMAL: i32 = 1;

@@ -7,9 +7,9 @@ mod thinking;
 
 use std::{collections::BTreeMap, path::Path, process::Command};
 
-use hearthmesh_model::{
-    language::{Gguf, tiny},
-    text::{Allowed, CallReader, Decoder, Message, Part, Template, Text, TextError, Tool},
+use hearthmesh_model::language::{Gguf, tiny};
+use hearthmesh_text::{
+    Allowed, CallReader, Decoder, Message, Part, Template, Text, TextError, Tool,
 };
 use serde_json::json;
 

@@ -1,4 +1,4 @@
-use hearthmesh_model::text::{Sampling, Steering};
+use hearthmesh_text::{Sampling, Steering};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const CHANCES: [f32; 6] = [0.04, 0.5, 0.01, 0.21, 0.2, 0.04];

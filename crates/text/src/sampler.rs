@@ -12,7 +12,7 @@ use std::{f32::consts::LN_2, sync::Arc};
 use itertools::Itertools;
 use multiversion::multiversion;
 
-use crate::lanes::highest;
+use hearthmesh_model::lanes::highest;
 
 /// Tokens are tested so many at once, and looked at singly only if one of them may matter.
 const RUN: usize = 256;

@@ -1,6 +1,6 @@
 //! What a model thinks, apart from what it answers.
 
-use hearthmesh_model::text::{Allowed, CallReader, Part, Text, Thinking, Tool};
+use hearthmesh_text::{Allowed, CallReader, Part, Text, Thinking, Tool};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Map, json};
 

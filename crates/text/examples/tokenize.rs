@@ -6,10 +6,8 @@
 
 use std::{env, error::Error, fs, io};
 
-use hearthmesh_model::{
-    language::Gguf,
-    text::{CallFormat, Decoder, Template, Text},
-};
+use hearthmesh_model::language::Gguf;
+use hearthmesh_text::{CallFormat, Decoder, Template, Text};
 use serde_json::{Value, json};
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -1,5 +1,6 @@
 //! A language model's text: its tokenizer, its chat template, and how its tokens are picked.
 
+mod calibration;
 mod channels;
 mod decoder;
 mod defaults;
@@ -19,22 +20,22 @@ mod vocabulary;
 
 use std::collections::BTreeSet;
 
+pub use calibration::sessions;
 pub use decoder::Decoder;
+use hearthmesh_model::{
+    Language, ModelError, Seal,
+    language::{Ends, Metadata},
+    stop_unless,
+};
 pub use sampler::{Pick, Sampling, Steering};
 pub use template::{Message, Template, TemplateJob};
 pub use thinking::{Marks, Thinking};
-pub(crate) use tokenizer::splitter_with;
 pub use tools::{Allowed, CallFormat, CallReader, Part, Tool};
 
 use self::{
     history::Fit,
     tokenizer::Tokenizer,
     vocabulary::{Kind, Scheme, Space, Vocabulary},
-};
-use crate::{
-    Seal,
-    language::{Ends, Metadata},
-    sealed::stop_unless,
 };
 
 /// A model with no template was not trained to chat, and does best with a plain transcript.
@@ -109,6 +110,15 @@ pub struct Text {
 }
 
 impl Text {
+    /// That of `model`. Loads its ends.
+    pub fn load(model: &Language) -> Result<Self, ModelError> {
+        let text = match model.converted_metadata()? {
+            Some(metadata) => Self::new(metadata),
+            None => Self::of(model.ends()?),
+        };
+        text.map_err(|error| ModelError::Unsupported(error.to_string()))
+    }
+
     /// That of the model which has these `ends`.
     pub fn of(ends: &Ends) -> Result<Self, TextError> {
         let (text, rows) = (Self::new(ends.metadata())?, ends.vocabulary());
@@ -291,7 +301,7 @@ mod tests {
 
     #[test]
     fn a_changed_mark_of_calls_is_noticed() {
-        let mut text = Text::new(&crate::language::tiny().metadata).unwrap();
+        let mut text = Text::new(&hearthmesh_model::language::tiny().metadata).unwrap();
         let written = serde_json::to_string(text.calls()).unwrap();
         text.calls =
             serde_json::from_str(&written.replacen("<tool_call>", "<tool_calm>", 1)).unwrap();
@@ -302,7 +312,7 @@ mod tests {
     fn a_flipped_bit_that_would_hide_a_token_or_move_an_end_is_noticed() {
         let flips: [fn(&mut Text); 2] = [|it| it.visibility[50] ^= 1, |it| it.ends[0] ^= 16];
         for flip in flips {
-            let mut text = Text::new(&crate::language::tiny().metadata).unwrap();
+            let mut text = Text::new(&hearthmesh_model::language::tiny().metadata).unwrap();
             assert!(!text.shown(50).is_empty());
             flip(&mut text);
             assert!(catch_unwind(AssertUnwindSafe(|| text.shown(50).len())).is_err());

@@ -8,6 +8,10 @@
 
 use std::{collections::HashMap, thread};
 
+use hearthmesh_model::{
+    language::splitters::{GPT2, GPT4O, LLAMA3, QWEN2, TEKKEN},
+    stop_unless,
+};
 use tokenizers::{
     EncodeOptions, RegexPattern, RegexSyntax, SplitDelimiterBehavior,
     models::bpe::{BPE, BpeConfig, Merges},
@@ -23,28 +27,9 @@ use super::{
     TextError,
     vocabulary::{Kind, QWEN_SPLITTERS, Scheme, Space, Vocabulary},
 };
-use crate::sealed::stop_unless;
 
 /// How SentencePiece writes a space.
 const SPACE: char = '\u{2581}';
-
-const GPT2: &str = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+";
-const LLAMA3: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
-const QWEN2: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
-const TEKKEN: &str = r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+";
-const GPT4O: &str = r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+(?i:'s|'t|'re|'ve|'m|'ll|'d)?|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*(?i:'s|'t|'re|'ve|'m|'ll|'d)?|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+";
-
-/// GGUF's name for the splitter that has just this `pattern`, and that takes a piece which is a token
-/// without merging it if it `skips_merges`.
-pub(crate) fn splitter_with(pattern: &str, skips_merges: bool) -> Option<&'static str> {
-    match (pattern, skips_merges) {
-        (LLAMA3, true) => Some("llama-bpe"),
-        (QWEN2, false) => Some("qwen2"),
-        (TEKKEN, true) => Some("tekken"),
-        (GPT4O, true) => Some("gpt-4o"),
-        _ => None,
-    }
-}
 
 /// From text to ids, and from each id to its bytes.
 pub(super) struct Tokenizer {
@@ -226,7 +211,7 @@ fn unescape(token: &str) -> impl Iterator<Item = u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::language::tiny;
+    use hearthmesh_model::language::tiny;
 
     #[test]
     #[should_panic(expected = "damaged in memory")]

@@ -4,45 +4,36 @@
 //! which each turn begins with a line `%` and its role. Only a file's beginning may be used, so kinds of
 //! text alternate.
 
-use super::Weights;
-use crate::{
+use hearthmesh_model::{
     ModelError,
-    language::Ends,
-    text::{Message, Text, TextError},
+    language::{
+        Ends,
+        convert::{Sessions, Weights},
+    },
 };
 
-const CALIBRATION: &str = include_str!("text/calibration.txt");
-const HELD_OUT: &str = include_str!("text/held-out.txt");
+use crate::{Message, Text, TextError};
+
+const CALIBRATION: &str = include_str!("calibration.txt");
+const HELD_OUT: &str = include_str!("held-out.txt");
 const SESSION_ROWS_MAX: usize = 480;
 
-/// Tokens of the model that is being converted. No session is empty.
-#[derive(Clone, Debug)]
-pub struct Sessions {
-    /// These decide how the weights are rounded.
-    pub calibration: Vec<Vec<u32>>,
-    /// These measure the result.
-    pub held_out: Vec<Vec<u32>>,
-}
-
-impl Sessions {
-    /// As much as a model of this size needs. W8 learns a number for each input of a matrix, and W4 one
-    /// for each pair of inputs.
-    pub fn built_in(ends: &Ends, weights: Weights) -> Result<Self, ModelError> {
-        let model = ends.architecture();
-        let calibration = match weights {
-            Weights::W8 => (2 * model.width).min(2048),
-            Weights::W4 => 8 * model.width.max(model.hidden),
-        };
-        let both = || {
-            let text = Text::of(ends)?;
-            let take = |passages, rows| take(&text, passages, rows, model.context_length);
-            let held_out = take(HELD_OUT, model.width.min(2048))?;
-            Ok(Self { calibration: take(CALIBRATION, calibration)?, held_out })
-        };
-        both().map_err(|error: TextError| {
+/// As much as the conversion of a model of this size needs. W8 learns a number for each input of a
+/// matrix, and W4 one for each pair of inputs.
+pub fn sessions(ends: &Ends, weights: Weights) -> Result<Sessions, ModelError> {
+    let model = ends.architecture();
+    let calibration = match weights {
+        Weights::W8 => (2 * model.width).min(2048),
+        Weights::W4 => 8 * model.width.max(model.hidden),
+    };
+    let text = Text::of(ends).map_err(|it| ModelError::Unsupported(it.to_string()))?;
+    let take = |passages, rows| {
+        take(&text, passages, rows, model.context_length).map_err(|error| {
             ModelError::Unsupported(format!("it cannot be calibrated on text: {error}"))
         })
-    }
+    };
+    let held_out = take(HELD_OUT, model.width.min(2048))?;
+    Ok(Sessions { calibration: take(CALIBRATION, calibration)?, held_out })
 }
 
 /// A session for each passage, until they have `rows` in all.

@@ -1,9 +1,7 @@
 //! The keys that llama.cpp's converter writes beside a vocabulary.
 
-use hearthmesh_model::{
-    language::{Metadata, tiny},
-    text::{Sampling, Text},
-};
+use hearthmesh_model::language::{Metadata, tiny};
+use hearthmesh_text::{Sampling, Text};
 
 use crate::spell;
 

@@ -1,6 +1,6 @@
 //! Conversations that OpenAI's API takes, on templates that each have a rule of real ones.
 
-use hearthmesh_model::text::{Text, TextError};
+use hearthmesh_text::{Text, TextError};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Map, Value, json};
 

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use tokenizers::piece_normalizers::PrependScheme;
 
-use crate::language::Metadata;
+use hearthmesh_model::language::Metadata;
 
 /// The keys `tokenizer.ggml.*` that are read.
 const READ: &str = "model pre tokens token_type merges scores add_space_prefix add_bos_token add_bos_token_to_chats bos_token_id";

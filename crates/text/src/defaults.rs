@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use super::Sampling;
-use crate::language::Metadata;
+use hearthmesh_model::language::Metadata;
 
 const PREFIX: &str = "general.sampling.";
 
