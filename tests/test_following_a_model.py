@@ -50,7 +50,7 @@ def test_a_model_is_converted_from_the_pools_own_folder(tmp_path: Path) -> None:
 
 
 def test_a_pool_that_changes_to_a_mixture_takes_only_exact(tmp_path: Path) -> None:
-    hearthmesh("init", tmp_path, *TINY)
+    hearthmesh("init", tmp_path, *TINY, "--coarse")
     hearthmesh("change-model", MIXTURE, "--offline", "--pool", tmp_path / "pool.toml")
     assert tomllib.loads((tmp_path / "pool.toml").read_text())["exact"]
 

@@ -22,6 +22,8 @@ def folder(tmp_path_factory):
         ("init . " + " ".join(HOSTS), "choose another folder"),
         ("init new --gateways a --verifiers c", "--auditors"),
         ("init new --gateways http://a:1 --auditors b --verifiers c", "no scheme and no port"),
+        ("init new --coarse --exact", "cannot be used with"),
+        ("init new --https --plain-http", "cannot be used with"),
         ("token ada --pool nowhere.toml", "give --pool"),
         ("token ada --issuer other/issuer.key", "not this pool's issuer"),
         ("token ada --issuer pool.toml", "64 hexadecimal digits"),

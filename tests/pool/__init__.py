@@ -7,6 +7,7 @@ The pool's own files are in `folder/pool`. Processes are signalled by handle, ne
 """
 
 import contextlib
+import functools
 import json
 import os
 import random
@@ -41,8 +42,22 @@ def own_loopback_address():
     return "127." + ".".join(str(random.randrange(1, 255)) for _ in range(3))
 
 
-def lay_out(folder, hosts, options=(), relay=None):
-    """Makes a pool's files with the operator's commands, and starts nothing. `hosts` has a list of addresses for each trusted role."""
+@functools.cache
+def init_takes(option):
+    """Earlier releases found pools too, to record their formats. They did unasked what these options ask for."""
+    return option in hearthmesh("init", "--help").stdout
+
+
+def lay_out(folder, hosts, options=(), relay=None, coarse=True):
+    """Makes a pool's files with the operator's commands, and starts nothing. `hosts` has a list of addresses for each trusted role.
+
+    Promises must hold with coarse volunteers, so it asks for a pool that takes them. With `coarse=False` the pool is `init`'s default.
+    """
+    needs = {
+        "--coarse": coarse and not {"--exact", "--coarse"} & set(options),
+        "--plain-http": not {"--https", "--plain-http"} & set(options) and not all(it.startswith("127.") for it in hosts["gateway"]),
+    }
+    options = [*options, *(option for option, is_needed in needs.items() if is_needed and init_takes(option))]
     files = folder / "pool"
     placed = [f"--{role}s=" + ",".join(addresses) for role, addresses in hosts.items()]
     hearthmesh("init", files, *placed, *options, *(["--relay", f"{relay}:{RELAY_PORT}"] if relay else []))
@@ -104,10 +119,10 @@ class Pool(contextlib.ExitStack):
         return pool
 
     @classmethod
-    def by_hand(cls, folder, host=None, relay=False, options=(), gateways=1):
+    def by_hand(cls, folder, host=None, relay=False, options=(), gateways=1, coarse=True):
         """All on `host`: by default a loopback address of their own. `options` are for `init`."""
         host = host or own_loopback_address()
-        lay_out(folder, dict(verifier=[host] * 3, auditor=[host], gateway=[host] * gateways), options, relay and host)
+        lay_out(folder, dict(verifier=[host] * 3, auditor=[host], gateway=[host] * gateways), options, relay and host, coarse)
         with contextlib.ExitStack() as on_failure:
             pool = on_failure.enter_context(cls(folder))
             for name in pool.nodes:

@@ -52,10 +52,15 @@ pub struct Pool {
     /// When false there are no signed hops, canaries or audits; only for measuring their cost.
     pub verification: bool,
     /// Whether it takes only volunteers that declare `exact`.
-    // Off by default. `init --exact`, in crates/hearthmesh/src/commands/init.rs, says what it
-    // gains, why it is off and when to turn it on, and names the journal entry.
+    // On in a new converted pool. `init --exact` and `--coarse`, in crates/hearthmesh/src/commands/init.rs,
+    // say what each choice gains and when to make it, and name the journal entry.
     #[serde(default)]
     pub exact: bool,
+    /// Whether the operator lets users reach a gateway in the clear over a network.
+    // Off by default. `init --plain-http`, in crates/hearthmesh/src/commands/init.rs, says what it
+    // gains, why it is off and when to turn it on, and names the journal entry.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plain_http: bool,
     /// Whether a hit counts only once two auditors have signed it. Otherwise the gateway stands in for
     /// a second that is away.
     // Off by default. `init --two-auditors`, in crates/hearthmesh/src/commands/init.rs, says what

@@ -24,10 +24,12 @@ pub struct Args {
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
     auditors: Vec<String>,
     #[command(flatten)]
+    scheme: init::SchemeArgs,
+    #[command(flatten)]
     signing: keys::Args,
 }
 
-pub fn run(Args { gateways, auditors, signing }: Args) -> Result<Outcome> {
+pub fn run(Args { gateways, auditors, mut scheme, signing }: Args) -> Result<Outcome> {
     let _lock = signing.lock_folder();
     let (pool, dir) = (signing.pool.load()?, signing.pool.dir());
     let (unsent, hosts) = (dir.0.join(UNSENT_FILE), format!("{gateways:?} {auditors:?}"));
@@ -38,15 +40,18 @@ pub fn run(Args { gateways, auditors, signing }: Args) -> Result<Outcome> {
     }
     let (root, mut next) = (signing.root(&pool)?, Pool::clone(&pool));
     let cell = Cell::try_from(pool.cells().count()).context("the pool can have no more cells")?;
-    let https = pool.gateways[0].url.starts_with("https:");
+    let https = scheme.https || !scheme.plain_http && pool.gateways[0].url.starts_with("https:");
+    scheme.plain_http |= pool.plain_http || keys::gateway_in_the_clear(&pool).is_some();
+    next.plain_http = scheme.plain_http;
+    let gateways = init::place(Role::Gateway, &gateways, &pool.gateways, https)?;
+    scheme.check(&gateways)?;
+    let auditors = init::place(Role::Auditor, &auditors, &pool.auditors, false)?;
     let mut added = Vec::new();
-    for (role, hosts, peers) in [
+    for (role, placed, peers) in [
         (Role::Gateway, gateways, &mut next.gateways),
         (Role::Auditor, auditors, &mut next.auditors),
     ] {
-        for Addresses { address, url } in
-            init::place(role, &hosts, peers, https && role == Role::Gateway)?
-        {
+        for Addresses { address, url } in placed {
             let (key, secrets) = role.new_key(&root);
             let peer = Peer { key, address, url, cell };
             added.push((role, peers.len(), peer.clone(), secrets));

@@ -2,10 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_audit::{Form, Formed};
 use hearthmesh_host::{
     draft_model,
+    http::is_in_the_clear,
     operator::{Addresses, Plan, PoolDir, Role},
 };
 use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
@@ -39,12 +40,8 @@ pub struct Args {
     // whole pipelines and spares. Use more beyond 16 gateways or 4,000 volunteers. See journal/cells.md.
     #[arg(long, default_value_t = 1, value_name = "N")]
     cells: usize,
-    /// The gateways will serve HTTPS
-    // Keeps tokens and conversations from eavesdroppers; nothing was measured. Off, since it needs
-    // a certificate. Turn it on whenever users or volunteers come over a network that you don't
-    // trust. Its one known weakness is in journal/bugs/bug-52-tls-hellos.md.
-    #[arg(long)]
-    https: bool,
+    #[command(flatten)]
+    scheme: SchemeArgs,
     /// hf.co/ORG/NAME, with :FILE for a GGUF file there. Or a GGUF file, a folder of safetensors, `tiny` for a
     /// built-in model with random weights, or a stand-in's file [default: a new stand-in]
     #[arg(long, value_name = "FILE")]
@@ -67,13 +64,18 @@ pub struct Args {
     /// The most rows (tokens) in one request [default: a language model's context length, or 256]
     #[arg(long)]
     max_rows: Option<usize>,
-    /// Take only volunteers of the class `exact`, so that every answer is the reference's
-    // Leaves no noise bound, inside which an attack swayed 10 answers of 11. Off, since it shuts
-    // out `--backend`, and a user can ask for `exact` anyway. Turn it on if no answer may be swayed.
-    // The gain for a whole pool was not measured. See
-    // journal/exact-reference.md and journal/bugs/bug-14-checked-answers-could-be-swayed.md.
+    /// Take only volunteers of the class `exact`, so that every answer is the reference's. A converted pool does so anyway
+    // Leaves no noise bound, inside which an attack swayed 10 answers of 11. Off for the stand-in and
+    // `--weights original`, where `exact` is several times slower and runs on no GPU. Turn it on there
+    // if no answer may be swayed. See journal/safe-defaults.md.
     #[arg(long)]
     exact: bool,
+    /// Let a converted pool take volunteers of coarse classes too, such as those with a --backend
+    // Lets in kernels that are not ours. Off, since inside their noise bound an answer can be swayed
+    // and an honest volunteer stopped, and `exact` in integers is fast on any device. Turn it on if
+    // volunteers must bring their own backends. See journal/safe-defaults.md.
+    #[arg(long, conflicts_with = "exact")]
+    coarse: bool,
     /// Count a hit only once two auditors have signed it. With fewer up, answers are unverified
     // With it, a thief of a gateway's key and one auditor's can flag nobody. Off, since with one of
     // two auditors dead, 5,251 of 6,001 answers were unverified, against none. Turn it on if there
@@ -88,6 +90,36 @@ pub struct Args {
     relay: Option<String>,
 }
 
+/// How users reach new gateways.
+#[derive(clap::Args)]
+#[group(multiple = false)]
+pub(super) struct SchemeArgs {
+    /// The gateways will serve HTTPS. One that is not on loopback needs this or --plain-http
+    // Keeps tokens and conversations from eavesdroppers; nothing was measured. Off, since it needs
+    // a certificate. Turn it on whenever users come over a network. Its one known weakness is in
+    // journal/bugs/bug-52-tls-hellos.md.
+    #[arg(long)]
+    pub https: bool,
+    /// Let users' tokens and conversations cross the network in the clear
+    // Spares the certificate. Off, since anybody on the way can read them. Turn it on only if the
+    // network encrypts by itself, as a VPN does. See journal/safe-defaults.md.
+    #[arg(long)]
+    pub plain_http: bool,
+}
+
+impl SchemeArgs {
+    /// Fails if one of the new `gateways` would take users' secrets in the clear, and nobody asked for that.
+    pub(super) fn check(&self, gateways: &[Addresses]) -> Result<()> {
+        match gateways.iter().find(|it| is_in_the_clear(&it.url)) {
+            Some(Addresses { url, .. }) if !self.plain_http => bail!(
+                "users' tokens and conversations would reach {url} in the clear; give --https, \
+                 or --plain-http if that network is safe"
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
 pub fn run(args: Args) -> Result<Outcome> {
     let stages = args.stages.unwrap_or(STAGES_DEFAULT);
     ensure!(
@@ -97,7 +129,8 @@ pub fn run(args: Args) -> Result<Outcome> {
     // Splitting a large model takes minutes, so what can be refused without it is refused first.
     let dir = PoolDir(args.dir);
     dir.check_vacant()?;
-    let gateways = place(Role::Gateway, &args.gateways, &[], args.https)?;
+    let gateways = place(Role::Gateway, &args.gateways, &[], args.scheme.https)?;
+    args.scheme.check(&gateways)?;
     let auditors = place(Role::Auditor, &args.auditors, &[], false)?;
     let verifiers = place(Role::Verifier, &args.verifiers, &[], false)?;
     let cells_max = CELLS_MAX.min(gateways.len()).min(auditors.len());
@@ -116,10 +149,11 @@ pub fn run(args: Args) -> Result<Outcome> {
     let max_rows = rows_limit(args.max_rows, &model)?;
     draft.as_ref().map(|it| draft_model::check(it, &model)).transpose()?;
     let (pool, _) = dir.found(&Plan {
+        exact: args.exact || model.is_converted() && !args.coarse,
         model,
         max_rows,
         verification: true,
-        exact: args.exact,
+        plain_http: args.scheme.plain_http,
         two_auditors: args.two_auditors,
         relay: args.relay,
         cells: args.cells,
@@ -129,6 +163,9 @@ pub fn run(args: Args) -> Result<Outcome> {
     })?;
     draft.iter().try_for_each(|it| save_draft(it, &dir.model_folder()))?;
 
+    if pool.exact && args.coarse {
+        println!("This model has no coarse class, so the pool takes only `exact`.");
+    }
     println!("Public:            {}, {}", dir.pool_file().display(), dir.model_file().display());
     println!("Keep offline:      {}", dir.root_file().display());
     println!("Your own machine:  {}", dir.issuer_file().display());

@@ -8,10 +8,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{
     disk::{replace, sync_name},
+    http::is_in_the_clear,
     operator::{CopySecrets, Role, read_secret, write_secret},
 };
 use hearthmesh_model::Model;
-use hearthmesh_protocol::{Identity, Notice, Pool, SignedPool};
+use hearthmesh_protocol::{Identity, Notice, Peer, Pool, SignedPool};
 
 use super::{Outcome, init, register};
 use crate::settings::PoolArgs;
@@ -127,6 +128,11 @@ pub fn publish(args: Args) -> Result<Outcome> {
     sent
 }
 
+/// One whose users' secrets cross a network in the clear.
+pub(super) fn gateway_in_the_clear(pool: &Pool) -> Option<&Peer> {
+    pool.gateways.iter().find(|it| is_in_the_clear(&it.url))
+}
+
 impl Args {
     /// Two commands at once would make two editions of one file. Some file systems have no locks.
     pub(super) fn lock_folder(&self) -> Option<File> {
@@ -167,7 +173,24 @@ impl Args {
         }
     }
 
+    /// Fails if an edit of `pool` has put a gateway where users reach it in the clear, and nobody asked for that.
+    fn check_edit(&self, pool: &Pool) -> Result<()> {
+        let is_unasked = !pool.plain_http && !Pool::is_signed(&pool.text, pool.root);
+        let Some(Peer { url, .. }) = gateway_in_the_clear(pool).filter(|_| is_unasked) else {
+            return Ok(());
+        };
+        let held = if self.offline { Vec::new() } else { register::held_files(pool) };
+        ensure!(
+            held.iter().any(|(_, it)| gateway_in_the_clear(it).is_some()),
+            "users' tokens and conversations would reach {url:.200} in the clear; write `https:`, or, \
+             if that network is safe, put `plain_http = true` below `edition` in the pool file"
+        );
+        Ok(())
+    }
+
+    /// The key that signs the edition after `pool`, if that may be signed.
     pub(super) fn root(&self, pool: &Pool) -> Result<Identity> {
+        self.check_edit(pool)?;
         let path = self.root.clone().unwrap_or_else(|| self.pool.dir().root_file());
         let root = Identity::from_seed(read_secret(&path).context("give --root the root key")?);
         ensure!(root.public_key() == pool.root, "{} is another pool's root key", path.display());

@@ -5,6 +5,7 @@ mod keyed;
 use std::{
     env, fs,
     io::{self, Read},
+    net::IpAddr,
     thread::sleep,
     time::Duration,
 };
@@ -14,7 +15,7 @@ use hearthmesh_protocol::{Peer, PublicKey};
 use ureq::{
     Agent, Body,
     config::RedirectAuthHeaders,
-    http::{HeaderMap, Method, Request, Response, StatusCode},
+    http::{HeaderMap, Method, Request, Response, StatusCode, Uri},
     tls::{PemItem, RootCerts, TlsConfig, parse_pem},
     unversioned::{
         resolver::DefaultResolver,
@@ -54,6 +55,16 @@ pub fn is_stopping(error: &anyhow::Error) -> bool {
 pub fn is_forbidden(error: &anyhow::Error) -> bool {
     let codes = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND];
     matches!(error.downcast_ref(), Some(Refused(code, _)) if codes.contains(code))
+}
+
+/// Whether plain HTTP to `url` would leave this machine.
+pub fn is_in_the_clear(url: &str) -> bool {
+    let is_loopback = |host: &str| {
+        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|it| it.is_loopback())
+    };
+    !url.starts_with("https:")
+        && !url.parse::<Uri>().is_ok_and(|it| it.host().is_some_and(is_loopback))
 }
 
 /// The body of a successful `GET`, sent with `bearer` as its token.

@@ -14,7 +14,9 @@ mod timer;
 mod tls;
 
 pub use capacity::kept_open_max;
-pub use client::{Host, Resource, get, is_forbidden, is_stopping, is_unavailable, put};
+pub use client::{
+    Host, Resource, get, is_forbidden, is_in_the_clear, is_stopping, is_unavailable, put,
+};
 pub use download::Length;
 pub use editions::{take_edition, taking_editions, unproved};
 pub use long_bodies::{LazyJson, hold_until_read};

@@ -90,6 +90,8 @@ pub struct Plan {
     pub verification: bool,
     /// Whether volunteers may declare no class but `exact`.
     pub exact: bool,
+    /// Whether users may reach a gateway in the clear over a network.
+    pub plain_http: bool,
     /// Whether a hit waits for a second auditor.
     pub two_auditors: bool,
     /// The `host:port` of the pool's own relay.
@@ -151,6 +153,7 @@ impl PoolDir {
             max_rows: plan.max_rows,
             verification: plan.verification,
             exact: plan.exact || plan.model.classes().is_empty(),
+            plain_http: plan.plain_http,
             two_auditors: plan.two_auditors,
             reference: KnownAnswers::of(&plan.model)?,
             relay: plan.relay.clone().map(|address| Relay { key: relay.public_key(), address }),

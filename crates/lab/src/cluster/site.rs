@@ -107,7 +107,9 @@ impl Site {
                     .map_or(max_rows(&scenario), |it| it.manifest().context_length),
                 model,
                 verification: scenario.pool.verification,
+                // As with `init --coarse`, since the scenario says which classes its volunteers have.
                 exact: false,
+                plain_http: false,
                 two_auditors: scenario.pool.two_auditors,
                 relay: None,
                 cells: scenario.pool.cells,
