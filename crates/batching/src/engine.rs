@@ -39,6 +39,7 @@ impl Engine {
     /// Loads a [checked](Stage::check) stage, with a KV cache of so many `pages`.
     pub fn new(device: &dyn Device, stage: &Stage, pages: usize) -> Result<Self, DeviceError> {
         let (width, kernel) = (stage.shape.width, device.load_stage(stage, pages)?);
+        let pages = kernel.fewer_pages().unwrap_or(pages);
         Ok(Self {
             state: Mutex::new(State {
                 scheduler: Scheduler::new(width, pages).with_positions_max(kernel.positions_max()),

@@ -39,6 +39,11 @@ pub trait Driver: Send + Sync {
     /// What it runs them on.
     fn card(&self) -> &Card;
 
+    /// What [`Self::allocate`] could still give, if that is known.
+    fn free_bytes(&self) -> Option<usize> {
+        None
+    }
+
     /// So many zeros, at least one, aligned to 16 bytes.
     fn allocate(&self, bytes: usize) -> Result<Address, DeviceError>;
 
@@ -86,6 +91,10 @@ impl Gpu {
 
     pub fn card(&self) -> &Card {
         &self.card
+    }
+
+    pub fn free_bytes(&self) -> Option<usize> {
+        self.driver.free_bytes()
     }
 
     /// Room for so many of `T`.

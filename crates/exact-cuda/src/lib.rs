@@ -22,7 +22,7 @@ mod workspace;
 use std::sync::Arc;
 
 use hearthmesh_exact::{
-    Device, DeviceError, Head, HeadKernel, Stage, StageKernel, conformance::Mismatch,
+    CardMemory, Device, DeviceError, Head, HeadKernel, Stage, StageKernel, conformance::Mismatch,
 };
 
 use self::{driver::Gpu, head::CudaHead, nvidia::Nvidia, stage::CudaStage};
@@ -37,13 +37,21 @@ pub struct Cuda(Gpu);
 
 impl Cuda {
     /// The card with this number, counted from 0, once it has passed [`Self::self_test`].
-    /// Gives [`DeviceError::Absent`] if there is no driver or no such card, or if either is too old.
+    /// Gives [`DeviceError::Absent`] if there is no driver or no such card, and [`DeviceError::Unfit`] if either is too old.
     pub fn open(number: usize) -> Result<Self, DeviceError> {
         let cuda = Self::open_untested(number, Generation::Hopper)?;
         match cuda.self_test() {
             Ok(()) => Ok(cuda),
             Err(Mismatch::Device(error)) => Err(error),
             Err(wrong) => Err(DeviceError::Failed(format!("it fails its self-test: {wrong}"))),
+        }
+    }
+
+    /// The same for each card. If there is none, the one entry says why.
+    pub fn open_all() -> Vec<Result<Self, DeviceError>> {
+        match nvidia::count_cards() {
+            Ok(count) => (0..count).map(Self::open).collect(),
+            Err(why) => vec![Err(why)],
         }
     }
 
@@ -66,6 +74,11 @@ impl Cuda {
 impl Device for Cuda {
     fn name(&self) -> String {
         format!("cuda ({})", self.0.card().name)
+    }
+
+    fn card_memory(&self) -> Option<CardMemory> {
+        // A card that cannot say has failed, and takes nothing.
+        Some(CardMemory { free_bytes: self.0.free_bytes().unwrap_or(0), is_shared: false })
     }
 
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {

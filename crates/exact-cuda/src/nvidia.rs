@@ -84,7 +84,7 @@ impl Nvidia {
         let name = result::device::get_name(device).map_err(failure)?;
         let major = attribute(Attribute::CU_DEVICE_ATTRIBUTE_COMPUTE_CAPABILITY_MAJOR)?;
         let minor = attribute(Attribute::CU_DEVICE_ATTRIBUTE_COMPUTE_CAPABILITY_MINOR)?;
-        let too_old = || DeviceError::Absent(format!("the {name} is older than GTX 16 and RTX 20"));
+        let too_old = || DeviceError::Unfit(format!("the {name} is older than GTX 16 and RTX 20"));
         let generation = Generation::of_capability(major, minor).ok_or_else(too_old)?.min(newest);
         // SAFETY: As above.
         let memory = unsafe { result::device::total_mem(device) }.map_err(failure)?;
@@ -134,6 +134,10 @@ impl Nvidia {
 impl Driver for Nvidia {
     fn card(&self) -> &Card {
         &self.card
+    }
+
+    fn free_bytes(&self) -> Option<usize> {
+        self.call(result::mem_get_info).ok().map(|(free, _)| free)
     }
 
     fn allocate(&self, bytes: usize) -> Result<Address, DeviceError> {
@@ -189,25 +193,36 @@ impl Drop for Nvidia {
     }
 }
 
-fn find_card(number: usize) -> Result<sys::CUdevice, DeviceError> {
-    let absent = |why: String| Err(DeviceError::Absent(why));
+/// How many cards the driver shows to this process. There is at least one.
+pub fn count_cards() -> Result<usize, DeviceError> {
+    let unfit = |why: String| Err(DeviceError::Unfit(why));
     // SAFETY: This loads NVIDIA's own library, by its usual names.
     if !unsafe { sys::is_culib_present() } {
-        return absent("NVIDIA's driver is not installed".into());
+        return Err(DeviceError::Absent("NVIDIA's driver is not installed".into()));
     }
     let mut version = 0;
     // SAFETY: Every driver has this function, and it needs no initialisation.
     _ = unsafe { sys::cuDriverGetVersion(&mut version) };
     if version < CUDA_VERSION_MIN {
-        return absent("NVIDIA's driver is older than version 530".into());
+        return unfit("NVIDIA's driver is older than version 530".into());
     }
     match result::init().and_then(|()| result::device::get_count()) {
-        Err(DriverError(code)) => absent(format!("NVIDIA's driver does not start ({code:?})")),
-        Ok(count) if number >= count as usize => {
-            absent(format!("NVIDIA's driver has {count} cards, and none with number {number}"))
-        }
-        Ok(_) => result::device::get(number as i32).map_err(failure),
+        Ok(0) | Err(DriverError(CUresult::CUDA_ERROR_NO_DEVICE)) => unfit(
+            "NVIDIA's driver shows no card; see CUDA_VISIBLE_DEVICES, and who may open /dev/nvidia0"
+                .into(),
+        ),
+        Ok(count) => Ok(count as usize),
+        Err(DriverError(code)) => unfit(format!("NVIDIA's driver does not start ({code:?})")),
     }
+}
+
+fn find_card(number: usize) -> Result<sys::CUdevice, DeviceError> {
+    let count = count_cards()?;
+    if number >= count {
+        let why = format!("NVIDIA's driver has {count} cards, and none with number {number}");
+        return Err(DeviceError::Absent(why));
+    }
+    result::device::get(number as i32).map_err(failure)
 }
 
 fn failure(DriverError(code): DriverError) -> DeviceError {

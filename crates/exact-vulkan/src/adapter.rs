@@ -2,10 +2,12 @@
 
 use std::sync::OnceLock;
 
-use ash::{Entry, Instance, khr, vk};
+use ash::{Entry, Instance, ext, khr, vk};
 use hearthmesh_exact::DeviceError;
 
 use crate::Kind;
+
+const NVIDIA_VENDOR: u32 = 0x10de;
 
 /// A device that is not opened yet, and has all that the kernels need.
 pub struct Adapter {
@@ -15,11 +17,34 @@ pub struct Adapter {
     pub queue_family: u32,
     pub offers_packed_dots: bool,
     pub memory: vk::PhysicalDeviceMemoryProperties,
+    pub is_card: bool,
+    tells_budget: bool,
 }
 
 impl Adapter {
     /// See [`crate::VulkanOptions`]. The error says why each other device was passed over.
     pub fn find(kind: Kind, number: usize) -> Result<Self, DeviceError> {
+        let (mut usable, mut reasons) = (Vec::new(), String::new());
+        for found in Self::list(kind, false)? {
+            match found {
+                Ok(adapter) => usable.push(adapter),
+                Err(DeviceError::Absent(why) | DeviceError::Unfit(why)) => {
+                    reasons += &format!("; {why}");
+                }
+                Err(other) => return Err(other),
+            }
+        }
+        let count = usable.len();
+        usable.into_iter().nth(number).ok_or_else(|| {
+            DeviceError::Absent(format!("Vulkan has {count} that can be used{reasons}"))
+        })
+    }
+
+    /// Every device, cards first. One of another `kind` counts as absent.
+    pub fn list(
+        kind: Kind,
+        skips_nvidia: bool,
+    ) -> Result<Vec<Result<Self, DeviceError>>, DeviceError> {
         let instance = instance().map_err(DeviceError::Absent)?;
         // SAFETY: the instance lives for ever.
         let handles = unsafe { instance.enumerate_physical_devices() }.map_err(|error| {
@@ -29,32 +54,25 @@ impl Adapter {
         let describe =
             |handle| (handle, unsafe { instance.get_physical_device_properties(handle) });
         let mut devices = Vec::from_iter(handles.into_iter().map(describe));
+        devices.retain(|(_, it)| !skips_nvidia || it.vendor_id != NVIDIA_VENDOR);
         devices.sort_by_key(|(_, it)| it.device_type != vk::PhysicalDeviceType::DISCRETE_GPU);
-
-        let (mut usable, mut reasons) = (Vec::new(), String::new());
-        for (handle, properties) in devices {
-            match Self::examine(instance, handle, &properties, kind) {
-                Ok(adapter) => usable.push(adapter),
-                Err(reason) => reasons += &format!("; {} {reason}", name_of(&properties)),
+        let examined = devices.into_iter().map(|(handle, properties)| {
+            let named = |reason| format!("{} {reason}", name_of(&properties));
+            match (kind, properties.device_type == vk::PhysicalDeviceType::CPU) {
+                (Kind::Gpu, true) => Err(DeviceError::Absent(named("is software, not a GPU"))),
+                (Kind::Software, false) => Err(DeviceError::Absent(named("is not software"))),
+                _ => Self::examine(instance, handle, &properties)
+                    .map_err(|reason| DeviceError::Unfit(named(reason))),
             }
-        }
-        let count = usable.len();
-        usable.into_iter().nth(number).ok_or_else(|| {
-            DeviceError::Absent(format!("Vulkan has {count} that can be used{reasons}"))
-        })
+        });
+        Ok(examined.collect())
     }
 
     fn examine(
         instance: &'static Instance,
         handle: vk::PhysicalDevice,
         properties: &vk::PhysicalDeviceProperties,
-        kind: Kind,
     ) -> Result<Self, &'static str> {
-        let is_software = properties.device_type == vk::PhysicalDeviceType::CPU;
-        match kind {
-            Kind::Gpu => require(!is_software, "is software, not a GPU")?,
-            Kind::Software => require(is_software, "is not software")?,
-        }
         require(properties.api_version >= vk::API_VERSION_1_2, "has a driver before Vulkan 1.2")?;
 
         // SAFETY: the handle is the instance's.
@@ -65,10 +83,9 @@ impl Adapter {
                 instance.enumerate_device_extension_properties(handle),
             )
         };
-        let knows_dots = extensions
-            .map_err(|_| "does not list its extensions")?
-            .iter()
-            .any(|it| it.extension_name_as_c_str() == Ok(khr::shader_integer_dot_product::NAME));
+        let extensions = extensions.map_err(|_| "does not list its extensions")?;
+        let knows = |name| extensions.iter().any(|it| it.extension_name_as_c_str() == Ok(name));
+        let knows_dots = knows(khr::shader_integer_dot_product::NAME);
 
         let mut floats = vk::PhysicalDeviceFloatControlsProperties::default();
         let mut addresses = vk::PhysicalDeviceBufferDeviceAddressFeatures::default();
@@ -103,7 +120,37 @@ impl Adapter {
             queue_family: queue_family as u32,
             offers_packed_dots: dots.shader_integer_dot_product == vk::TRUE,
             memory,
+            is_card: properties.device_type == vk::PhysicalDeviceType::DISCRETE_GPU,
+            tells_budget: knows(ext::memory_budget::NAME),
         })
+    }
+
+    /// The heap that holds weights and caches, and its size.
+    fn own_heap(&self) -> (usize, usize) {
+        let is_own = |it: &&vk::MemoryType| {
+            it.property_flags.contains(vk::MemoryPropertyFlags::DEVICE_LOCAL)
+        };
+        let first = self.memory.memory_types_as_slice().iter().find(is_own);
+        let heap = first.map_or(0, |it| it.heap_index as usize);
+        (heap, self.memory.memory_heaps[heap].size as usize)
+    }
+
+    /// The size of its memory.
+    pub fn bytes(&self) -> usize {
+        self.own_heap().1
+    }
+
+    /// How much of that other programs leave to this one now. All, if its driver does not say.
+    pub fn budget_bytes(&self) -> usize {
+        let (heap, bytes) = self.own_heap();
+        if !self.tells_budget {
+            return bytes;
+        }
+        let mut budget = vk::PhysicalDeviceMemoryBudgetPropertiesEXT::default();
+        let mut memory = vk::PhysicalDeviceMemoryProperties2::default().push_next(&mut budget);
+        // SAFETY: the device has the extension, which need not be enabled to be asked.
+        unsafe { self.instance.get_physical_device_memory_properties2(self.handle, &mut memory) };
+        bytes.min(budget.heap_budget[heap] as usize)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Invariant: all that is made from the device holds an `Arc<Gpu>`, and so is destroyed before it.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::atomic::AtomicUsize};
 
 use ash::{khr, vk};
 use hearthmesh_exact::DeviceError;
@@ -22,12 +22,17 @@ pub struct Gpu {
     pub layout: vk::PipelineLayout,
     pub has_packed_dots: bool,
     pub buffer_bytes: usize,
+    /// What its buffers take of its own memory.
+    pub taken_bytes: AtomicUsize,
     pipelines: Mutex<HashMap<Kernel, vk::Pipeline>>,
 }
 
 impl Gpu {
     pub fn open(options: VulkanOptions) -> Result<Self, DeviceError> {
-        let adapter = Adapter::find(options.kind, options.number)?;
+        Self::on(Adapter::find(options.kind, options.number)?, options)
+    }
+
+    pub fn on(adapter: Adapter, options: VulkanOptions) -> Result<Self, DeviceError> {
         let has_packed_dots = options.packed_dots && adapter.offers_packed_dots;
         let device = create_device(&adapter, has_packed_dots)?;
         // SAFETY: the device was made with this queue.
@@ -39,6 +44,7 @@ impl Gpu {
             layout: vk::PipelineLayout::null(),
             has_packed_dots,
             buffer_bytes: options.buffer_bytes,
+            taken_bytes: AtomicUsize::new(0),
             pipelines: Mutex::default(),
         };
         let ranges = [vk::PushConstantRange::default()

@@ -22,13 +22,13 @@ mod stage;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use hearthmesh_exact::{
-    Device, DeviceError, Head, HeadKernel, Stage, StageKernel, conformance::Mismatch,
+    CardMemory, Device, DeviceError, Head, HeadKernel, Stage, StageKernel, conformance::Mismatch,
 };
 
-use self::{gpu::Gpu, head::VulkanHead, stage::VulkanStage};
+use self::{adapter::Adapter, gpu::Gpu, head::VulkanHead, stage::VulkanStage};
 
 /// What is behind a driver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +76,23 @@ impl Vulkan {
         Self(Arc::new(Gpu::open(options)?)).tested()
     }
 
+    /// Each device that the drivers list, or why it cannot be used. With `skips_nvidia`, that maker's are left out.
+    pub fn open_all(skips_nvidia: bool) -> Vec<Result<Self, DeviceError>> {
+        let open = |adapter| Self(Arc::new(Gpu::on(adapter, VulkanOptions::default())?)).tested();
+        match Adapter::list(Kind::Gpu, skips_nvidia) {
+            Ok(all) => all.into_iter().map(|it| it.and_then(open)).collect(),
+            Err(why) => vec![Err(why)],
+        }
+    }
+
+    /// For each card, its name and the share of its memory that other programs hold now. That opens none, and
+    /// so takes nothing of theirs.
+    pub fn shares_of_others() -> Vec<(String, f64)> {
+        let usable = Adapter::list(Kind::Gpu, false).into_iter().flatten().flatten();
+        let share = |it: &Adapter| 1.0 - it.budget_bytes() as f64 / it.bytes() as f64;
+        usable.filter(|it| it.is_card).map(|it| (it.name.clone(), share(&it))).collect()
+    }
+
     fn tested(self) -> Result<Self, DeviceError> {
         match self_test::check(&self) {
             Ok(()) => Ok(self),
@@ -92,6 +109,12 @@ impl Device for Vulkan {
     fn name(&self) -> String {
         let remark = if self.0.has_packed_dots { "" } else { ", without packed dot products" };
         format!("vulkan ({}{remark})", self.0.adapter.name)
+    }
+
+    fn card_memory(&self) -> Option<CardMemory> {
+        let Gpu { adapter, taken_bytes, .. } = &*self.0;
+        let free_bytes = adapter.budget_bytes().saturating_sub(taken_bytes.load(Relaxed));
+        Some(CardMemory { free_bytes, is_shared: !adapter.is_card })
     }
 
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {

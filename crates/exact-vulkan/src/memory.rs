@@ -1,6 +1,9 @@
 //! Buffers in the GPU's memory, and in the processor's for the way there and back.
 
-use std::{ptr::NonNull, sync::Arc};
+use std::{
+    ptr::NonNull,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use ash::vk::{self, BufferUsageFlags as Usage, MemoryPropertyFlags as Flags};
 use hearthmesh_exact::DeviceError;
@@ -20,17 +23,18 @@ pub struct Buffer {
     pub handle: vk::Buffer,
     memory: vk::DeviceMemory,
     pub bytes: usize,
+    /// Its part in [`Gpu::taken_bytes`].
+    taken_bytes: usize,
 }
 
 impl Buffer {
     /// In the GPU's own memory, where kernels can reach it. It may hold anything at first.
     pub fn on_gpu(gpu: &Arc<Gpu>, bytes: usize) -> Result<Self, DeviceError> {
-        Self::new(
-            gpu,
-            bytes,
-            Usage::SHADER_DEVICE_ADDRESS | Usage::STORAGE_BUFFER,
-            &[Flags::DEVICE_LOCAL],
-        )
+        let usage = Usage::SHADER_DEVICE_ADDRESS | Usage::STORAGE_BUFFER;
+        let mut buffer = Self::new(gpu, bytes, usage, &[Flags::DEVICE_LOCAL])?;
+        buffer.taken_bytes = buffer.bytes;
+        gpu.taken_bytes.fetch_add(buffer.bytes, Relaxed);
+        Ok(buffer)
     }
 
     /// For a buffer [on the GPU](Self::on_gpu).
@@ -53,7 +57,13 @@ impl Buffer {
             .usage(usage | Usage::TRANSFER_SRC | Usage::TRANSFER_DST);
         // SAFETY: the size is not 0.
         let handle = unsafe { device.create_buffer(&info, None) }.map_err(failure)?;
-        let mut buffer = Self { gpu: gpu.clone(), handle, memory: vk::DeviceMemory::null(), bytes };
+        let mut buffer = Self {
+            gpu: gpu.clone(),
+            handle,
+            memory: vk::DeviceMemory::null(),
+            bytes,
+            taken_bytes: 0,
+        };
 
         // SAFETY: the buffer is this device's.
         let needs = unsafe { device.get_buffer_memory_requirements(handle) };
@@ -84,6 +94,7 @@ impl Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
+        self.gpu.taken_bytes.fetch_sub(self.taken_bytes, Relaxed);
         // SAFETY: `Commands::run` returns only when the GPU has done with it.
         unsafe {
             self.gpu.device.destroy_buffer(self.handle, None);

@@ -18,6 +18,11 @@ pub trait Device: Send + Sync {
         false
     }
 
+    /// What a GPU has free now. None for the processor.
+    fn card_memory(&self) -> Option<CardMemory> {
+        None
+    }
+
     /// Takes its own copy of a [checked](Stage::check) stage, with a KV cache of so many `pages`.
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError>;
 
@@ -25,11 +30,25 @@ pub trait Device: Send + Sync {
     fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError>;
 }
 
+/// A GPU's memory.
+#[derive(Clone, Copy, Debug)]
+pub struct CardMemory {
+    /// What this process could still take, by its driver's word.
+    pub free_bytes: usize,
+    /// Whether that is the machine's own memory, as with a GPU that is built into the processor.
+    pub is_shared: bool,
+}
+
 /// A stage on a device. It knows nothing of sessions: its caller deals out the pages.
 pub trait StageKernel: Send {
     /// The output for `input`, which holds the rows of each of `chunks` in turn. Writes their keys and
     /// values to the cache. No chunk writes to a page that another of the batch has.
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError>;
+
+    /// The pages that it has, if its device had room for fewer than were asked for.
+    fn fewer_pages(&self) -> Option<usize> {
+        None
+    }
 
     /// The most positions that a session may have.
     fn positions_max(&self) -> usize {
@@ -67,6 +86,9 @@ pub enum DeviceError {
     /// This machine has no such device, or no driver for it.
     #[error("there is no such device: {0}")]
     Absent(String),
+    /// It is there, but it or its driver lacks something.
+    #[error("{0}")]
+    Unfit(String),
     /// The weights or the cache do not fit.
     #[error("the device has too little memory: {0}")]
     OutOfMemory(String),

@@ -17,7 +17,7 @@ pub mod samples;
 mod stage;
 
 pub use self::{
-    device::{Chunk, Device, DeviceError, HeadKernel, PAGE_ROWS, StageKernel},
+    device::{CardMemory, Chunk, Device, DeviceError, HeadKernel, PAGE_ROWS, StageKernel},
     kinds::{Activation, Precision},
     matrix::{GROUP, Group, Matrix, Values},
     routes::{Routes, Visit},
