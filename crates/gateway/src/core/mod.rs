@@ -21,6 +21,7 @@ mod ledger;
 mod liveness;
 mod lost_bindings;
 mod lost_rechecks;
+mod making;
 mod moved_taints;
 mod moves;
 mod prefix;
@@ -34,13 +35,12 @@ mod turns;
 mod updates;
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
 use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError, canary::Bursts};
 use hearthmesh_host::{
     Client, Trusted,
@@ -68,7 +68,7 @@ use self::{
 use super::{
     answers::{AnswerBook, Entry},
     generator::Generator,
-    language::{Completion, Completions},
+    language::Completions,
     served::{Caller, Counters, Health, Served},
 };
 
@@ -169,88 +169,6 @@ impl Gateway {
             }
         }
         Err(SessionError::Failed)
-    }
-
-    /// Runs a session for each of `generators`, with its own of the `prompts`, `at_once` at a time.
-    /// They make one answer. One that nobody reads until it is whole waits for its hops in
-    /// quarantine, and is made again if it fails.
-    pub(super) async fn generate(
-        &self,
-        caller: Caller,
-        prompts: &[(Tensor, Arc<[u32]>)],
-        generators: &mut [Completion],
-        at_once: usize,
-    ) -> Result<Served, SessionError> {
-        let keep = |it: &State| it.presences.keep_for_choices(&it.dispatcher);
-        let kept = (generators.len() > 1).then(|| keep(&self.core.lock()));
-        let _kept = kept.map(|it| it.ok_or(SessionError::NoRoute)).transpose()?;
-        let (book, mut cached_tokens) = (&self.core.book, None);
-        for making in 0..MAKINGS_MAX {
-            let mut draft = Draft::new(caller.user, book);
-            draft.asked = caller.asked.filter(|_| making == 0);
-            draft.streams = caller.streams;
-            let ended = self.make(caller, prompts, &draft, generators, at_once).await;
-            let is_held = !caller.streams && !caller.check && ended.iter().all(Result::is_ok);
-            let is_fit = !is_held || self.await_fitness(&draft, &generators[0]).await;
-            let mut served = self.close(&draft, ended)?;
-            // What a later making takes over from the first, the user had not sent before.
-            let at_first = *cached_tokens.get_or_insert(served.cached_tokens);
-            served.cached_tokens = served.cached_tokens.min(at_first);
-            let is_awaited = is_held && generators[0].cancelled().now_or_never().is_none();
-            if !is_awaited || self.accept(&mut served.entry, is_fit) {
-                return Ok(served);
-            }
-            generators.iter_mut().for_each(|generator| generator.restart());
-        }
-        Err(SessionError::Failed)
-    }
-
-    async fn make(
-        &self,
-        caller: Caller,
-        prompts: &[(Tensor, Arc<[u32]>)],
-        draft: &Draft<'_>,
-        generators: &mut [Completion],
-        at_once: usize,
-    ) -> Vec<Result<(), SessionError>> {
-        let user = (caller.user.0, caller.cache_key);
-        // One failure fails the whole answer, so no session begins after it.
-        let failure = &OnceLock::new();
-        let sessions =
-            generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
-                failure.get().copied().map_or(Ok(()), Err)?;
-                self.moves.bring(user, tokens).await;
-                let prompt = (tokens.to_vec(), prompt.clone());
-                let ended = self.make_choice(caller, prompt, draft, generator).await;
-                self.moves.announce_answer(user, tokens, generator.answer());
-                ended.inspect_err(|why| {
-                    if *why != SessionError::Cancelled {
-                        failure.get_or_init(|| *why);
-                    }
-                })
-            });
-        stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
-    }
-
-    /// Runs a choice's session, and another whenever that ends with tokens that are taken back.
-    async fn make_choice(
-        &self,
-        caller: Caller,
-        (mut tokens, mut prompt): (Vec<u32>, Tensor),
-        draft: &Draft<'_>,
-        generator: &mut Completion,
-    ) -> Result<(), SessionError> {
-        let (user, own) = ((caller.user.0, caller.cache_key), tokens.len());
-        loop {
-            let prefixes = self.prefixes.find(user, &tokens[..own], caller.declared);
-            self.moves.announce(user, &tokens[..own], prefixes.declared());
-            let (payload, turn) = (caller.into(), (user, &tokens[..]));
-            let request =
-                Request { payload, prompt, turn, earlier: None, prefixes, draft, is_hurried: true };
-            self.canaries.generate(request, generator).await?;
-            let Some(next) = generator.take_back() else { return Ok(()) };
-            (tokens, prompt) = next;
-        }
     }
 
     /// Whether `draft` may be handed over. Nothing is made again for a `user` who has hung up.
