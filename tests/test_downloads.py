@@ -1,9 +1,11 @@
 """`init --model hf.co/...` against a hub of our own, with the ways that the real one documents."""
 
+import contextlib
 import hashlib
 import json
 import threading
 from collections.abc import Iterator
+from email.message import Message
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
@@ -25,10 +27,18 @@ class Hub(ThreadingHTTPServer):
         # What `main` has as soon as the first commit has been listed.
         self.later: Files = {}
         self.page_size, self.refusals = 1000, 0
+        # The path and the headers of each request.
+        self.asked: list[tuple[str, Message]] = []
+
+    def fetched(self) -> list[str]:
+        return [path.rsplit("/", 1)[1] for path, _ in self.asked if "/resolve/" in path]
+
+    def say(self, name: str = "hf.co/org/name", pool: str = "pool", expect: int = 0) -> str:
+        return str(hearthmesh("init", self.folder / pool, "--model", name, "--stages", 2, expect=expect).stderr)
 
     def init(self, pool: str = "pool") -> Files:
         """What was downloaded."""
-        hearthmesh("init", self.folder / pool, "--model", "hf.co/org/name", "--stages", 2)
+        self.say(pool=pool)
         found = (it for it in self.cache.rglob("[!.]*") if it.is_file())
         return {str(it.relative_to(self.cache)): it.read_bytes() for it in found}
 
@@ -38,6 +48,7 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         hub, url = self.server, urlsplit(self.path)
+        hub.asked.append((url.path, self.headers))
         if hub.refusals:
             hub.refusals -= 1
             self.reply(b"", 429, RateLimit='"api";r=0;t=1')
@@ -63,7 +74,8 @@ class Handler(BaseHTTPRequestHandler):
         for name, value in (headers | {"Content-Length": str(len(body))}).items():
             self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(body)
+        with contextlib.suppress(ConnectionError):
+            self.wfile.write(body)
 
 
 @pytest.fixture
@@ -73,6 +85,8 @@ def hub(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Hub]:
         monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{hub.server_port}")
         monkeypatch.setenv("NO_PROXY", "127.0.0.1")
         monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+        for name in ["HF_HOME", "HF_HUB_CACHE", "HF_HUB_OFFLINE", "HF_TOKEN", "HF_TOKEN_PATH"]:
+            monkeypatch.delenv(name, raising=False)
         yield hub
         hub.shutdown()
 
@@ -122,3 +136,54 @@ def test_without_the_hub_a_whole_copy_serves_and_any_other_says_what_it_lacks(
     (hub.cache / "special_tokens_map.json").unlink()
     said = hearthmesh("init", hub.folder / "lacking", "--model", "hf.co/org/name", expect=2).stderr
     assert "special_tokens_map.json was never fetched" in said and str(hub.cache) in said
+
+
+@pytest.mark.parametrize(
+    ("file", "keys", "why"),
+    [
+        ("config.json", {"model_type": "llama4"}, "none of the kinds"),
+        ("config.json", {"hidden_size": 40}, "multiples of 32"),
+        ("config.json", {"unheard_of": 1}, "`unheard_of`"),
+        ("tokenizer.json", {"pre_tokenizer": None}, "tokenizer.json"),
+    ],
+)
+def test_no_weights_are_fetched_of_a_model_that_is_refused(hub: Hub, file: str, keys: object, why: str) -> None:
+    hub.files[file] = json.dumps(json.loads(hub.files[file]) | keys).encode()
+    assert why in hub.say(expect=2)
+    assert file in hub.fetched() and "model.safetensors" not in hub.fetched()
+
+
+def test_nor_is_a_large_gguf_file_of_a_family_that_is_not_served(hub: Hub) -> None:
+    served = (SOURCE.parent / "smollm3.gguf").read_bytes() + bytes(70 << 20)
+    hub.files = {"served.gguf": served, "other.gguf": served.replace(b"smollm3", b"smollm9")}
+    assert "`smollm9` model" in hub.say("hf.co/org/name:other.gguf", expect=2)
+    assert not list(hub.cache.glob("other*"))
+    hub.say("hf.co/org/name:served.gguf")
+
+
+def test_less_context_than_was_published_is_told(hub: Hub) -> None:
+    assert "a context of 256 tokens, and not the 1024" in hub.say()
+
+
+@pytest.mark.parametrize("name", ["hf.co/org/name@v1.0", "https://huggingface.co/org/name/tree/v1.0"])
+def test_a_revision_is_fetched_into_a_folder_of_its_own(hub: Hub, name: str) -> None:
+    hub.say(name)
+    assert hub.asked[0][0].endswith("/org/name/revision/v1.0")
+    assert not hub.cache.exists() and (hub.cache.with_name("name@v1.0") / "model.safetensors").exists()
+
+
+def test_the_login_and_the_whole_files_of_the_hubs_own_client_are_used(hub: Hub) -> None:
+    snapshot = hub.folder / "huggingface/hub/models--org--name/snapshots/c0ffee"
+    snapshot.mkdir(parents=True)
+    for name, it in hub.files.items():
+        (snapshot / name).write_bytes(it.swapcase() if name == "config.json" else it)
+    (hub.folder / "huggingface/token").write_text("hf_secret\n")
+    assert hub.init() == hub.files and hub.fetched() == ["config.json"]
+    assert {headers["Authorization"] for _, headers in hub.asked} == {"Bearer hf_secret"}
+
+
+def test_the_hub_is_not_asked_while_its_client_is_offline(hub: Hub, monkeypatch: pytest.MonkeyPatch) -> None:
+    hub.init()
+    hub.asked.clear()
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    assert hub.init("offline") == hub.files and not hub.asked

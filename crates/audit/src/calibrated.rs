@@ -5,7 +5,7 @@ use std::{fs::File, io::Read, path::Path, sync::Arc};
 use hearthmesh_model::{
     Language, Model, ModelError,
     language::{
-        self, Gguf,
+        self, Architecture, Gguf,
         convert::{Options, Quality, is_hub_folder, name_of_folder, open_hub_folder},
     },
 };
@@ -59,6 +59,7 @@ impl Calibrated for Model {
             return Err(ModelError::Unsupported(why.into()));
         }
         if is_gguf(path) {
+            Architecture::of(&Gguf::open(path)?)?.warn_of_less_context();
             let path = path.to_owned();
             return Ok(
                 Language::split(move || Gguf::open(&path), stages, calibration::measure)?.into()
@@ -82,6 +83,7 @@ impl Calibrated for Model {
                 ));
             }
         };
+        Architecture::of(&whole)?.warn_of_less_context();
         let (mut language, quality) = convert(&whole, stages, &options.into())?;
         if is_hub_folder(path) {
             language = language.named_by_folder(name_of_folder(path)?);

@@ -1,4 +1,4 @@
-//! Mixtures of experts, YaRN and Mistral 3, against what `transformers` gave: see `make_families.py`.
+//! Small models of each family, against what `transformers` gave: see `make_families.py` and `make_later_families.py`.
 
 use std::{
     fs,
@@ -23,6 +23,7 @@ use serde_json::Value;
 use crate::{converted, error, to};
 
 const MIXTURES: [&str; 3] = ["mixtral", "qwen3-moe", "gpt-oss"];
+const OTHERS: [&str; 2] = ["mistral3", "smollm3"];
 
 #[derive(serde::Deserialize)]
 struct Recorded {
@@ -54,6 +55,12 @@ fn open(name: &str) -> (Gguf, Recorded) {
     (open_hub_folder(&folder).unwrap(), recorded.unwrap())
 }
 
+/// What its converter made of that folder, if that was kept.
+fn from_llama_cpp(name: &str) -> Option<Gguf> {
+    let path = folder_of(&format!("{name}.gguf"));
+    path.exists().then(|| Gguf::open(&path).unwrap())
+}
+
 fn put(file: &mut Gguf, name: &str, values: &[f32], width: usize) {
     file.tensors.insert(name.into(), Stored::quantise(values, width, Quantisation::F32));
 }
@@ -73,9 +80,9 @@ fn stacked(source: &Gguf) -> Gguf {
 
 #[test]
 fn the_tokens_and_the_reference_match_transformers() {
-    for name in MIXTURES.into_iter().chain(["mistral3"]) {
+    for name in MIXTURES.into_iter().chain(OTHERS) {
         let (folder, recorded) = open(name);
-        for file in [stacked(&folder), folder] {
+        for file in [stacked(&folder), folder].into_iter().chain(from_llama_cpp(name)) {
             let (ends, layers) = (Ends::new(file.clone()).unwrap(), Layers::new(&file).unwrap());
             assert_eq!(Text::of(&ends).unwrap().prompt(&recorded.text).unwrap(), recorded.tokens);
             let x = ends.embed(&recorded.tokens);
@@ -120,7 +127,7 @@ fn a_scale_beside_a_matrix_multiplies_it_or_each_experts_part() {
 /// A few rows go to other experts than in `f32`, so this does not judge by the worst.
 #[test]
 fn the_integers_lie_near_transformers() {
-    for name in MIXTURES.into_iter().chain(["mistral3"]) {
+    for name in MIXTURES.into_iter().chain(OTHERS) {
         let (source, recorded) = open(name);
         for (weights, most) in [(Weights::W8, 0.04), (Weights::W4, 0.25)] {
             let (files, quality) = converted(&source, &to(weights)).unwrap();
@@ -208,6 +215,19 @@ fn files_that_wait_on_a_disk_are_the_same_and_leave_nothing_behind() {
 #[test]
 fn mistral_3_ends_its_context_where_it_would_scale_queries() {
     assert_eq!(Architecture::of(&open("mistral3").0).unwrap().context_length, 256);
+}
+
+#[test]
+fn a_key_says_whether_yarn_rounds_and_else_the_family_does() {
+    for (name, family, usual) in [("gpt-oss", "gpt-oss", false), ("qwen3-moe", "qwen3moe", true)] {
+        let frequencies = |rounds: Option<bool>| {
+            let (mut file, key) = (open(name).0, format!("{family}.rope.scaling.yarn_truncate"));
+            rounds.inspect(|it| file.metadata.set_flag(&key, *it));
+            Architecture::of(&file).unwrap().attention(1).frequencies.clone()
+        };
+        assert_eq!(frequencies(None), frequencies(Some(usual)));
+        assert_ne!(frequencies(None), frequencies(Some(!usual)));
+    }
 }
 
 #[test]

@@ -143,7 +143,7 @@ fn llama_3_slows_its_long_waves_and_begins_each_prompt() {
 fn what_is_not_understood_is_refused_by_name() {
     let index = "model.safetensors.index.json";
     for (file, key, value, why) in [
-        ("config.json", "model_type", json!("gemma3_text"), "`gemma3_text` model is not a llama"),
+        ("config.json", "model_type", json!("llama4"), "`llama4` model is of none of the kinds"),
         ("config.json", "hidden_act", json!("gelu"), "`hidden_act`"),
         ("config.json", "rope_scaling", json!({"type": "dynamic", "factor": 4}), "`dynamic`"),
         ("config.json", "quantization_config", json!({}), "`quantization_config`"),
@@ -180,6 +180,16 @@ fn what_is_not_understood_is_refused_by_name() {
         edit(folder.path(), file, key, value);
         let refusal = open_hub_folder(folder.path()).err().expect(why).to_string();
         assert!(refusal.contains(why), "{refusal}");
+    }
+}
+
+#[test]
+fn a_gguf_file_is_not_advised_for_a_family_that_is_not_served() {
+    let folder = llama_folder();
+    for kind in ["deepseek_v3", "glm4_moe", "gemma3n"] {
+        edit(folder.path(), "config.json", "model_type", json!(kind));
+        let refusal = open_hub_folder(folder.path()).err().unwrap().to_string();
+        assert!(refusal.contains("are served: llama,") && !refusal.contains("GGUF"), "{refusal}");
     }
 }
 

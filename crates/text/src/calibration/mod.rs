@@ -26,12 +26,10 @@ pub fn sessions(ends: &Ends, weights: Weights) -> Result<Sessions, ModelError> {
         Weights::W8 => (2 * model.width).min(2048),
         Weights::W4 => 8 * model.width.max(model.hidden),
     };
-    let text = Text::of(ends).map_err(|it| ModelError::Unsupported(it.to_string()))?;
-    let take = |passages, rows| {
-        take(&text, passages, rows, model.context_length).map_err(|error| {
-            ModelError::Unsupported(format!("it cannot be calibrated on text: {error}"))
-        })
-    };
+    let unfit =
+        |error| ModelError::Unsupported(format!("it cannot be calibrated on text: {error}"));
+    let text = Text::of(ends).map_err(unfit)?;
+    let take = |passages, rows| take(&text, passages, rows, model.context_length).map_err(unfit);
     let held_out = take(HELD_OUT, model.width.min(2048))?;
     Ok(Sessions { calibration: take(CALIBRATION, calibration)?, held_out })
 }

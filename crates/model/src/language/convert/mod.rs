@@ -25,7 +25,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     file::{is_converted, read_embedding, read_head, read_stage},
-    hub::{is_hub_folder, name_of_folder, open_hub_folder, open_hub_folder_as_in_format_2},
+    hub::{
+        is_hub_folder, judge_hub_folder, name_of_folder, open_hub_folder,
+        open_hub_folder_as_in_format_2,
+    },
     ordinary::ordinary,
     quality::{Comparison, Quality},
 };

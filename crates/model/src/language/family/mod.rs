@@ -9,18 +9,21 @@
 mod experts;
 mod gemma3;
 mod gpt_oss;
+mod keys;
 mod llama;
 mod mistral3;
 mod qwen;
+mod smollm3;
 pub(super) mod yarn;
 
-use std::{cell::RefCell, collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use bytemuck::{bytes_of, cast_slice};
 
 pub use self::experts::Experts;
+use self::keys::{Keys, SIZE_MAX};
 use super::{
-    gguf::{Gguf, Metadata},
+    gguf::Gguf,
     layer::{ATTENTION, Chain, FEED_FORWARD, Operator},
 };
 use crate::{Class, ModelError, Seal, WIDTH_MIN};
@@ -28,7 +31,7 @@ use crate::{Class, ModelError, Seal, WIDTH_MIN};
 type Depart = fn(&mut Architecture, &Keys) -> Result<(), ModelError>;
 
 /// By GGUF's names for them.
-const FAMILIES: [(&str, Depart); 7] = [
+const FAMILIES: [(&str, Depart); 8] = [
     ("llama", llama::depart),
     ("qwen2", qwen::depart),
     ("qwen3", qwen::depart),
@@ -36,6 +39,7 @@ const FAMILIES: [(&str, Depart); 7] = [
     ("gemma3", gemma3::depart),
     ("mistral3", mistral3::depart),
     (gpt_oss::NAME, gpt_oss::depart),
+    ("smollm3", smollm3::depart),
 ];
 
 /// In a stage's file: the number that its first layer has in the whole model, and how many that has.
@@ -44,26 +48,6 @@ pub(super) const MODEL_LAYERS_KEY: &str = "hearthmesh.model_layers";
 /// Llama 3 stretches long wavelengths by these factors.
 pub(super) const ROTARY_FACTORS: &str = "rope_freqs.weight";
 const WINDOW: &str = "attention.sliding_window";
-/// Keys that begin so say where a file came from, or are read elsewhere.
-const OTHERS_KEYS: [&str; 7] =
-    ["general.", "quantize.", "training.", "mradermacher.", "split.", "tokenizer.", "hearthmesh."];
-/// These of a family's keys say what its tensors show, or matter only to layers that it does not have.
-/// A converter copies them from any configuration that names them.
-const HARMLESS: [&str; 11] = [
-    "vocab_size",
-    "attention.layer_norm_epsilon",
-    "expert_gating_func",
-    "expert_group_count",
-    "expert_group_used_count",
-    "expert_shared_feed_forward_length",
-    "rope.freq_base_swa",
-    "tensor_data_layout",
-    "expert_used_count",
-    "rope.scaling.finetuned",
-    "rope.scaling.original_context_length",
-];
-/// No size of a real model comes near this, so products of two sizes cannot overflow.
-const SIZE_MAX: u64 = 1 << 24;
 
 /// The shape of a model.
 #[derive(Clone, Debug)]
@@ -76,6 +60,8 @@ pub struct Architecture {
     pub layers: Range<usize>,
     /// The most rows in a session.
     pub context_length: usize,
+    /// Those that its makers allow, which may be more.
+    pub published_context: usize,
     /// The values in a row.
     pub width: usize,
     /// The values inside the feed-forward block, or inside one expert.
@@ -160,6 +146,7 @@ impl Architecture {
             layer: &[ATTENTION, FEED_FORWARD],
             layers: 0..1,
             context_length,
+            published_context: context_length,
             width,
             hidden,
             experts: None,
@@ -186,7 +173,7 @@ impl Architecture {
             let why = format!("it is a `{family}` model; {served} are served");
             return Err(ModelError::Unsupported(why));
         };
-        let keys = Keys { metadata: &file.metadata, family, read: RefCell::default() };
+        let keys = Keys::new(&file.metadata, family);
         let mut architecture = Self::common(file, &keys)?;
         depart(&mut architecture, &keys)?;
         if experts::are_named(&keys) && architecture.experts.is_none() {
@@ -212,6 +199,17 @@ impl Architecture {
         });
         let plain = [bytes_of(&scales), bytes_of(&shape), bytes_of(&choices), bytes_of(&windows)];
         self.seal.assert_holds(rotary.chain(plain));
+    }
+
+    /// Tells the operator if it gets less context than it was published with.
+    pub fn warn_of_less_context(&self) {
+        let Self { context_length, published_context, .. } = self;
+        if context_length < published_context {
+            tracing::warn!(
+                "this model gets a context of {context_length} tokens, and not the {published_context} that it \
+                 was published with: beyond that it treats positions in a way that is not served"
+            );
+        }
     }
 
     /// Whether a row sees earlier ones. Only the stand-in's do not.
@@ -319,63 +317,5 @@ impl Architecture {
             global,
             ..Self::usual(keys.family, width, hidden, context)
         })
-    }
-}
-
-/// The metadata whose keys begin with the family's name.
-struct Keys<'a> {
-    metadata: &'a Metadata,
-    family: &'a str,
-    /// Those that have given a value. One of the wrong type gives none.
-    read: RefCell<BTreeSet<String>>,
-}
-
-impl Keys<'_> {
-    fn full(&self, key: &str) -> String {
-        format!("{}.{key}", self.family)
-    }
-
-    fn get<T>(&self, key: &str, value: impl Fn(&str) -> Option<T>) -> Option<T> {
-        let key = self.full(key);
-        value(&key).inspect(|_| _ = self.read.borrow_mut().insert(key))
-    }
-
-    fn number(&self, key: &str) -> Option<f64> {
-        self.get(key, |key| self.metadata.number(key))
-    }
-
-    fn text(&self, key: &str) -> Option<&str> {
-        self.get(key, |key| self.metadata.text(key))
-    }
-
-    fn refuse_the_rest(self) -> Result<(), ModelError> {
-        let mut known = self.read.take();
-        known.extend(HARMLESS.map(|key| self.full(key)));
-        let is_known =
-            |key: &str| known.contains(key) || OTHERS_KEYS.iter().any(|it| key.starts_with(it));
-        let why =
-            |key| format!("its key `{key}` may change what it computes, and is not understood");
-        let unknown = self.metadata.keys().find(|key| !is_known(key));
-        unknown.map_or(Ok(()), |key| Err(ModelError::Unsupported(why(key))))
-    }
-
-    fn size(&self, key: &str) -> Result<usize, ModelError> {
-        let size = self
-            .get(key, |key| self.metadata.integer(key))
-            .filter(|it| (1..=SIZE_MAX).contains(it));
-        size.map(|size| size as usize).ok_or_else(|| self.unusable(key))
-    }
-
-    fn size_or(&self, key: &str, default: usize) -> Result<usize, ModelError> {
-        if self.metadata.has(&self.full(key)) { self.size(key) } else { Ok(default) }
-    }
-
-    fn positive_or(&self, key: &str, default: f64) -> Result<f64, ModelError> {
-        let number = self.number(key).unwrap_or(default);
-        if number.is_normal() && number > 0.0 { Ok(number) } else { Err(self.unusable(key)) }
-    }
-
-    fn unusable(&self, key: &str) -> ModelError {
-        ModelError::Damaged(format!("`{}` is missing or absurd", self.full(key)))
     }
 }

@@ -6,6 +6,13 @@ use super::{Keys, gpt_oss};
 use crate::ModelError;
 
 pub(super) const ORIGINAL_CONTEXT: &str = "rope.scaling.original_context_length";
+/// Whether the first and the last pair that are slowed in part have whole numbers.
+pub(in crate::language) const ROUNDS: &str = "rope.scaling.yarn_truncate";
+
+/// Older files lack that key, and gpt-oss was trained without the rounding.
+pub(in crate::language) fn rounds_by_default(family: &str) -> bool {
+    family != gpt_oss::NAME
+}
 
 /// What each of so many `pairs` has its frequency divided by, in a context that is `stretch` times the original.
 pub(super) fn divisors(
@@ -22,8 +29,10 @@ pub(super) fn divisors(
         |turns: f64| pairs as f64 * libm::log(context / (turns * TAU)) / libm::log(base);
     let mut first = pair_with(keys.positive_or("rope.scaling.yarn_beta_fast", 32.0)?);
     let mut last = pair_with(keys.positive_or("rope.scaling.yarn_beta_slow", 1.0)?);
-    // No key says so, but gpt-oss was trained without this rounding.
-    if keys.family != gpt_oss::NAME {
+    if keys.number("rope.scaling.yarn_ext_factor").is_some_and(|it| it != 1.0) {
+        return Err(ModelError::Unsupported("it has a `rope.scaling.yarn_ext_factor`".into()));
+    }
+    if keys.number(ROUNDS).map_or(rounds_by_default(keys.family), |it| it != 0.0) {
         (first, last) = (first.floor(), last.ceil());
     }
     let (first, last) = (first.max(0.0), last.min((2 * pairs - 1) as f64));

@@ -69,20 +69,7 @@ impl Gguf {
 
     /// Reads the header, and checks it against the size of `file`.
     pub fn parse(file: Bytes) -> Result<Self, ModelError> {
-        if !file.starts_with(MAGIC) {
-            return Err(ModelError::Damaged("it does not begin as a GGUF file does".into()));
-        }
-        let mut cursor = Cursor(file.slice(MAGIC.len()..));
-        let version = cursor.u32()?;
-        if !(2..=VERSION).contains(&version) {
-            return Err(ModelError::Unsupported(format!("it is in version {version} of GGUF")));
-        }
-        let (tensor_count, key_count) = (cursor.u64()?, cursor.u64()?);
-        if tensor_count.max(key_count) > ENTRIES_MAX {
-            let why = format!("it claims {tensor_count} tensors and {key_count} keys");
-            return Err(ModelError::Damaged(why));
-        }
-        let mut metadata = Metadata::read(&mut cursor, key_count)?;
+        let (mut metadata, tensor_count, mut cursor) = Self::read_metadata(&file)?;
         let entries = (0..tensor_count).map(|_| tensor::Entry::read(&mut cursor));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
 
@@ -100,6 +87,31 @@ impl Gguf {
             }
         }
         Ok(Self { metadata, tensors })
+    }
+
+    /// The metadata in the `beginning` of a file or of its first part, with no tensors.
+    pub fn parse_metadata(beginning: &Bytes) -> Result<Self, ModelError> {
+        let mut metadata = Self::read_metadata(beginning)?.0;
+        metadata.retain(|key| !key.starts_with("split."));
+        Ok(Self { metadata, ..Self::default() })
+    }
+
+    /// With how many tensors are listed after it, and where.
+    fn read_metadata(file: &Bytes) -> Result<(Metadata, u64, Cursor), ModelError> {
+        if !file.starts_with(MAGIC) {
+            return Err(ModelError::Damaged("it does not begin as a GGUF file does".into()));
+        }
+        let mut cursor = Cursor(file.slice(MAGIC.len()..));
+        let version = cursor.u32()?;
+        if !(2..=VERSION).contains(&version) {
+            return Err(ModelError::Unsupported(format!("it is in version {version} of GGUF")));
+        }
+        let (tensor_count, key_count) = (cursor.u64()?, cursor.u64()?);
+        if tensor_count.max(key_count) > ENTRIES_MAX {
+            let why = format!("it claims {tensor_count} tensors and {key_count} keys");
+            return Err(ModelError::Damaged(why));
+        }
+        Ok((Metadata::read(&mut cursor, key_count)?, tensor_count, cursor))
     }
 
     /// Writes the file and gives its size. Equal contents give equal bytes.

@@ -6,23 +6,14 @@ use serde_json::{Map, Value, json};
 use super::{
     CONFIG,
     keys::{Ignorable, Unread},
+    kinds::{FAMILIES, defaults, for_text, own_keys},
     rope::Rope,
     unsupported,
 };
-use crate::{ModelError, language::Gguf};
-
-/// Each `model_type`, and GGUF's name for its family. Gemma is not among them, since its tokenizer's
-/// scores are in a format that is not read.
-const FAMILIES: [(&str, &str); 8] = [
-    ("llama", "llama"),
-    ("mistral", "llama"),
-    ("mixtral", "llama"),
-    ("ministral3", "mistral3"),
-    ("qwen2", "qwen2"),
-    ("qwen3", "qwen3"),
-    ("qwen3_moe", "qwen3moe"),
-    ("gpt_oss", "gpt-oss"),
-];
+use crate::{
+    ModelError,
+    language::{Gguf, Metadata},
+};
 
 /// These say where a model came from or how it was trained, bear on what is switched off, or repeat what
 /// the tensors or other keys show.
@@ -33,9 +24,6 @@ const HARMLESS: &str = "architectures transformers_version transformers.js_confi
     output_hidden_states output_router_logits bos_token_id pad_token_id unk_token_id sep_token_id max_length \
     max_sequence_length max_window_layers attention_bias mlp_bias experts_per_token initial_context_length \
     model_name num_labels is_decoder torchscript use_bfloat16 tf_legacy_loss";
-/// Mistral 3's keys beside its part for text.
-const OF_PICTURES: &str = "model_type vision_config vision_feature_layer image_token_index image_token_id \
-    multimodal_projector_bias projector_hidden_act spatial_merge_size";
 
 /// All that `transformers` reads to compute those families.
 #[derive(Deserialize)]
@@ -83,6 +71,9 @@ pub(super) struct Config {
     pub eos_token_id: Option<Ids>,
     #[serde(flatten)]
     unread: Unread,
+    /// What only its family has.
+    #[serde(skip)]
+    own: Metadata,
 }
 
 /// One token's id, or a list of them.
@@ -102,51 +93,6 @@ impl Ids {
     }
 }
 
-/// What an absent key means in this family, where that is not what it means in a Llama.
-fn defaults(model_type: &str) -> Value {
-    match model_type {
-        "mistral" => json!({"num_key_value_heads": 8, "sliding_window": 4096}),
-        "mixtral" => json!({
-            "num_key_value_heads": 8, "rms_norm_eps": 1e-5, "rope_theta": 1e6,
-            "num_local_experts": 8, "num_experts_per_tok": 2,
-        }),
-        "ministral3" => json!({
-            "num_key_value_heads": 8, "head_dim": 128, "rms_norm_eps": 1e-5,
-            "rope_parameters": {
-                "type": "yarn", "rope_theta": 1e6, "factor": 16, "mscale": 1, "mscale_all_dim": 1,
-                "original_max_position_embeddings": 16_384, "llama_4_scaling_beta": 0.1,
-            },
-        }),
-        "qwen2" => json!({"num_key_value_heads": 32}),
-        "qwen3" => json!({"num_key_value_heads": 32, "head_dim": 128}),
-        "qwen3_moe" => json!({
-            "num_key_value_heads": 4, "num_local_experts": 128, "num_experts_per_tok": 8,
-            "moe_intermediate_size": 768,
-        }),
-        "gpt_oss" => json!({
-            "num_key_value_heads": 8, "head_dim": 64, "rms_norm_eps": 1e-5, "rope_theta": 150_000,
-            "sliding_window": 128, "num_local_experts": 128, "num_experts_per_tok": 4,
-            "rope_parameters": {
-                "type": "yarn", "factor": 32, "truncate": false,
-                "original_max_position_embeddings": 4096,
-            },
-        }),
-        _ => json!({}),
-    }
-}
-
-/// Mistral 3 also reads pictures, so its configuration has a part for text.
-fn for_text(mut whole: Map<String, Value>) -> serde_json::Result<Map<String, Value>> {
-    if whole.get("model_type").is_none_or(|it| it != "mistral3") {
-        return Ok(whole);
-    }
-    let mut text = Map::deserialize(whole.remove("text_config").unwrap_or_default())?;
-    text.insert("tie_word_embeddings".into(), true.into());
-    whole.retain(|key, value| !value.is_null() && !OF_PICTURES.split(' ').any(|it| it == key));
-    text.extend(whole);
-    Ok(text)
-}
-
 impl Config {
     pub fn of(whole: Map<String, Value>) -> serde_json::Result<Self> {
         let given = for_text(whole)?;
@@ -163,6 +109,7 @@ impl Config {
             }
         }
         let mut config = Self::deserialize(keys)?;
+        config.own = own_keys(config.family(), &mut config.unread)?;
         // The older keys prevail, since they are the ones that people add by hand.
         config.rope_parameters = config.rope_scaling.take().or(config.rope_parameters);
         if let Some(rope) = &mut config.rope_parameters
@@ -207,8 +154,13 @@ impl Config {
         let (kind, family) = (&self.model_type, self.family());
         let swiglu = (self.swiglu_limit.unwrap_or(7.0), self.swiglu_alpha.unwrap_or(1.702));
         let is_unread = |quantisation: &Value| quantisation["quant_method"] != "mxfp4";
+        let served = FAMILIES.map(|(name, _)| name).join(", ");
+        let is_unknown = match kind.starts_with("gemma3") && !kind.starts_with("gemma3n") {
+            true => "is served only as a GGUF file".into(),
+            false => format!("is of none of the kinds that are served: {served}"),
+        };
         let refusals = [
-            (family.is_empty(), "is not a llama, Mistral, Mixtral, Qwen 2, Qwen 3 or gpt-oss"),
+            (family.is_empty(), &*is_unknown),
             (!self.has_usual_layers(), "has other `layer_types`"),
             (family == "qwen3moe" && !self.norm_topk_prob, "has no `norm_topk_prob`"),
             (swiglu != (7.0, 1.702), "has another `swiglu_limit` or `swiglu_alpha`"),
@@ -217,7 +169,7 @@ impl Config {
             (self.auto_map.is_some(), "has code of its own (`auto_map`)"),
             (
                 self.quantization_config.as_ref().is_some_and(is_unread),
-                "has a `quantization_config`",
+                "has a `quantization_config`; give the model that it was made from, or a GGUF file of that",
             ),
             (self.head_size() < 2, "has no heads"),
         ];
@@ -230,6 +182,7 @@ impl Config {
     /// Sets the family's keys in `file`. Whoever reads those refuses absurd sizes.
     pub fn describe(&self, file: &mut Gguf) -> Result<(), ModelError> {
         let (kind, family) = (&self.model_type, self.family());
+        file.metadata = self.own.clone();
         file.metadata.set_text("general.architecture", family);
         for (key, size) in [
             ("embedding_length", self.hidden_size),
@@ -252,7 +205,9 @@ impl Config {
             // The others may name a window that they do not use.
             (
                 "attention.sliding_window",
-                self.sliding_window.filter(|_| kind != "llama" && !kind.starts_with("qwen")),
+                self.sliding_window.filter(|_| {
+                    !["llama", "smollm3"].contains(&&**kind) && !kind.starts_with("qwen")
+                }),
             ),
         ] {
             if let Some(size) = size {

@@ -7,6 +7,7 @@ mod config;
 mod fused;
 mod generation;
 mod keys;
+mod kinds;
 mod rope;
 mod settings;
 mod tensors;
@@ -17,7 +18,10 @@ use std::{fs, io, path::Path};
 use serde::de::DeserializeOwned;
 
 use self::{config::Config, generation::Generation, settings::Settings, tokenizer::Tokenizer};
-use crate::{ModelError, language::Gguf};
+use crate::{
+    ModelError,
+    language::{Architecture, Gguf},
+};
 
 const CONFIG: &str = "config.json";
 
@@ -28,6 +32,22 @@ pub fn is_hub_folder(path: &Path) -> bool {
 
 /// The model in `folder`, as its GGUF file would hold it. No file there may change while it is in use.
 pub fn open_hub_folder(folder: &Path) -> Result<Gguf, ModelError> {
+    let (config, mut file) = read_settings(folder)?;
+    tensors::add(folder, &config, &mut file)?;
+    Ok(file)
+}
+
+/// Refuses whatever [`open_hub_folder`] or conversion would for the settings in `folder`, which need not
+/// have its weights yet.
+pub fn judge_hub_folder(folder: &Path) -> Result<(), ModelError> {
+    let model = Architecture::of(&read_settings(folder)?.1);
+    model
+        .and_then(|it| super::check_shape(&it))
+        .map_err(|it| unsupported(format!("by its {CONFIG}, {it}")))
+}
+
+/// All but the weights.
+fn read_settings(folder: &Path) -> Result<(Config, Gguf), ModelError> {
     let mut read = Folder::read(folder, Config::of(required(folder, CONFIG)?))?;
     let added = read.settings.read_added_tokens(folder)?;
     read.tokenizer.add(added, &read.settings, read.config.vocab_size)?;
@@ -39,14 +59,16 @@ pub fn open_hub_folder(folder: &Path) -> Result<Gguf, ModelError> {
     if let Some(template) = read.settings.tool_template(folder)? {
         file.metadata.set_text("tokenizer.chat_template.tool_use", &template);
     }
-    Ok(file)
+    Ok((read.config, file))
 }
 
 /// As much of that as a pool of format 2 has in its files, which also hold the folder's name.
 /// This is only to make such a pool's model again.
 pub fn open_hub_folder_as_in_format_2(folder: &Path) -> Result<Gguf, ModelError> {
     let config = Config::as_in_format_2(required(folder, CONFIG)?);
-    let mut file = Folder::read(folder, config)?.describe()?;
+    let read = Folder::read(folder, config)?;
+    let mut file = read.describe()?;
+    tensors::add(folder, &read.config, &mut file)?;
     file.metadata.set_text("general.name", &name_of_folder(folder)?);
     Ok(file)
 }
@@ -74,7 +96,7 @@ impl<'a> Folder<'a> {
         Ok(Self { path, config, generation, settings, tokenizer })
     }
 
-    /// The weights, the vocabulary, the usual template and the advice on sampling.
+    /// The shape, the vocabulary, the usual template and the advice on sampling.
     fn describe(&self) -> Result<Gguf, ModelError> {
         let mut file = Gguf::default();
         self.config.describe(&mut file)?;
@@ -83,7 +105,6 @@ impl<'a> Folder<'a> {
             file.metadata.set_text("tokenizer.chat_template", &template);
         }
         self.generation.describe_sampling(&mut file.metadata);
-        tensors::add(self.path, &self.config, &mut file)?;
         Ok(file)
     }
 }
@@ -111,5 +132,5 @@ fn unreadable(name: &str, error: impl std::fmt::Display) -> ModelError {
 }
 
 fn unsupported(what: impl std::fmt::Display) -> ModelError {
-    ModelError::Unsupported(format!("{what}; give the model as a GGUF file instead"))
+    ModelError::Unsupported(what.to_string())
 }

@@ -14,7 +14,10 @@ use crate::{
     ModelError,
     language::{
         Gguf, Quantisation, Stored,
-        family::{ROTARY_FACTORS, yarn::lengthening},
+        family::{
+            ROTARY_FACTORS,
+            yarn::{ROUNDS, lengthening, rounds_by_default},
+        },
     },
 };
 
@@ -71,8 +74,6 @@ impl Rope {
 
         let kind = self.kind();
         let bounds = self.low_freq_factor.zip(self.high_freq_factor);
-        // GGUF has no key for this, so it goes by the family.
-        let rounds_as_usual = self.truncate.unwrap_or(true) == (family != "gpt-oss");
         let divisors = match (kind, self.factor, bounds, context) {
             ("default", ..) => return Ok(()),
             ("linear", Some(factor), ..) => vec![factor as f32; head_size / 2],
@@ -86,7 +87,7 @@ impl Rope {
                 };
                 (0..head_size / 2).map(of_pair).collect()
             }
-            ("yarn", Some(factor), ..) if rounds_as_usual => {
+            ("yarn", Some(factor), ..) => {
                 let strengths = self.mscale.zip(self.mscale_all_dim).filter(|(a, b)| a * b != 0.0);
                 let ratio = strengths.map(|(a, b)| lengthening(factor, a) / lengthening(factor, b));
                 let stated = self.attention_factor.or(ratio);
@@ -95,6 +96,10 @@ impl Rope {
                 set("rope.scaling.yarn_beta_fast", self.beta_fast);
                 set("rope.scaling.yarn_beta_slow", self.beta_slow);
                 file.metadata.set_text(&format!("{family}.rope.scaling.type"), "yarn");
+                let rounds = self.truncate.unwrap_or(true);
+                if rounds != rounds_by_default(family) {
+                    file.metadata.set_flag(&format!("{family}.{ROUNDS}"), rounds);
+                }
                 return Ok(());
             }
             _ => {

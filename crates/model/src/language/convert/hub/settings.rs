@@ -21,7 +21,7 @@ const HARMLESS: &str = "tokenizer_class processor_class backend is_local local_f
     truncation_side truncation_strategy return_tensors errors legacy sp_model_kwargs add_bos_token \
     add_eos_token add_prefix_space trim_offsets clean_up_tokenization_spaces spaces_between_special_tokens \
     use_default_system_prompt response_schema response_template fix_mistral_regex vocab_file merges_file \
-    tool_parser_type";
+    tool_parser_type fast";
 
 /// A token that is found in a text before the rest is cut up.
 #[derive(Default, Deserialize)]

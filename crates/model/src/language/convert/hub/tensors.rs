@@ -88,7 +88,7 @@ pub(super) fn add(folder: &Path, config: &Config, to: &mut Gguf) -> Result<(), M
         if family == "gpt-oss" {
             renamed = renamed.replace("ffn_norm", "post_attention_norm");
         }
-        let is_turned = ["llama", "mistral3"].contains(&family)
+        let is_turned = ["llama", "mistral3", "smollm3"].contains(&family)
             && [".attn_q.", ".attn_k."].iter().any(|it| renamed.contains(it));
         let stored = store(tensor, is_turned.then(|| config.head_size()));
         to.tensors.insert(renamed, stored.ok_or_else(odd)?);

@@ -1,46 +1,42 @@
-//! Models by their names on Hugging Face: `hf.co/ORG/NAME`, with `:FILE` for a GGUF file.
+//! Models by their names on Hugging Face: `hf.co/ORG/NAME`, with `@REVISION` for another than `main`, and
+//! `:FILE` for a GGUF file.
 //!
 //! Invariants:
 //! - All files are of one commit, and each has the length and the hash that the hub lists for it.
 //! - Neither a name nor the hub can have anything written outside the model's own folder in the cache.
+//! - No weights are fetched of a model whose settings show that it cannot be served.
+
+mod client;
+mod name;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    env, fmt,
+    env,
     fs::{self, File},
-    io,
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_host::{
     disk,
     http::{Host, Length, Resource, is_forbidden},
 };
+use hearthmesh_model::language::{Architecture, Gguf, convert::judge_hub_folder};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-const HOSTS: [&str; 2] = ["hf.co/", "huggingface.co/"];
+use self::name::{HubName, is_gguf, is_plain, stem_of};
+
 const ENDPOINT: &str = "https://huggingface.co";
 const WEIGHTS: &str = "model.safetensors";
 const INDEX: &str = "model.safetensors.index.json";
-/// All that is read of a folder, beside its weights.
-const SETTINGS: [&str; 10] = [
-    "config.json",
-    "generation_config.json",
-    "tokenizer.json",
-    "tokenizer_config.json",
-    "special_tokens_map.json",
-    "added_tokens.json",
-    "chat_template.jinja",
-    "additional_chat_templates/tool_use.jinja",
-    "chat_template.json",
-    INDEX,
-];
 /// Of a listing, at a thousand files each.
 const PAGES_MAX: usize = 1_000;
+/// These hold the metadata of a GGUF file with the largest vocabulary, twice over.
+const BEGINNING_BYTES: u64 = 32 << 20;
 const ACCESS: &str = "check its name; if it is gated or private, accept its terms on its page and \
-                      set HF_TOKEN";
+                      set HF_TOKEN, or run `hf auth login`";
 
 /// Where the model that a user named is on this machine. One of the hub's is downloaded first.
 pub fn find_model(named: &Path) -> Result<PathBuf> {
@@ -62,91 +58,9 @@ pub fn find_model(named: &Path) -> Result<PathBuf> {
     };
     let name = name?;
     let endpoint = env::var("HF_ENDPOINT").unwrap_or(ENDPOINT.into());
-    let token = env::var("HF_TOKEN").ok().filter(|it| !it.trim().is_empty());
-    let hub =
-        Hub { endpoint: endpoint.trim_end_matches('/'), token: token.as_deref().map(str::trim) };
+    let token = client::token();
+    let hub = Hub { endpoint: endpoint.trim_end_matches('/'), token: token.as_deref() };
     hub.fetch(&name).with_context(|| format!("cannot fetch {name}"))
-}
-
-#[derive(Debug, PartialEq)]
-struct HubName {
-    /// `ORG/NAME`.
-    repository: String,
-    /// A GGUF file's path there, or its type, such as `Q8_0`.
-    file: Option<String>,
-}
-
-impl HubName {
-    /// None if `text` is no name on the hub. The address of a model's page, or of a file's, will do.
-    fn parse(text: &str) -> Option<Result<Self>> {
-        let text = text.trim().trim_start_matches("https://");
-        let rest = HOSTS.iter().find_map(|host| text.strip_prefix(host))?;
-        let rest = rest.split('?').next()?.trim_end_matches('/').trim_end_matches("/tree/main");
-        let split =
-            [":", "/blob/main/", "/resolve/main/"].iter().find_map(|it| rest.split_once(it));
-        let (repository, file) = split.map_or((rest, None), |(before, file)| (before, Some(file)));
-        if repository.split('/').count() != 2 || !is_plain(repository) || !file.is_none_or(is_plain)
-        {
-            return Some(Err(anyhow!("`{text}` must be hf.co/ORG/NAME, or hf.co/ORG/NAME:FILE")));
-        }
-        Some(Ok(Self { repository: repository.into(), file: file.map(Into::into) }))
-    }
-
-    /// Which of a repository's `files` make up the model, but for those that an index names.
-    fn choose<'a>(&self, files: &'a [Listed]) -> Result<Vec<&'a Listed>> {
-        let files = files.iter().filter(|it| is_plain(&it.path));
-        let ggufs = files.clone().filter(|it| is_gguf(&it.path));
-        let mut offered = Vec::from_iter(ggufs.clone().map(|it| stem_of(&it.path)));
-        offered.dedup();
-        let offer = || match offered.is_empty() {
-            true => "it has no GGUF file".to_owned(),
-            false => format!("after a colon, name one of: {}", offered.join(", ")),
-        };
-        let Some(wanted) = self.file.as_deref().map(stem_of) else {
-            let has_weights = files.clone().any(|it| it.path == WEIGHTS || it.path == INDEX);
-            ensure!(has_weights, "it has no {WEIGHTS}; {}", offer());
-            let is_read = |it: &&Listed| SETTINGS.contains(&&*it.path) || it.path == WEIGHTS;
-            return Ok(files.filter(is_read).collect());
-        };
-        let has_type = |stem: &&&str| {
-            stem.rsplit(['-', '.']).next().is_some_and(|it| it.eq_ignore_ascii_case(wanted))
-        };
-        let stem = match Vec::from_iter(offered.iter().filter(has_type))[..] {
-            _ if offered.contains(&wanted) => wanted,
-            [only] => only,
-            _ => bail!("`{wanted}` is not one of its files; {}", offer()),
-        };
-        Ok(ggufs.filter(|it| stem_of(&it.path) == stem).collect())
-    }
-}
-
-impl fmt::Display for HubName {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "hf.co/{}", self.repository)
-    }
-}
-
-/// Whether `path` goes only downwards, and needs no escaping in an address.
-fn is_plain(path: &str) -> bool {
-    path.split('/').all(|part| {
-        !part.is_empty()
-            && !part.starts_with('.')
-            && part.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
-    })
-}
-
-fn is_gguf(path: &str) -> bool {
-    path.ends_with(".gguf")
-}
-
-/// What all parts of `NAME-00001-of-00003.gguf` have in common.
-fn stem_of(path: &str) -> &str {
-    let stem = path.trim_end_matches(".gguf");
-    let is_number = |it: &str| it.len() == 5 && it.bytes().all(|it| it.is_ascii_digit());
-    match Vec::from_iter(stem.rsplitn(4, '-'))[..] {
-        [count, "of", number, name] if is_number(count) && is_number(number) => name,
-        _ => stem,
-    }
 }
 
 /// A file in the hub's listing of a repository.
@@ -219,11 +133,11 @@ impl Hub<'_> {
     fn fetch(&self, name: &HubName) -> Result<PathBuf> {
         let cache = hearthmesh_system::cache_folder()
             .context("set XDG_CACHE_HOME to a folder for downloads")?;
-        let folder = cache.join("hub").join(&name.repository);
+        let folder = cache.join("hub").join(name.folder());
         let listing_file = folder.join(".listing");
         let earlier: Option<Vec<Listed>> =
             fs::read(&listing_file).ok().and_then(|it| serde_json::from_slice(&it).ok());
-        let latest;
+        let (latest, revision);
         let (commit, files) = match (self.listing(name), &earlier) {
             (Ok(listing), _) => {
                 latest = listing;
@@ -243,7 +157,8 @@ impl Hub<'_> {
                     return Err(error.context(why));
                 }
                 tracing::warn!("{error:#}; using {name} as it was last fetched");
-                ("main", earlier)
+                revision = name.escaped_revision();
+                (&*revision, earlier)
             }
         };
         let chosen = name.choose(files)?;
@@ -264,23 +179,52 @@ impl Hub<'_> {
                 false => error,
             })
         };
-        chosen.iter().try_for_each(download)?;
         if name.file.is_some() {
-            return Ok(folder.join(&chosen[0].path));
+            let first = folder.join(&chosen[0].path);
+            if !first.exists() {
+                self.judge_gguf(name, commit, chosen[0])?;
+            }
+            chosen.iter().try_for_each(download)?;
+            return Ok(first);
         }
-        shards(&folder, files)?.iter().try_for_each(download)?;
+        let (weights, settings): (Vec<_>, Vec<_>) =
+            chosen.into_iter().partition(|it| it.path == WEIGHTS);
+        settings.iter().try_for_each(download)?;
+        judge_hub_folder(&folder).context(
+            "no weights were fetched (to edit a setting, get the model with `hf download`, and name that folder)",
+        )?;
+        weights.iter().chain(&shards(&folder, files)?).try_for_each(download)?;
         Ok(folder)
     }
 
-    /// The commit that `main` is at now, and its files.
+    /// Refuses a large GGUF file for its metadata. If those cannot be had, the download will say why.
+    fn judge_gguf(&self, name: &HubName, commit: &str, file: &Listed) -> Result<()> {
+        let url = self.url(name, commit, file);
+        let read = || {
+            let mut beginning = Vec::new();
+            let body = self.resource(&url).get()?.into_reader();
+            body.take(BEGINNING_BYTES).read_to_end(&mut beginning)?;
+            anyhow::Ok(Gguf::parse_metadata(&beginning.into())?)
+        };
+        if file.size > 2 * BEGINNING_BYTES
+            && let Ok(metadata) = read()
+        {
+            Architecture::of(&metadata)?;
+        }
+        Ok(())
+    }
+
+    /// The commit that the revision is at now, and its files.
     fn listing(&self, name: &HubName) -> Result<(String, Vec<Listed>)> {
         #[derive(Deserialize)]
         struct Revision {
             sha: String,
         }
+        ensure!(!client::is_offline(), "HF_HUB_OFFLINE is set");
         let unreadable = "the hub's list of its files cannot be read";
         let model = format!("{}/api/models/{}", self.endpoint, name.repository);
-        let revision = self.resource(&format!("{model}/revision/main")).get()?.read_to_vec()?;
+        let url = format!("{model}/revision/{}", name.escaped_revision());
+        let revision = self.resource(&url).get()?.read_to_vec()?;
         let Revision { sha } = serde_json::from_slice(&revision).context(unreadable)?;
         ensure!(is_plain(&sha), unreadable);
         let (mut files, mut query) = (Vec::new(), "recursive=true".to_owned());
@@ -298,73 +242,24 @@ impl Hub<'_> {
     }
 
     fn download(&self, name: &HubName, commit: &str, file: &Listed, folder: &Path) -> Result<()> {
-        let url = format!("{}/{}/resolve/{commit}/{}", self.endpoint, name.repository, file.path);
-        let path = folder.join(&file.path);
+        let (url, path) = (self.url(name, commit, file), folder.join(&file.path));
         fs::create_dir_all(path.with_file_name(""))?;
+        if !path.exists()
+            && let Some(copy) = client::copy_of(&name.repository, commit, file)
+        {
+            // A link takes no room, but an edit of a setting would then reach the other cache.
+            if file.lfs.is_none() || fs::hard_link(&copy, &path).is_err() {
+                fs::copy(&copy, &path)?;
+            }
+        }
         self.resource(&url).download(&path, Length::Exactly(file.size), |it| file.is_at(it))
+    }
+
+    fn url(&self, name: &HubName, commit: &str, file: &Listed) -> String {
+        format!("{}/{}/resolve/{commit}/{}", self.endpoint, name.repository, file.path)
     }
 
     fn resource<'a>(&'a self, url: &'a str) -> Resource<'a> {
         Resource { url, bearer: self.token, host: Host::Hub }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::path::Component;
-
-    use rand::{Rng, SeedableRng, rngs::StdRng};
-
-    use super::*;
-
-    fn chosen(name: &str, paths: &[&str]) -> Result<Vec<String>> {
-        let listed =
-            |path: &&str| Listed { path: (*path).into(), size: 1, oid: "".into(), lfs: None };
-        let files = Vec::from_iter(paths.iter().map(listed));
-        Ok(HubName::parse(name)
-            .unwrap()?
-            .choose(&files)?
-            .iter()
-            .map(|it| it.path.clone())
-            .collect())
-    }
-
-    #[test]
-    fn a_pasted_address_is_as_good_as_a_name() {
-        let parse = |text| HubName::parse(text).unwrap().unwrap();
-        assert_eq!(parse("https://huggingface.co/a/b-1.7B/tree/main"), parse("hf.co/a/b-1.7B"));
-        let pasted = "https://huggingface.co/a/b/resolve/main/c.gguf?download=true";
-        assert_eq!(parse(pasted), parse("hf.co/a/b:c.gguf"));
-        assert!(HubName::parse("models/hf.co/a").is_none());
-    }
-
-    #[test]
-    fn only_the_files_of_the_model_are_chosen() {
-        let parts = ["big/m-Q8_0-00001-of-00002.gguf", "big/m-Q8_0-00002-of-00002.gguf"];
-        let files = [parts[0], parts[1], "m-BF16.gguf", "m.F16.gguf"];
-        assert_eq!(chosen("hf.co/a/b:q8_0", &files).unwrap(), parts);
-        assert_eq!(chosen(&format!("hf.co/a/b:{}", parts[1]), &files).unwrap(), parts);
-        assert_eq!(chosen("hf.co/a/b:F16", &files).unwrap(), ["m.F16.gguf"]);
-        for name in ["hf.co/a/b", "hf.co/a/b:Q4_0"] {
-            assert!(chosen(name, &files).unwrap_err().to_string().contains("m-BF16, m.F16"));
-        }
-        let files = ["config.json", "consolidated.safetensors", WEIGHTS, "onnx/model.onnx"];
-        assert_eq!(chosen("hf.co/a/b", &files).unwrap(), ["config.json", WEIGHTS]);
-    }
-
-    #[test]
-    fn no_name_leads_out_of_its_folder() {
-        let pieces = ["a", "b", "/", "/", ":", ".", "..", "\\", "?", "%2e", "é", "/blob/main/"];
-        let (mut rng, mut taken) = (StdRng::seed_from_u64(1), 0);
-        for _ in 0..100_000 {
-            let length = rng.random_range(0..9);
-            let text: String =
-                (0..length).map(|_| pieces[rng.random_range(..pieces.len())]).collect();
-            let Some(Ok(name)) = HubName::parse(&format!("hf.co/{text}")) else { continue };
-            let path = Path::new(&name.repository).join(name.file.unwrap_or_default());
-            assert!(path.components().all(|it| matches!(it, Component::Normal(_))), "{text}");
-            taken += 1;
-        }
-        assert!(taken > 50);
     }
 }
