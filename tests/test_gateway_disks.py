@@ -2,11 +2,13 @@
 
 import contextlib
 import shutil
+import signal
 import socket
 import struct
 import subprocess
 import time
 import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -55,16 +57,6 @@ def first_word(gateway, answer):
     return eventually(lambda: look_up(gateway, answer) or None, "it says something").json()
 
 
-def ever_vouches(gateway: Gateway, answer: dict[str, object], seconds: float) -> bool:
-    """One look can come before it has heard from anybody, and be refused for that alone."""
-    until = time.monotonic() + seconds
-    while look_up(gateway, answer).json().get("status") != "audited":
-        if time.monotonic() > until:
-            return False
-        time.sleep(0.1)
-    return True
-
-
 def lose_majority(pool):
     pool.kill(*MAJORITY)
     eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
@@ -80,17 +72,33 @@ def settled_answers(pool):
     return wrong, next(answer for answer in answers if owner.status(answer) == "audited")
 
 
+@contextlib.contextmanager
+def check_held_up(pool: Pool, answer: dict[str, object]) -> Iterator[None]:
+    """The check of a settled answer begins only with a majority. This one has begun, and waits for a tensor meanwhile."""
+    holders = "s4-0", "s5-0"
+    for name in holders:
+        pool.signal(name, signal.SIGSTOP)
+    try:
+        assert pool.gateways[0].call("POST", f"/v1/receipts/{answer['receipt']}/check").status_code == 202
+        # That reply has waited for one commit, and the reopening may be in the next.
+        time.sleep(1)
+        yield
+    finally:
+        for name in holders:
+            pool.signal(name, signal.SIGCONT)
+
+
 def taint_in_an_outage(pool, *also_down, settling_s=0):
     """Two answers that were `audited` when the owner's disk was copied. The first is then tainted, with no verdict behind it."""
     owner, (spoilt, other) = pool.gateways[0], settled_answers(pool)
     time.sleep(settling_s)
     pool.copy_disk(OWNER)
     pool.copy_disk("auditor:0")
-    lose_majority(pool)
-    pool.kill(*also_down)
     holders = OWNER, "auditor:0", "verifier:2" if PEER in also_down else PEER
-    kept = {name: records_at(pool, name) for name in holders}
-    assert owner.call("POST", f"/v1/receipts/{spoilt['receipt']}/check").status_code == 202
+    with check_held_up(pool, spoilt):
+        lose_majority(pool)
+        pool.kill(*also_down)
+        kept = {name: records_at(pool, name) for name in holders}
     eventually(lambda: owner.warns_of(spoilt), "its check finds the hit", 60)
     eventually(lambda: all(records_at(pool, name) - kept[name] for name in holders), "those in reach are told")
     return spoilt, other
@@ -186,9 +194,7 @@ def test_a_taint_that_was_shown_while_all_disks_hung_is_not_forgotten_by_a_start
         assert look_up(owner, spoilt).status_code == 503
         pool.restart(*pool.named("verifier"))
         assert first_word(owner, spoilt)["status"] == "tainted"
-        # For all that it can tell, its disk has lost a taint of the other too, which an auditor holds.
-        assert not ever_vouches(owner, other, 5)
-        pool.start("auditor:0")
+        # It was never reopened, so no auditor can hold a taint of it.
         assert first_word(owner, other)["status"] in ("audited", "unverified")
 
 

@@ -6,6 +6,7 @@ import math
 import shutil
 import signal
 import socket
+import threading
 import time
 import tomllib
 from pathlib import Path
@@ -17,13 +18,12 @@ from pool import CHEATER, WITH_CHEATER, Pool, ailments
 from pool.gateway import Gateway
 from pool.wrong_answer import undrawn_wrong_answer
 from test_date_steps import pool_with_a_date
-from test_editions import without_gateway
 from test_gateway_disks import (
     OWNER,
     PEER,
     POOL,
+    check_held_up,
     come_back,
-    ever_vouches,
     first_word,
     look_up,
     outbox_of,
@@ -34,6 +34,8 @@ from test_hung_disks import hang_on
 
 SMALL = "pool = { stages = 2, pipelines = 1, spares = 0, gateways = 2, auditors = 1, verifiers = 1 }"
 DAY_S = 86_400
+# No look-up shows when an answer has settled.
+SETTLING_S = 4
 
 
 def test_no_gateway_says_audited_while_all_who_hold_a_taint_are_away(tmp_path: Path) -> None:
@@ -44,32 +46,94 @@ def test_no_gateway_says_audited_while_all_who_hold_a_taint_are_away(tmp_path: P
         pool.restart(*pool.named("verifier"))
         come_back(pool, "same", PEER)
 
-        def names_the_cause() -> bool:
-            reply = look_up(pool.gateways[1], spoilt)
-            assert reply.json().get("status") != "audited"
-            # It reads `unverified` if the outage began before it had settled.
-            return reply.ok or "any auditor" in reply.text
-
-        eventually(names_the_cause, "the look-up is refused", 60)
+        assert first_word(pool.gateways[1], spoilt)["status"] == "unverified"
         pool.start("auditor:0")
         eventually(lambda: first_word(pool.gateways[1], spoilt)["status"] == "tainted", "its holder delivers it")
 
 
 def test_nor_does_one_that_has_hung_meanwhile(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
-        _, answer = settled_answers(pool)
-        # Time for it to settle, and for the others to say that they hold no taint.
-        time.sleep(3)
-        pool.signal(PEER, signal.SIGSTOP)
-        pool.kill(OWNER, "auditor:0")
+        spoilt, other = settled_answers(pool)
+        time.sleep(SETTLING_S)
+        with check_held_up(pool, spoilt):
+            pool.signal(PEER, signal.SIGSTOP)
+            pool.kill(OWNER, "auditor:0")
         time.sleep(3)
         pool.signal(PEER, signal.SIGCONT)
+        assert [first_word(pool.gateways[1], it)["status"] for it in (spoilt, other)] == ["unverified", "audited"]
 
-        def is_not_vouched_for() -> bool:
-            reply = look_up(pool.gateways[1], answer)
-            return "any auditor" in reply.text or reply.json().get("status") in ("unverified", "checked")
 
-        eventually(is_not_vouched_for, "the look-up is refused")
+class LineThatCanBeCut(ailments.Line):
+    """Carries nothing, and closes nothing, while `is_whole` is not set."""
+
+    def __init__(self, far: str, is_whole: threading.Event) -> None:
+        self.is_whole = is_whole
+        host, port = far.rsplit(":", 1)
+        super().__init__((host, int(port)))
+
+    def carry(self, source: socket.socket, sink: socket.socket, _is_reply: bool) -> None:
+        with contextlib.suppress(OSError):
+            while piece := source.recv(8192):
+                self.is_whole.wait()
+                sink.sendall(piece)
+        for end in source, sink:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
+
+def lay_lines_around(pool: Pool, side: set[str]) -> threading.Event:
+    """Gives what has to be set for the trusted nodes on this `side` to reach the others."""
+    listed, is_whole = tomllib.loads((pool.files / "pool.toml").read_text()), threading.Event()
+    is_whole.set()
+    pool.callback(is_whole.set)
+    trusted = pool.named("gateway", "auditor", "verifier")
+    addresses = {name: listed[name.split(":")[0] + "s"][int(name[-1])]["address"] for name in trusted}
+    ports = {it: pool.enter_context(LineThatCanBeCut(it, is_whole)).port for it in addresses.values()}
+    for name in trusted:
+        beyond = [addresses[it] for it in trusted if (it in side) != (name in side)]
+        ailments.restart_with(pool, name, ailments.detours({it: ports[it] for it in beyond}))
+
+    def is_back(gateway: Gateway) -> bool:
+        status = gateway.get("/v1/status")
+        return bool(status["auditing"] and status["auditors"] == 2 and min(status["reachable"]))
+
+    for gateway in pool.gateways:
+        gateway.session.close()
+    eventually(lambda: all(map(is_back, pool.gateways)), "all is back", 60)
+    return is_whole
+
+
+@pytest.mark.parametrize("asked", ["before the cut", "after it"])
+def test_one_partition_gives_no_audited_after_a_warning(tmp_path: Path, asked: str) -> None:
+    with Pool.up(tmp_path, POOL.replace("auditors = 1", "auditors = 2") + "pipelines = 1") as pool:
+        is_whole, (owner, peer) = lay_lines_around(pool, {OWNER, "auditor:0"}), pool.gateways
+        wrong, right = settled_answers(pool)
+        time.sleep(SETTLING_S)
+        with check_held_up(pool, wrong) if asked == "before the cut" else contextlib.nullcontext():
+            is_whole.clear()
+            eventually(lambda: not owner.get("/v1/status")["majority"], "the cut is seen")
+        if asked == "before the cut":
+            eventually(lambda: owner.warns_of(wrong), "its check finds the hit", 60)
+            assert first_word(peer, wrong)["status"] == "unverified"
+        else:
+            assert owner.call("POST", f"/v1/receipts/{wrong['receipt']}/check").status_code == 202
+            until = time.monotonic() + 6
+            while time.monotonic() < until:
+                assert not owner.warns_of(wrong), "the check has not waited for the ledger"
+                time.sleep(0.2)
+        assert first_word(peer, right)["status"] == "audited"
+        is_whole.set()
+        eventually(lambda: first_word(peer, wrong)["status"] == "tainted", "it is tainted once the cut heals", 60)
+
+
+def test_a_running_check_leaves_an_answer_audited_at_every_gateway(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        _, answer = settled_answers(pool)
+        time.sleep(SETTLING_S)
+        with check_held_up(pool, answer):
+            said = [look_up(gateway, answer).json() for gateway in pool.gateways]
+            assert [(it["status"], it["check"]["state"]) for it in said] == [("audited", "running")] * 2
+        eventually(lambda: first_word(pool.gateways[1], answer)["status"] == "checked", "it passes", 60)
 
 
 def test_a_list_is_not_complete_without_the_answers_of_a_retired_gateway(tmp_path: Path) -> None:
@@ -207,7 +271,8 @@ def test_an_auditor_that_gets_pings_and_no_jobs_does_not_count(tmp_path: Path) -
 
 def lose_the_taint_but_for(pool: Pool, disk: str, *away: str) -> list[dict[str, object]]:
     """Gives two answers, of which one was tainted in an outage. Only the nodes that stay `away` still hold that."""
-    answers, trusted = taint_in_an_outage(pool, PEER, settling_s=4), pool.named("verifier", "auditor", "gateway")
+    answers = taint_in_an_outage(pool, PEER, settling_s=SETTLING_S)
+    trusted = pool.named("verifier", "auditor", "gateway")
     pool.kill(*trusted)
     for name in set(trusted) - set(away):
         outbox_of(pool, name).unlink(missing_ok=True)
@@ -222,24 +287,19 @@ def test_a_taint_whose_every_copy_is_destroyed_before_it_is_saved_leaves_no_list
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         answers = lose_the_taint_but_for(pool, "old")
         for gateway in pool.gateways:
-            # What is left is the same as if there had been no taint, so each keeps just what the ledger had saved.
+            # The ledger knew that the first was being checked, and no more.
             said = [first_word(gateway, it) for it in answers]
-            assert [(it["status"], it["flagged"], it["check"]) for it in said] == [("audited", [], None)] * 2
+            assert [(it["status"], it["flagged"]) for it in said] == [("unverified", []), ("audited", [])]
             listed = gateway.get("/v1/tainted")
             assert not listed["complete"]
             assert not {it["receipt"] for it in listed["answers"]} & {it["receipt"] for it in said}
             assert (listed["complete_from_ms"] or math.inf) > max(it["time_ms"] for it in said)
 
 
-LOOKS_WHOLE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K2: an old disk looks like the latest"
-)
-
-
-@pytest.mark.parametrize("disk", ["empty", pytest.param("old", marks=LOOKS_WHOLE)])
+@pytest.mark.parametrize("disk", ["empty", "old"])
 def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp_path: Path, disk: str) -> None:
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
-        spoilt, _ = taint_in_an_outage(pool, PEER, settling_s=4)
+        spoilt, _ = taint_in_an_outage(pool, PEER, settling_s=SETTLING_S)
         pool.kill(OWNER, "auditor:0", "verifier:2")
         outbox = outbox_of(pool, "auditor:0")
         outbox.unlink()
@@ -253,16 +313,8 @@ def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp
         pool.restart("auditor:0")
         come_back(pool, "old")
         eventually(lambda: pool.gateways[0].call("GET", "/v1/verdicts").ok, "the ledger goes on", 60)
-        if ever_vouches(pool.gateways[0], spoilt, 60 if disk == "old" else 8):
-            pytest.fail("it says `audited`")
-
-        # Its new disk has records by now, and a restart must not make it seem older.
-        eventually(outbox.exists, "the auditor is given the bans")
-        pool.kill("auditor:0")
-        pool.restart("auditor:0")
         come_back(pool, "same", PEER)
-        eventually(lambda: "any auditor" in look_up(pool.gateways[1], spoilt).text, "the other refuses too", 60)
-        assert not ever_vouches(pool.gateways[1], spoilt, 5)
+        assert [first_word(it, spoilt)["status"] for it in pool.gateways] == ["unverified"] * 2
         pool.start("verifier:2")
         eventually(lambda: first_word(pool.gateways[1], spoilt)["status"] == "tainted", "its holder delivers it")
 
@@ -271,14 +323,7 @@ def test_no_gateway_vouches_on_the_word_of_an_auditor_that_has_lost_its_disk(tmp
 def test_a_gateway_that_has_lost_its_outbox_does_not_vouch_with_the_auditors_away(tmp_path: Path, disk: str) -> None:
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         owner, [spoilt, _] = pool.gateways[0], lose_the_taint_but_for(pool, disk, "auditor:0")
-
-        def names_the_cause(gateway: Gateway) -> bool:
-            reply = look_up(gateway, spoilt)
-            assert reply.json().get("status") != "audited"
-            return bool(reply.ok or "any auditor" in reply.text)
-
-        eventually(lambda: names_the_cause(owner), "the look-up is refused", 60)
-        eventually(lambda: names_the_cause(pool.gateways[1]), "its peer does not take its word", 60)
+        assert [first_word(it, spoilt)["status"] for it in pool.gateways] == ["unverified"] * 2
         pool.start("auditor:0")
         eventually(lambda: first_word(owner, spoilt)["status"] == "tainted", "its holder delivers it")
 
@@ -310,17 +355,10 @@ def test_after_a_restore_a_gateway_with_no_disk_takes_no_taint_back_while_its_ho
         assert first_word(gateway, spoilt)["status"] == "tainted"
 
 
-def test_no_look_up_waits_for_the_word_of_a_node_that_was_taken_out(tmp_path: Path) -> None:
+def test_no_look_up_of_a_settled_answer_waits_for_a_node_that_is_away(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         gateway, (_, answer) = pool.gateways[0], settled_answers(pool)
-        # Time for it to settle.
-        time.sleep(4)
+        time.sleep(SETTLING_S)
         pool.kill(OWNER, PEER, "auditor:0")
-        shutil.rmtree(pool.nodes["auditor:0"]["data_dir"])
-        pool.start("auditor:0")
-        come_back(pool, "same")
-        eventually(lambda: "any auditor" in look_up(gateway, answer).text, "the dead gateway may hold a taint", 60)
-        file = pool.files / "pool.toml"
-        file.write_text(without_gateway(file.read_text(), 1))
-        pool.command("publish")
+        come_back(pool, "empty")
         assert first_word(gateway, answer)["status"] == "audited"

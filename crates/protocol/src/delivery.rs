@@ -57,8 +57,6 @@ pub struct Carried {
     pub is_clear: bool,
     /// In which epoch that is so, unless it keeps nothing for a restored ledger.
     pub delivered_in: Option<Epoch>,
-    /// It would have any taint of an answer that is no older than this. It may have lost an earlier one with a disk.
-    pub witness_for_ms: u64,
 }
 
 /// A call from one trusted node's outbox to another's. Each reply is a `Result<_, Unavailable>`.

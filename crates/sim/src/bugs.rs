@@ -19,6 +19,10 @@ pub enum Bug {
     CountedEpochs,
     /// An audit begins before its draw is committed.
     DrawNotCommitted,
+    /// A check or a look-back begins before the ledger has reopened its answer.
+    NoReopening,
+    /// A look-up says `audited` of an unsettled or reopened answer without asking the run that may have tainted it.
+    RunNotAsked,
     /// `revoke` confirms after one poll.
     PollOnce,
     /// A gateway that starts serves on the word of its own disk.
@@ -40,6 +44,7 @@ impl Bug {
             Self::NoLeadersDoubt => "audits_are_not_cut_short",
             Self::MemorySnapshot | Self::NoEpochs | Self::CountedEpochs => "unverified_never_rises",
             Self::DrawNotCommitted => "draws_hold_settlement",
+            Self::NoReopening | Self::RunNotAsked => "warnings_stand",
             Self::PollOnce => "revocations_hold",
             Self::StartFromDisk | Self::StartFromLease => "starts_catch_up",
         }

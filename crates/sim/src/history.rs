@@ -174,6 +174,13 @@ pub enum Event {
     CaseChanged(Case),
     /// The answer is settled and `audited`.
     Settled(Answer),
+    /// Some answer that was settled is being looked at again.
+    Reopened,
+    /// From now on any look-up would call the answer good on the ledger's word alone, or no longer would.
+    Vouched {
+        answer: Answer,
+        is_vouched_for: bool,
+    },
     /// The table has this later volunteer.
     MoveTaken(News),
     /// The table says that it has the answer's whole route.
@@ -189,6 +196,12 @@ pub enum Event {
     /// A look-up was refused, with a warning of a taint or without.
     Refused {
         warns: bool,
+    },
+    /// A gateway has warned of the answer, or would if it were asked without a majority.
+    Warned {
+        answer: Answer,
+        /// Whether that is for a flag on its route, and for no audit of its own.
+        is_of_flag: bool,
     },
     Verdicts {
         asked: Moment,

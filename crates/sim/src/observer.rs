@@ -8,12 +8,12 @@ use std::{
 
 use hearthmesh_judge::{Judge, Profile};
 use hearthmesh_protocol::{Member, PublicKey, RequestId, Serial, Standing};
-use hearthmesh_trust::{Fact, Label, Receipt, label};
+use hearthmesh_trust::{Fact, Label, Receipt, RunId, label};
 use hearthmesh_verifier::StateMachine;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::history::{Answer, Case, Event, History, Hop, Moment, News, Shown, Source};
+use crate::history::{Answer, Case, Event, History, Hop, Moment, News, Shown, Source, is_good};
 
 pub struct Observer {
     /// Is told of each new flag.
@@ -32,6 +32,8 @@ struct Followed {
     receipt: Receipt,
     label: Label,
     is_settled: bool,
+    is_reopened: bool,
+    is_good_unasked: bool,
 }
 
 /// What has been seen of the ledger since its last restore.
@@ -95,9 +97,17 @@ impl Observer {
             receipt,
             label: Label::NotEnded,
             is_settled: false,
+            is_reopened: false,
+            is_good_unasked: false,
         }));
         self.log(Event::AnswerBegun { answer, id: receipt.id });
         answer
+    }
+
+    /// The one that a `run` has given this `number`.
+    pub fn answer_of(&self, run: RunId, number: u64) -> Option<Answer> {
+        let is_it = |it: &Followed| (it.receipt.id.run, it.receipt.id.number) == (run, number);
+        self.answers.lock().iter().position(is_it)
     }
 
     pub fn answers(&self) -> usize {
@@ -176,9 +186,22 @@ impl Observer {
                     majority_ms,
                 }));
             }
+            if reading.row.has(Fact::Settled)
+                && !reading.open_at.is_empty()
+                && !followed.is_reopened
+            {
+                followed.is_reopened = true;
+                self.log(Event::Reopened);
+            }
             if label == Label::Audited && reading.row.has(Fact::Settled) && !followed.is_settled {
                 followed.is_settled = true;
                 self.log(Event::Settled(answer));
+            }
+            let is_good_unasked =
+                is_good(label) && (label == Label::Checked || reading.open_at.is_empty());
+            if std::mem::replace(&mut followed.is_good_unasked, is_good_unasked) != is_good_unasked
+            {
+                self.log(Event::Vouched { answer, is_vouched_for: is_good_unasked });
             }
             for later in &reading.row.later {
                 let moved = News::moved(followed.receipt.id, *later);

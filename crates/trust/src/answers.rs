@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use hearthmesh_protocol::{AnswerUpdate, Identity, SignedAnswers, decode, digest_of, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{AnswerId, Fact, ReceiptV1, Row, Rows, RunId, rows::RowsV2};
+use crate::{AnswerId, Fact, ReceiptV1, Reopened, Row, Rows, RunId, rows::RowsV2};
 
 const CONTEXT: &str = "hearthmesh answers";
 /// Format 1's copies do not say how long their gateway kept answers. A week is far above the default.
@@ -23,9 +23,19 @@ pub struct Answers {
     pub expires_ms: u64,
     /// What is known of them.
     pub rows: Rows,
+    /// What that run is looking at again, if it has changed.
+    pub reopened: Reopened,
 }
 
-/// The same as format 2 signed it. It lacks the last field of [`Rows`], so no body decodes as both.
+/// The same as format 3 signed it. Each format has added fields at the end, so no body decodes as two.
+#[derive(Deserialize)]
+struct AnswersV3 {
+    run: RunId,
+    expires_ms: u64,
+    rows: Rows,
+}
+
+/// As format 2 did.
 #[derive(Deserialize)]
 struct AnswersV2 {
     run: RunId,
@@ -34,11 +44,16 @@ struct AnswersV2 {
 }
 
 impl Answers {
+    /// These `rows` of a `run`, of which none expires later.
+    pub fn new(run: RunId, expires_ms: u64, rows: Rows) -> Self {
+        Self { run, expires_ms, rows, reopened: Reopened::default() }
+    }
+
     /// About one answer.
     pub fn of_one(AnswerId { run, number, expires_ms }: AnswerId, row: &Row) -> Self {
         let mut rows = Rows::default();
         rows.add(number, row);
-        Self { run, expires_ms, rows }
+        Self::new(run, expires_ms, rows)
     }
 
     /// The bad news among format 1's `updates`, in one record for each run.
@@ -46,7 +61,7 @@ impl Answers {
         let mut records = BTreeMap::new();
         for update in updates {
             let (number, run) = (update.answer.0, update.incarnation.unwrap_or(update.answer.1));
-            let blank = Self { run: RunId(run), expires_ms: 0, rows: Rows::default() };
+            let blank = Self::new(RunId(run), 0, Rows::default());
             let (record, mut row) = (records.entry(run).or_insert(blank), Row::default());
             row.later.clone_from(&update.joined);
             row.set(Fact::Tainted, update.is_tainted);
@@ -77,9 +92,9 @@ impl Answers {
 
     /// What the record says, whoever signed it.
     pub(crate) fn unchecked(signed: &SignedAnswers) -> Option<Self> {
-        decode(&signed.body).ok().or_else(|| {
-            let AnswersV2 { run, expires_ms, rows } = decode(&signed.body).ok()?;
-            Some(Self { run, expires_ms, rows: rows.into() })
-        })
+        let of_v3 = |it: AnswersV3| Self::new(it.run, it.expires_ms, it.rows);
+        let of_v2 = |it: AnswersV2| Self::new(it.run, it.expires_ms, it.rows.into());
+        let body = &signed.body;
+        decode(body).or_else(|_| decode(body).map(of_v3)).or_else(|_| decode(body).map(of_v2)).ok()
     }
 }

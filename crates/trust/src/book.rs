@@ -5,6 +5,9 @@
 //! - A response says `checked` only once that is committed.
 //! - An answer that has changed is in every record, whole, until one that was made after the change is committed.
 //! - An answer settles only once all who had its caches before know of it, or its row names those caches.
+//! - An answer is looked at again only while the ledger has it as unsettled, reopened or doubted.
+
+mod second_looks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +18,7 @@ use crate::{
     AnswerId, Answers, BegunIn, Check, Fact, Label, Reading, Receipt, Row, RunId, Voucher,
     flagged_among, label,
     numbering::Numbering,
+    reopening::Reopenings,
     stops::Stops,
     window::{Window, expire_all},
 };
@@ -70,7 +74,7 @@ pub struct Book {
     /// When the next record is due.
     due_ms: Option<u64>,
     /// Those of the last record, until it is committed.
-    sent: RoaringTreemap,
+    sent: Option<RoaringTreemap>,
     /// Those with a taint or a later volunteer that the outbox has not been given.
     bad_news: RoaringTreemap,
     /// Likewise the answers of other runs that this one has tainted.
@@ -78,6 +82,13 @@ pub struct Book {
     committed_checks: RoaringTreemap,
     /// Its answers on caches that another gateway gave, each with those, until that gateway knows of it.
     unknown_to_givers: BTreeSet<(u64, RunId)>,
+    /// Those that the ledger may hold as settled, and not doubted.
+    vouched_for: RoaringTreemap,
+    /// The others that are being looked at again. They do not settle meanwhile.
+    looked_at: RoaringTreemap,
+    /// Those that will settle once they have ended, and are no longer looked at.
+    settling: RoaringTreemap,
+    reopenings: Reopenings,
 }
 
 // What happens to answers.
@@ -97,11 +108,15 @@ impl Book {
             ledger: None,
             changed: RoaringTreemap::new(),
             due_ms: None,
-            sent: RoaringTreemap::new(),
+            sent: None,
             bad_news: RoaringTreemap::new(),
             others_taints: Vec::new(),
             committed_checks: RoaringTreemap::new(),
             unknown_to_givers: BTreeSet::new(),
+            vouched_for: RoaringTreemap::new(),
+            looked_at: RoaringTreemap::new(),
+            settling: RoaringTreemap::new(),
+            reopenings: Reopenings::default(),
         }
     }
 
@@ -153,13 +168,24 @@ impl Book {
 
     /// Notes a `fact` about one of its answers.
     pub fn mark(&mut self, now_ms: u64, number: u64, fact: Fact) {
+        if fact == Fact::Settled && (self.open.contains(number) || self.looked_at.contains(number))
+        {
+            self.settling.insert(number);
+            return;
+        }
         if !self.own.rows.add_fact(number, fact) {
             return;
         }
         if fact == Fact::Ended {
             self.open.remove(number);
+            if self.settling.remove(number) {
+                self.mark(now_ms, number, Fact::Settled);
+            }
         }
         if fact == Fact::Settled {
+            if !self.own.rows.with(Fact::Doubted).contains(number) {
+                self.vouched_for.insert(number);
+            }
             let own = (number, RunId(0))..=(number, RunId(u64::MAX));
             for (_, caches) in self.unknown_to_givers.extract_if(own, |_| true) {
                 self.own.rows.add_caches(number, caches);
@@ -224,6 +250,10 @@ impl Book {
 
     fn note_change(&mut self, number: u64, due_ms: u64) {
         self.changed.insert(number);
+        self.note_due(due_ms);
+    }
+
+    fn note_due(&mut self, due_ms: u64) {
         self.due_ms = Some(self.due_ms.map_or(due_ms, |it| it.min(due_ms)));
     }
 
@@ -249,9 +279,10 @@ impl Book {
             (self.stops, self.roster_version) = (Stops::default(), 0);
         }
         // An end that the ledger has yet to hear of must not arrive without its doubt.
-        if let Some(oldest) = [&self.open, &self.changed, &self.sent]
-            .iter()
-            .filter_map(|it| RoaringTreemap::min(it))
+        if let Some(oldest) = [&self.open, &self.changed, &self.settling]
+            .into_iter()
+            .chain(&self.sent)
+            .filter_map(RoaringTreemap::min)
             .min()
         {
             self.own.keep(oldest, time.horizon_ms.saturating_add(self.options.retention_ms));
@@ -259,6 +290,7 @@ impl Book {
         expire_all(self.heard.values_mut().chain([&mut self.own]), time.horizon_ms, &self.flags);
         self.heard.retain(|_, window| window.rows.first().is_some());
         self.committed_checks.remove_range(..self.own.start());
+        self.vouched_for.remove_range(..self.own.start());
         self.unknown_to_givers = self.unknown_to_givers.split_off(&(self.own.start(), RunId(0)));
     }
 
@@ -299,24 +331,28 @@ impl Book {
 impl Book {
     /// When [`poll_record`](Self::poll_record) will next give one.
     pub fn next_record_ms(&self) -> Option<u64> {
-        if self.sent.is_empty() { self.due_ms } else { Some(0) }
+        if self.sent.is_none() { self.due_ms } else { Some(0) }
     }
 
     /// The record to sign and submit now. If that fails, poll again: the next has all of it too.
     pub fn poll_record(&mut self, now_ms: u64) -> Option<Answers> {
         self.next_record_ms().filter(|due_ms| *due_ms <= now_ms)?;
-        self.changed |= &self.sent;
-        self.sent = self.changed.iter().take(ROWS_IN_A_RECORD_MAX).collect();
-        self.changed -= &self.sent;
+        self.changed |= self.sent.take().unwrap_or_default();
+        let sent = self.changed.iter().take(ROWS_IN_A_RECORD_MAX).collect();
+        self.changed -= &sent;
         self.due_ms = (!self.changed.is_empty()).then_some(now_ms);
-        Some(self.record_of(&self.sent))
+        let record = Answers { reopened: self.reopenings.news(), ..self.record_of(&sent) };
+        self.sent = Some(sent);
+        Some(record)
     }
 
     /// The last record that [`poll_record`](Self::poll_record) gave is committed. Says whether the ledger now has
     /// all that was known when that was made.
     pub fn handle_committed(&mut self, record: &Answers) -> bool {
         self.committed_checks |= record.rows.with(Fact::Checked);
-        std::mem::take(&mut self.sent).len() < ROWS_IN_A_RECORD_MAX as u64
+        self.vouched_for -= record.rows.with(Fact::Doubted);
+        self.reopenings.handle_committed(&record.reopened);
+        self.sent.take().unwrap_or_default().len() < ROWS_IN_A_RECORD_MAX as u64
     }
 
     /// The next record for the outbox, with what must outlive this process: new taints, later volunteers and caches.
@@ -331,8 +367,7 @@ impl Book {
     }
 
     fn record_of(&self, numbers: &RoaringTreemap) -> Answers {
-        let (run, expires_ms) = (self.options.run, self.latest_expiry_ms);
-        Answers { run, expires_ms, rows: self.own.rows.select(numbers) }
+        Answers::new(self.options.run, self.latest_expiry_ms, self.own.rows.select(numbers))
     }
 
     /// A look-up has had this `reading` from the ledger. It may show that only if it lacks nothing that is known here.
@@ -392,7 +427,7 @@ impl Book {
             stopped_at,
             epoch,
             horizon_ms: 0,
-            remembers_from_ms: 0,
+            open_at: Vec::new(),
         }
     }
 
@@ -413,7 +448,7 @@ impl Book {
     pub fn heard_taints(&self) -> Vec<Answers> {
         let record = |(run, window): (&RunId, &Window)| {
             let rows = window.rows.select(window.rows.with(Fact::Tainted));
-            Answers { run: *run, expires_ms: window.last_expiry_ms().unwrap_or(0), rows }
+            Answers::new(*run, window.last_expiry_ms().unwrap_or(0), rows)
         };
         self.heard.iter().map(record).filter(Answers::has_taint).collect()
     }

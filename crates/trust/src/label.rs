@@ -5,7 +5,7 @@
 use hearthmesh_protocol::{Epoch, Flag, Holder};
 use serde::{Deserialize, Serialize};
 
-use crate::{BegunIn, Fact, Receipt, Row};
+use crate::{BegunIn, Fact, Receipt, Row, RunId};
 
 /// How far an answer can be trusted. It is serialized as the word that users see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -52,8 +52,9 @@ pub struct Reading {
     pub epoch: Option<Epoch>,
     /// The ledger's time.
     pub horizon_ms: u64,
-    /// Format 2 kept nothing of the answers that expired before this time, and called them all `expired`.
-    pub remembers_from_ms: u64,
+    /// The runs that may still taint it, each with its gateway's seat: its own until it is settled, and any that has
+    /// reopened it. One of those may have warned of it already, so a look-up asks them before it says `audited`.
+    pub open_at: Vec<(u16, RunId)>,
 }
 
 impl Reading {
@@ -71,19 +72,17 @@ impl Reading {
 
 /// The label of the answer that has this `receipt`. The first line that applies decides.
 pub fn label(receipt: &Receipt, reading: &Reading) -> Label {
-    let Reading { row, voucher, flagged, stopped_at, epoch, horizon_ms, remembers_from_ms } =
-        reading;
+    let Reading { row, voucher, flagged, stopped_at, epoch, horizon_ms, .. } = reading;
     let own_epoch = reading.epoch_of(receipt);
     // A restored ledger may have lost a taint, and a thief can sign anything.
     let is_disowned = own_epoch.is_none() || own_epoch != *epoch || *voucher == Voucher::Thief;
-    // `expired` says that nobody on the route is flagged, which takes the whole route.
-    let is_route_known = row.is_route_complete() || receipt.id.expires_ms < *remembers_from_ms;
     // Only its end shows whether an open answer outlives a stop.
     let is_stopped =
         row.has(Fact::Ended) && *stopped_at > receipt.roster_version.max(row.outlived_stops);
     let lines = [
         (!flagged.is_empty() || row.has(Fact::Tainted), Label::Tainted),
-        (receipt.id.expires_ms < *horizon_ms && is_route_known, Label::Expired),
+        // `expired` says that nobody on the route is flagged, which takes the whole route.
+        (receipt.id.expires_ms < *horizon_ms && row.is_route_complete(), Label::Expired),
         (is_disowned, Label::Unverified),
         (row.has(Fact::Checked), Label::Checked),
         (row.has(Fact::Doubted) || is_stopped, Label::Unverified),

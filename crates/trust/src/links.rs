@@ -7,9 +7,9 @@
 //! - A mark made before an attempt is linked to its answer is applied when it is.
 //! - Of a canary, the answer that it displaced takes only when it settles, and how long its check takes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use crate::{Book, Fact};
+use crate::{AnswerId, Book, Fact};
 
 /// One run's.
 #[derive(Debug, Default)]
@@ -28,6 +28,8 @@ pub struct Links {
 #[derive(Clone, Copy, Debug, Default)]
 struct Attempt {
     answer: Option<u64>,
+    /// The one whose place it took, if it is a canary.
+    displaced: Option<u64>,
     is_doubted: bool,
     is_checked: bool,
     is_tainted: bool,
@@ -50,8 +52,8 @@ pub struct Tidying<'a> {
     pub forgotten_below: u64,
     /// Whether one of those is remembered all the same.
     pub remembers: &'a dyn Fn(u64) -> bool,
-    /// Those whose volunteers are being asked again for a tensor.
-    pub rechecks: Vec<u64>,
+    /// The answers that audits may still taint, though settlement does not wait for those.
+    pub at_stake: Vec<AnswerId>,
 }
 
 impl Links {
@@ -97,6 +99,9 @@ impl Links {
         let Attempts { own, canaries } = &attempts;
         let Some(&last) = own.iter().chain(canaries).max() else { return };
         self.unsettled.insert(last, answer);
+        for serial in canaries {
+            self.attempts.entry(*serial).or_default().displaced = Some(answer);
+        }
         if own.is_empty() {
             self.displaced.insert(last, answer);
             self.of_answers.insert(answer, attempts);
@@ -104,6 +109,12 @@ impl Links {
             self.of_answers.insert(answer, attempts);
             self.mark_if_checked(now_ms, book, answer);
         }
+    }
+
+    /// The answer that has to be [reopened](Book::reopen) for a second look at an attempt. A canary's waits for that too,
+    /// or volunteers could tell it by that.
+    pub fn answer_at_stake(&self, serial: u64) -> Option<u64> {
+        self.attempts.get(&serial).and_then(|it| it.answer.or(it.displaced))
     }
 
     /// What a full check of `answer` has to recompute. None if that is not complete, or partly forgotten.
@@ -119,7 +130,7 @@ impl Links {
     /// Settles answers, and lets go of what the dispatcher has forgotten. Call it after each progress report, once
     /// the attempts that have been written off are marked.
     pub fn tidy(&mut self, now_ms: u64, book: &mut Book, tidying: Tidying) {
-        let Tidying { finished_below, forgotten_below, remembers, rechecks } = tidying;
+        let Tidying { finished_below, forgotten_below, remembers, at_stake } = tidying;
         self.forgotten_below = forgotten_below;
         for answer in self.attempts.range(..forgotten_below).filter_map(|(_, it)| it.answer) {
             self.of_answers.remove(&answer);
@@ -128,10 +139,8 @@ impl Links {
         for (_, answer) in self.displaced.extract_if(..forgotten_below, |_, _| true) {
             self.of_answers.remove(&answer);
         }
-        // A recheck dies with the gateway, and must then leave its answer unverified.
-        let open =
-            BTreeSet::from_iter(rechecks.iter().filter_map(|it| self.attempts.get(it)?.answer));
-        for (_, answer) in self.unsettled.extract_if(..finished_below, |_, it| !open.contains(it)) {
+        book.keep_open(now_ms, &at_stake);
+        for (_, answer) in self.unsettled.extract_if(..finished_below, |_, _| true) {
             book.mark(now_ms, answer, Fact::Settled);
         }
     }

@@ -19,7 +19,7 @@ const NUMBERS_FOR_A_HOLDER: u64 = 8;
 pub enum Fact {
     /// It was handed over, or broke off. Nobody else will serve it.
     Ended,
-    /// All audits that bear on it have ended, so it stays `audited` if its gateway goes.
+    /// All audits that bear on it have ended, so it stays `audited` if its gateway goes, unless it is reopened.
     Settled,
     /// Sampling was not live, or an audit that it was due can no longer be made.
     Doubted,
@@ -142,6 +142,13 @@ impl From<Rows> for RowsV2 {
 }
 
 impl Rows {
+    /// Says one `fact` of the answers with these `numbers`.
+    pub(crate) fn all_with(fact: Fact, numbers: RoaringTreemap) -> Self {
+        let mut rows = Self::default();
+        rows.facts[fact as usize] = numbers;
+        rows
+    }
+
     /// The numbers of the answers of which `fact` is known.
     pub fn with(&self, fact: Fact) -> &RoaringTreemap {
         &self.facts[fact as usize]

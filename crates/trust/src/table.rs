@@ -4,6 +4,7 @@
 //! - It is a function of the log, and records may come in any order, any number of times.
 //! - Good news of a run comes from one gateway's key, the first to give any, and only while the pool file lists it.
 //! - Any trusted node may give bad news of any answer, even under a key since replaced as a routine.
+//! - When a run is lost, whatever it has left unsettled or reopened is doubted.
 //! - The horizon never goes back, and rows expire only behind it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,7 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answers, Fact, Reading, Receipt, RunId, Tick, Voucher, flagged_among,
+    Answers, Fact, Reading, Receipt, Reopened, Rows, RunId, Tick, Voucher, flagged_among,
     stops::Stops,
     window::{Window, WindowV2, expire_all},
 };
@@ -28,8 +29,32 @@ pub struct Table {
     runs: BTreeMap<RunId, Run>,
     stops: Stops,
     taint_count: u64,
-    /// Its time when it began to keep the taints and routes of expired answers. None in a log of format 2.
+    /// By the run that looks at them.
+    reopened: BTreeMap<RunId, Reopened>,
+}
+
+/// A [`Table`] as format 3 stores it.
+#[derive(Serialize, Deserialize)]
+pub struct TableV3 {
+    epoch: Option<Epoch>,
+    horizon_ms: u64,
+    runs: BTreeMap<RunId, Run>,
+    stops: Stops,
+    taint_count: u64,
+    /// No label rests on it any more.
     remembers_from_ms: Option<u64>,
+}
+
+impl From<TableV3> for Table {
+    fn from(TableV3 { epoch, horizon_ms, runs, stops, taint_count, .. }: TableV3) -> Self {
+        Self { epoch, horizon_ms, runs, stops, taint_count, reopened: BTreeMap::new() }
+    }
+}
+
+impl From<Table> for TableV3 {
+    fn from(Table { epoch, horizon_ms, runs, stops, taint_count, .. }: Table) -> Self {
+        Self { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms: Some(0) }
+    }
 }
 
 /// A [`Table`] as format 2 stores it.
@@ -45,7 +70,7 @@ pub struct TableV2 {
 impl From<TableV2> for Table {
     fn from(TableV2 { epoch, horizon_ms, runs, stops, taint_count }: TableV2) -> Self {
         let runs = runs.into_iter().map(|(id, run)| (id, run.into())).collect();
-        Self { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms: None }
+        Self { epoch, horizon_ms, runs, stops, taint_count, reopened: BTreeMap::new() }
     }
 }
 
@@ -120,16 +145,23 @@ impl Table {
         };
         let (run, key) = (self.runs.entry(record.run).or_default(), signed.key);
         if let Some(seat) = Peer::index_in(&pool.gateways, key)
-            && record.rows.has_good_news()
+            && (record.rows.has_good_news() || record.reopened.version > 0)
             && run.owner.get_or_insert(Owner { seat: seat as u16, key, epoch: self.epoch }).key
                 == key
         {
             self.taint_count += run.window.merge(&record.rows, record.expires_ms);
             run.may_be_unsettled = true;
+            if self.is_later_list(&record) {
+                self.reopened.insert(record.run, record.reopened.clone());
+            }
         } else {
             self.add_bad_news(&record);
         }
         self.taint_those_on_spoilt_caches(&record);
+    }
+
+    fn is_later_list(&self, record: &Answers) -> bool {
+        record.reopened.version > self.reopened.get(&record.run).map_or(0, |it| it.version)
     }
 
     /// Either half may come last, in this `record`: that caches are spoilt, or that an answer stands on them.
@@ -165,9 +197,9 @@ impl Table {
     /// Takes the leader's word. The `flags` are the ledger's.
     pub fn handle_tick(&mut self, tick: &Tick, flags: &[Flag]) {
         self.horizon_ms = self.horizon_ms.max(tick.horizon_ms);
-        self.remembers_from_ms.get_or_insert(self.horizon_ms);
         expire_all(self.runs.values_mut().map(|it| &mut it.window), self.horizon_ms, flags);
-        self.runs.retain(|_, run| run.window.rows.first().is_some());
+        self.runs
+            .retain(|id, run| run.window.rows.first().is_some() || self.reopened.contains_key(id));
         self.follow_runs(tick);
     }
 
@@ -189,6 +221,16 @@ impl Table {
                 run.window.rows.doubt_unsettled_from(run.window.start());
                 run.may_be_unsettled = false;
             }
+        }
+        tick.lost_runs.iter().for_each(|id| self.doubt_reopened(*id));
+    }
+
+    /// The `lost` run may have warned of any of them.
+    fn doubt_reopened(&mut self, lost: RunId) {
+        let Some(reopened) = self.reopened.get_mut(&lost) else { return };
+        for (id, numbers) in std::mem::take(&mut reopened.answers) {
+            let window = &mut self.runs.entry(id).or_default().window;
+            window.merge(&Rows::all_with(Fact::Doubted, numbers), reopened.expires_ms);
         }
     }
 
@@ -232,15 +274,12 @@ impl Table {
         let route = receipt.route(&row.later);
         let (flagged, stopped_at) =
             (flagged_among(&route, &roster.flags), self.stops.latest(&route));
-        Reading {
-            row,
-            voucher,
-            flagged,
-            stopped_at,
-            epoch: self.epoch,
-            horizon_ms: self.horizon_ms,
-            remembers_from_ms: self.remembers_from_ms.unwrap_or(u64::MAX),
-        }
+        let unsettled = Some(receipt.id.run).filter(|_| !row.has(Fact::Settled));
+        let reopened = self.reopened.iter().filter(|(_, it)| it.has(receipt.id)).map(|it| *it.0);
+        let with_seat = |id: RunId| Some((self.runs.get(&id)?.owner?.seat, id));
+        let open_at = unsettled.into_iter().chain(reopened).filter_map(with_seat).collect();
+        let (epoch, horizon_ms) = (self.epoch, self.horizon_ms);
+        Reading { row, voucher, flagged, stopped_at, epoch, horizon_ms, open_at }
     }
 
     /// What to tell the gateway that signed a record that has been applied. None if it was refused. It is the same
@@ -256,7 +295,7 @@ impl Table {
 
     /// Whether a record says anything that the table lacks.
     pub(crate) fn is_news(&self, signed: &SignedAnswers) -> bool {
-        Answers::unchecked(signed).is_some_and(|record| !self.covers(record))
+        Answers::unchecked(signed).is_some_and(|it| self.is_later_list(&it) || !self.covers(it))
     }
 
     /// Whether a record that the log has had needs no further try under another `pool` file.
@@ -269,16 +308,17 @@ impl Table {
         self.covers(record)
     }
 
-    fn covers(&self, Answers { run, expires_ms, mut rows }: Answers) -> bool {
+    fn covers(&self, Answers { run, expires_ms, mut rows, .. }: Answers) -> bool {
         if expires_ms < self.horizon_ms {
             rows.expire_below(u64::MAX);
         }
         rows.first().is_none() || self.runs.get(&run).is_some_and(|it| it.window.rows.covers(&rows))
     }
 
-    /// The numbers of the answers in the window that audits have tainted, for each run that has any.
+    /// The numbers of the answers that audits have tainted, expired or not, for each run that has any.
     pub fn taints(&self) -> impl Iterator<Item = (RunId, RoaringTreemap)> {
-        let all = self.runs.iter().map(|(id, run)| (*id, run.window.taints()));
+        let all =
+            self.runs.iter().map(|(id, run)| (*id, run.window.rows.with(Fact::Tainted).clone()));
         all.filter(|(_, numbers)| !numbers.is_empty())
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use hearthmesh_protocol::Flag;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fact, Numbers, Rows, rows::RowsV2};
+use crate::{Fact, Rows, rows::RowsV2};
 
 /// Rows expire in steps of this much of the ledger's time.
 const EXPIRY_STEP_MS: u64 = 10_000;
@@ -68,13 +68,6 @@ impl Window {
     /// The rows below this number have expired.
     pub fn start(&self) -> u64 {
         self.expiries.values().copied().min().unwrap_or(u64::MAX)
-    }
-
-    /// The answers that audits have tainted, less those whose rows have expired.
-    pub fn taints(&self) -> Numbers {
-        let mut numbers = self.rows.with(Fact::Tainted).clone();
-        numbers.remove_range(..self.start());
-        numbers
     }
 
     /// Lets the rows expire that are behind `horizon_ms`, and says whether there were any.

@@ -13,7 +13,7 @@ use hearthmesh_protocol::{
     AnswerUpdates, Batch, BatchId, Identity, Notice, PublicKey, Report, Rules, VERSIONS, decode,
     encode, split_version,
 };
-use hearthmesh_trust::{Entry, Intake, IntakeV2, Table, TableV2};
+use hearthmesh_trust::{Entry, Intake, IntakeV2, Table, TableV2, TableV3};
 
 use super::{Decision, Signer};
 
@@ -90,6 +90,12 @@ impl StateMachine {
                 ((self.judge, answers, self.updates, self.founded_ms, self.attachments), intake) =
                     decode(state)?;
                 (self.version, self.answers, self.intake) = (2, answers.into(), intake.into());
+            }
+            (3, state) => {
+                let (answers, intake): (TableV3, _);
+                ((self.judge, answers, self.updates, self.founded_ms, self.attachments), intake) =
+                    decode(state)?;
+                (self.version, self.answers, self.intake) = (3, answers.into(), intake);
             }
             (version, state) => {
                 self.version = version;
@@ -218,6 +224,11 @@ impl Machine for StateMachine {
             let answers = TableV2::from(self.answers.clone());
             let state = (&self.judge, answers, &self.updates, self.founded_ms, &self.attachments);
             return encode(&(self.version, state, IntakeV2::from(self.intake.clone()))).into();
+        }
+        if self.version == 3 {
+            let answers = TableV3::from(self.answers.clone());
+            let state = (&self.judge, answers, &self.updates, self.founded_ms, &self.attachments);
+            return encode(&(self.version, state, &self.intake)).into();
         }
         let state = (&self.judge, &self.answers, &self.updates, self.founded_ms, &self.attachments);
         encode(&(self.version, state, &self.intake)).into()

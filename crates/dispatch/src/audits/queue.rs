@@ -34,13 +34,17 @@ fn limits(kind: Kind) -> (usize, usize) {
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
     waiting: [VecDeque<AuditOrder>; KINDS.len()],
+    /// Those that wait for the ledger to reopen their answers.
+    held: [Vec<AuditOrder>; KINDS.len()],
     /// The serials of their attempts.
     under_way: [Vec<u64>; KINDS.len()],
 }
 
 impl Queue {
     fn count(&self, kind: Kind) -> usize {
-        self.waiting[kind as usize].len() + self.under_way[kind as usize].len()
+        self.waiting[kind as usize].len()
+            + self.held[kind as usize].len()
+            + self.under_way[kind as usize].len()
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -57,8 +61,30 @@ impl Queue {
 
     /// The attempts of those of this `kind`.
     pub(crate) fn serials(&self, kind: Kind) -> impl Iterator<Item = u64> {
+        self.unheld(kind).chain(self.held[kind as usize].iter().map(|order| order.serial))
+    }
+
+    /// The same, less those that wait for the ledger.
+    pub(crate) fn unheld(&self, kind: Kind) -> impl Iterator<Item = u64> {
         let waiting = self.waiting[kind as usize].iter().map(|order| order.serial);
         waiting.chain(self.under_way(kind))
+    }
+
+    /// The attempts of all that do.
+    pub(crate) fn held(&self) -> impl Iterator<Item = u64> {
+        self.held.iter().flatten().map(|order| order.serial)
+    }
+
+    /// Has those try again, ahead of the others.
+    pub(crate) fn release(&mut self) {
+        for (held, waiting) in self.held.iter_mut().zip(&mut self.waiting) {
+            held.drain(..).rev().for_each(|order| waiting.push_front(order));
+        }
+    }
+
+    /// The attempts of those that settlement does not wait for.
+    pub(crate) fn second_looks(&self) -> impl Iterator<Item = u64> {
+        KINDS.into_iter().filter(|kind| *kind != Kind::Due).flat_map(|kind| self.serials(kind))
     }
 
     pub(crate) fn under_way(&self, kind: Kind) -> impl Iterator<Item = u64> {
@@ -95,13 +121,14 @@ impl Queue {
     }
 
     /// The next to start. Without an auditor, those that hold no attempt open wait for it to be back.
-    /// One that would ask about a hit waits until that has been `acted_on`.
+    /// One that would ask about a hit waits until that has been `acted_on`, and one that is not due until its
+    /// attempt `is_open`.
     pub(crate) fn start(
         &mut self,
         attempts: &mut Log<Ended>,
         volunteers: &Volunteers,
         (has_auditor, holdings): (bool, &Holdings),
-        acted_on: u64,
+        (acted_on, mut is_open): (u64, impl FnMut(u64) -> bool),
     ) -> Option<AuditOrder> {
         let may_start = |kind: &Kind| has_auditor || !matches!(kind, Kind::Again | Kind::Older);
         for kind in KINDS.into_iter().filter(may_start) {
@@ -111,6 +138,10 @@ impl Queue {
                 match kind {
                     Kind::Older if order.scope.hops.without(flagged()).is_empty() => continue,
                     Kind::FullCheck if attempt.is_decided(volunteers) => continue,
+                    _ if kind != Kind::Due && !is_open(order.serial) => {
+                        self.held[kind as usize].push(order);
+                        continue;
+                    }
                     Kind::FullCheck => {
                         let hops = attempt.ran().without(attempt.audits.cleared);
                         (order.scope.hops, order.scope.openers) = (hops, hops);

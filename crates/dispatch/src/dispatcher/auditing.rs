@@ -16,13 +16,19 @@ impl Dispatcher {
         self.is_auditing(now_ms);
     }
 
-    /// The next audit to start.
+    /// The next audit to start, for a gateway that labels no answers.
     pub fn poll_audit(&mut self) -> Option<AuditOrder> {
+        self.poll_audit_if(|_| true)
+    }
+
+    /// The next audit to start. One that settlement does not wait for may taint answers that the ledger holds as
+    /// settled. Unless its attempt `is_open`, it waits for [`handle_reopened`](Self::handle_reopened).
+    pub fn poll_audit_if(&mut self, is_open: impl FnMut(u64) -> bool) -> Option<AuditOrder> {
         let mut order = self.queue.start(
             &mut self.attempts,
             &self.volunteers,
             (self.has_auditor, &self.holdings),
-            if self.was_auditing { self.outbox.acted_on() } else { u64::MAX },
+            (if self.was_auditing { self.outbox.acted_on() } else { u64::MAX }, is_open),
         )?;
         let &Ended { ref departure, ended_after, audited, is_long, .. } =
             self.attempts.get(order.serial)?;
@@ -47,6 +53,16 @@ impl Dispatcher {
             self.keep_if_old(order.serial);
         }
         Some(order)
+    }
+
+    /// The ledger may have reopened answers that audits wait for.
+    pub fn handle_reopened(&mut self) {
+        self.queue.release();
+    }
+
+    /// The attempts that an audit may yet taint, though settlement does not wait for it.
+    pub fn second_looks(&self) -> impl Iterator<Item = u64> {
+        self.queue.second_looks().chain(self.postponed.serials())
     }
 
     /// Whether an audit that was started may go to an auditor. No volunteer must learn of a draw that

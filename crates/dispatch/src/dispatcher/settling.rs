@@ -102,8 +102,9 @@ impl Dispatcher {
         let rechecks = FxHashSet::from_iter(rechecks);
         holdings.retain(|serial| self.needs_tensors(serial) || rechecks.contains(&serial));
         self.holdings = holdings;
-        let awaited = BTreeSet::from_iter(self.awaited());
-        let needed = self.queue.serials(Kind::FullCheck).chain(self.rechecks());
+        // An audit that waits out an outage keeps only its own attempt.
+        let awaited = BTreeSet::from_iter(self.awaited().chain(self.queue.held()));
+        let needed = self.queue.unheld(Kind::FullCheck).chain(self.queue.unheld(Kind::Recheck));
         self.attempts.forget_below(
             needed.fold(self.settlement.finished_below.min(end.saturating_sub(kept)), u64::min),
             |serial| awaited.contains(&serial),

@@ -240,7 +240,7 @@ impl OldBook {
             part.iter().for_each(|(_, number, row)| rows.add(*number, row));
             let expires_ms =
                 ReceiptV1::time_ms(last).saturating_add(book.retention.as_millis() as u64);
-            Answers { run: RunId(run), expires_ms, rows }
+            Answers::new(RunId(run), expires_ms, rows)
         };
         let runs = rows.chunk_by(|one, next| one.0 == next.0);
         runs.flat_map(|run| run.chunks(ROWS_IN_A_RECORD)).map(record).collect()

@@ -1,12 +1,10 @@
 //! Look-ups: what the ledger says of an answer, to somebody who asks.
 //!
 //! Invariants:
-//! - A label rests on one linearizable read of the ledger, which began after the question. No gateway is asked.
+//! - A label rests on one linearizable read of the ledger, which began after the question.
 //! - What this gateway knows of the answer is committed before that read. Otherwise there is a refusal.
-//! - After an outage or a start, another gateway's answer is called `audited` only once that gateway or an auditor has
-//!   said that no taint waits there. A gateway that has started, on whatever disk, is no such witness of its earlier
-//!   answers until an auditor has said so. An auditor whose disk is younger than the answer does not count, unless
-//!   every trusted node says the same.
+//! - An answer that is unsettled or reopened is called `audited` only if the run that may taint it says, after the
+//!   question, that it has not. If that run is gone, the leader soon doubts the answer.
 //! - An answer from before a restore gets no label but `tainted` until an auditor has given back the taints it keeps.
 //! - A refusal warns of any taint or flag that is known here.
 
@@ -19,7 +17,9 @@ use std::{
 use futures::future::join_all;
 use hearthmesh_host::{http::SharedReads, operator::UserId};
 use hearthmesh_protocol::{decode, encode};
-use hearthmesh_trust::{BegunIn, Label, Next, Reading, Receipt, flagged_among, label};
+use hearthmesh_trust::{
+    AnswerId, BegunIn, Label, Next, Reading, Receipt, RunId, flagged_among, label,
+};
 use hearthmesh_verifier::Taints;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -28,7 +28,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::feed::Feed;
+use super::{feed::Feed, peers::question::Question};
 use crate::{
     answers::{AnswerBook, Reader},
     core::Gateway,
@@ -62,9 +62,11 @@ pub(super) enum Obstacle {
     #[error("the verifiers have not yet saved what is known of this answer")]
     Unsaved,
     #[error(
-        "there is no word yet from any auditor that would know, and a node that is away may hold a taint of this answer that the verifiers lack"
+        "the ledger has been restored, and there is no word yet from any auditor that it has given back the taints that it holds"
     )]
     HoldersAway,
+    #[error("the gateway that is auditing this answer cannot be asked what it has found")]
+    NotVouchedFor,
 }
 
 /// A tainted answer in a list.
@@ -122,27 +124,23 @@ impl LookUps {
                 && receipt.gateway != self.book.gateway
                 && receipt.begun_in != BegunIn::Format1
                 && asked.elapsed() < END_WAIT_MAX;
-            let courier = &self.core.ledger.courier;
-            let age_ms = self.book.date_ms().saturating_sub(receipt.time_ms);
-            let would_hold_its_taint = receipt.gateway == self.book.gateway
-                && (receipt.id.run == self.book.run
-                    || !courier.look(|it| it.may_have_lost_taints(courier.now_ms(), age_ms)));
-            let may_miss_a_taint = match said {
-                Label::Tainted => false,
-                _ if reading.epoch_of(receipt).is_some_and(|it| Some(it) != reading.epoch) => {
-                    !courier.look(|it| it.is_an_auditor_clear_in(reading.epoch))
-                }
-                Label::Audited => {
-                    !would_hold_its_taint && courier.may_miss_taints_of(receipt.gateway, age_ms)
-                }
-                _ => false,
-            };
+            let is_restored = reading.epoch_of(receipt).is_some_and(|it| Some(it) != reading.epoch);
+            let may_miss_a_taint = is_restored
+                && said != Label::Tainted
+                && !self.core.ledger.courier.look(|it| it.is_an_auditor_clear_in(reading.epoch));
+            let is_vouched_for =
+                said != Label::Audited || self.all_vouch_for(receipt.id, &reading.open_at).await;
             let is_committed =
                 match self.book.with(|book, _| book.handle_reading(receipt, &reading)) {
                     Next::Show if may_miss_a_taint && asked.elapsed() > HOLDERS_WAIT_MAX => {
                         break Obstacle::HoldersAway;
                     }
-                    Next::Show if is_imported && !may_end_soon && !may_miss_a_taint => {
+                    Next::Show if !is_vouched_for && asked.elapsed() > COMMIT_WAIT_MAX => {
+                        break Obstacle::NotVouchedFor;
+                    }
+                    Next::Show
+                        if is_imported && is_vouched_for && !may_end_soon && !may_miss_a_taint =>
+                    {
                         if !reading.flagged.is_empty() && self.book.peek(receipt) != Label::Tainted
                         {
                             // A refusal in a later outage needs that flag to warn.
@@ -161,6 +159,19 @@ impl LookUps {
             }
         };
         Err(Unsure { cause, is_tainted: was_tainted || self.book.peek(receipt) == Label::Tainted })
+    }
+
+    /// Whether each of these `runs` says that it has found nothing against an `answer`.
+    async fn all_vouch_for(&self, answer: AnswerId, runs: &[(u16, RunId)]) -> bool {
+        let ask = async |&(seat, run): &(u16, RunId)| {
+            if seat == self.book.gateway {
+                return self.core.vouches_for(run, answer);
+            }
+            let question = Question::Vouch(run, answer);
+            let reply = self.core.ask_gateway(seat, encode(&question), question.max_wait()).await;
+            reply.is_some_and(|it| decode(&it).unwrap_or(false))
+        };
+        join_all(runs.iter().map(ask)).await.into_iter().all(|vouches| vouches)
     }
 
     async fn read(self: &Arc<Self>, receipt: &Receipt) -> Option<Reading> {

@@ -1,5 +1,7 @@
 //! What gateways ask each other about answers, since a user may turn to any of them.
 
+pub(super) mod question;
+
 use std::{
     collections::{BTreeMap, HashSet},
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -15,15 +17,15 @@ use hearthmesh_trust::{Answers, Receipt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
+pub use self::question::Question;
 use super::{
     admission::{Admission, FULL_CHECKS},
     feed::Feed,
     kept_responses::Store,
     look_up::LookUps,
-    usage::Cursor,
 };
 use crate::{
-    answers::{self, AnswerBook, Keeper, Reader},
+    answers::{AnswerBook, Reader},
     core::Gateway,
 };
 
@@ -33,48 +35,6 @@ pub const ANSWERS_PER_LIST: usize = 500;
 /// For the responses that a gateway kept before it restarted.
 const LOADING_WAIT: Duration = Duration::from_secs(4);
 const CHECK_COMMIT_WAIT: Duration = Duration::from_secs(2);
-
-/// What one gateway asks another.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Question {
-    /// The reply is a [`List`](super::List) of the user's tainted answers from that time on.
-    Tainted(UserId, u64),
-    /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
-    Check(Box<Receipt>),
-    /// The reply is a number that changes whenever those lists may have grown.
-    TaintCount,
-    /// From one that is catching up, and whose roster has this version. The reply is a
-    /// [`Briefing`].
-    Roster(u64),
-    /// The same from one that has lost the ledger. The reply is a list of
-    /// [`SignedUpdate`](hearthmesh_protocol::SignedUpdate)s.
-    Updates(u64),
-    /// The reply is a [`UsagePage`](super::UsagePage) of what has changed since this cursor.
-    Usage(Cursor),
-    /// The reply is the JSON list of items that this id of the user's stands for, as an `Option<String>`.
-    Response(UserId, String),
-    /// The reply is a [`Page`](answers::Page) of the index's lines that this keeper should have.
-    Lines(Keeper, answers::Cursor),
-    /// As [`Tainted`](Self::Tainted), for a stream of taints.
-    Followed(UserId, u64),
-}
-
-impl Question {
-    fn max_wait(&self) -> Duration {
-        match self {
-            Self::TaintCount => Duration::from_millis(1_500),
-            // It may have to wait out an election, or to scan its index.
-            Self::Tainted(..)
-            | Self::Followed(..)
-            | Self::Check(_)
-            | Self::Roster(_)
-            | Self::Usage(_)
-            | Self::Response(..)
-            | Self::Lines(..)
-            | Self::Updates(_) => Duration::from_secs(8),
-        }
-    }
-}
 
 /// Why a gateway will not check its answer in full.
 #[derive(Serialize, Deserialize)]
@@ -134,6 +94,7 @@ impl Peers {
                     encode(&list(Reader::Follower, user, from_ms).await?)
                 }
                 Question::TaintCount => encode(&self.taint_count()),
+                Question::Vouch(run, answer) => encode(&self.core.vouches_for(run, answer)),
                 Question::Check(receipt) => encode(&self.check_own(&receipt).await),
                 Question::Usage(after) => encode(&self.admission.usage.page(after)),
                 Question::Response(user, id) => {

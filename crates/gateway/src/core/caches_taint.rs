@@ -33,6 +33,8 @@ pub(super) type ToGivers = UnboundedSender<(Giver, AnswerId)>;
 #[derive(Debug, Default)]
 pub(super) struct CachesTaint {
     is_set: AtomicBool,
+    /// Of the attempts on them that have ended here.
+    serials: Mutex<Vec<u64>>,
     /// Oldest first. None if the caches began here.
     givers: OnceLock<(Vec<Giver>, ToGivers)>,
     /// The answers that were made on them after they left this gateway, and the one that stands for the caches.
@@ -46,6 +48,15 @@ impl CachesTaint {
 
     pub(super) fn set(&self) {
         self.is_set.store(true, Relaxed);
+    }
+
+    pub(super) fn add_attempt(&self, serial: u64) {
+        self.serials.lock().push(serial);
+    }
+
+    /// The attempt with this `serial`, and those that have taken over its rows.
+    pub(super) fn attempts_since(&self, serial: u64) -> Vec<u64> {
+        self.serials.lock().iter().copied().filter(|it| *it >= serial).collect()
     }
 
     /// The caches have come here by way of these `givers`.

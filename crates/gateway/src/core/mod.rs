@@ -52,7 +52,7 @@ use hearthmesh_protocol::{
     message::ToGateway,
 };
 use hearthmesh_transport::Endpoint;
-use hearthmesh_trust::{Commit, Fact, Label};
+use hearthmesh_trust::{AnswerId, Commit, Fact, Label, RunId};
 use parking_lot::Mutex;
 
 use self::{
@@ -230,7 +230,17 @@ impl Gateway {
     /// The ledger has all that the answer book knew `at` that moment.
     pub(super) fn note_committed(&self, at: Instant, commit: Commit) {
         let at_ms = at.saturating_duration_since(self.core.started.into_std()).as_millis() as u64;
-        self.core.lock().dispatcher.handle_labels_committed(at_ms, commit == Commit::Overruled);
+        self.core.decide(|State { dispatcher, .. }, _| {
+            dispatcher.handle_labels_committed(at_ms, commit == Commit::Overruled);
+            dispatcher.handle_reopened();
+        });
+    }
+
+    /// See [`Book::vouches_for`](hearthmesh_trust::Book::vouches_for).
+    pub(super) fn vouches_for(&self, run: RunId, answer: AnswerId) -> bool {
+        // A gateway that has stalled may have yet to notice that its draws have gone to others.
+        self.core.decide(|state, now_ms| state.dispatcher.is_auditing(now_ms));
+        self.core.book.with(|book, _| book.vouches_for(run, answer))
     }
 
     /// Starts to recompute every hop of an answer. The outcome goes into the answer book, and so does a refusal.

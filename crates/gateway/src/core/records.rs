@@ -130,6 +130,7 @@ impl Records {
         if transcript.taint.is_set() {
             self.mark(self.log.serials().end, Fact::Tainted);
         }
+        transcript.taint.add_attempt(self.log.serials().end);
         let bytes = PINNED_BYTES + transcript.tensor_bytes();
         self.unfinished.insert(self.log.serials().end, bytes);
         self.unfinished_bytes += bytes;
@@ -237,9 +238,26 @@ impl Records {
         drop(needless);
         let remembers = &|serial| dispatcher.remembers(serial);
         self.log.forget_below(forgotten_below, remembers);
-        let rechecks = dispatcher.rechecks().collect();
-        let tidying = Tidying { finished_below, forgotten_below, remembers, rechecks };
+        let at_stake = dispatcher.second_looks().flat_map(|it| self.at_stake(it)).collect();
+        let tidying = Tidying { finished_below, forgotten_below, remembers, at_stake };
         self.book.with(|book, now_ms| self.links.tidy(now_ms, book, tidying));
+    }
+
+    /// Whether an audit of this attempt may begin that settlement does not wait for. If not, the ledger is asked to
+    /// reopen what it may taint.
+    pub(super) fn reopen(&self, serial: u64) -> bool {
+        let at_stake = self.at_stake(serial);
+        self.book.with(|book, now_ms| book.reopen(now_ms, &at_stake))
+    }
+
+    /// The answer of an attempt, and the later ones on its caches, here and at other gateways.
+    fn at_stake(&self, serial: u64) -> Vec<AnswerId> {
+        let Some(Record { transcript, .. }) = self.log.get(serial) else { return Vec::new() };
+        let (later, mut answers) =
+            (transcript.taint.attempts_since(serial), transcript.taint.heirs());
+        let own = later.into_iter().filter_map(|it| self.links.answer_at_stake(it));
+        self.book.with(|book, _| answers.extend(own.map(|number| book.id_of(number))));
+        answers
     }
 }
 

@@ -171,7 +171,7 @@ impl Core {
         state.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
         let result = change(&mut state, now_ms);
         let State { dispatcher, records, presences, counters, .. } = &mut *state;
-        while let Some(order) = dispatcher.poll_audit() {
+        while let Some(order) = dispatcher.poll_audit_if(|serial| records.reopen(serial)) {
             audits.push(self.clone().audit(order, records.job(&order)));
         }
         while let Some(keep) = dispatcher.poll_keep() {

@@ -140,16 +140,6 @@ impl Courier {
         _ = self.is_read.subscribe().wait_for(|it| *it).await;
     }
 
-    /// Whether a taint that the gateway in this `seat` has found in an outage may be out of this node's sight.
-    /// That gateway would have it, and so would the auditor that found it. The answer is `age_ms` old.
-    pub fn may_miss_taints_of(&self, seat: u16, age_ms: u64) -> bool {
-        let would_have_it = |it: &Client| {
-            it.role == Role::Auditor || (it.role, it.seat) == (Role::Gateway, seat.into())
-        };
-        let mut holders = (0..self.peers.len()).filter(|peer| would_have_it(&self.peers[*peer]));
-        self.look(|outbox| !holders.any(|peer| outbox.is_peer_clear(self.now_ms(), peer, age_ms)))
-    }
-
     /// The name, meaning and value of the outbox's gauge.
     pub fn metric(&self) -> (&'static str, &'static str, u64) {
         let meaning = "Findings on this node's disk that wait for the ledger";

@@ -136,11 +136,7 @@ impl Courier {
             |piece| client.call_outbox(ToOutbox::Piece(piece)),
         )
         .await;
-        let is_listed = client.peer().is_some();
-        self.change(|outbox, now_ms| {
-            outbox.handle_seat(peer, is_listed);
-            outbox.handle_copied(now_ms, peer, reply);
-        });
+        self.change(|outbox, now_ms| outbox.handle_copied(now_ms, peer, reply));
     }
 }
 

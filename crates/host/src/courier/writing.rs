@@ -67,9 +67,8 @@ impl Courier {
         let is_foreign = |it: &Record| matches!(it, Record::Ban(ban @ Ban::Revocation(..)) if !ban.is_from(&pool));
         let records = all.iter().map(|it| &it.parcel.record).chain(&imported);
         records.filter(|it| !is_foreign(it)).for_each(|it| self.heed(it));
-        self.change(|outbox, now_ms| {
+        self.change(|outbox, _| {
             outbox.handle_read(all);
-            outbox.handle_disk_age(now_ms, table.age_ms());
             imported.into_iter().for_each(|record| _ = outbox.add(record));
         });
         self.is_read.send_replace(true);

@@ -4,7 +4,7 @@ use hearthmesh_protocol::{Ban, Record, Report, Standing};
 use hearthmesh_trust::Tidying;
 use tokio::time::{Duration, timeout};
 
-use super::state::{Gateway, State};
+use super::state::{Gateway, State, at_stake};
 use crate::world::sleep_ms;
 
 /// Two tries fit in a lease.
@@ -41,7 +41,7 @@ impl Gateway {
                 finished_below: dispatcher.finished_below(),
                 forgotten_below: dispatcher.forgotten_below(),
                 remembers: &|serial| dispatcher.remembers(serial),
-                rechecks: dispatcher.rechecks().collect(),
+                at_stake: at_stake(book, links, dispatcher.second_looks()),
             };
             links.tidy(now_ms, book, tidying);
         });

@@ -86,6 +86,7 @@ impl Gateway {
                     let is_overruled = commit == Commit::Overruled;
                     if book.handle_committed(&record) || is_overruled {
                         dispatcher.handle_labels_committed(made_ms, is_overruled);
+                        dispatcher.handle_reopened();
                     }
                 }),
                 None => sleep_ms(TRY_AGAIN_AFTER_MS).await,

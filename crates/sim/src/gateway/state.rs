@@ -8,7 +8,9 @@ use std::{
 use hearthmesh_dispatch::{Config, Dispatcher};
 use hearthmesh_judge::Budget;
 use hearthmesh_protocol::{Ban, Notice, PublicKey, Record, Roster, Serial};
-use hearthmesh_trust::{Answers, Book, BookOptions, Fact, Links, RunId, reporter::Reporter};
+use hearthmesh_trust::{
+    AnswerId, Answers, Book, BookOptions, Fact, Links, RunId, reporter::Reporter,
+};
 use rand::Rng;
 
 use crate::{
@@ -33,6 +35,7 @@ pub struct Gateway {
     pub node: &'static Node,
     pub(super) world: &'static World,
     pub(super) verifiers: &'static Verifiers,
+    pub(super) gateways: &'static Gateways,
     pub(super) seat: u16,
     pub(super) run: RunId,
     pub(super) state: RefCell<State>,
@@ -70,7 +73,7 @@ impl Gateways {
 impl Gateway {
     pub(super) fn boot(
         verifiers: &'static Verifiers,
-        gateways: &Gateways,
+        gateways: &'static Gateways,
         id: NodeId,
     ) -> &'static Self {
         let world = verifiers.world;
@@ -105,8 +108,17 @@ impl Gateway {
             hops: BTreeMap::new(),
         });
         let (is_serving, ready_auditors) = Default::default();
-        let gateway =
-            leak(Self { node, world, verifiers, seat, run, state, is_serving, ready_auditors });
+        let gateway = leak(Self {
+            node,
+            world,
+            verifiers,
+            gateways,
+            seat,
+            run,
+            state,
+            is_serving,
+            ready_auditors,
+        });
         runs.push(gateway);
         gateway
     }
@@ -120,7 +132,10 @@ impl Gateway {
         let outcome = change(state, now_ms);
 
         let State { dispatcher, book, links, trails, .. } = state;
-        while let Some(order) = dispatcher.poll_audit() {
+        while let Some(order) = dispatcher.poll_audit_if(|serial| {
+            self.world.has(Bug::NoReopening)
+                || book.reopen(now_ms, &at_stake(book, links, [serial]))
+        }) {
             let trail = trails[order.serial as usize];
             if order.scope.due && dispatcher.is_audited(now_ms, order.serial) {
                 order
@@ -135,6 +150,12 @@ impl Gateway {
             links.mark(now_ms, book, serial, Fact::Doubted);
         }
         if let Some(record) = book.poll_bad_news() {
+            let tainted = record.rows.with(Fact::Tainted).iter();
+            for answer in tainted.filter_map(|it| self.world.observer.answer_of(record.run, it)) {
+                // Whether or not anybody asks just now.
+                self.world.log(Event::Warned { answer, is_of_flag: false });
+                tokio::task::spawn_local(self.chase_taint(answer));
+            }
             let record = Record::Answers(record.sign(&node.identity));
             for news in courier::news_in(&record) {
                 node.spawn(courier::watch_spreading(self.world, node, news));
@@ -190,4 +211,13 @@ impl Gateway {
         ];
         kinds.into_iter().find_map(|(applies, what)| applies.then_some(what))
     }
+}
+
+/// The answers that audits of the attempts with these `serials` may taint.
+pub(super) fn at_stake(
+    book: &Book,
+    links: &Links,
+    serials: impl IntoIterator<Item = u64>,
+) -> Vec<AnswerId> {
+    serials.into_iter().filter_map(|it| Some(book.id_of(links.answer_at_stake(it)?))).collect()
 }

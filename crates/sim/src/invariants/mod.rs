@@ -32,6 +32,7 @@ mod starts_catch_up;
 mod taints_stay;
 mod unverified_never_rises;
 mod verdicts_stay;
+mod warnings_stand;
 
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +75,7 @@ pub fn check(history: &History) -> Result<(), Violation> {
         audits_are_not_cut_short,
         draws_hold_settlement,
         revocations_hold,
+        warnings_stand,
         // Promise 4: delayed is not dropped.
         bad_news_is_copied,
         saved_hits_count,

@@ -72,8 +72,6 @@ pub(super) struct Carrier {
     declined: BTreeSet<RecordId>,
     /// Its last on the taints that wait there. None if it has to be asked anew.
     pub word: Option<Word>,
-    /// Whether the pool file has lost its seat since this node's start.
-    pub is_retired: bool,
     rests_until_ms: u64,
     visit_ms: u64,
     under_way: Option<Load>,
@@ -85,8 +83,6 @@ pub(super) struct Word {
     pub said_ms: u64,
     pub is_clear: bool,
     pub delivered_in: Option<Epoch>,
-    /// By this node's time.
-    pub witness_from_ms: i64,
 }
 
 /// What one call holds.
@@ -104,7 +100,6 @@ impl Carrier {
             kind,
             heard: None,
             word: None,
-            is_retired: false,
             bans_given: 0,
             declined: BTreeSet::new(),
             rests_until_ms: 0,
@@ -137,8 +132,8 @@ impl Outbox {
         let Some((load, reply)) = load.zip(reply) else {
             return self.handle_failure(now_ms, peer);
         };
-        self.hear_word(now_ms, peer, &reply);
-        let Carried { start, declined, .. } = reply;
+        let Carried { start, declined, is_clear, delivered_in } = reply;
+        self.carriers[peer].word = Some(Word { said_ms: now_ms, is_clear, delivered_in });
         match load {
             Load::Bans(given) => {
                 self.note_holder(now_ms, (peer, start), &[]);
@@ -224,7 +219,7 @@ impl Outbox {
         }
     }
 
-    /// The ledger is in reach again. Peers may have found taints meanwhile, so their earlier words no longer count.
+    /// The ledger is in reach again. It may have been restored meanwhile, so peers' earlier words no longer count.
     pub fn handle_outage_end(&mut self) {
         for carrier in &mut self.carriers {
             (carrier.word, carrier.visit_ms) = (None, 0);

@@ -172,7 +172,9 @@ pub(super) fn signed_anew(record: &Record, key: &Identity) -> Record {
                 && let Some(answers) = Answers::open(signed) =>
         {
             // The old key may have been stolen, so the new one vouches for none of its answers.
-            Record::Answers(Answers { rows: answers.rows.bad_news(), ..answers }.sign(key))
+            Record::Answers(
+                Answers::new(answers.run, answers.expires_ms, answers.rows.bad_news()).sign(key),
+            )
         }
         Record::Answers(_) | Record::Ban(_) => record.clone(),
     }

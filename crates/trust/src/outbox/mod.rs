@@ -16,7 +16,7 @@ mod delivery;
 mod held;
 mod pieces;
 mod repair;
-mod witnesses;
+mod restores;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -78,10 +78,6 @@ pub struct Outbox {
     /// When expired records are next looked for.
     tidy_ms: u64,
     roster_version: u64,
-    /// Whether an auditor has said that it is clear, since this node's start.
-    has_heard_auditor: bool,
-    /// It has lost no taint of an answer that began at this time or later. Times before its start are negative.
-    witness_from_ms: i64,
 }
 
 /// What the disk has of one record.
@@ -129,8 +125,6 @@ impl Outbox {
             ask_epoch_ms: 0,
             tidy_ms: 0,
             roster_version: 0,
-            has_heard_auditor: false,
-            witness_from_ms: 0,
         }
     }
 

@@ -1,7 +1,7 @@
 //! What the end of the retention window forgets makes no label better.
 
 use hearthmesh_protocol::{Change, encode};
-use hearthmesh_trust::{Fact, Label, Receipt};
+use hearthmesh_trust::{Fact, Label, Receipt, TableV2, Tick};
 
 use crate::rig::{Ledger, RETENTION_MS, Run, flag, holder};
 
@@ -27,7 +27,7 @@ fn a_taint_outlasts_the_window_and_a_later_verdict_still_finds_who_took_over() {
     ledger.pass(PAST_THE_WINDOW_MS);
     let labels = [spoilt, early, late].map(|it| ledger.label(&it));
     assert_eq!(labels, [Label::Tainted, Label::Tainted, Label::Expired]);
-    assert_eq!(ledger.table.taints().count(), 0, "lists cover only the window");
+    assert_eq!(ledger.table.taints().count(), 1, "lists cover more than the window");
 
     ledger.change(Change::Flag(flag("s2-2")));
     assert_eq!(ledger.label(&late), Label::Tainted);
@@ -95,4 +95,23 @@ fn an_end_that_is_committed_after_the_gateways_window_has_passed_keeps_its_doubt
     ledger.renew(&mut run);
     ledger.commit(&mut run);
     assert_eq!(ledger.label(&receipt), Label::Unverified);
+}
+
+#[test]
+fn a_tainted_answer_that_format_2_has_dropped_reads_unverified_and_never_expired() {
+    let mut ledger = Ledger::new();
+    let mut run = ledger.start(0, 1);
+    let receipt = ledger.open(&mut run);
+    run.book.add_route(0, &receipt, &[holder("s2-1")]);
+    run.book.hand_over(0, &receipt, true);
+    ledger.commit(&mut run);
+    ledger.change(Change::Flag(flag("s2-1")));
+    assert_eq!(ledger.label(&receipt), Label::Tainted);
+    let (epoch, horizon_ms) = (ledger.table.epoch().unwrap(), 2 * receipt.id.expires_ms);
+    let tick = Tick { epoch, horizon_ms, lost_runs: Vec::new(), lacks_auditors: false };
+    ledger.table.handle_v2_tick(&tick);
+    ledger.table = TableV2::from(ledger.table.clone()).into();
+    assert_eq!(ledger.label(&receipt), Label::NotEnded, "which users read as `unverified`");
+    ledger.table.handle_tick(&tick, &ledger.roster.flags);
+    assert_eq!(ledger.label(&receipt), Label::NotEnded);
 }

@@ -1,9 +1,8 @@
 //! What is known to be wrong. Each test says what would be right, and is expected to fail.
 
-use hearthmesh_protocol::Change;
-use hearthmesh_trust::{Label, TableV2, Tick};
+use hearthmesh_trust::Label;
 
-use crate::rig::{Ledger, flag, holder, key};
+use crate::rig::{Ledger, key};
 
 #[test]
 #[should_panic(expected = "it is in the window again")]
@@ -25,22 +24,4 @@ fn known_issue_k40_any_trusted_nodes_key_taints_any_answer() {
     made_up.book.taint(0, receipt.id);
     ledger.deliver(&made_up.book.poll_bad_news().unwrap().sign(&verifiers_key));
     assert_ne!(ledger.label(&receipt), Label::Tainted, "the thief has tainted it");
-}
-
-#[test]
-#[should_panic(expected = "format 2 has dropped its route")]
-fn known_issue_2824_an_answer_that_expired_before_the_upgrade_misses_its_later_volunteers_flag() {
-    let mut ledger = Ledger::new();
-    let mut run = ledger.start(0, 1);
-    let receipt = ledger.open(&mut run);
-    run.book.add_route(0, &receipt, &[holder("s2-1")]);
-    run.book.hand_over(0, &receipt, true);
-    ledger.commit(&mut run);
-    ledger.change(Change::Flag(flag("s2-1")));
-    assert_eq!(ledger.label(&receipt), Label::Tainted);
-    let (epoch, horizon_ms) = (ledger.table.epoch().unwrap(), 2 * receipt.id.expires_ms);
-    let tick = Tick { epoch, horizon_ms, lost_runs: Vec::new(), lacks_auditors: false };
-    ledger.table.handle_v2_tick(&tick);
-    ledger.table = TableV2::from(ledger.table.clone()).into();
-    assert_ne!(ledger.label(&receipt), Label::Expired, "format 2 has dropped its route");
 }

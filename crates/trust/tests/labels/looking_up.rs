@@ -77,13 +77,14 @@ fn an_answer_is_as_bad_as_its_worst_attempt_and_settles_after_its_rechecks() {
     links.mark(0, book, 0, Fact::Checked);
     [0, 1].into_iter().for_each(|serial| links.link(0, book, serial, id.number));
     links.complete(0, book, id.number, Attempts { own: vec![0, 1], canaries: Vec::new() });
-    let tidying = |rechecks| Tidying {
+    book.mark(0, id.number, Fact::Ended);
+    let tidying = |at_stake| Tidying {
         finished_below: 2,
         forgotten_below: 0,
         remembers: &|_| true,
-        rechecks,
+        at_stake,
     };
-    links.tidy(0, book, tidying(vec![0]));
+    links.tidy(0, book, tidying(vec![id]));
     assert!(!book.row(id).has(Fact::Checked) && !book.row(id).has(Fact::Settled));
     links.mark(0, book, 1, Fact::Checked);
     links.tidy(0, book, tidying(Vec::new()));

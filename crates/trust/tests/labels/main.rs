@@ -7,6 +7,7 @@ mod ledger;
 mod looking_up;
 mod moved_caches;
 mod receipts;
+mod reopening;
 mod resumed;
 mod rig;
 mod stops;

@@ -22,7 +22,7 @@ fn an_answer_expires_only_after_a_window_of_the_ledgers_time_and_a_flag_still_ta
     assert_eq!((ledger.label(&receipt), ledger.table.taints().count()), (Label::Audited, 1));
     assert_eq!(ledger.label(&spoilt), Label::Tainted);
     ledger.pass(15_000);
-    assert_eq!((ledger.label(&receipt), ledger.table.taints().count()), (Label::Expired, 0));
+    assert_eq!((ledger.label(&receipt), ledger.table.taints().count()), (Label::Expired, 1));
     assert_eq!(ledger.label(&spoilt), Label::Tainted);
     ledger.change(Change::Flag(flag("s2-0")));
     assert_eq!(ledger.label(&receipt), Label::Tainted);

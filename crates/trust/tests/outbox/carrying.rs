@@ -24,13 +24,7 @@ pub fn hand_over(now_ms: u64, sender: &mut Outbox, taker: &mut Outbox) -> usize 
 }
 
 fn taken() -> Option<Carried> {
-    Some(Carried {
-        start: NodeStart(0),
-        declined: Vec::new(),
-        is_clear: true,
-        delivered_in: None,
-        witness_for_ms: 0,
-    })
+    Some(Carried { start: NodeStart(0), declined: Vec::new(), is_clear: true, delivered_in: None })
 }
 
 fn with_a_hit() -> (Ledger, Run) {

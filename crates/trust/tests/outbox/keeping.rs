@@ -188,13 +188,8 @@ fn a_record_that_a_peer_declines_goes_to_another() {
         while let Some(Consignment { peer, parcels }) = outbox.poll_copy(0) {
             asked.extend((!parcels.is_empty()).then_some(peer));
             let declined = Vec::from_iter((peer == 0).then(|| record.id()));
-            let reply = Carried {
-                start: NodeStart(0),
-                declined,
-                is_clear: true,
-                delivered_in: None,
-                witness_for_ms: 0,
-            };
+            let reply =
+                Carried { start: NodeStart(0), declined, is_clear: true, delivered_in: None };
             outbox.handle_copied(0, peer, Some(reply));
         }
         assert_eq!(asked, expected);
@@ -224,7 +219,8 @@ fn the_oldest_expired_moves_make_room_unless_their_volunteer_is_flagged() {
 #[test]
 fn a_gateway_knows_whether_a_peer_may_hold_a_taint_that_the_ledger_lacks() {
     let (mut ledger, mut nodes) = (Ledger::new(), Nodes::new());
-    let is_clear = |nodes: &Nodes| nodes.outboxes[GATEWAY].is_peer_clear(nodes.now_ms, 0, 0);
+    let epoch = ledger.epoch;
+    let is_clear = |nodes: &Nodes| nodes.outboxes[GATEWAY].is_an_auditor_clear_in(Some(epoch));
     assert!(!is_clear(&nodes), "it has not been asked");
     nodes.pass_five_seconds();
     assert!(is_clear(&nodes));
@@ -253,7 +249,6 @@ fn later_volunteers_that_went_to_two_verifiers_also_go_to_the_auditor_once_it_is
                 declined: Vec::new(),
                 is_clear: true,
                 delivered_in: None,
-                witness_for_ms: 0,
             };
             outbox.handle_copied(now_ms, peer, is_up.then_some(reply));
         }
@@ -299,39 +294,13 @@ fn an_auditor_that_has_yet_to_notice_a_restore_is_no_witness_of_it() {
 }
 
 #[test]
-fn an_auditor_speaks_only_for_answers_younger_than_its_disk_unless_all_nodes_agree() {
-    let peers = [NodeKind::Other, NodeKind::Verifier];
-    let mut gateway = Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), peers);
-    let mut auditor = empty_outbox(1);
-    // Only an auditor's own disk counts.
-    gateway.handle_disk_age(0, u64::MAX);
-    auditor.handle_disk_age(0, 60_000);
-    let ask = |gateway: &mut Outbox, now_ms, peers_up| {
-        while let Some(Consignment { peer, .. }) = gateway.poll_copy(now_ms) {
-            let reply = auditor.reply(now_ms, NodeStart(0), Vec::new());
-            gateway.handle_copied(now_ms, peer, (peer < peers_up).then_some(reply));
-        }
-        [now_ms + 60_000, now_ms + 60_001].map(|age_ms| {
-            let vouches = !gateway.may_have_lost_taints(now_ms, age_ms);
-            let told_ms = gateway.reply(now_ms, NodeStart(0), Vec::new()).witness_for_ms;
-            assert_eq!(gateway.is_peer_clear(now_ms, 0, age_ms), vouches);
-            assert_eq!(told_ms >= age_ms, vouches);
-            vouches
-        })
-    };
-    assert_eq!(ask(&mut gateway, 0, 0), [false, false]);
-    assert_eq!(ask(&mut gateway, 5_000, 1), [true, false]);
-    assert_eq!(ask(&mut gateway, 10_000, 2), [true, true]);
-}
-
-#[test]
 fn a_gateway_asks_a_peer_again_though_that_one_always_calls_just_before() {
-    let mut outbox = Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), [NodeKind::Gateway]);
+    let mut outbox = Outbox::new(NodeKind::Gateway, key(GATEWAYS[0]), [NodeKind::Other]);
     for (now_ms, is_clear) in [(100, false), (1_100, true), (2_100, false)] {
         outbox.handle_offer(now_ms - 100, Some((0, NodeStart(0))), Vec::new()).unwrap();
         assert!(outbox.poll_copy(now_ms).is_some());
         let reply = empty_outbox(1).reply(now_ms, NodeStart(0), Vec::new());
         outbox.handle_copied(now_ms, 0, Some(Carried { is_clear, ..reply }));
-        assert_eq!(outbox.is_peer_clear(now_ms, 0, 0), is_clear);
+        assert_eq!(outbox.is_an_auditor_clear_in(None), is_clear);
     }
 }

@@ -214,13 +214,7 @@ fn a_ban_that_a_node_has_declined_for_want_of_the_latest_pool_file_is_offered_ag
         let Some(call) = outbox.poll_copy(now_ms) else { continue };
         offers += call.parcels.len();
         let declined = Vec::from_iter((offers <= 2).then(|| flag.id()));
-        let reply = Carried {
-            start: NodeStart(0),
-            declined,
-            is_clear: true,
-            delivered_in: None,
-            witness_for_ms: 0,
-        };
+        let reply = Carried { start: NodeStart(0), declined, is_clear: true, delivered_in: None };
         outbox.handle_copied(now_ms, 0, Some(reply));
     }
     assert_eq!(offers, 3);

@@ -1,0 +1,56 @@
+//! The questions themselves.
+
+use std::time::Duration;
+
+use hearthmesh_host::operator::UserId;
+use hearthmesh_trust::{AnswerId, Receipt, RunId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    answers::{self, Keeper},
+    api::usage::Cursor,
+};
+
+/// What one gateway asks another.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Question {
+    /// The reply is a [`List`](crate::api::List) of the user's tainted answers from that time on.
+    Tainted(UserId, u64),
+    /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
+    Check(Box<Receipt>),
+    /// The reply is a number that changes whenever those lists may have grown.
+    TaintCount,
+    /// From one that is catching up, and whose roster has this version. The reply is a
+    /// [`Briefing`](super::Briefing).
+    Roster(u64),
+    /// The same from one that has lost the ledger. The reply is a list of
+    /// [`SignedUpdate`](hearthmesh_protocol::SignedUpdate)s.
+    Updates(u64),
+    /// The reply is a [`UsagePage`](crate::api::UsagePage) of what has changed since this cursor.
+    Usage(Cursor),
+    /// The reply is the JSON list of items that this id of the user's stands for, as an `Option<String>`.
+    Response(UserId, String),
+    /// The reply is a [`Page`](answers::Page) of the index's lines that this keeper should have.
+    Lines(Keeper, answers::Cursor),
+    /// As [`Tainted`](Self::Tainted), for a stream of taints.
+    Followed(UserId, u64),
+    /// For the gateway of a run that may still taint this answer. The reply is whether it may be called `audited`.
+    Vouch(RunId, AnswerId),
+}
+
+impl Question {
+    pub(in crate::api) fn max_wait(&self) -> Duration {
+        match self {
+            Self::TaintCount | Self::Vouch(..) => Duration::from_millis(1_500),
+            // It may have to wait out an election, or to scan its index.
+            Self::Tainted(..)
+            | Self::Followed(..)
+            | Self::Check(_)
+            | Self::Roster(_)
+            | Self::Usage(_)
+            | Self::Response(..)
+            | Self::Lines(..)
+            | Self::Updates(_) => Duration::from_secs(8),
+        }
+    }
+}
