@@ -39,6 +39,27 @@ def test_a_verdict_arrives_live_and_is_explained(pool, page):
     look(page, "volunteer")
 
 
+def test_a_verdict_shows_an_operator_the_neighbours_and_comes_after_an_outage(pool, page):
+    pool.catch_cheater()
+    whole = pool.gateways[0].get("/v1/verdicts/1", pool.operator)
+    # Only some audits take the whole route.
+    next(hop for hop in whole["steps"][-1]["route"] if hop["volunteer"] != CHEATER)["level"] = 0.5
+    is_operator = lambda route: route.request.headers.get("authorization") == f"Bearer {pool.operator}"
+    page.route("**/v1/verdicts/1", lambda route: route.fulfill(json=whole) if is_operator(route) else route.continue_())
+    page.route("**/v1/verdicts/1", lambda route: route.fulfill(status=503, json={"error": "no majority"}), times=1)
+    page.goto(pool.url + "/#/verdicts/1")
+    expect(page.locator("h1")).to_have_text(f"{CHEATER} is flagged")
+    neighbours = page.locator(".card", has_text="The volunteers around it").locator(".dot.calm")
+    expect(neighbours).to_have_count(0)
+    page.get_by_label("An operator's token").fill(pool.operator)
+    expect(neighbours.first).to_be_visible()
+    page.reload()
+    expect(neighbours.first).to_be_visible()
+    look(page, "verdict-for-an-operator")
+    page.get_by_label("An operator's token").fill("")
+    expect(neighbours).to_have_count(0)
+
+
 @pytest.mark.parametrize("link", [
     "http://{host}/#/verdicts/1?;planted;",
     "http://{host}/#/verdicts/planted",
@@ -64,7 +85,7 @@ def test_a_path_that_a_proxy_ignores_is_one_word_in_the_commands(pool, page):
     page.goto(f"{url}{path}#/verdicts/1")
     command = page.locator("main pre").first.inner_text()
     pasted = subprocess.run(["bash", "-c", f"hearthmesh() {{ echo $#; }}; planted() {{ echo run >&2; }}; {command}"], capture_output=True, text=True)
-    assert (pasted.stdout, pasted.stderr) == ("5\n", "")
+    assert (pasted.stdout, pasted.stderr) == ("7\n", "")
 
 
 def test_a_pasted_receipt_says_whether_to_trust_the_answer(pool, page):

@@ -116,7 +116,7 @@ def test_a_chat_and_its_draft_survive_a_reload_until_it_is_cleared(chat: Chat, p
     chat.box.fill("And then")
     page.reload()
     expect(page.locator(".question")).to_have_text(["Who are you?"])
-    expect(reply.locator(".said")).to_have_text("A model.")
+    expect(reply.locator(".said")).to_have_text("A **model**.")
     expect(reply.locator(".receipt")).to_have_text(receipt)
     expect(chat.box).to_have_value("And then")
     shows(reply, GOOD)
@@ -256,7 +256,7 @@ MARKUP = [
 def test_markdown_is_drawn_and_can_neither_run_nor_fetch_anything(chat: Chat, page: Page, pool: Pool) -> None:
     said = chat.ask("Tea?", MARKDOWN).locator(".said")
     for selector, text in {
-        "h4": "Tea",
+        "h4": "# Tea",
         "strong": "hot",
         "em": "green",
         "p code": "wet",
@@ -323,10 +323,21 @@ def test_code_with_no_fence_keeps_its_indents_and_stars(chat: Chat, page: Page) 
         button(page, "Clear the chat").click()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of 2274: this is good Markdown too")
-def test_a_formula_with_no_fence_keeps_its_stars(chat: Chat) -> None:
-    text = "(a *b) + (c* d)"
-    assert chat.ask("Repeat", text).locator(".said").text_content() == text
+FORMULAS = [
+    "(a *b) + (c* d)",
+    "f(a, **b) + g(c** 2)",
+    "x ~~y and z~~ w",
+    "# of items: 3",
+    "## comment ##",
+    "echo `date`",
+    "**a *" * 40 + "b" + "* c**" * 40,
+]
+
+
+def test_a_formula_with_no_fence_keeps_its_stars(chat: Chat, page: Page) -> None:
+    for text in FORMULAS:
+        assert chat.ask("Repeat", text).locator(".said").text_content() == text
+        button(page, "Clear the chat").click()
 
 
 def test_a_receipt_is_looked_up_with_its_label_in_front(page: Page, pool: Pool) -> None:
@@ -416,6 +427,19 @@ def test_an_operator_sees_each_users_usage_grow(page: Page, pool: Pool) -> None:
             ["grace", str(requests), str(tokens), re.compile(":"), re.compile(f"{tokens} of 5,000")]
         )
     look(page, "usage")
+
+
+def test_traffic_is_plotted_only_while_there_is_an_operators_token(page: Page, pool: Pool) -> None:
+    page.goto(pool.url + "/#/pool")
+    page.get_by_label("An operator's token").fill(pool.operator)
+    expect(page.locator("figure")).to_have_count(3)
+    expect(page.locator("figure").first).to_contain_text("failed")
+    look(page, "traffic")
+    page.get_by_role("link", name="Operators").click()
+    page.get_by_label("An operator's token").fill("")
+    page.get_by_role("link", name="Pool", exact=True).click()
+    expect(page.get_by_label("An operator's token")).to_be_visible()
+    expect(page.locator("figure")).to_have_count(0)
 
 
 def test_a_dead_volunteer_is_soon_not_green(page: Page, pool: Pool) -> None:
@@ -533,5 +557,5 @@ def test_a_verdict_reaches_every_label_that_is_shown_and_later_questions(chat: C
 
     join(pool, [(2, "exact", None)])
     expect(chat.ask("Who am I?")).to_contain_text("not shown an earlier answer that is tainted")
-    assert chat.last_sent() == ["I am Ada.\n\nWho am I?"]
+    assert chat.last_sent() == ["Who am I?"]
     look(page, "chat-tainted")

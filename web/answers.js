@@ -62,10 +62,20 @@ async function readTainted(pages) {
   let list = { answers: [], complete: true, next_from_ms: 0 };
   for (let read = 0; read < pages && list.next_from_ms !== null; read++) {
     const page = await call(`v1/tainted?from_ms=${list.next_from_ms}`, { as: "user" });
-    list = { ...page, answers: list.answers.concat(page.answers), complete: list.complete && page.complete };
+    // The list is whole from the latest date that any page gives, and from no date if one gives none.
+    const dates = [list, page].filter((it) => !it.complete).map((it) => it.complete_from_ms);
+    const complete_from_ms = dates.every(Number.isFinite) ? Math.max(0, ...dates) : null;
+    list = { ...page, answers: list.answers.concat(page.answers), complete: dates.length === 0, complete_from_ms };
   }
   return list;
 }
+
+const DAY_S = 86_400;
+const span = (s) => (s >= DAY_S ? count(s / DAY_S, "day") : count(s / 60, "minute"));
+const gap = (wholeFromMs) =>
+  wholeFromMs === null
+    ? "A gateway or the ledger is out of reach, or a gateway has lately restarted or had disk trouble, so some may be missing."
+    : `Of the answers from before ${when(wholeFromMs)}, some may be missing.`;
 
 function taintedCard(leaving, token) {
   const node = h("div", { class: "stack" });
@@ -79,9 +89,9 @@ function taintedCard(leaving, token) {
     const amount = `${list?.next_from_ms ? "More than " : ""}${count(answers.length, "tainted answer")}`;
     // Those that were listed stay tainted, but an old count would say that there are no others.
     update(node,
-      why ? trouble(why) : list && h("p", { role: "status" }, `${amount} in the last ${count(list.retention_s / 60, "minute")}.`),
+      why ? trouble(why) : list && h("p", { role: "status" }, `${amount} in the last ${span(list.retention_s)}.`),
       list && why && note("This list is from before, so some may be missing."),
-      list && !why && !list.complete && note("A gateway or the ledger is out of reach, or a gateway has lately restarted or had disk trouble, so some may be missing."),
+      list && !why && !list.complete && note(gap(list.complete_from_ms)),
       answers.length > 0 && table(["Answered", "Route", "Receipt"], answers.map(row), answers.map((it) => it.receipt)),
       list?.next_from_ms && h("button", { onclick: () => show(pages + 1) }, "Show more"),
     );

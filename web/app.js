@@ -3,7 +3,7 @@ import { answers } from "./answers.js";
 import { cases } from "./cases.js";
 import { chat } from "./chat.js";
 import { banner, p } from "./dom.js";
-import { connect, nameFrom, pool, watch } from "./gateway.js";
+import { Refusal, connect, nameFrom, pause, pool, watch } from "./gateway.js";
 import { condition, overview } from "./overview.js";
 import { recordTraffic } from "./traffic.js";
 import { verdict } from "./verdict.js";
@@ -17,6 +17,8 @@ const ARGUMENTS = {
   volunteers: nameFrom,
   answers: (text) => text.match(/^[\w-]*$/)?.[0],
 };
+// A page that an outage kept from being shown is tried again so often.
+const RETRY_MS = 2000;
 let leaving = new AbortController();
 let hasChat;
 // A chat that is shown for the first time opens at its last question.
@@ -48,16 +50,18 @@ async function show() {
       : await views.get(name)(signal, argument);
   } catch (error) {
     content = [banner("warn", "This page cannot be shown", p(`The reason: ${error.message}.`))];
+    if (error instanceof Refusal && !(error.status < 500)) pause(RETRY_MS).then(() => signal.aborted || show());
   }
   if (signal.aborted) return;
   document.querySelector("main").replaceChildren(...content);
-  document.title = `${document.querySelector("nav [aria-current]")?.textContent ?? "Pool"} · Hearthmesh`;
+  const subject = argument && (name === "verdicts" ? `Verdict ${argument}` : argument);
+  document.title = `${document.querySelector("nav [aria-current]")?.textContent ?? subject ?? "Pool"} · Hearthmesh`;
   scrollTo(0, name === "chat" ? (chatScroll ?? 0) : 0);
   if (name === "chat" && chatScroll === undefined) [...document.querySelectorAll(".question")].at(-1)?.scrollIntoView();
 }
 
-watch(["status"], undefined, () => {
-  const { tone, word } = condition(pool.status);
+watch(["status", "volunteers"], undefined, () => {
+  const { tone, word } = condition();
   Object.assign(document.querySelector("#pulse"), { className: `badge ${tone}`, textContent: word });
   document.querySelector("#disk").hidden = !pool.status?.disk_failing;
   // The first page depends on the model, so it waits until the gateway has answered or failed to.

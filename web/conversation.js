@@ -5,22 +5,11 @@ const answerOf = ({ replies }) => replies.findLast((it) => it.text && it.state !
 const isTainted = (turn) => !answerOf(turn) && turn.replies.some((it) => it.status === "tainted");
 
 // The messages that ask `asked` after the `earlier` turns. A tainted answer is left out, since a cheater's words
-// would steer the later ones. Its question joins the next, since many models want the roles to alternate.
+// would steer the later ones. So is its question, which the model would else answer in the place of this one.
 export function messagesFor(earlier, asked) {
-  const messages = [];
-  let unanswered = [];
-  const ask = (text) => {
-    messages.push({ role: "user", content: [...unanswered, text].join("\n\n") });
-    unanswered = [];
-  };
-  for (const turn of earlier) {
-    if (isTainted(turn)) unanswered.push(turn.asked);
-    if (!answerOf(turn)) continue;
-    ask(turn.asked);
-    messages.push({ role: "assistant", content: answerOf(turn).text });
-  }
-  ask(asked);
-  return messages;
+  const user = (content) => ({ role: "user", content });
+  const exchanges = earlier.filter(answerOf).flatMap((turn) => [user(turn.asked), { role: "assistant", content: answerOf(turn).text }]);
+  return [...exchanges, user(asked)];
 }
 
 // Says what `messagesFor` leaves out of the `earlier` turns, if it is given only those from `first` on.
@@ -31,7 +20,7 @@ export function caveatFor(earlier, first) {
   const some = (n, one, several) => (n === 1 ? one : `${n} ${several}`);
   return [
     first > 0 && `The chat no longer fits the model, so it was not shown the first ${some(first, "question and its answer", "questions and their answers")}.`,
-    tainted > 0 && `The model was not shown ${some(tainted, "an earlier answer that is", "earlier answers that are")} tainted.`,
+    tainted > 0 && `The model was not shown ${some(tainted, "an earlier answer that is tainted, or its question", "earlier answers that are tainted, or their questions")}.`,
     unanswered > 0 && `The model was not shown ${some(unanswered, "an earlier question", "earlier questions")} that got no answer.`,
   ].filter(Boolean).join(" ") || undefined;
 }

@@ -113,9 +113,18 @@ export function connect() {
 export const verdictOn = (name) =>
   pool.verdicts.find((verdict) => verdict.kind === "flagged" && verdict.volunteer === name);
 
-// How to show a volunteer: its standing on the ledger, but "serving" only while this gateway says that it is online.
-export function stateOf({ standing, online }) {
+// How to show a volunteer: its standing on the ledger, but "serving" only while this gateway says that it is online,
+// and that its neighbours can dial it.
+export function stateOf({ standing, online, unreachable }) {
   if (standing === "flagged" || standing === "revoked") return standing;
   if (online === null || pool.status === null) return "unknown";
-  return standing === "serving" && online ? "serving" : "away";
+  if (standing !== "serving" || !online) return "away";
+  return unreachable ? "unreachable" : "serving";
+}
+
+// How many can work in each stage. The gateway counts an unreachable one again after a while, so that it is tried.
+export function atWork() {
+  const doubtful = new Set(pool.volunteers?.filter((it) => it.unreachable).map((it) => stageOf(it.name)));
+  const serving = (stage) => pool.volunteers.filter((it) => stageOf(it.name) === stage && stateOf(it) === "serving").length;
+  return pool.status?.reachable.map((count, i) => (doubtful.has(i + 1) ? Math.min(count, serving(i + 1)) : count));
 }

@@ -1,8 +1,8 @@
 // The pool by stage. Volunteers are in order of name: who works with whom is not public.
 import { h, legend, note, number, trouble, update } from "./dom.js";
-import { nameFrom, pool, stageOf, stateOf, watch } from "./gateway.js";
+import { atWork, nameFrom, pool, stageOf, stateOf, watch } from "./gateway.js";
 
-const STANDINGS = ["serving", "away", "revoked", "flagged"];
+const STANDINGS = ["serving", "away", "unreachable", "revoked", "flagged"];
 // By the most volunteers in a stage: the side of a cell and the gap, in pixels.
 const SIZES = [[10, 70, 5], [60, 16, 3], [200, 9, 2], [800, 6, 1], [Infinity, 3, 0]];
 
@@ -28,9 +28,9 @@ export function mapCard(signal) {
     map.style.setProperty("--columns", Math.min(stages.length, 8));
     map.replaceChildren(...stages.map(column));
   });
-  watch(["status"], signal, () =>
+  watch(["status", "volunteers"], signal, () =>
     stages.forEach(({ tally }, i) => {
-      const online = pool.status?.reachable[i];
+      const online = atWork()?.[i];
       tally.textContent = online === undefined ? "–" : `${number(online)} online`;
       tally.className = online === 0 ? "bad" : online === 1 ? "warn" : "plain";
     }),

@@ -1,14 +1,17 @@
 // Draws a model's Markdown. A volunteer may have chosen the text, so it never goes to the browser as HTML:
 // the library only parses it, and the nodes are made here, with no attribute of the text's choosing but a link.
 //
-// Invariant: drawing takes away only marks of formatting. Models write sums, paths and code in plain text too,
-// so whatever could be one of those stays as it was written.
+// Invariant: within a line no mark is taken away, but for a link's brackets. Models write sums, paths and code in plain
+// text too, and `(a *b) + (c* d)` is good Markdown. So the marks of emphasis, code and headings stay, dimmed.
 import { h } from "./dom.js";
 import markdownIt from "./vendor/markdown-it.js";
 
 // The parser does not limit how deep emphasis goes, and some thousand levels freeze a browser.
 const DEPTH_MAX = 32;
-const FORMATTING = /[\s#*+\-_|:>~`[\]()<]/g;
+// Emphasis takes two levels: its own, and that of its marks.
+const isEmphasis = ({ tag }) => ["em", "strong", "s"].includes(tag);
+const isTooDeep = (token) => token.nesting !== 0 && token.level * (isEmphasis(token) ? 2 : 1) >= DEPTH_MAX;
+const FORMATTING = /[\s*+\-_|:>~`[\]()<]/g;
 // What may stand outside emphasis. Chinese and Japanese have no spaces between words.
 const BEFORE_EMPHASIS = /^$|[\s(["'“‘«—–\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\u3000-\u303f\uff00-\uff65]/u;
 const AFTER_EMPHASIS = /^$|[\s)\]"'”’»—–.,:;!?\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\u3000-\u303f\uff00-\uff65]/u;
@@ -39,8 +42,10 @@ function opened(token) {
   if (token.tag === "a") return h("a", { href: token.attrGet("href"), target: "_blank", rel: "noopener noreferrer nofollow" });
   if (token.tag === "ol") return h("ol", { start: token.attrGet("start") });
   // The page's own headings rank above an answer's.
-  return h(/^h\d$/.test(token.tag) ? "h4" : token.tag);
+  return /^h\d$/.test(token.tag) ? h("h4", {}, marks(`${token.markup} `)) : h(token.tag);
 }
+
+const marks = (...children) => h("span", { class: "marks" }, children);
 
 // A browser would number the items anew, and draw a bullet for the sign of "- $20" or "+ x". So a bullet is only for an item that begins with a word.
 function item({ info, markup }, words) {
@@ -48,17 +53,18 @@ function item({ info, markup }, words) {
   return h("li", {}, matters && h("span", { class: "marker" }, `${info}${markup} `));
 }
 
-function closed(node) {
+function closed(node, token) {
+  if (isEmphasis(token)) return marks(token.markup, node, token.markup);
   if (node.localName === "table") return h("div", { class: "scroll" }, node);
   // A link's words cannot hide where it leads.
   if (node.localName === "a" && node.textContent !== node.getAttribute("href")) return [node, ` (${node.host})`];
   return node;
 }
 
-function leaf({ type, content, children, info }) {
+function leaf({ type, content, children, info, markup }) {
   if (type === "inline") return nodesOf(children);
   if (type === "fence" || type === "code_block") return h("pre", {}, info.trim() ? h("small", {}, info.trim()) : null, h("code", {}, content));
-  if (type === "code_inline") return h("code", {}, content);
+  if (type === "code_inline") return marks(markup, h("code", {}, content), markup);
   if (type === "hr") return h("hr");
   return type.endsWith("break") ? "\n" : content;
 }
@@ -67,11 +73,13 @@ function nodesOf(tokens) {
   const open = [h("div")];
   for (const [at, token] of tokens.entries()) {
     // The paragraphs of a tight list are hidden.
-    if (token.hidden || (token.nesting !== 0 && token.level >= DEPTH_MAX)) continue;
-    if (token.nesting > 0) {
+    if (token.hidden) continue;
+    if (isTooDeep(token)) {
+      if (isEmphasis(token)) open.at(-1).append(token.markup);
+    } else if (token.nesting > 0) {
       open.push(token.tag === "li" ? item(token, tokens[at + 2].content) : opened(token));
     } else {
-      const nodes = token.nesting < 0 ? closed(open.pop()) : leaf(token);
+      const nodes = token.nesting < 0 ? closed(open.pop(), token) : leaf(token);
       open.at(-1).append(...[nodes].flat());
     }
   }

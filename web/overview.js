@@ -1,19 +1,20 @@
 // The pool's page: whether answers are audited, who serves, and the verdicts.
 import { badge, banner, card, h, note, number, p, tile, update, when } from "./dom.js";
-import { pool, watch } from "./gateway.js";
+import { atWork, pool, watch } from "./gateway.js";
 import { mapCard } from "./map.js";
 import { trafficCard } from "./traffic.js";
 
 const VERDICTS_SHOWN = 200;
 
-export function condition(status) {
+export function condition() {
+  const { status } = pool;
   const is = (tone, word, title, words) => ({ tone, word, title, words });
   const unverified = (why) => is("warn", "Unverified", "Answers are not being audited", why);
   if (status === undefined) return is("plain", "Connecting", "Connecting…", "Asking the gateway.");
   if (status === null) {
     return is("bad", "Offline", "The gateway does not answer", "What is shown below may be out of date.");
   }
-  const unserved = status.reachable.flatMap((serving, i) => (serving ? [] : [i + 1]));
+  const unserved = atWork().flatMap((serving, i) => (serving ? [] : [i + 1]));
   if (unserved.length) {
     const stages = unserved.length === status.stages ? "any stage" : `stage ${unserved.join(", ")}`;
     const why = `No volunteer is serving ${stages}. A request needs one at every stage.`;
@@ -37,11 +38,11 @@ export function condition(status) {
 
 function tiles() {
   const { status, volunteers } = pool;
-  const standing = (word) => volunteers?.filter((volunteer) => volunteer.standing === word).length;
+  const standing = (word) => volunteers?.filter((it) => it.standing === word && !it.flagged_as).length;
   const shown = (value) => (value === undefined ? "–" : number(value));
   return [
     tile(status ? (status.language_model ?? "The stand-in") : "–", status ? `the model, in ${status.stages} stages` : "the model", "model"),
-    tile(shown(status?.reachable.reduce((sum, online) => sum + online)), "volunteers online"),
+    tile(shown(atWork()?.reduce((sum, online) => sum + online)), "volunteers online"),
     tile(shown(standing("flagged")), "flagged for tampering", standing("flagged") ? "bad" : ""),
     tile(shown(status?.auditors), `auditor${status?.auditors === 1 ? "" : "s"} up, to recompute work`, status?.auditors === 0 ? "warn" : ""),
     tile(status ? (status.majority ? "Yes" : "No") : "–", "most verifiers up, to save verdicts", status?.majority === false ? "warn" : ""),
@@ -69,8 +70,8 @@ export function overview(signal) {
   const headline = h("div", { role: "status" });
   const figures = h("div", { class: "tiles" });
   const ledger = h("div", { class: "stack" });
-  watch(["status"], signal, () => {
-    const { tone, title, words } = condition(pool.status);
+  watch(["status", "volunteers"], signal, () => {
+    const { tone, title, words } = condition();
     update(headline, banner(tone, title, p(words)));
   });
   watch(["status", "volunteers"], signal, () => figures.replaceChildren(...tiles()));

@@ -17,17 +17,28 @@ let trouble;
 function parse(text) {
   const all = (name) => [...text.matchAll(new RegExp(`^hearthmesh_${name}(?:\\{\\w+="(.*)"\\})? (.+)$`, "gm"))];
   const within = all("answer_seconds_bucket").map(([, limit, count]) => [Number(limit), Number(count)]);
-  return { s: performance.now() / 1e3, within, answers: within.at(-1)[1], tokens: Number(all("answer_tokens_total")[0][2]) };
+  const failures = Number(all("requests_total").find(([, outcome]) => outcome === "failed")[2]);
+  return { s: performance.now() / 1e3, within, failures, answers: within.at(-1)[1], tokens: Number(all("answer_tokens_total")[0][2]) };
+}
+
+// Plots that no longer move would pass for the last minute's.
+function forget() {
+  [samples.length, trouble] = [0, undefined];
+  news.dispatchEvent(new Event("sample"));
 }
 
 export async function recordTraffic() {
+  addEventListener("token", forget);
   for (; ; await pause(PERIOD_MS)) {
-    if (!tokenOf("operator")) continue;
+    if (!tokenOf("operator")) {
+      forget();
+      continue;
+    }
     try {
       const response = await send("metrics", { as: "operator", signal: AbortSignal.timeout(2 * PERIOD_MS) });
       const sample = parse(await response.text());
       // A gateway that has restarted counts from zero.
-      samples.splice(0, sample.answers < samples.at(-1)?.answers ? Infinity : samples.length - SAMPLES_KEPT + 1);
+      samples.splice(0, ["answers", "failures"].some((it) => sample[it] < samples.at(-1)?.[it]) ? Infinity : samples.length - SAMPLES_KEPT + 1);
       samples.push(sample);
       trouble = undefined;
     } catch (error) {
@@ -57,7 +68,7 @@ function plots() {
   const one = (label, ...series) => plot({ x, y: { label }, height: 170, series: series.map((it) => ({ kind: it.points.length > 1 ? "line" : "dots", tone: "calm", ...it })) });
   const waits = (share) => points((from, to) => quantile(share, from, to));
   return [
-    one("requests a second", { points: rate("answers") }),
+    one("requests a second", { name: "answered", points: rate("answers") }, { name: "failed", tone: "bad", points: rate("failures") }),
     pool.status?.language_model && one("tokens a second", { points: rate("tokens") }),
     one("latency of a whole answer, in seconds", { name: "median", points: waits(0.5) }, { name: "slowest tenth", tone: "warn", points: waits(0.9) }),
   ].filter(Boolean);

@@ -1,7 +1,8 @@
 // One verdict: what the volunteer did, how sure the pool is, and how to check.
 import { badge, banner, card, count, h, isInfinite, note, number, p, powerOfTen, table, when } from "./dom.js";
-import { call, pool, stageOf } from "./gateway.js";
+import { call, stageOf, successive, tokenOf } from "./gateway.js";
 import { plot } from "./plot.js";
+import { tokenField } from "./token.js";
 
 const REQUESTS_SHOWN = 8;
 // A drift above this gets a logarithmic axis.
@@ -99,7 +100,7 @@ function hopsAround(summary) {
     card("The volunteers around it", note("Each one's result is recomputed from its own input, so a fault shows at its own stage and at no later one."), picture),
     card(steps.length < summary.steps.length ? "The last requests in evidence" : "The requests in evidence",
       table(["Found", "Route", "Drift"], steps.map(row)),
-      note("Grey: no figure is shown for that volunteer. Only operators see who else was audited.")),
+      note("Grey: no figure is shown for that volunteer.")),
   );
 }
 
@@ -110,26 +111,34 @@ function ownAddress() {
   return /^[\w:/.-]+$/.test(address) ? address : `'${address.replaceAll("'", "%27")}'`;
 }
 
-function recheck(index, summary) {
-  const fetch = (as) => `hearthmesh evidence fetch ${index} --from ${ownAddress()}${as}`;
-  const check = h("pre", {}, `hearthmesh evidence check verdict-${index}/evidence --pool verdict-${index}/pool.toml`);
-  if (pool.status?.language_model) {
-    return card("Checking it",
-      p("A language model's evidence can show a user's conversation, so only two may fetch it. The volunteer, beside its key file:"),
-      h("pre", {}, fetch(' --invitation "$INVITATION"')),
-      p("Or an operator:"), h("pre", {}, fetch(' --token "$OPERATOR_TOKEN"')),
-      p("That brings the stage's weights too. Then, with no network:"), check);
-  }
-  return card("Check it yourself",
-    p("Fetch ", h("a", { href: `v1/verdicts/${index}/evidence`, download: `verdict-${index}.evidence` }, "the evidence"), ", with the model and the pool's public keys:"),
-    h("pre", {}, fetch("")), p("Then, with no network:"), check,
-    note(`The file publishes ${count(summary.steps.length, "row")} of this stage's input and output, ` +
-      "which may come from users' requests. It names no user."),
-  );
+function recheck(index) {
+  const fetch = (as) => h("pre", {}, `hearthmesh evidence fetch ${index} --from ${ownAddress()} ${as}`);
+  return card("Checking it",
+    p("The evidence can show what users sent, so only two may fetch it. The volunteer, beside its key file:"),
+    fetch('--invitation "$INVITATION"'),
+    p("Or an operator, beside the pool file:"), fetch('--token "$OPERATOR_TOKEN"'),
+    p("That brings the stage's weights too. Then, with no network:"),
+    h("pre", {}, `hearthmesh evidence check verdict-${index}/evidence --pool verdict-${index}/pool.toml`));
 }
 
-export async function verdict(_signal, index) {
-  const summary = await call(`v1/verdicts/${index}`);
+// An operator is told more. A token that the gateway does not take gets what anybody does.
+const summaryOf = (index) => call(`v1/verdicts/${index}`, { as: /^[!-~]+$/.test(tokenOf("operator")) ? "operator" : undefined });
+
+// Follows the operator's token as it is typed or removed.
+function neighbours(summary, index, signal) {
+  const [figures, latest] = [h("div", {}, hopsAround(summary)), successive(signal)];
+  const field = h("label", { class: "token note" }, "Only operators see who else was audited.", tokenField("operator", "An operator's token", signal));
+  const redraw = async () => {
+    const asked = latest();
+    const fresh = await summaryOf(index).catch(() => undefined);
+    if (fresh && !asked.aborted) figures.replaceChildren(hopsAround(fresh));
+  };
+  addEventListener("token", redraw, { signal });
+  return [figures, field];
+}
+
+export async function verdict(signal, index) {
+  const summary = await summaryOf(index);
   const date = `Verdict ${index}, ${when(summary.time_ms)}.`;
   if (summary.kind in BLAMELESS) {
     const [state, words] = BLAMELESS[summary.kind];
@@ -148,7 +157,7 @@ export async function verdict(_signal, index) {
           note("Drift is how far a result is from the exact one. The noise bound is the most that honest rounding can explain, and the baseline is the drift expected of this volunteer: at first the noisiest honest machine's, and then its own.")),
       card("The evidence, growing to the verdict", evidencePlot(summary),
         note("However strong the odds, a verdict takes at least three, so that a stray glitch leads to nothing."))),
-    hopsAround(summary),
-    recheck(index, summary),
+    ...neighbours(summary, index, signal),
+    recheck(index),
   ];
 }

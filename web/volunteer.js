@@ -8,18 +8,19 @@ const REFRESH_MS = 1500;
 const STANDINGS = {
   serving: ["good", "is serving", "It is enrolled and gets its share of work. No verdict blames it."],
   away: ["plain", "is away", "It left or went silent, which is no blame. It gets work again when it returns."],
+  unreachable: ["warn", "is unreachable", "It is connected to the gateway, but other volunteers cannot dial it, so it gets no work. That is no blame. Its owner should check --advertise, the router's forwarding and the firewall."],
   revoked: ["plain", "was revoked", "The operator withdrew its invitation. No verdict blames it."],
   flagged: ["bad", "is flagged", "A saved verdict blames it. It gets no more work, and every answer that went through it is tainted."],
 };
 
-function headline(name, state, error, movedTo) {
-  const verdict = verdictOn(name);
+function headline(name, state, error, { moved_to: movedTo, flagged_as: accused } = {}) {
+  const verdict = verdictOn(accused ?? name);
   if (error?.status === 404) return banner("warn", `No volunteer is named ${name}`, p(h("a", { href: "#/pool" }, "See who is in the pool")));
   if (state === "unknown") return banner("warn", `How ${name} stands is not known`, p(`It cannot be looked up just now: ${error?.message ?? "the gateway does not answer"}.`));
   if (state === "away" && movedTo) return banner("plain", `${name} has moved`, p(`The pool needed its machine in stage ${stageOf(movedTo)}, where it is `, h("a", { href: `#/volunteers/${movedTo}` }, movedTo), "."));
   const [tone, title, words] = STANDINGS[state];
   const link = verdict && p(h("a", { href: `#/verdicts/${verdict.index}` }, "See what it did, and the evidence"));
-  return banner(tone, `${name} ${title}`, p(words), link);
+  return banner(tone, `${name} ${title}`, p(words), accused && p(`The verdict names ${accused}, which is the same machine.`), link);
 }
 
 function duration(s) {
@@ -64,7 +65,7 @@ export function volunteer(signal, name) {
 
   const draw = () => {
     const state = verdictOn(name) ? "flagged" : known ? stateOf(known) : "unknown";
-    if (known || knownError || pool.status === null) update(top, headline(name, state, knownError, known?.moved_to));
+    if (known || knownError || pool.status === null) update(top, headline(name, state, knownError, known));
     update(figures, known && tiles(known, state, work));
     update(key, known && ["Its public key: ", h("code", {}, known.key)]);
     [locked.hidden, details.hidden] = [Boolean(work), !known || state === "flagged"];

@@ -10,6 +10,8 @@
 
 **Test.** `test_code_with_no_fence_keeps_its_indents_and_stars`.
 
-**Still open.** What is also good Markdown is drawn as that: `# of items` as a heading, and `(a *b) + (c* d)` with emphasis. The raw text has both.
+**The rest.** What is also good Markdown lost its marks: `# of items` as a heading, and `(a *b) + (c* d)` as emphasis. The page sees the same characters whether a model meant emphasis or a product, so no guess serves both. So the marks of emphasis, code and headings now stay on the page, dimmed. `test_a_formula_with_no_fence_keeps_its_stars` holds that.
 
-The page sees the same characters whether a model meant emphasis or a product, so no rule serves both. `test_a_formula_with_no_fence_keeps_its_stars` is expected to fail.
+The older guesses were kept, though no character hangs on them any more: without them `__init__` would be bold and the 3 of `2*3*4` italic.
+
+**Cost.** A bold word has dim stars around it.
