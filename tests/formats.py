@@ -81,11 +81,15 @@ def replay(version, folder):
     try:
         verifier.says("serving HTTP")
         verdicts = eventually(lambda: get(url + "/v1/verdicts"), f"the verifier reads its disk; see {verifier.log}", 15)["verdicts"]
-        for verdict in verdicts:
-            (folder / "evidence").write_bytes(fetch(f"{url}/v1/verdicts/{verdict['index']}/evidence", 10))
-            hearthmesh("evidence", "check", "evidence", cwd=folder)
         token = hearthmesh("token", "sample", "--operator", cwd=folder).stdout.strip()
-        backup = fetch(urllib.request.Request(url + "/v1/backup", headers={"Authorization": f"Bearer {token}"}), 10)
+        for verdict in verdicts:
+            asked = urllib.request.Request(f"{url}/v1/verdicts/{verdict['index']}/evidence", headers={"Authorization": f"Bearer {token}"})
+            (folder / "evidence").write_bytes(fetch(asked, 10))
+            hearthmesh("evidence", "check", "evidence", cwd=folder)
+        listed = (folder / "pool.toml").read_text()
+        (folder / "moved.toml").write_text(listed.replace(tomllib.loads(listed)["verifiers"][0]["url"], url))
+        hearthmesh("backup", "backup", "--pool", "moved.toml", cwd=folder)
+        backup = (folder / "backup").read_bytes()
     finally:
         verifier.stop()
     # The first frame has the snapshot, in which the state follows the last verdict's hash.

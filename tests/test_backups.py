@@ -132,7 +132,7 @@ def test_fetching_evidence_spares_that_of_another_verdict_with_the_same_number(t
         kept.parent.mkdir()
         kept.write_text("of a verdict that a restore has lost")
         for _ in range(2):
-            fetched = hearthmesh("evidence", "fetch", 1, "--from", pool.url, cwd=tmp_path)
+            fetched = hearthmesh("evidence", "fetch", 1, "--from", pool.url, "--token", pool.operator, cwd=tmp_path)
             assert kept.read_bytes() == b"of a verdict that a restore has lost"
             assert "verdict-1-2/evidence" in fetched.stdout
         hearthmesh(*fetched.stdout.splitlines()[-1].split()[1:], cwd=tmp_path)

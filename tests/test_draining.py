@@ -141,3 +141,27 @@ def test_a_gateway_that_is_given_another_port_finishes_its_streams_first(tmp_pat
             assert [it.get("error") for it in (first, *ends)] == [None] * len(streams)
         eventually(lambda: pool.log("gateway:0").read_text().count("serving HTTP") == 2, "it starts afresh", 90)
         eventually(lambda: ask(gateway, 1).ok, "its volunteers are back")
+
+
+@pytest.mark.no_canaries("volunteers have to compute the streams")
+@pytest.mark.parametrize("is_offline", [False, True], ids=["rotate", "publish"])
+def test_a_routine_rotation_waits_for_the_gateways_streams(tmp_path: Path, is_offline: bool) -> None:
+    with Pool.up(tmp_path, SCENARIO) as pool, ThreadPoolExecutor() as threads:
+        gateway, other = pool.gateways
+        assert gateway.call("PUT", "/v1/retire", data=Path(pool.cluster["pool"]).read_text()).status_code == 400
+        endless, streams = ask(gateway, 4000), [ask(gateway, 60) for _ in range(3)]
+        if is_offline:
+            pool.command("rotate", "gateway-0", "--routine", "--offline")
+        command = threads.submit(pool.command, *(["publish"] if is_offline else ["rotate", "gateway-0", "--routine"]))
+        eventually(lambda: "is stopping" in requests.get(gateway.url + "/readyz", timeout=30).text, "it drains")
+        assert ask(gateway, 1).status_code == 503
+
+        ends = [last_event(it) for it in streams]
+        assert {it["choices"][0]["finish_reason"] for it in ends} == {"length"} and not command.done()
+        endless.close()
+        assert "The ledger has saved it" in command.result()
+        assert "with its new one" in requests.get(gateway.url + "/readyz", timeout=30).text
+        pool.kill("gateway:0")
+        gateway.session.close()
+        pool.restart("gateway:0")
+        assert {at.status(it["hearthmesh"]) for it in ends for at in (gateway, other)} <= {"audited", "checked"}

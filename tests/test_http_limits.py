@@ -19,6 +19,7 @@ from backend import with_sessions
 from common import BINARY, eventually
 from models.llama import Llama
 from pool import Pool
+from pool.tls import trusted_context
 from test_applications import TRIPS, in_format
 from test_hostile_template import runs_templates
 from test_openai import ENDLESS, HELLO, TINY
@@ -157,15 +158,16 @@ def test_a_grammar_s_process_is_held_to_what_was_booked_for_it(pool):
 
 def pass_of(pool, name, invitation):
     """What a volunteer shows a gateway, as `evidence fetch` sends it."""
-    with socket.create_server(("127.0.0.1", 0)) as server:
+    with socket.create_server(("127.0.0.1", 0)) as server, pytest.MonkeyPatch.context() as patch:
+        tls = trusted_context(pool.folder, patch)
         server.settimeout(60)
-        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+        url = f"https://127.0.0.1:{server.getsockname()[1]}"
         pool.run("fetch", BINARY, "evidence", "fetch", 1, "--from", url, "--invitation", invitation, "--key", pool.folder / name / "volunteer.key")
         while True:
-            with server.accept()[0] as client:
+            with tls.wrap_socket(server.accept()[0], server_side=True) as client:
                 if found := re.search(r"(?i)bearer (\w+)", client.recv(9_999).decode()):
                     return found[1]
-                client.sendall(b'HTTP/1.0 200 OK\r\n\r\n{"volunteer": "s2-0"}')
+                client.sendall(b'HTTP/1.0 200 OK\r\nContent-Length: 21\r\n\r\n{"volunteer": "s2-0"}')
 
 
 def test_a_crowd_that_downloads_large_evidence_shares_its_reads_and_the_accused_cannot_be_one(tmp_path):

@@ -77,7 +77,7 @@ def test_every_nodes_key_is_replaced_under_load_and_evidence_from_before_and_aft
         keys = lambda listed: {node["key"] for role in ("gateways", "auditors", "verifiers") for node in listed[role]}
         assert new["edition"] == 10 and not keys(old) & keys(new), "a volunteer saves each edition"
         for verdict in pool.ledger():
-            (tmp_path / "evidence").write_bytes(pool.gateways[0].call("GET", f"/v1/verdicts/{verdict['index']}/evidence").content)
+            (tmp_path / "evidence").write_bytes(pool.gateways[0].call("GET", f"/v1/verdicts/{verdict['index']}/evidence", pool.operator).content)
             for file in (tmp_path / "old.toml", pool.cluster["pool"]):
                 hearthmesh("evidence", "check", tmp_path / "evidence", "--model", pool.model, "--pool", file)
         assert "has a later file" in hearthmesh("publish", "--pool", tmp_path / "old.toml", expect=2).stderr

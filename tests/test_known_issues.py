@@ -6,25 +6,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from common import fetch
-from pool import WITH_CHEATER, Pool
+from pool import Pool
 from pool.gateway import Gateway, all_from_volunteers
 
 TINY = "pool = { model = 'tiny', stages = 2, pipelines = 1, spares = 0, gateways = 2, verifiers = 1, auditors = 1 }"
-
-
-@pytest.fixture(scope="module")
-def with_a_verdict(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
-    with Pool.up(tmp_path_factory.mktemp("known"), WITH_CHEATER) as pool:
-        pool.catch_cheater()
-        yield pool
-
-
-@pytest.mark.xfail(strict=True, reason="the rest of bug 2208: the stand-in's evidence is public, and marks canaries")
-def test_no_public_evidence_names_a_canary(with_a_verdict: Pool) -> None:
-    pool, file = with_a_verdict, with_a_verdict.folder / "evidence"
-    file.write_bytes(fetch(pool.url + "/v1/verdicts/1/evidence", 10))
-    assert not {"canary", "user"} & set(pool.command("evidence", "check", file, "--model", pool.model).split())
 
 
 @pytest.mark.xfail(strict=True, reason="the rest of K47: nothing tells apart those who share a token and name no user")

@@ -15,6 +15,7 @@ import pytest
 from common import BINARY, eventually, hearthmesh
 from pool import Pool
 from pool.machines import JOINED, JOINED_AGAIN, by_link, tiny_pool
+from pool.tls import trusted_context
 
 FAULTS = {
     "hangs-up": b"",
@@ -49,11 +50,13 @@ def proxy(pool: Pool, answer_to: Callable[[str], bytes | None]) -> Iterator[str]
                         answer = gateway.makefile("rb").read()
                 self.wfile.write(answer)
 
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server, pytest.MonkeyPatch.context() as patch:
+        tls = trusted_context(pool.folder, patch)
+        server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
         server.daemon_threads = True
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
-            yield f"http://127.0.0.1:{server.server_address[1]}"
+            yield f"https://127.0.0.1:{server.server_address[1]}"
         finally:
             server.shutdown()
 
@@ -82,7 +85,7 @@ def test_it_joins_though_each_step_fails_once(pool: Pool, way: str, fault: str) 
 def test_an_address_of_something_else_is_a_wrong_option(pool: Pool, tmp_path: Path) -> None:
     with proxy(pool, lambda _: b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n") as url:
         link, word = pool.command("invite").replace(pool.url, url), ["--invitation", pool.invite(1)]
-        for options in ([link], [url, *word], [url.removeprefix("http://"), *word]):
+        for options in ([link], [url, *word], [url.removeprefix("https://"), *word]):
             hearthmesh("volunteer", "--join", *options, cwd=tmp_path, expect=2)
 
 

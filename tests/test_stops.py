@@ -76,7 +76,7 @@ def test_pushers_that_behave_in_exact_and_then_go_on_are_published_as_stopped(tm
         # An honest volunteer may serve one term by chance.
         assert stopped_twice and stopped_twice <= {"s1-0", "s2-0"} and not pool.blamed()
         evidence = tmp_path / "evidence"
-        evidence.write_bytes(pool.gateways[0].call("GET", "/v1/verdicts/1/evidence").content)
+        evidence.write_bytes(pool.gateways[0].call("GET", "/v1/verdicts/1/evidence", pool.operator).content)
         assert "blames nobody" in pool.command("evidence", "check", evidence, "--model", pool.model)
 
 

@@ -83,7 +83,7 @@ def test_cheaters_are_caught_and_evidence_holds_across_new_secrets(tmp_path: Pat
         assert tomllib.loads(file.read_text())["former_evidence"][0] == first
 
         def evidence_at(node: str) -> bytes:
-            return bytes(eventually(lambda: fetch(pool.nodes[node]["url"] + "/v1/verdicts/1/evidence", 10), node))
+            return bytes(eventually(lambda: pool.evidence(1, node), node))
 
         [evidence] = set(map(evidence_at, pool.named("verifier", "gateway")))
         (tmp_path / "evidence").write_bytes(evidence)

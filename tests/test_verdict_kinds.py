@@ -33,7 +33,7 @@ def come_back(pool, name, *options):
 
 def recheck(pool, verdict):
     file = pool.folder / "evidence"
-    file.write_bytes(pool.gateways[0].call("GET", f"/v1/verdicts/{verdict['index']}/evidence").content)
+    file.write_bytes(pool.gateways[0].call("GET", f"/v1/verdicts/{verdict['index']}/evidence", pool.operator).content)
     return pool.command("evidence", "check", file, "--model", pool.cluster["model"])
 
 

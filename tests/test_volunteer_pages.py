@@ -1,12 +1,15 @@
-"""What a volunteer's page says of a machine that has left, or that the pool has moved."""
+"""What a volunteer's page says of a machine that has left or cannot work, or that the pool has moved or flagged."""
 
 import json
+import signal
+import socket
 from pathlib import Path
 
-from browsing import browser, page  # noqa: F401
-from common import eventually, hearthmesh
+from browsing import browser, look, page  # noqa: F401
+from common import eventually, fetch, hearthmesh
 from playwright.sync_api import Page, expect
-from pool.machines import JOINED, by_link, complete, tiny_pool
+from pool.ailments import Line
+from pool.machines import JOINED, by_link, by_word, complete, tiny_pool
 
 
 def test_a_leavers_page_has_its_last_work_even_after_the_gateway_restarts(tmp_path: Path) -> None:
@@ -57,3 +60,69 @@ def test_the_old_name_of_a_moved_machine_leads_to_its_new_one(tmp_path: Path, pa
         page.goto(f"{pool.url}/#/pool")
         expect(page.locator(f'.map a[href$="{new_names[old]}"]')).to_be_visible()
         expect(page.locator(f'.map a[href$="{old}"]')).to_have_count(0)
+
+
+def test_a_machine_that_no_neighbour_can_dial_is_not_shown_as_serving(tmp_path: Path, page: Page) -> None:  # noqa: F811
+    with tiny_pool(tmp_path) as pool, socket.socket() as nobody:
+        # A router that forwards to the wrong port.
+        host = pool.nodes["gateway:0"]["host"]
+        nobody.bind((host, 0))
+        router = pool.enter_context(Line(nobody.getsockname()))
+        _, spare = by_word(pool, "first", 1), by_word(pool, "spare", 2)
+        spare.says(JOINED)
+        machine = by_word(pool, "hidden", 2, "--listen", f"{host}:7500", "--advertise", f"127.0.0.1:{router.port}")
+        name = machine.says(JOINED)
+        eventually(lambda: complete(pool).ok and pool.get(f"/v1/volunteers/{name}").get("unreachable"), "it shows", 90)
+
+        machine.says("unreachable: other volunteers cannot dial it")
+        assert f"{name} is unreachable" in hearthmesh("standing", cwd=machine.folder, expect=1).stdout
+        said = hearthmesh("standing", "--json", cwd=machine.folder, expect=1).stdout
+        assert json.loads(said)["standing"] == "unreachable"
+        page.goto(f"{pool.url}/#/volunteers/{name}")
+        expect(page.locator("h1")).to_have_text(f"{name} is unreachable")
+        look(page, "volunteer-unreachable")
+        spare.stop()
+        page.goto(f"{pool.url}/#/pool")
+        expect(page.locator(".cells a", has_text=name)).to_have_class("unreachable")
+        expect(page.locator("h1")).to_have_text("The pool cannot answer requests")
+        look(page, "pool-unreachable")
+
+        router.far = (host, 7500)
+        eventually(
+            lambda: complete(pool).ok and not pool.get(f"/v1/volunteers/{name}").get("unreachable"), "it serves", 90
+        )
+        machine.says("can dial this one again")
+        expect(page.locator(".cells a", has_text=name)).to_have_class("serving")
+        assert hearthmesh("standing", cwd=machine.folder).stdout == f"{name} is serving\n"
+
+
+def test_a_stage_whose_only_volunteer_hangs_is_empty_everywhere(tmp_path: Path, page: Page) -> None:  # noqa: F811
+    with tiny_pool(tmp_path) as pool:
+        _, last = (by_word(pool, f"stage-{stage}", stage) for stage in (1, 2))
+        name = last.says(JOINED)
+        eventually(lambda: fetch(pool.url + "/readyz", 10), "the gateway is ready", 60)
+        page.goto(f"{pool.url}/#/pool")
+        cell = page.locator(".cells a", has_text=name)
+        expect(cell).to_have_class("serving")
+
+        last.child.send_signal(signal.SIGSTOP)
+        expect(cell).to_have_class("away", timeout=60_000)
+        assert pool.get("/v1/status")["reachable"] == [1, 0]
+        assert "some stage has no volunteer" in pool.gateways[0].call("GET", "/readyz").text
+        expect(page.locator("h1")).to_have_text("The pool cannot answer requests")
+        expect(page.locator(".stage header").last).to_contain_text("0 online")
+
+        last.child.send_signal(signal.SIGCONT)
+        expect(cell).to_have_class("serving")
+        eventually(lambda: fetch(pool.url + "/readyz", 10), "the gateway is ready again")
+
+
+def test_every_name_of_a_flagged_machine_is_shown_as_flagged(tmp_path: Path, page: Page) -> None:  # noqa: F811
+    with tiny_pool(tmp_path) as pool:
+        name = by_word(pool, "machine", 1).says(JOINED)
+        shown = eventually(lambda: pool.get(f"/v1/volunteers/{name}"), "it is listed")
+        shown |= {"standing": "flagged", "flagged_as": "s2-7", "online": False}
+        page.route(f"**/v1/volunteers/{name}", lambda route: route.fulfill(json=shown))
+        page.goto(f"{pool.url}/#/volunteers/{name}")
+        expect(page.locator("h1")).to_have_text(f"{name} is flagged")
+        expect(page.get_by_text("The verdict names s2-7")).to_be_visible()

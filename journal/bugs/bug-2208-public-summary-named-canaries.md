@@ -8,8 +8,8 @@
 
 **Fix.** Only an operator's token gets those fields.
 
-**What is left.** The evidence file has them. On a language model only the operator and the accused get that, but the stand-in's is public. `test_no_public_evidence_names_a_canary` in `tests/test_known_issues.py` is expected to fail.
+**The rest.** The evidence file has them too, and the stand-in's was public. Behind a cheating first stage it also held users' inputs, byte for byte. Now it goes only to the operator and the accused, like a language model's, which deleted the two tests of the model's kind.
 
-**Test.** `test_only_an_operators_summary_of_a_verdict_names_canaries_and_audited_neighbours` in `tests/test_secrecy.py`.
+**Tests.** `test_only_an_operators_summary_of_a_verdict_names_canaries_and_audited_neighbours` and `test_public_evidence_has_no_users_row`, in `tests/test_secrecy.py`.
 
-**Cost.** The public page plots no neighbours.
+**Cost.** The public page plots no neighbours, and the public can no longer recheck a verdict of the stand-in.

@@ -8,7 +8,7 @@
 
 **Fix.** A node without one also speaks TLS on its HTTP port, with its own key, as on its links. Those commands use that, and send nothing until the node has proved the key in the pool file. A scraper cannot, so `token --metrics` makes it a token that is good for nothing else.
 
-**What is left.** Plain HTTP is still served, so a token that is sent there by hand, or by `evidence fetch` from an `http:` URL, is in the clear. So are metrics, and users' requests to a gateway without `init --https`: stock clients trust only certificates.
+**The rest.** Users' requests, volunteers' invitations and `evidence fetch` were still in the clear by default. [Safe defaults](../safe-defaults.md) ended that.
 
 **Tests.** The first three in `tests/test_secrecy.py`.
 

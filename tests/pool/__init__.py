@@ -250,6 +250,11 @@ class Pool(contextlib.ExitStack):
     def ledger(self):
         return eventually(lambda: self.get("/v1/verdicts"), "the ledger answers")["verdicts"]
 
+    def evidence(self, index, node="gateway:0"):
+        """A verdict's, as an operator gets it, or None if that node does not give it."""
+        url = f"{self.nodes[node]['url']}/v1/verdicts/{index}/evidence"
+        return fetch(urllib.request.Request(url, headers={"Authorization": f"Bearer {self.operator}"}), 10)
+
     def catch_cheater(self, token=...):
         """Sends requests through every gateway until somebody is flagged, and gives their answers."""
         answers = []

@@ -168,7 +168,7 @@ async fn is_up(peer: &Peer) -> bool {
 async fn until_drained(peer: &Peer) {
     loop {
         let url = format!("{}/readyz", peer.url.trim_end_matches('/'));
-        let ask = move || http::get(&url, None).is_err_and(|it| http::is_stopping(&it));
+        let ask = move || http::get(&url).is_err_and(|it| http::is_stopping(&it));
         if !spawn_blocking(ask).await.is_ok_and(|it| it) {
             return;
         }

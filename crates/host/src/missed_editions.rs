@@ -28,5 +28,5 @@ pub async fn fetch_editions(root: PublicKey, urls: Vec<String>, take: impl Fn(&S
 
 fn fetch(url: &str) -> Result<String> {
     let url = format!("{}/v1/pool.toml?for_node=true", url.trim_end_matches('/'));
-    Ok(get(&url, None)?.read_to_string()?)
+    Ok(get(&url)?.read_to_string()?)
 }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::{
     sync::{SetOnce, watch},
     time::{Instant, timeout_at},
@@ -13,6 +14,8 @@ pub struct Stop {
     drain_time: Duration,
     /// When its work has to be finished.
     deadline: Arc<SetOnce<Instant>>,
+    /// Whether it has finished, once it has begun to retire.
+    retirement: Arc<Mutex<Option<bool>>>,
     /// Each piece of that has a receiver.
     work: watch::Sender<()>,
 }
@@ -39,12 +42,31 @@ impl Stop {
         deadline + Self::CLOSING_TIME
     }
 
-    /// Whether it has been asked.
-    pub fn is_asked(&self) -> bool {
-        self.deadline.initialized()
+    /// Has the node take no more work, as if it were to stop, though it stays up. The first call gives the
+    /// time by which its work has to be finished.
+    pub fn begin_retiring(&self) -> Option<Instant> {
+        let mut retirement = self.retirement.lock();
+        let is_first = retirement.is_none();
+        retirement.get_or_insert(false);
+        is_first.then(|| Instant::now() + self.drain_time)
     }
 
-    /// Returns once it has, with the time by which its work has to be finished.
+    /// That work is finished.
+    pub fn end_retiring(&self) {
+        *self.retirement.lock() = Some(true);
+    }
+
+    /// Whether it is.
+    pub fn is_retired(&self) -> bool {
+        *self.retirement.lock() == Some(true)
+    }
+
+    /// Whether it has been asked to stop, or to retire.
+    pub fn is_asked(&self) -> bool {
+        self.deadline.initialized() || self.retirement.lock().is_some()
+    }
+
+    /// Returns once it has been asked to stop, with the time by which its work has to be finished.
     pub async fn asked(&self) -> Instant {
         *self.deadline.wait().await
     }

@@ -48,6 +48,8 @@ pub enum ToVolunteer {
     Prefix(crate::PrefixCall),
     /// A call from an auditor; the reply is an [`Opening`] with the output alone.
     Redo(Box<Redo>),
+    /// From a gateway: its neighbours cannot dial it, or can again.
+    Unreachable(bool),
 }
 
 /// Asks a volunteer to compute a hop again, since both holders of its output have lost that. It signs nothing: the

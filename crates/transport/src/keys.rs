@@ -75,12 +75,12 @@ pub fn proving_key(identity: &Identity) -> Result<ServerConfig, Error> {
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key))))
 }
 
-/// For a client of such a server, which has to hold `key`.
-pub fn demanding_key(key: PublicKey) -> Result<ClientConfig, Error> {
+/// For a client of such a server, which has to hold one of the `keys`.
+pub fn demanding_key(keys: Vec<PublicKey>) -> Result<ClientConfig, Error> {
     Ok(ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
-        .with_custom_certificate_verifier(only(PinnedKey::new(Some(key))))
+        .with_custom_certificate_verifier(Arc::new(Verifier::OneOf(keys)))
         .with_no_client_auth())
 }
 
@@ -148,6 +148,7 @@ pub(crate) fn shown_key(shown: &[CertificateDer]) -> Option<PublicKey> {
 enum Verifier {
     Any,
     Only(PinnedKey),
+    OneOf(Vec<PublicKey>),
 }
 
 /// rustls asks the same of both verifiers, through two traits.
@@ -201,7 +202,12 @@ impl ServerCertVerifier for Verifier {
         match (self, shown_key(std::slice::from_ref(shown))) {
             (Self::Any, _) => Ok(ServerCertVerified::assertion()),
             (Self::Only(key), Some(shown)) if key.is(shown) => Ok(ServerCertVerified::assertion()),
-            (Self::Only(_), _) => Err(rustls::CertificateError::UnknownIssuer.into()),
+            (Self::OneOf(keys), Some(shown)) if keys.contains(&shown) => {
+                Ok(ServerCertVerified::assertion())
+            }
+            (Self::Only(_) | Self::OneOf(_), _) => {
+                Err(rustls::CertificateError::UnknownIssuer.into())
+            }
         }
     }
 

@@ -39,8 +39,6 @@ struct Api {
     keyring: Arc<Keyring>,
     records: SharedReads<(), Result<Arc<[Record]>, Refusal>>,
     evidence: SharedReads<u64, Result<Option<Bytes>, Refusal>>,
-    /// A language model's rows can be turned back into a user's conversation.
-    evidence_is_private: bool,
 }
 
 /// Marks a request that came over a gateway's link. The gateway has checked who is asking.
@@ -80,7 +78,6 @@ pub fn router(node: &Trusted, proposer: Proposer) -> Router {
             keyring: node.keyring.clone(),
             records: SharedReads::default(),
             evidence: SharedReads::default(),
-            evidence_is_private: node.model.language().is_some(),
         }))
 }
 
@@ -150,7 +147,8 @@ async fn evidence(
     from_gateway: Option<Extension<FromGateway>>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    if api.evidence_is_private && from_gateway.is_none() {
+    // Its rows are users' inputs, or can be turned back into those.
+    if from_gateway.is_none() {
         api.operator_only(&headers).await?;
     }
     let ledger = api.ledger.clone();

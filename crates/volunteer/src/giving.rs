@@ -10,7 +10,7 @@ use std::{
 
 use hearthmesh_host::{
     disk,
-    http::put,
+    http::Channel,
     joining::{Given, Told},
 };
 use hearthmesh_model::STAGES_MAX;
@@ -127,10 +127,10 @@ fn tell_gateways(Volunteer { node, .. }: &Volunteer, given: Given) -> mpsc::Rece
     let told: Told = (Pass::new(node.config.invitation, &node.config.identity), given);
     let (telling, done) = mpsc::channel(1);
     for (_, gateway) in node.keyring.pool().gateways_in(node.cell()) {
-        let url = format!("{}/v1/join/given", gateway.url.trim_end_matches('/'));
+        let totals = Channel::to(gateway).at("v1/join/given");
         let (body, telling) = (encode(&told), telling.clone());
         thread::spawn(move || {
-            _ = put(&url, &body);
+            _ = totals.put(&body);
             drop(telling);
         });
     }

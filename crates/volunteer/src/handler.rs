@@ -67,6 +67,9 @@ impl Handler for LinkHandler {
             (Ok(ToVolunteer::Quarantine(why)), None) if let Some(gateway) = gateway() => {
                 self.node.membership.note_quarantine(gateway, why);
             }
+            (Ok(ToVolunteer::Unreachable(is_so)), None) if let Some(gateway) = gateway() => {
+                self.node.membership.note_unreachable(gateway, is_so);
+            }
             (Ok(ToVolunteer::Park(request)), None) if gateway().is_some() => {
                 self.node.sessions.park(request);
                 self.node.config.conduct.closed(request);

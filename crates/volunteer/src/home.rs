@@ -4,12 +4,12 @@
 //! root's key, the root signs the pool file, and that holds the hashes of the model and of a language
 //! model's manifest, which holds each stage's hash.
 
-use std::{fs, io, path::PathBuf};
+use std::{fs, io, path::PathBuf, thread};
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use hearthmesh_host::{
     disk::replace,
-    http::{get, is_forbidden, is_unavailable},
+    http::{Channel, get, is_forbidden, is_unavailable},
     operator::PoolDir,
 };
 use hearthmesh_model::{
@@ -64,7 +64,7 @@ impl Home {
         [url].into_iter().chain(others).map(String::from).collect()
     }
 
-    fn pool_of(&self, invitation: &Invitation) -> Option<Pool> {
+    pub(super) fn pool_of(&self, invitation: &Invitation) -> Option<Pool> {
         held_pool(&PoolDir(self.0.clone())).filter(|it| it.root == invitation.root)
     }
 
@@ -118,28 +118,31 @@ impl Home {
         self.joined_file().exists()
     }
 
-    /// Asks each gateway in turn for this volunteer's public standing.
-    pub fn standing(&self) -> Result<(Name, Standing)> {
+    /// Asks all gateways for this volunteer's public standing, which is the first one's word, and for whether
+    /// one of them has found that its neighbours cannot dial it.
+    pub fn standing(&self) -> Result<(Name, Standing, bool)> {
         #[derive(Deserialize)]
         struct Public {
             standing: Standing,
+            #[serde(default)]
+            unreachable: bool,
         }
         let joined = fs::read(self.joined_file()).with_context(|| {
             format!("no volunteer has joined from {}; give --data-dir its folder", self.0.display())
         })?;
         let Joined { name, gateways } = serde_json::from_slice(&joined)?;
-        let mut failure = anyhow!("the pool has no gateway");
-        for url in gateways {
-            let ask = || -> Result<Public> {
-                let mut body = get(&format!("{url}/v1/volunteers/{name}"), None)?;
-                Ok(serde_json::from_slice(&body.read_to_vec()?)?)
-            };
-            match ask() {
-                Ok(public) => return Ok((name, public.standing)),
-                Err(error) => failure = error.context(format!("{url} did not say")),
-            }
-        }
-        Err(failure)
+        let ask = |url: &str| -> Result<Public> {
+            let mut body = get(&format!("{url}/v1/volunteers/{name}"))?;
+            Ok(serde_json::from_slice(&body.read_to_vec()?)?)
+        };
+        let answers = thread::scope(|scope| {
+            let start = |url| scope.spawn(move || ask(url).context(format!("{url} did not say")));
+            let asked = Vec::from_iter(gateways.iter().map(String::as_str).map(start));
+            Vec::from_iter(asked.into_iter().map(|it| it.join().expect("a call does not panic")))
+        });
+        let is_unreachable = answers.iter().flatten().any(|it| it.unreachable);
+        let first = answers.into_iter().reduce(Result::or).context("the pool has no gateway")?;
+        Ok((name, first?.standing, is_unreachable))
     }
 
     /// Whether its owner has paused it.
@@ -195,23 +198,25 @@ fn is_wrong_address(error: &Error) -> bool {
 }
 
 fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
-    let status = get(&format!("{url}/v1/status"), None).context(NoGateway)?.read_to_vec()?;
+    let status = get(&format!("{url}/v1/status")).context(NoGateway)?.read_to_vec()?;
     let oldest = serde_json::from_slice::<Value>(&status)?["oldest_version"].as_u64();
     ensure!(oldest <= Some(VERSION.into()), Refusal::Outdated);
-    let (url, invitation) = (format!("{url}/v1/join"), pass.invitation);
-    let (word, stage) = (pass.to_string(), invitation.terms.stage);
-    fetch_stage(dir, (&url, &word), stage, Some(invitation.root))?;
-    if stage == Stage::FIRST { fetch_embedding(dir, (&url, &word)) } else { Ok(()) }
+    let Invitation { root, terms, .. } = pass.invitation;
+    let held = held_pool(dir).filter(|it| it.root == root);
+    let gateway = Channel::to_gateway(url, Some(root), held.as_ref())?;
+    let files = gateway.showing(pass.to_string()).at("v1/join");
+    fetch_stage(dir, &files, terms.stage, Some(root))?;
+    if terms.stage == Stage::FIRST { fetch_embedding(dir, &files) } else { Ok(()) }
 }
 
 /// Adds a converted model's ends to `dir`, with which a first stage is sent token ids in place of rows.
-fn fetch_embedding(dir: &PoolDir, (url, word): (&str, &str)) -> Result<()> {
+fn fetch_embedding(dir: &PoolDir, files: &Channel) -> Result<()> {
     let folder = dir.model_folder();
     // The stand-in has none.
     let Ok(manifest) = fs::read(folder.join(Manifest::FILE)) else { return Ok(()) };
     match Manifest::parse(&manifest)? {
         Manifest { weights: Some(_), ends, .. } => {
-            download::stage(&format!("{url}/embedding"), word, &ends, &folder)
+            download::stage(&files.at("embedding"), &ends, &folder)
         }
         _ => Ok(()),
     }
@@ -234,15 +239,15 @@ fn has_stage(dir: &PoolDir, stage: Stage) -> bool {
         })
 }
 
-/// Fills `dir` from `url/pool` and `url/model`, showing `word`. The pool must have this `root`, if one
+/// Fills `dir` from `pool` and `model` among the `files`. The pool must have this `root`, if one
 /// is given.
 pub fn fetch_stage(
     dir: &PoolDir,
-    (url, word): (&str, &str),
+    files: &Channel,
     stage: Stage,
     root: Option<PublicKey>,
 ) -> Result<()> {
-    let reply = get(&format!("{url}/pool"), Some(word))?.read_to_vec()?;
+    let reply = files.at("pool").get()?.read_to_vec()?;
     let (pool, manifest): (SignedPool, Option<Vec<u8>>) = decode(&reply)?;
     let hash = manifest.as_ref().map(|it| blake3::hash(it).as_bytes().to_vec());
     ensure!(
@@ -254,7 +259,7 @@ pub fn fetch_stage(
     );
     let is_outdated = held_pool(dir).is_some_and(|held| held.is_later_than(&pool));
     ensure!(!is_outdated, "its pool file is out of date");
-    let model_url = format!("{url}/model");
+    let model = files.at("model");
     fs::create_dir_all(&dir.0)?;
     if let Some(manifest) = manifest {
         let folder = dir.model_folder();
@@ -262,12 +267,12 @@ pub fn fetch_stage(
         let part =
             stages.get(stage.position()).context("the invitation's stage is not the pool's")?;
         fs::create_dir_all(&folder)?;
-        download::stage(&model_url, word, part, &folder)?;
+        download::stage(&model, part, &folder)?;
         replace(&folder.join(Manifest::FILE), &[&manifest])?;
     } else {
         let weights_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2);
         let limit_bytes = 2 * weights_bytes + MODEL_HEADER_BYTES_MAX;
-        download::stand_in(&model_url, word, pool.model, limit_bytes, &dir.model_file())?;
+        download::stand_in(&model, pool.model, limit_bytes, &dir.model_file())?;
     }
     Ok(replace(&dir.pool_file(), &[pool.text.as_bytes()])?)
 }

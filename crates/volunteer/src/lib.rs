@@ -47,6 +47,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{Endpoint, Link, Listen, RelayPass, Scope, Wire};
 pub use home::{Home, fetch_stage};
+pub use membership::UNREACHABLE;
 use parking_lot::Mutex;
 pub use placing::Placing;
 pub use ram_folder::RamFolder;

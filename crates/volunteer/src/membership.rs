@@ -51,6 +51,10 @@ const LEAVE_REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const WAITING: &str =
     "waiting to join, which takes most of the verifiers, and all in a new pool";
 
+/// How a volunteer stands whose neighbours cannot dial it, and what its owner can do.
+pub const UNREACHABLE: &str = "unreachable: other volunteers cannot dial it, so it gets no work; \
+    check --advertise, the router's forwarding and the firewall";
+
 type Answer = Result<Welcome, Refusal>;
 
 pub struct Membership {
@@ -69,6 +73,8 @@ struct Gateway {
     count: Count,
     /// Why, as it has said on that link.
     quarantine: Option<String>,
+    /// It has said there that neighbours cannot dial this volunteer.
+    finds_unreachable: bool,
 }
 
 impl Gateway {
@@ -78,7 +84,7 @@ impl Gateway {
 
     /// Gives the link's name.
     fn relink(&mut self, link: Link) -> u32 {
-        (self.link, self.quarantine) = (Some(link), None);
+        (self.link, self.quarantine, self.finds_unreachable) = (Some(link), None, false);
         self.seen.forget_clock();
         self.count.relink(rand::random());
         self.count.link
@@ -110,6 +116,7 @@ impl Membership {
         match linked.map(|it| it.quarantine.clone()).max() {
             None => "no gateway can be reached".into(),
             _ if self.answer.borrow().is_none() => WAITING.into(),
+            _ if self.is_unreachable() => UNREACHABLE.into(),
             Some(Some(why)) => format!("in quarantine, which is no blame: {why}"),
             Some(None) => "serving".into(),
         }
@@ -132,6 +139,20 @@ impl Membership {
 
     pub fn note_quarantine(&self, gateway: usize, why: Option<String>) {
         self.gateways[gateway].lock().quarantine = why;
+    }
+
+    pub fn note_unreachable(&self, gateway: usize, is_so: bool) {
+        let was_so = self.is_unreachable();
+        self.gateways[gateway].lock().finds_unreachable = is_so;
+        match (was_so, self.is_unreachable()) {
+            (false, true) => tracing::warn!("this volunteer is {UNREACHABLE}"),
+            (true, false) => tracing::warn!("other volunteers can dial this one again"),
+            _ => {}
+        }
+    }
+
+    fn is_unreachable(&self) -> bool {
+        self.gateways.iter().map(Mutex::lock).any(|it| it.is_linked() && it.finds_unreachable)
     }
 
     /// Takes note of a checked ticket for `stage`. Only an attempt's first can be unwanted: any other

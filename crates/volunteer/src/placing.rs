@@ -1,14 +1,15 @@
 //! Asks the pool which stage this machine is to serve.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use hearthmesh_host::{
     disk,
-    http::{is_forbidden, is_unavailable, put},
+    http::{Channel, is_forbidden, is_unavailable},
     joining::{Application, Offer, Placed, Unplaced},
 };
-use hearthmesh_protocol::{Invitation, decode, encode, message::Refusal};
+use hearthmesh_protocol::{Invitation, Pool, decode, encode, message::Refusal};
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::{Home, Setback, membership::WAITING};
@@ -20,6 +21,9 @@ const ASK_EVERY: Duration = Duration::from_secs(4);
 pub struct Placing {
     /// All machines try the gateways in the same order, so that one gateway knows them all.
     urls: Vec<String>,
+    held: Option<Arc<Pool>>,
+    /// To the gateway that answered last, so that its pool file is not fetched for each question.
+    latest: Arc<Mutex<Option<Channel>>>,
     offer: Offer,
     /// Holds the last invitation that it was given.
     file: PathBuf,
@@ -43,6 +47,8 @@ impl Placing {
         let invitation = saved.unwrap_or(link.with_terms(claim.terms(link.terms.stage)));
         Some(Self {
             urls: home.gateway_urls(url, &link),
+            held: home.pool_of(&link).map(Arc::new),
+            latest: Arc::default(),
             offer: Offer { invitation, ..offer },
             file,
             binding_file: home.binding_file(),
@@ -51,7 +57,10 @@ impl Placing {
 
     /// Has it fall back on the gateways of the pool file that `home` holds now. Blocks.
     pub fn with_gateways_in(self, home: &Home) -> Self {
-        Self { urls: home.gateway_urls(&self.urls[0], &self.offer.invitation), ..self }
+        let link = &self.offer.invitation;
+        let (urls, held) =
+            (home.gateway_urls(&self.urls[0], link), home.pool_of(link).map(Arc::new));
+        Self { urls, held, ..self }
     }
 
     /// The invitation to serve on. If the pool cannot say, the last one will do. Blocks.
@@ -106,8 +115,7 @@ impl Placing {
         let application: Application = (self.offer, binding);
         let mut failures = Vec::new();
         for url in &self.urls {
-            let reply = put(&format!("{url}/v1/join/place"), &encode(&application));
-            let failure = match reply.and_then(|mut it| Ok(decode(&it.read_to_vec()?)?)) {
+            let failure = match self.apply_at(url, &application) {
                 Ok(Err(Unplaced::Refused(Refusal::NotYet))) => anyhow!(WAITING),
                 Ok(placed) => return Ok(placed),
                 Err(error) if is_unavailable(&error) => error.context(WAITING),
@@ -116,5 +124,20 @@ impl Placing {
             failures.push(failure.context(format!("cannot join through {url}")));
         }
         Err(failures.swap_remove(0))
+    }
+
+    fn apply_at(&self, url: &str, application: &Application) -> Result<Placed> {
+        let latest = self.latest.lock().take_if(|it| it.url() == url);
+        let find =
+            || Channel::to_gateway(url, Some(self.offer.invitation.root), self.held.as_deref());
+        let gateway = match latest.map_or_else(find, Ok) {
+            Err(error) if let Some(&why) = error.downcast_ref::<Refusal>() => {
+                return Ok(Err(why.into()));
+            }
+            gateway => gateway?,
+        };
+        let reply = gateway.at("v1/join/place").put(&encode(application))?.read_to_vec()?;
+        *self.latest.lock() = Some(gateway);
+        Ok(decode(&reply)?)
     }
 }

@@ -1,12 +1,22 @@
 //! How a gateway stops: it refuses new work, finishes its answers, has them settled, and saves what waits.
 //!
-//! Look-ups and volunteers are served as ever meanwhile.
+//! Look-ups and volunteers are served as ever meanwhile. It does the same, but stays up, before its key is replaced
+//! as routine.
 
 use std::time::Duration;
 
-use axum::{body::Body, extract::Request, http::Method, middleware::Next, response::Response};
+use axum::{
+    body::Body,
+    extract::{Request, State},
+    http::Method,
+    middleware::Next,
+    response::Response,
+};
 use hearthmesh_dispatch::SessionError;
-use hearthmesh_host::Stop;
+use hearthmesh_host::{
+    Stop, Trusted,
+    http::{Problem, read_edition},
+};
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -38,11 +48,34 @@ pub async fn admit(api: Shared, request: Request, next: Next) -> Response {
     next.run(request).await.map(|body| Body::new(body.map_err(hold)))
 }
 
+/// `PUT /v1/retire`: a 503 until it has drained. Its warrant is the edition that will retire this gateway's key, which
+/// it does not adopt: no node would listen to it any more.
+pub async fn retire(State(api): Shared, body: Body) -> Result<(), Problem> {
+    let Trusted { keyring, identity, stop, .. } = &api.node;
+    if !read_edition(keyring, body).await?.is_retired_gateway(identity.public_key()) {
+        return Err(Problem::bad_request("that pool file does not retire this gateway's key"));
+    }
+    if let Some(deadline) = stop.begin_retiring() {
+        tracing::warn!(
+            "this gateway's key is being replaced; it takes no more requests until it has the new one"
+        );
+        let api = api.clone();
+        tokio::spawn(async move {
+            api.drain(deadline).await;
+            api.node.stop.end_retiring();
+        });
+    }
+    stop.is_retired().then_some(()).ok_or_else(|| Problem::unavailable("this gateway is stopping"))
+}
+
 impl Api {
     /// Returns once the gateway has been asked to stop, and can exit.
     pub async fn drained(&self) {
+        self.drain(self.node.stop.asked().await).await;
+    }
+
+    async fn drain(&self, deadline: Instant) {
         let stop = &self.node.stop;
-        let deadline = stop.asked().await;
         if !stop.is_idle_by(deadline).await {
             tracing::warn!("--drain-s has passed, so the answers under way are broken off");
             self.core.stop_sessions();

@@ -38,6 +38,7 @@ pub fn routes() -> Router<Arc<Api>> {
         }))
     };
     Router::new()
+        .route("/v1/retire", put(super::draining::retire))
         .route("/v1/join/place", put(place))
         .route("/v1/join/given", put(note_given))
         .route_layer(DefaultBodyLimit::max(BODY_BYTES_MAX))

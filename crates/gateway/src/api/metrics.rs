@@ -87,7 +87,7 @@ pub fn register(registry: &mut Registry, core: &Gateway, disk_failing: bool, tal
     let lag = vec![(None, health.audit_lag.as_secs_f64())];
     gauges("audit_lag_seconds", "The age of the oldest unfinished attempt", lag);
     let stages = Stage::all(health.reachable.len()).map(|it| Some(("stage", it.to_string())));
-    let reachable = stages.zip(health.reachable.iter().map(|count| *count as f64));
+    let reachable = stages.zip(core.at_work().into_iter().map(|count| count as f64));
     gauges("reachable_volunteers", "Volunteers that can be given work", reachable.collect());
     let speeds =
         health.quarantined.iter().map(|it| (Some(("volunteer", it.0.to_string())), it.1.into()));

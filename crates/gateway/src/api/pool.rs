@@ -4,7 +4,7 @@
 //! case opens.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -17,7 +17,7 @@ use axum::{
 };
 use bytes::Bytes;
 use hearthmesh_host::http::{Path, Problem, Query};
-use hearthmesh_protocol::{Member, Name, Roster, Standing, VERSION};
+use hearthmesh_protocol::{Member, Name, Roster, Standing, VERSION, VolunteerId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -66,7 +66,7 @@ async fn status(api: Shared) -> Json<Value> {
         "majority": health.lease,
         "disk_failing": api.is_disk_failing(),
         "auditors": health.auditors,
-        "reachable": health.reachable,
+        "reachable": api.core.at_work(),
         "release": env!("CARGO_PKG_VERSION"),
         "oldest_version": VERSION,
         "gateway": api.book.gateway,
@@ -91,14 +91,10 @@ struct List {
 impl List {
     fn of(api: &Api) -> Self {
         let roster = api.core.roster();
-        let online = api.core.online(roster.members.keys().copied());
+        let view = View::of(api, &roster, &Vec::from_iter(roster.members.keys().copied()));
         let mut members: Vec<_> = roster.members_in(api.node.cell()).collect();
         members.sort_unstable_by_key(|(_, member)| member.name);
-        let moves = moves(&roster);
-        let volunteers: Vec<_> = members
-            .into_iter()
-            .map(|(id, member)| public(member, online.contains(&id), &moves))
-            .collect();
+        let volunteers = Vec::from_iter(members.into_iter().map(|(id, it)| view.public(id, it)));
         let body = Bytes::from(json!({ "volunteers": volunteers }).to_string());
         let tag = format!("\"{:.16}\"", blake3::hash(&body).to_hex().as_str());
         Self { version: roster.version, made: Instant::now(), tag, body }
@@ -118,8 +114,7 @@ async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, P
     let member = roster.members.iter().find(|(_, member)| member.name == name);
     let (id, member) =
         member.ok_or_else(|| Problem::not_found(format!("no volunteer is named {name}")))?;
-    let moves = if member.standing == Standing::Away { moves(&roster) } else { BTreeMap::new() };
-    let mut standing = public(member, api.core.online([*id]).contains(id), &moves);
+    let mut standing = View::of(&api, &roster, &[*id]).public(*id, member);
     standing["cell"] = json!(roster.cell_of(member));
     standing["key"] = json!(member.key);
     standing["uptime_s"] = json!(api.core.uptime(&member.key).map(|it| it.as_secs()));
@@ -129,14 +124,54 @@ async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, P
     Ok(Json(standing))
 }
 
-fn public(member: &Member, is_online: bool, moves: &BTreeMap<Name, Name>) -> Value {
-    let Member { name, class, standing, .. } = member;
-    let mut public =
-        json!({ "name": name, "class": class, "standing": standing, "online": is_online });
-    if let Some(present) = moves.get(name) {
-        public["moved_to"] = json!(present);
+/// What is known of some members, beyond their entries on the roster.
+#[derive(Default)]
+struct View {
+    online: HashSet<VolunteerId>,
+    unreachable: HashSet<VolunteerId>,
+    moves: BTreeMap<Name, Name>,
+    flagged_as: BTreeMap<Name, Name>,
+}
+
+impl View {
+    fn of(api: &Api, roster: &Roster, ids: &[VolunteerId]) -> Self {
+        let has_away = ids.iter().any(|id| roster.members[id].standing == Standing::Away);
+        Self {
+            online: api.core.online(ids.iter().copied()),
+            unreachable: api.core.unreachable(ids.iter().copied()),
+            ..if has_away { Self::of_names(roster) } else { Self::default() }
+        }
     }
-    public
+
+    fn of_names(roster: &Roster) -> Self {
+        Self { moves: moves(roster), flagged_as: flagged_as(roster), ..Self::default() }
+    }
+
+    fn public(&self, id: VolunteerId, member: &Member) -> Value {
+        let (Member { name, class, standing, .. }, is_online) = (member, self.online.contains(&id));
+        let mut public =
+            json!({ "name": name, "class": class, "standing": standing, "online": is_online });
+        if is_online && self.unreachable.contains(&id) {
+            public["unreachable"] = json!(true);
+        }
+        if let Some(present) = self.moves.get(name) {
+            public["moved_to"] = json!(present);
+        }
+        if let Some(accused) = self.flagged_as.get(name).filter(|_| *standing == Standing::Away) {
+            (public["standing"], public["flagged_as"]) = (json!(Standing::Flagged), json!(accused));
+        }
+        public
+    }
+}
+
+/// For each name of a flagged machine, the one in its verdict.
+fn flagged_as(roster: &Roster) -> BTreeMap<Name, Name> {
+    let flagged = roster.members.values().filter(|it| it.standing == Standing::Flagged);
+    let names = flagged.filter_map(|accused| {
+        let terms = roster.register.bound.get(&accused.invitation)?.terms;
+        Some(roster.register.bindings_of_machine(terms).map(|it| (it.name, accused.name)))
+    });
+    names.flatten().collect()
 }
 
 /// For each name that is away while its machine serves another stage, the name that it has there.
@@ -155,13 +190,13 @@ fn moves(roster: &Roster) -> BTreeMap<Name, Name> {
 mod tests {
     use hearthmesh_model::Class;
     use hearthmesh_protocol::{
-        Address, Binding, BindingState, Change, PublicKey, Stage, VolunteerId, placed::LinkTerms,
+        Address, Binding, BindingState, Change, PublicKey, Stage, placed::LinkTerms,
     };
 
     use super::*;
 
-    /// Whether the first name of a machine that has moved leads to its second, which has this `standing`.
-    fn leads_on(standing: Standing) -> bool {
+    /// How the first name of a machine that has moved is shown, if its second has this `standing`.
+    fn former_name(standing: Standing) -> Value {
         let (mut roster, own) =
             (Roster::default(), LinkTerms::new(7, 1).claim([1; 32]).numbered(1));
         for ((stage, standing), at) in Stage::all(2).zip([Standing::Away, standing]).zip(0..) {
@@ -176,13 +211,13 @@ mod tests {
                 Member { name, key, invitation, class, address, standing, orders },
             ));
         }
-        !moves(&roster).is_empty()
+        View::of_names(&roster).public(VolunteerId(0), &roster.members[&VolunteerId(0)])
     }
 
     #[test]
-    #[should_panic(expected = "it only seems to be away")]
-    fn known_issue_2843_the_former_name_of_a_flagged_machine_leads_nowhere() {
-        assert!(leads_on(Standing::Serving));
-        assert!(leads_on(Standing::Flagged), "it only seems to be away");
+    fn the_former_name_of_a_machine_leads_to_its_present_one_and_is_flagged_with_it() {
+        let [moved, flagged] = [Standing::Serving, Standing::Flagged].map(former_name);
+        assert_eq!([&moved["standing"], &moved["moved_to"]], ["away", "s2-0"]);
+        assert_eq!([&flagged["standing"], &flagged["flagged_as"]], ["flagged", "s2-0"]);
     }
 }

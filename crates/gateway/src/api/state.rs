@@ -170,6 +170,9 @@ impl<'a> About<'a> {
 impl Monitored for Api {
     /// Losing the majority is no trouble here: inference goes on, so users should keep coming.
     fn trouble(&self) -> Option<&'static str> {
+        if self.node.stop.is_retired() {
+            return Some("this gateway's key is being replaced; start it again with its new one");
+        }
         if self.node.stop.is_asked() {
             return Some("this gateway is stopping");
         }
@@ -182,7 +185,7 @@ impl Monitored for Api {
         if let Some(trouble) = hearthmesh_host::stage_files::trouble() {
             return Some(trouble);
         }
-        self.core.health().reachable.contains(&0).then_some("some stage has no volunteer")
+        self.core.at_work().contains(&0).then_some("some stage has no volunteer")
     }
 
     fn metrics(&self, registry: &mut Registry) {

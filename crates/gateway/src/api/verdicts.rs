@@ -1,4 +1,4 @@
-//! The ledger, which is public, but for a language model's evidence.
+//! The ledger, which is public, but for its evidence.
 //!
 //! Invariants:
 //! - Every answer rests on a read of a verifier that began after the request, so a gateway is never
@@ -137,16 +137,16 @@ impl Verdicts {
             || self.api.node.keyring.register().bound.values().any(|it| it.key == key)
     }
 
-    /// The signed part and the accused's stage, for one who may recheck the verdict. A language
-    /// model's rows can be turned back into a user's conversation, so there that is an operator, or
-    /// the accused, who has seen them already.
+    /// The signed part and the accused's stage, for one who may recheck the verdict. Its rows are
+    /// users' inputs, or can be turned back into those. So that is an operator, or the accused, who has
+    /// seen them already.
     async fn for_recheck(
         &self,
         index: u64,
         headers: &HeaderMap,
     ) -> Result<(Bytes, Stage), Problem> {
         let volunteer = pass_holder(headers).filter(|key| self.has_joined(*key));
-        if volunteer.is_none() && self.api.node.model.language().is_some() {
+        if volunteer.is_none() {
             operator_only(self.api.caller(headers)?)?;
         }
         let signed = self.signed(index).await?;

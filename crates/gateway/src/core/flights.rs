@@ -94,6 +94,11 @@ impl Flights {
         self.shard(request).get(&request).map(|it| it.heard)
     }
 
+    /// An attempt's volunteers, until it is forgotten.
+    pub(super) fn route(&self, request: RequestId) -> Option<Route> {
+        self.shard(request).get(&request).map(|it| it.route)
+    }
+
     /// The id of the volunteer with this `key`, if that is the last of an attempt's route.
     pub(super) fn last_of(&self, request: RequestId, key: PublicKey) -> Option<VolunteerId> {
         self.shard(request).get(&request).filter(|it| it.last == key)?.route.last().copied()

@@ -11,7 +11,7 @@ use hearthmesh_host::{courier, operator::Role};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Binding, Enrolment, PublicKey, Report, decode, encode,
-    message::{Hello, Refusal, Return, ToGateway, Welcome},
+    message::{Failure, Hello, Refusal, Return, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
 use tokio::time::sleep;
@@ -141,6 +141,12 @@ impl GatewayHandler {
         let Some(by) = by.or_else(|| core.lock().presences.id_of(&key)) else {
             return link.close();
         };
+        if core.flights.heard(returned.request) == Some(0)
+            && let Some(route) = core.flights.route(returned.request)
+            && route.last() == Some(&by)
+        {
+            liveness::note_reached(&mut core.lock(), &route);
+        }
         if let Some(passage) = core.flights.hand_in(core.now_ms(), by, returned) {
             core.lock().dispatcher.handle_passage(passage.back_ms, passage.sent_ms);
         }
@@ -151,7 +157,14 @@ impl GatewayHandler {
         let (State { dispatcher, presences, flights, .. }, now_ms) =
             (&mut *self.core.lock(), self.core.now_ms());
         match (presences.id_of(&link.peer()), word) {
-            (Some(by), ToGateway::Failure(request, why)) => _ = flights.fail(by, request, why),
+            (Some(by), ToGateway::Failure(request, why)) => {
+                let route = flights.route(request).filter(|_| why == Failure::NextUnreachable);
+                let next = route.iter().flatten().skip_while(|id| **id != by).nth(1);
+                if let Some(next) = next.and_then(|id| presences.of(dispatcher.roster(), *id)) {
+                    next.note_miss();
+                }
+                flights.fail(by, request, why);
+            }
             (Some(by), ToGateway::Behind(cost_us)) => dispatcher.handle_behind(now_ms, by, cost_us),
             (Some(_), ToGateway::Line(line)) => {
                 presences.on(link).into_iter().for_each(|presence| presence.contact.line = line);

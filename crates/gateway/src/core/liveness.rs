@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{
     Gateway,
-    presence::{Ping, Probe},
+    presence::{Misses, Ping, Presence, Probe},
     state::{Core, State},
 };
 
@@ -28,6 +28,10 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// While somebody asks who is online, each is probed so often, and has so long to answer.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
+/// After so many failed dials in a row a volunteer is shown as unreachable. One may be its neighbour's fault.
+const MISSES_MIN: u32 = 2;
+/// Only a request can show that it is reached again, and a balancer sends none to a gateway that is not ready.
+const MISS_COUNTS_FOR: Duration = Duration::from_secs(60);
 
 impl Gateway {
     /// Those of `ids` that have a link here and have not fallen silent on it. The roster hears that
@@ -38,18 +42,83 @@ impl Gateway {
     ) -> HashSet<VolunteerId> {
         let State { dispatcher, presences, .. } = &mut *self.core.lock();
         let is_online = |id: &VolunteerId| {
-            let Some(it) = presences.of(dispatcher.roster(), *id) else { return false };
-            match it.probe {
-                Some(probe) if probe.sent.elapsed() < PROBE_EVERY => {}
-                Some(probe) if !probe.is_answered => return false,
-                _ => {
-                    it.probe = Some(Probe { sent: Instant::now(), is_answered: false });
-                    tokio::spawn(probe(self.core.clone(), it.contact.link.clone()));
-                }
-            }
-            it.ping != Ping::Overdue
+            presences.of(dispatcher.roster(), *id).is_some_and(|it| it.is_online(&self.core))
         };
         ids.into_iter().filter(is_online).collect()
+    }
+
+    /// Those of `ids` that have a link here, but that their neighbours cannot dial.
+    pub(crate) fn unreachable(
+        &self,
+        ids: impl IntoIterator<Item = VolunteerId>,
+    ) -> HashSet<VolunteerId> {
+        let State { dispatcher, presences, .. } = &mut *self.core.lock();
+        let is_so = |id: &VolunteerId| {
+            presences.of(dispatcher.roster(), *id).is_some_and(|it| it.is_unreachable())
+        };
+        ids.into_iter().filter(is_so).collect()
+    }
+
+    /// How many volunteers of each stage can be given work, and are not known to be of no use for it.
+    /// One of each stage is probed, so that an empty stage shows though no request comes.
+    pub(crate) fn at_work(&self) -> Vec<usize> {
+        let State { dispatcher, presences, .. } = &mut *self.core.lock();
+        let count = |stage| {
+            let mut count = 0;
+            for id in dispatcher.volunteers().workers(stage) {
+                let Some(it) = presences.of(dispatcher.roster(), id) else { continue };
+                let is_online = if count == 0 { it.is_online(&self.core) } else { !it.is_silent() };
+                let is_missed = it.misses.latest.is_some_and(|at| at.elapsed() < MISS_COUNTS_FOR);
+                count += usize::from(is_online && !(is_missed && it.is_unreachable()));
+            }
+            count
+        };
+        Stage::all(self.core.node.pool.stages).map(count).collect()
+    }
+}
+
+impl Presence {
+    fn is_silent(&self) -> bool {
+        let is_ignored = |it: Probe| !it.is_answered && it.sent.elapsed() >= PROBE_EVERY;
+        self.ping == Ping::Overdue || self.probe.is_some_and(is_ignored)
+    }
+
+    /// Probes it too, if that is due.
+    fn is_online(&mut self, core: &Arc<Core>) -> bool {
+        if self.probe.is_none_or(|it| it.is_answered && it.sent.elapsed() >= PROBE_EVERY) {
+            self.probe = Some(Probe { sent: Instant::now(), is_answered: false });
+            tokio::spawn(probe(core.clone(), self.contact.link.clone()));
+        }
+        !self.is_silent()
+    }
+
+    fn is_unreachable(&self) -> bool {
+        self.misses.count >= MISSES_MIN
+    }
+
+    /// A neighbour could not dial it. That says nothing of its address if it is silent here too.
+    pub(super) fn note_miss(&mut self) {
+        if self.ping != Ping::Slow && !self.is_silent() {
+            let count = self.misses.count.saturating_add(1);
+            self.set_misses(Misses { count, latest: Some(Instant::now()) });
+        }
+    }
+
+    fn set_misses(&mut self, misses: Misses) {
+        let was_unreachable = self.is_unreachable();
+        self.misses = misses;
+        if self.is_unreachable() != was_unreachable {
+            _ = self.contact.link.send(encode(&ToVolunteer::Unreachable(!was_unreachable)));
+        }
+    }
+}
+
+/// A step has come through all of `route`.
+pub(super) fn note_reached(State { dispatcher, presences, .. }: &mut State, route: &Route) {
+    for id in route {
+        if let Some(it) = presences.of(dispatcher.roster(), *id) {
+            it.set_misses(Misses::default());
+        }
     }
 }
 
@@ -142,6 +211,10 @@ async fn await_pong(core: Arc<Core>, link: Link, [slow_after, limit]: [Duration;
     };
     let State { dispatcher, presences, .. } = &mut *core.lock();
     let (Ok(_), Some(presence)) = (pong, presences.on(&link)) else { return link.close() };
+    // It was gone for everybody.
+    if presence.ping == Ping::Overdue {
+        presence.set_misses(Misses::default());
+    }
     presence.ping = Ping::Answered;
     if asked.elapsed() < ROUND_TRIP_MAX {
         presence.round_trip = asked.elapsed();

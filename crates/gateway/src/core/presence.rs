@@ -41,6 +41,7 @@ pub(super) struct Presence {
     pub(super) round_trip: Duration,
     pub(super) needs_exact: bool,
     pub(super) probe: Option<Probe>,
+    pub(super) misses: Misses,
     enrolment: Enrolment,
     hello: Hello,
     since: Instant,
@@ -77,6 +78,14 @@ pub(super) enum Ping {
 pub(super) struct Probe {
     pub(super) sent: Instant,
     pub(super) is_answered: bool,
+}
+
+/// How often neighbours have failed to dial a volunteer since a step last came through it. That is only their word,
+/// so it too only decides how the volunteer is shown.
+#[derive(Default)]
+pub(super) struct Misses {
+    pub(super) count: u32,
+    pub(super) latest: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -208,6 +217,7 @@ impl Presences {
             round_trip,
             needs_exact: false,
             probe: None,
+            misses: Misses::default(),
             enrolment,
             hello,
             since,

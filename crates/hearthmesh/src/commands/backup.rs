@@ -8,13 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use hearthmesh_host::{disk, http::Resource, revocations};
+use hearthmesh_host::{disk, http::Channel, revocations};
 use hearthmesh_ledger::{CheckedBackup, Directory, check_backup};
 use hearthmesh_protocol::{Peer, Pool};
 use hearthmesh_system::files::private_file;
 use hearthmesh_verifier::StateMachine;
 
-use super::{Outcome, register};
+use super::Outcome;
 use crate::settings::{OperatorArgs, PoolArgs};
 
 #[derive(clap::Args)]
@@ -95,7 +95,7 @@ fn loss_between(earlier: &CheckedBackup, later: &CheckedBackup) -> Result<Option
 }
 
 fn download(verifier: &Peer, token: &str, to: &mut File) -> Result<CheckedBackup> {
-    let body = Resource::secret_at(verifier, &register::url(verifier, "backup"), token).get()?;
+    let body = Channel::to(verifier).showing(token).at("v1/backup").get()?;
     to.set_len(0)?;
     to.rewind()?;
     io::copy(&mut body.into_reader(), to)?;

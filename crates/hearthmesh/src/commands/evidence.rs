@@ -5,7 +5,7 @@ use std::{fs, io, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{
     disk,
-    http::{Resource, get},
+    http::Channel,
     operator::{PoolDir, read_secret},
 };
 use hearthmesh_judge::{BadEvidence, Evidence, Grounds, Summary};
@@ -49,8 +49,9 @@ struct Fetch {
     /// A gateway
     #[arg(long, env = "HEARTHMESH_JOIN", value_name = "URL")]
     from: String,
-    /// An operator's token. The stand-in's evidence needs none
+    /// An operator's token
     #[arg(long, env = "HEARTHMESH_TOKEN", hide_env_values = true)]
+    #[arg(required_unless_present = "invitation")]
     token: Option<String>,
     /// Or the invitation that the accused joined with
     #[arg(long, env = "HEARTHMESH_INVITATION", hide_env_values = true, value_name = "WORD")]
@@ -58,6 +59,9 @@ struct Fetch {
     /// And the accused's key file
     #[arg(long, env = "HEARTHMESH_KEY_FILE", default_value = "volunteer.key", value_name = "FILE")]
     key: PathBuf,
+    // With a token, a gateway that has no certificate is known by this.
+    #[command(flatten)]
+    pool: PoolArgs,
 }
 
 pub fn run(args: Args) -> Result<Outcome> {
@@ -67,9 +71,12 @@ pub fn run(args: Args) -> Result<Outcome> {
     }
 }
 
-fn fetch(Fetch { index, from, token, invitation, key }: Fetch) -> Result<Outcome> {
-    let url = format!("{}/v1/verdicts/{index}", from.trim_end_matches('/'));
-    let summary: Value = serde_json::from_slice(&get(&url, None)?.read_to_vec()?)?;
+fn fetch(Fetch { index, from, token, invitation, key, pool }: Fetch) -> Result<Outcome> {
+    let held = (invitation.is_none() && pool.pool.exists()).then(|| pool.load()).transpose()?;
+    let root = invitation.map(|it| it.root).or(held.as_ref().map(|it| it.root));
+    let verdict =
+        Channel::to_gateway(&from, root, held.as_ref())?.at(&format!("v1/verdicts/{index}"));
+    let summary: Value = serde_json::from_slice(&verdict.get()?.read_to_vec()?)?;
     let accused = Name::deserialize(&summary["volunteer"])?;
     let word = match invitation {
         Some(invitation) => {
@@ -77,13 +84,13 @@ fn fetch(Fetch { index, from, token, invitation, key }: Fetch) -> Result<Outcome
         }
         None => token.unwrap_or_default(),
     };
-    let mut evidence = Vec::new();
-    io::copy(&mut get(&format!("{url}/evidence"), Some(&word))?.into_reader(), &mut evidence)?;
+    let (verdict, mut evidence) = (verdict.showing(word), Vec::new());
+    io::copy(&mut verdict.at("evidence").get()?.into_reader(), &mut evidence)?;
     let dir = folder_for(index, &evidence)?;
-    fetch_stage(&dir, (&url, &word), accused.stage, invitation.map(|it| it.root))?;
+    fetch_stage(&dir, &verdict, accused.stage, invitation.map(|it| it.root))?;
     let file = dir.0.join(EVIDENCE_FILE);
     disk::replace(&file, &[&evidence])?;
-    fetch_former_models(&dir, (&url, &word), &evidence)?;
+    fetch_former_models(&dir, &verdict, &evidence)?;
     println!("Fetched the verdict on {accused}. This checks it, with no network:");
     println!("hearthmesh evidence check {} --pool {}", file.display(), dir.pool_file().display());
     Ok(Outcome::Fine)
@@ -119,19 +126,20 @@ fn pass_of(invitation: Invitation, seed: [u8; 32], stage: Stage, summary: &Value
 }
 
 /// Adds the accused's stage of each model that `evidence` is about, and that the pool serves no longer.
-fn fetch_former_models(dir: &PoolDir, (url, word): (&str, &str), evidence: &[u8]) -> Result<()> {
+fn fetch_former_models(dir: &PoolDir, verdict: &Channel, evidence: &[u8]) -> Result<()> {
     let pool = PoolArgs { pool: dir.pool_file() }.load()?;
     let evidence = Evidence::open_in(evidence, &pool)?;
     for id in evidence.models().into_iter().filter(|id| *id != pool.model) {
-        let (url, hash) =
-            (format!("{url}/former/{}", hex::encode(id)), pool.while_serving(id).manifest);
-        let manifest =
-            Manifest::parse(&get(&format!("{url}/manifest"), Some(word))?.read_to_vec()?)?;
-        ensure!(manifest.hash()[..] == hash, "{url} is not a model of this pool");
+        let former = verdict.at(&format!("former/{}", hex::encode(id)));
+        let hash = pool.while_serving(id).manifest;
+        let manifest = Manifest::parse(&former.at("manifest").get()?.read_to_vec()?)?;
+        ensure!(manifest.hash()[..] == hash, "{} is not a model of this pool", former.url());
         let folder = dir.later_model_folder(&hash);
         fs::create_dir_all(&folder)?;
         let part = manifest.stages.get(evidence.summary().volunteer.stage.position());
-        Resource::at_node(&format!("{url}/model"), Some(word))
+        former
+            .at("model")
+            .resource()
             .download_part(part.context("the accused has no stage of that model")?, &folder)?;
         fs::write(folder.join(Manifest::FILE), manifest.to_json())?;
     }

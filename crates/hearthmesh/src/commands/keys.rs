@@ -3,12 +3,14 @@
 use std::{
     fs::{self, File},
     path::PathBuf,
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{
     disk::{replace, sync_name},
-    http::is_in_the_clear,
+    http::{Channel, is_in_the_clear, is_stopping},
     operator::{CopySecrets, Role, read_secret, write_secret},
 };
 use hearthmesh_model::Model;
@@ -16,6 +18,10 @@ use hearthmesh_protocol::{Identity, Notice, Peer, Pool, SignedPool};
 
 use super::{Outcome, init, register};
 use crate::settings::PoolArgs;
+
+/// A gateway that drains is asked so often whether it is done, and given up once it has missed so many questions.
+const ASK_EVERY: Duration = Duration::from_millis(250);
+const SILENCES_MAX: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,7 +43,8 @@ pub struct RotateArgs {
     /// `issuer`, `relay`, or a node as its key file is named, such as gateway-0
     whose: String,
     /// The old key was not stolen, so what it vouched for stays good. Without this, answers that a
-    /// gateway gave under its old key are no longer called `checked`, and its role's secret is replaced
+    /// gateway gave under its old key are no longer called `checked`, and its role's secret is replaced.
+    /// With it, a gateway first finishes its answers
     // Off, since a thief could have made those checks. Turn it on when a key is replaced only for
     // its age. See journal/bugs/bug-582-a-replaced-key-spoke-through-a-keeper.md.
     #[arg(long)]
@@ -92,6 +99,7 @@ pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outc
     }
     let (pool, partial) = (signing.sign(edited, &root)?, path.with_added_extension("partial"));
     signing.check(&pool)?;
+    signing.drain_retired(&pool);
     fs::create_dir_all(dir.0.join("keys"))?;
     _ = fs::remove_file(&partial);
     write_secret(&partial, &secrets)?;
@@ -114,6 +122,7 @@ pub fn publish(args: Args) -> Result<Outcome> {
         Err(_) => args.sign(pool.clone(), &args.root(&pool)?)?,
     };
     args.check(&signed)?;
+    args.drain_retired(&signed);
     if signed.text != pool.text {
         replace(&args.pool.pool, &[signed.text.as_bytes()])?;
     }
@@ -126,6 +135,24 @@ pub fn publish(args: Args) -> Result<Outcome> {
         super::revoke::give_back(&args.pool.dir(), &signed)?;
     }
     sent
+}
+
+/// Returns once `gateway`, which `next` retires, has no work left, or does not answer. Its `--drain-s` limits that.
+fn drain(gateway: &Peer, next: &SignedPool) {
+    let (door, url) = (Channel::to(gateway).at("v1/retire"), &gateway.url);
+    let mut has_begun = false;
+    let mut silences = 0;
+    while let Err(error) = door.put(next.text.as_bytes()) {
+        silences = if is_stopping(&error) { 0 } else { silences + 1 };
+        if silences == 0 && !std::mem::replace(&mut has_begun, true) {
+            println!(
+                "{url:.200} takes no more requests. Waiting for the answers that it has under way."
+            );
+        } else if silences > 0 && (!has_begun || silences > SILENCES_MAX) {
+            return println!("{url:.200} is not waited for: {error:#}");
+        }
+        thread::sleep(ASK_EVERY);
+    }
 }
 
 /// One whose users' secrets cross a network in the clear.
@@ -195,6 +222,17 @@ impl Args {
         let root = Identity::from_seed(read_secret(&path).context("give --root the root key")?);
         ensure!(root.public_key() == pool.root, "{} is another pool's root key", path.display());
         Ok(root)
+    }
+
+    /// Lets each gateway whose key `next` retires as routine finish its answers, while other nodes still listen to it.
+    fn drain_retired(&self, next: &SignedPool) {
+        if self.offline || next.routine_keys.is_empty() {
+            return;
+        }
+        let held = register::held_files(next).into_iter().map(|(_, it)| it);
+        let Some(present) = held.min_by_key(|it| it.edition) else { return };
+        let retired = present.gateways.iter().filter(|it| next.is_retired_gateway(it.key));
+        thread::scope(|scope| retired.for_each(|it| _ = scope.spawn(|| drain(it, next))));
     }
 
     /// Gateways and auditors cannot hear of an edition from the verifiers in an outage, or if it has moved them all.

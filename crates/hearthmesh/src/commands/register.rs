@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_host::{
-    http::{Resource, get, put},
+    http::{Channel, get, put},
     operator::Issuer,
 };
 use hearthmesh_protocol::{Notice, Peer, Pool, Register, SignedPool, decode, encode};
@@ -56,7 +56,7 @@ pub fn is_issuer_news(pool: &Pool) -> bool {
 fn files_at(nodes: &[Peer], pool: &Pool) -> Vec<(String, SignedPool)> {
     let held = |node: &Peer| {
         let url = url(node, "pool.toml");
-        let held = SignedPool::try_from(get(&url, None).ok()?.read_to_string().ok()?).ok()?;
+        let held = SignedPool::try_from(get(&url).ok()?.read_to_string().ok()?).ok()?;
         (held.root == pool.root).then_some((url, held))
     };
     scope(|scope| {
@@ -87,13 +87,13 @@ pub fn check_succession(next: &Pool, upgraded_at: Option<u64>) -> Result<()> {
 
 /// Whether no verifier can be reached.
 pub fn is_stopped(pool: &Pool) -> bool {
-    pool.verifiers.iter().all(|it| get(&url(it, "pool.toml"), None).is_err())
+    pool.verifiers.iter().all(|it| get(&url(it, "pool.toml")).is_err())
 }
 
 pub fn read(pool: &Pool, issuer: &Issuer) -> Result<Register> {
     let token = issuer.token_for("register")?;
     let body = |it| {
-        let body = Resource::secret_at(it, &url(it, "register"), &token).get().ok()?;
+        let body = Channel::to(it).showing(&token).at("v1/register").get().ok()?;
         body.into_with_config().read_to_vec().ok()
     };
     let body = pool.verifiers.iter().find_map(body).context("no majority of verifiers answers")?;

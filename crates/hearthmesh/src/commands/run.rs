@@ -12,10 +12,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{
     disk,
-    http::{get, is_forbidden},
+    http::{Channel, get, is_forbidden},
     operator::{PoolDir, Role},
 };
-use hearthmesh_protocol::Pool;
+use hearthmesh_protocol::{Peer, Pool};
 use hearthmesh_system::{ask_to_stop, spawn_dependent};
 use serde_json::Value;
 use tokio::{task::spawn_blocking, time::sleep};
@@ -66,7 +66,7 @@ pub async fn run(args: Args) -> Result<Outcome> {
         let url = pool.gateways[0].url.trim_end_matches('/');
         let failure = tokio::select! {
             failure = local.first_failure() => failure,
-            is_good = until_up(url, &token) => {
+            is_good = until_up(&pool.gateways[0], &token) => {
                 announce(&pool, url, &if is_good { token.clone() } else { local.new_token()? });
                 local.first_failure().await
             }
@@ -82,13 +82,14 @@ pub async fn run(args: Args) -> Result<Outcome> {
 }
 
 /// Returns once answers are audited, with whether `token` is still good. It may have been revoked, or its issuer replaced.
-async fn until_up(url: &str, token: &str) -> bool {
+async fn until_up(gateway: &Peer, token: &str) -> bool {
+    let url = gateway.url.trim_end_matches('/');
     let ask = |url: String| spawn_blocking(move || is_up(&url));
     while !matches!(ask(url.into()).await, Ok(Ok(true))) {
         sleep(LOOK_EVERY).await;
     }
-    let (url, token) = (format!("{url}/v1/tainted"), token.to_owned());
-    let is_refused = move || get(&url, Some(&token)).is_err_and(|it| is_forbidden(&it));
+    let list = Channel::to(gateway).showing(token).at("v1/tainted");
+    let is_refused = move || list.get().is_err_and(|it| is_forbidden(&it));
     !spawn_blocking(is_refused).await.is_ok_and(|it| it)
 }
 
@@ -107,8 +108,8 @@ fn announce(pool: &Pool, url: &str, token: &str) {
 }
 
 fn is_up(url: &str) -> Result<bool> {
-    get(&format!("{url}/readyz"), None)?;
-    let status = get(&format!("{url}/v1/status"), None)?.read_to_vec()?;
+    get(&format!("{url}/readyz"))?;
+    let status = get(&format!("{url}/v1/status"))?.read_to_vec()?;
     Ok(serde_json::from_slice::<Value>(&status)?["auditing"] == true)
 }
 

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use hearthmesh_protocol::Standing;
+use hearthmesh_volunteer::UNREACHABLE;
 use serde_json::json;
 
 use super::Outcome;
@@ -18,8 +19,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let home = args.home.home();
-    let ((name, standing), given) = (home.standing()?, home.given());
+    let ((name, standing, is_unreachable), given) = (home.standing()?, home.given());
+    let is_unreachable = is_unreachable && standing == Standing::Serving;
     let (words, outcome) = match standing {
+        Standing::Serving if is_unreachable => (UNREACHABLE, Outcome::Failed),
         Standing::Serving => ("serving", Outcome::Fine),
         Standing::Away if home.is_paused() => {
             ("paused; `hearthmesh resume` ends that", Outcome::Fine)
@@ -34,7 +37,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let mut all = given.to_json();
     if args.json {
         all["name"] = json!(name);
-        all["standing"] = json!(standing);
+        all["standing"] = if is_unreachable { json!("unreachable") } else { json!(standing) };
         all["paused"] = json!(home.is_paused());
         println!("{all}");
     } else {

@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result};
 use hearthmesh_gateway::api::{UsageReport, UserUsage};
-use hearthmesh_host::{date_ms, http::Resource};
+use hearthmesh_host::{date_ms, http::Channel};
 use hearthmesh_protocol::Peer;
 
-use super::{Outcome, register::url};
+use super::Outcome;
 use crate::settings::OperatorArgs;
 
 #[derive(clap::Args)]
@@ -21,7 +21,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let (pool, issuer) = args.pool.load()?;
     let token = issuer.token_for("usage")?;
     let ask = |gateway: &Peer| -> Result<UsageReport> {
-        let body = Resource::secret_at(gateway, &url(gateway, "usage"), &token).get()?;
+        let body = Channel::to(gateway).showing(&token).at("v1/usage").get()?;
         Ok(serde_json::from_slice(&body.into_with_config().read_to_vec()?)?)
     };
     let answer = |it: &Peer| ask(it).inspect_err(|why| eprintln!("{}: {why:#}", it.url)).ok();

@@ -96,7 +96,7 @@ pub fn run(args: Args) -> Result<Outcome> {
 /// The pool file at `url`, if the root of `pool` has signed it since. It may list a verifier's new key.
 fn later_edition(url: &str, pool: &Pool) -> Option<Pool> {
     let url = format!("{}/v1/pool.toml", url.trim_end_matches('/'));
-    let shown = SignedPool::try_from(get(&url, None).ok()?.read_to_string().ok()?).ok()?;
+    let shown = SignedPool::try_from(get(&url).ok()?.read_to_string().ok()?).ok()?;
     shown.is_later_than(pool).then(|| Pool::clone(&shown))
 }
 
@@ -110,7 +110,7 @@ fn fetch(url: &str, after: u64) -> Result<(Checkpoint, Vec<Verdict>)> {
 }
 
 fn get_json<T: DeserializeOwned>(url: &str) -> Result<T> {
-    let body = get(url, None).with_context(|| url.to_owned())?;
+    let body = get(url).with_context(|| url.to_owned())?;
     Ok(serde_json::from_slice(&body.into_with_config().limit(ANSWER_BYTES_MAX).read_to_vec()?)?)
 }
 

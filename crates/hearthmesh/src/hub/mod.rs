@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_host::{
     disk,
-    http::{Host, Length, Resource, is_forbidden},
+    http::{Length, Resource, is_forbidden},
 };
 use hearthmesh_model::language::{Architecture, Gguf, convert::judge_hub_folder};
 use serde::{Deserialize, Serialize};
@@ -260,6 +260,6 @@ impl Hub<'_> {
     }
 
     fn resource<'a>(&'a self, url: &'a str) -> Resource<'a> {
-        Resource { url, bearer: self.token, host: Host::Hub }
+        Resource::at_hub(url, self.token)
     }
 }

@@ -1,17 +1,21 @@
 //! Asking a trusted role's HTTP API, or a hub of models, from commands that can block.
+//!
+//! Invariant: a token is sent only on a [`Channel`], or to a hub, and never in the clear.
 
+mod channel;
 mod keyed;
 
 use std::{
     env, fs,
     io::{self, Read},
     net::IpAddr,
+    sync::Once,
     thread::sleep,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_protocol::{Peer, PublicKey};
+use hearthmesh_protocol::PublicKey;
 use ureq::{
     Agent, Body,
     config::RedirectAuthHeaders,
@@ -23,6 +27,7 @@ use ureq::{
     },
 };
 
+pub use self::channel::Channel;
 use self::keyed::KeyedConnector;
 
 /// Longer than a gateway waits for the ledger, so that its own words come through.
@@ -67,23 +72,23 @@ pub fn is_in_the_clear(url: &str) -> bool {
         && !url.parse::<Uri>().is_ok_and(|it| it.host().is_some_and(is_loopback))
 }
 
-/// The body of a successful `GET`, sent with `bearer` as its token.
-pub fn get(url: &str, bearer: Option<&str>) -> Result<Body> {
-    Resource::at_node(url, bearer).get()
+/// The body of a successful `GET` of what anybody may see.
+pub fn get(url: &str) -> Result<Body> {
+    Resource::public(url).get()
 }
 
-/// The same for a `PUT` of `body`, with no token.
+/// The same for a `PUT` of such a `body`.
 pub fn put(url: &str, body: &[u8]) -> Result<Body> {
-    Resource::at_node(url, None).call(Method::PUT, None, body).map(Response::into_body)
+    Resource::public(url).put(body)
 }
 
 /// Who is asked.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Host {
+pub(super) enum Host<'a> {
     /// One of the pool's nodes.
     Node,
-    /// One that has no certificate, and is sent nothing until it has proved this key.
-    KeyedNode(PublicKey),
+    /// One that has no certificate, and is sent nothing until it has proved one of these keys.
+    KeyedNode(&'a [PublicKey]),
     /// A site that publishes models. It is reached through the machine's proxy, if there is one.
     Hub,
 }
@@ -91,24 +96,32 @@ pub enum Host {
 /// Something to ask for.
 #[derive(Clone, Copy)]
 pub struct Resource<'a> {
-    /// Where it is.
-    pub url: &'a str,
-    /// The token to show.
-    pub bearer: Option<&'a str>,
-    /// Who has it.
-    pub host: Host,
+    url: &'a str,
+    bearer: Option<&'a str>,
+    pub(super) host: Host<'a>,
 }
 
 impl<'a> Resource<'a> {
-    /// One that only the operator may see. Neither it nor the `token` is sent in the clear, whatever the `node`'s URL.
-    pub fn secret_at(node: &Peer, url: &'a str, token: &'a str) -> Self {
-        let host = if url.starts_with("https:") { Host::Node } else { Host::KeyedNode(node.key) };
-        Self { url, bearer: Some(token), host }
+    /// One that a node shows to anybody.
+    pub fn public(url: &'a str) -> Self {
+        Self { url, bearer: None, host: Host::Node }
     }
 
-    /// One that a node has.
-    pub fn at_node(url: &'a str, bearer: Option<&'a str>) -> Self {
-        Self { url, bearer, host: Host::Node }
+    /// One that a site publishes. It is not shown the `token` if others could read that.
+    pub fn at_hub(url: &'a str, token: Option<&'a str>) -> Self {
+        static WARNED: Once = Once::new();
+        let bearer = token.filter(|_| !is_in_the_clear(url));
+        if bearer != token {
+            WARNED.call_once(|| {
+                tracing::warn!("the hub is plain HTTP, so it is not sent your token")
+            });
+        }
+        Self { url, bearer, host: Host::Hub }
+    }
+
+    /// The reply to a successful `PUT` of `body`.
+    pub fn put(self, body: &[u8]) -> Result<Body> {
+        self.call(Method::PUT, None, body).map(Response::into_body)
     }
 
     /// The body of a successful `GET`.
@@ -177,8 +190,9 @@ impl<'a> Resource<'a> {
         };
         let config = config.http_status_as_error(false).build();
         let agent = match host {
-            Host::KeyedNode(key) => {
-                let connector = ().chain(TcpConnector::default()).chain(KeyedConnector(key));
+            Host::KeyedNode(keys) => {
+                let connector =
+                    ().chain(TcpConnector::default()).chain(KeyedConnector(keys.into()));
                 Agent::with_parts(config, connector, DefaultResolver::default())
             }
             Host::Node | Host::Hub => config.new_agent(),

@@ -79,7 +79,7 @@ impl Resource<'_> {
         let found = file.metadata()?.len();
         let from = if found > 0 { format!(", from byte {found}") } else { String::new() };
         let at_most = if is_exact { "" } else { "at most " };
-        if self.host == Host::Node || bytes >= WORTH_SAYING_BYTES {
+        if self.host != Host::Hub || bytes >= WORTH_SAYING_BYTES {
             tracing::info!(target: "hearthmesh", "Fetching {name} ({at_most}{}){from}", HumanBytes(bytes));
         }
         let progress = Progress::new(format!("Fetching {name}"), bytes);

@@ -24,14 +24,19 @@ pub async fn unproved(keyring: &Keyring, body: Body) -> Result<Bytes, Problem> {
     to_bytes(body, limit).await.map_err(|_| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, why))
 }
 
-/// Makes the pool file in `body` this node's own, or says why it cannot be.
-pub async fn take_edition(keyring: &Keyring, body: Body) -> Result<SignedPool, Problem> {
+/// The pool file in `body`, if this pool's root has signed it.
+pub async fn read_edition(keyring: &Keyring, body: Body) -> Result<SignedPool, Problem> {
     let text = String::from_utf8(unproved(keyring, body).await?.into());
     let text = text.map_err(Problem::bad_request)?;
     if !Pool::is_signed(&text, keyring.pool().root) {
         return Err(Problem::bad_request("this pool's root did not sign this"));
     }
-    let next = SignedPool::try_from(text).map_err(Problem::bad_request)?;
+    SignedPool::try_from(text).map_err(Problem::bad_request)
+}
+
+/// Makes the pool file in `body` this node's own, or says why it cannot be.
+pub async fn take_edition(keyring: &Keyring, body: Body) -> Result<SignedPool, Problem> {
+    let next = read_edition(keyring, body).await?;
     keyring.adopt(&next);
     let own = keyring.pool();
     if own.text != next.text

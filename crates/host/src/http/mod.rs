@@ -15,10 +15,10 @@ mod tls;
 
 pub use capacity::kept_open_max;
 pub use client::{
-    Host, Resource, get, is_forbidden, is_in_the_clear, is_stopping, is_unavailable, put,
+    Channel, Resource, get, is_forbidden, is_in_the_clear, is_stopping, is_unavailable, put,
 };
 pub use download::Length;
-pub use editions::{take_edition, taking_editions, unproved};
+pub use editions::{read_edition, take_edition, taking_editions, unproved};
 pub use long_bodies::{LazyJson, hold_until_read};
 pub use monitor::{Monitored, Registry, monitoring, publish};
 pub use problem::{Path, Problem, Query, bearer, invited, operator_only, pass_holder};

@@ -7,6 +7,7 @@
 //! too long for its turn, in an [`Overload`], is marked as [`Excess`].
 
 mod overload;
+mod plain;
 
 use std::{
     convert::Infallible,
@@ -69,6 +70,10 @@ const REFUSED_SHARE: f64 = 0.75;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Excess;
 
+/// Marks a request that did not come over TLS.
+#[derive(Clone, Copy, Debug)]
+struct Plain;
+
 /// What all connections share.
 struct Site {
     router: Router,
@@ -103,6 +108,7 @@ pub(super) async fn serve_on(listener: TcpListener, node: &Trusted, router: Rout
     let (tls, connections) =
         (node.certificate.as_ref().is_some_and(|it| !it.is_optional), connections_max());
     tracing::info!(address = %node.http, tls, connections, "serving HTTP");
+    let router = plain::guard(router, node);
     serve_site(listener, router, node.certificate.clone(), node.keyring.clone(), connections).await;
     Ok(())
 }
@@ -195,24 +201,27 @@ impl Connection {
         stream.set_timeout(Some(MAX_STALL));
         let stream = Box::pin(stream);
         let Some(Certificate { acceptor, .. }) = certificate else {
-            return self.converse(stream).await;
+            return self.converse(stream, true).await;
         };
         let greeted = tokio::select! {
             greeted = acceptor.accept(stream) => greeted,
             () = wait_until(deadline) => return,
         };
         if let Ok(stream) = greeted {
-            self.converse(stream).await;
+            self.converse(stream, false).await;
         }
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, is_plain: bool) {
         let connection = http1::Builder::new()
             .timer(Wakeful)
             .header_read_timeout(MAX_HEAD_WAIT)
             .max_header_size(MAX_HEAD_BYTES)
             .max_buf_size(MAX_HEAD_BYTES)
-            .serve_connection(TokioIo::new(stream), service_fn(|request| self.respond(request)));
+            .serve_connection(
+                TokioIo::new(stream),
+                service_fn(|request| self.respond(request, is_plain)),
+            );
         let Ok(parts) = connection.without_shutdown().await else { return };
 
         // Closing with a refused body unread would reset the connection, and a client that is still
@@ -225,7 +234,11 @@ impl Connection {
         _ = timeout(MAX_LINGER, linger).await;
     }
 
-    async fn respond(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
+    async fn respond(
+        &self,
+        mut request: Request<Incoming>,
+        is_plain: bool,
+    ) -> Result<Response, Infallible> {
         let Site { router, keyring, public, requests, overload, .. } = &*self.site;
         self.is_streaming.store(false, Relaxed);
         // A bad token is its handler's to refuse. Here it only says whom to charge.
@@ -234,6 +247,9 @@ impl Connection {
         self.seat.queue_in(lane, user.unwrap_or(self.address), user).await;
         if overload.lock().handle_turn(at, Instant::now()) && rand::random_bool(REFUSED_SHARE) {
             request.extensions_mut().insert(Excess);
+        }
+        if is_plain {
+            request.extensions_mut().insert(Plain);
         }
         let is_read = Arc::new(AtomicBool::new(request.body().is_end_stream()));
         let request = request.map(|body| WatchedBody { body, is_read: is_read.clone() });

@@ -5,8 +5,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::future::join_all;
-use hearthmesh_host::operator::{Grant, Rights};
-use hearthmesh_protocol::{Identity, Name, Pool};
+use hearthmesh_host::{
+    http::Channel,
+    operator::{Grant, Rights},
+};
+use hearthmesh_protocol::{Identity, Name, Peer, Pool};
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response, body::Incoming, header::AUTHORIZATION, http::request::Builder};
 use hyper_util::{
@@ -64,8 +67,12 @@ impl Client {
 
     /// The base of a node's HTTP API. A volunteer has none.
     pub fn url(&self, node: Node) -> Option<&str> {
+        Some(self.peer(node)?.url.trim_end_matches('/'))
+    }
+
+    fn peer(&self, node: Node) -> Option<&Peer> {
         let (role, index) = node.seat()?;
-        Some(role.peers(&self.pool).get(index)?.url.trim_end_matches('/'))
+        role.peers(&self.pool).get(index)
     }
 
     /// Every node that serves verdicts.
@@ -128,7 +135,11 @@ impl Client {
 
     /// The evidence file of a verdict.
     pub async fn evidence(&self, from: Node, index: u64) -> Result<Bytes> {
-        self.get(from, &format!("/v1/verdicts/{index}/evidence"), Some(self.operator_token())).await
+        let peer = self.peer(from).context("a volunteer has no evidence")?;
+        let node = Channel::to(peer).showing(self.operator_token());
+        let file = node.at(&format!("v1/verdicts/{index}/evidence"));
+        let read = move || anyhow::Ok(file.get()?.into_with_config().read_to_vec()?.into());
+        timeout(READ_TIMEOUT, tokio::task::spawn_blocking(read)).await??
     }
 
     /// What is known by now of one of `user`'s answers.
@@ -139,7 +150,8 @@ impl Client {
 
     /// A node's metrics. A label is part of the name.
     pub async fn metrics(&self, node: Node) -> Result<BTreeMap<String, f64>> {
-        let page = self.get(node, "/metrics", Some(self.operator_token())).await?;
+        let scraper = self.token("scraper", 2, 0, Rights::Metrics);
+        let page = self.get(node, "/metrics", Some(scraper)).await?;
         let lines = str::from_utf8(&page)?.lines().filter_map(|line| line.split_once(' '));
         Ok(lines.filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?))).collect())
     }

@@ -6,7 +6,6 @@ use std::{
     process::Stdio,
 };
 
-use hearthmesh_host::http::get;
 use hearthmesh_judge::Evidence;
 use hearthmesh_lab::cluster::Condition;
 use hearthmesh_protocol::{Identity, Marks, Progress, Report, Settled, message::ToVerifier};
@@ -58,8 +57,7 @@ impl Ledger {
         for seat in 0..self.pool.processes.len() {
             assert_eq!(self.pool.verdicts(seat), verdicts);
             for verdict in &verdicts {
-                let path = format!("/v1/verdicts/{}/evidence", verdict["index"]);
-                let evidence = wait_for(|| self.pool.bytes(seat, &path));
+                let evidence = wait_for(|| self.pool.evidence(seat, &verdict["index"]));
                 assert_eq!(verdict["evidence_hash"], blake3::hash(&evidence).to_string());
             }
         }
@@ -288,10 +286,7 @@ fn large_tensors_reach_replicas_that_were_down_or_wiped_and_go_into_backups() {
     const ROWS: usize = 12_000;
     let mut ledger = Ledger::start(3);
     let hit = |ledger: &Ledger| ledger.runtime.block_on(ledger.feeder.save_long_hit(9, ROWS));
-    let file = |ledger: &Ledger, seat: usize| {
-        let url = format!("{}/v1/verdicts/2/evidence", ledger.pool.site.pool.verifiers[seat].url);
-        wait_for(|| get(&url, None).ok()?.into_with_config().limit(1 << 30).read_to_vec().ok())
-    };
+    let file = |ledger: &Ledger, seat: usize| wait_for(|| ledger.pool.evidence(seat, 2));
     // One hit is caught up on through a snapshot, while it is still short of a verdict.
     let away = (ledger.pool.leader().0 + 1) % 3;
     ledger.pool.kill(away);

@@ -1,6 +1,7 @@
 //! The verifiers of a pool, and nothing else of it.
 
 use std::{
+    fmt::Display,
     fs,
     path::{Path, PathBuf},
     process::{Command, Output},
@@ -9,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_host::http::get;
+use hearthmesh_host::http::{Channel, get};
 use hearthmesh_lab::{
     cluster::{Condition, Process, Site, shipped_program},
     scenario::{Node, Scenario},
@@ -70,7 +71,15 @@ impl Verifiers {
 
     pub fn bytes(&self, seat: usize, path: &str) -> Option<Vec<u8>> {
         let url = format!("{}{path}", self.site.pool.verifiers[seat].url);
-        get(&url, None).ok()?.read_to_vec().ok()
+        get(&url).ok()?.read_to_vec().ok()
+    }
+
+    /// The evidence file of the verdict with this `index`, as an operator gets it.
+    pub fn evidence(&self, seat: usize, index: impl Display) -> Option<Vec<u8>> {
+        let token = self.site.issuer.token_for("evidence").unwrap();
+        let verifier = Channel::to(&self.site.pool.verifiers[seat]).showing(token);
+        let file = verifier.at(&format!("v1/verdicts/{index}/evidence")).get().ok()?;
+        file.into_with_config().read_to_vec().ok()
     }
 
     pub fn json(&self, seat: usize, path: &str) -> Option<Value> {

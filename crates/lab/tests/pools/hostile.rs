@@ -279,7 +279,7 @@ fn hostile_peers_get_no_wrong_answer_out_and_nobody_blamed_or_stopped() {
     strangers.into_iter().for_each(|stranger| runtime.block_on(stranger).unwrap());
 
     assert!(processes.iter().all(runs));
-    let verdicts = http::get(&format!("{}/v1/verdicts?after=0", pool.gateways[0].url), None);
+    let verdicts = http::get(&format!("{}/v1/verdicts?after=0", pool.gateways[0].url));
     let verdicts: Value = serde_json::from_reader(verdicts.unwrap().as_reader()).unwrap();
     for verdict in verdicts["verdicts"].as_array().unwrap() {
         assert!(processes.iter().all(|honest| honest["name"] != verdict["volunteer"]), "{verdict}");

@@ -32,7 +32,11 @@ const PUBLIC: [&str; 10] = [
 const FOR_OPERATORS: [&str; 3] = ["/metrics", "/v1/cases", "/v1/backup"];
 
 fn get(peer: &Peer, path: &str, token: Option<&str>) -> Result<String, String> {
-    let body = http::get(&format!("{}{path}", peer.url), token).map_err(|error| error.to_string());
+    let body = match token {
+        Some(token) => http::Channel::to(peer).showing(token).at(&path[1..]).get(),
+        None => http::get(&format!("{}{path}", peer.url)),
+    };
+    let body = body.map_err(|error| error.to_string());
     Ok(String::from_utf8_lossy(&body?.read_to_vec().unwrap()).into())
 }
 

@@ -264,7 +264,7 @@ impl Thief {
     }
 
     fn flagged(&self) -> Vec<Value> {
-        let verdicts = http::get(&format!("{}/v1/verdicts", self.pool.gateways[0].url), None);
+        let verdicts = http::get(&format!("{}/v1/verdicts", self.pool.gateways[0].url));
         let verdicts: Value = serde_json::from_reader(verdicts.unwrap().as_reader()).unwrap();
         let all = verdicts["verdicts"].as_array().unwrap().iter();
         all.filter(|it| it["kind"] == "flagged").map(|it| it["volunteer"].clone()).collect()
@@ -295,8 +295,8 @@ impl Thief {
     fn mints_nothing_with(&self, keys: &[Identity]) {
         for key in keys {
             let invitation = self.forged_invitation(key);
-            let model = format!("{}/v1/join/model", self.pool.gateways[0].url);
-            let refusal = http::get(&model, Some(&Pass::new(invitation, key).to_string()));
+            let pass = Pass::new(invitation, key).to_string();
+            let refusal = ask(&self.pool.gateways[0], "v1/join/model", &pass);
             assert!(refusal.unwrap_err().to_string().starts_with("401"));
             let rights = Rights::Operator;
             let grant = Grant { rights, ..Grant::unlimited("eve", 9) };
@@ -436,7 +436,7 @@ fn a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_a
     let cluster = read_json(&thief.files.0.join("cluster.json"));
     let token = cluster["token"].as_str().unwrap();
     let get = |path: String| {
-        let body = http::get(&format!("{}/v1/{path}", thief.pool.gateways[0].url), Some(token));
+        let body = ask(&thief.pool.gateways[0], &format!("v1/{path}"), token);
         body.map_or(Value::Null, |mut it| serde_json::from_reader(it.as_reader()).unwrap())
     };
     let answer = || {
@@ -529,7 +529,7 @@ fn a_stolen_auditor_key_flags_nobody_mints_nothing_and_shields_no_cheater_from_t
     let status = format!("{}/v1/status", thief.pool.gateways[0].url);
     eventually("the gateway has no auditor", || {
         let status: Value =
-            serde_json::from_reader(http::get(&status, None).unwrap().as_reader()).unwrap();
+            serde_json::from_reader(http::get(&status).unwrap().as_reader()).unwrap();
         status["auditors"] == 0
     });
 }
@@ -564,8 +564,8 @@ fn a_stolen_auditors_forged_revocations_hold_up_no_start() {
     }
     let (_gateway, began) = (again(process("gateway:0")), Instant::now());
     thief.runtime.block_on(flood);
-    let url = format!("{}/v1/tainted", thief.pool.gateways[0].url);
-    eventually("it takes tokens", || http::get(&url, cluster["token"].as_str()).is_ok());
+    let token = cluster["token"].as_str().unwrap();
+    eventually("it takes tokens", || ask(&thief.pool.gateways[0], "v1/tainted", token).is_ok());
     assert!(began.elapsed() < Duration::from_secs(25), "it took {:?}", began.elapsed());
 }
 
@@ -746,7 +746,7 @@ fn replace_after_leaving_a_copy(thief: &mut Thief, reports: Vec<Report>) -> Runn
     eventually("its hits are recomputed", || !has_hits || refuted() >= TRIES);
     for holder in thief.pool.auditors.iter().filter(|_| !has_hits).chain(&thief.pool.gateways) {
         eventually("it is saved, or left out", || {
-            let metrics = http::get(&format!("{}/metrics", holder.url), Some(&token));
+            let metrics = ask(holder, "metrics", &token);
             metrics.is_ok_and(|mut it| it.read_to_string().unwrap().contains("findings_waiting 0"))
         });
     }
@@ -772,7 +772,7 @@ fn check_that_waiting_hits_outlive_a_thief(pretends: bool) {
     let cluster = read_json(&thief.files.0.join("cluster.json"));
     let start = |name| again(thief.processes.iter().find(|it| it["name"] == name).unwrap());
     let get = |path| {
-        let body = http::get(&format!("{}/v1/{path}", thief.pool.gateways[0].url), None);
+        let body = http::get(&format!("{}/v1/{path}", thief.pool.gateways[0].url));
         body.unwrap().read_to_string().unwrap()
     };
     let status = |of: &str| serde_json::from_str::<Value>(&get("status")).unwrap()[of].clone();
@@ -798,4 +798,14 @@ fn check_that_waiting_hits_outlive_a_thief(pretends: bool) {
     assert!(thief.flagged().is_empty());
     let _auditor = start("auditor:0");
     eventually("the cheater is flagged", || thief.flagged() == ["s1-0"]);
+}
+
+/// In plain HTTP, as a user's program would: the node may have another key by now.
+fn ask(node: &Peer, path: &str, token: &str) -> anyhow::Result<ureq::Body> {
+    let agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    let agent = agent.timeout_global(Some(Duration::from_secs(6))).build().new_agent();
+    let request = agent.get(format!("{}/{path}", node.url));
+    let response = request.header("Authorization", format!("Bearer {token}")).call()?;
+    anyhow::ensure!(response.status().is_success(), "{}", response.status());
+    Ok(response.into_body())
 }

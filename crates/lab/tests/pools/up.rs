@@ -71,7 +71,7 @@ pub fn runs(process: &Value) -> bool {
 
 fn serves_verdicts(process: &Value) -> bool {
     let url = format!("{}/v1/verdicts?after=0", process["url"].as_str().unwrap());
-    hearthmesh_host::http::get(&url, None).is_ok()
+    hearthmesh_host::http::get(&url).is_ok()
 }
 
 #[test]

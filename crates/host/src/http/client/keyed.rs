@@ -16,9 +16,9 @@ use ureq::{
     },
 };
 
-/// Sends nothing to anybody but the holder of this key.
+/// Sends nothing to anybody but the holder of one of these keys.
 #[derive(Debug)]
-pub(super) struct KeyedConnector(pub PublicKey);
+pub(super) struct KeyedConnector(pub Vec<PublicKey>);
 
 pub(super) struct KeyedTransport {
     buffers: LazyBuffers,
@@ -36,7 +36,7 @@ impl<In: Transport> Connector<In> for KeyedConnector {
         let Some(plain) = plain else { return Ok(None) };
         // The key says who answers, so no name is sent or checked.
         let name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-        let mut conn = ClientConnection::new(demanding_key(self.0)?.into(), name)?;
+        let mut conn = ClientConnection::new(demanding_key(self.0.clone())?.into(), name)?;
         let mut sock = TransportAdapter::new(plain.boxed(), details.current_time.clone());
         sock.set_timeout(details.timeout);
         conn.complete_io(&mut sock).map_err(|why| {
