@@ -4,6 +4,7 @@
 //! A stream that breaks off is such a failure, and is asked for again from its start.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -187,21 +188,60 @@ impl Failover {
         silent
     }
 
-    /// Every gateway, from one that is not shunned if there is one.
-    fn order(&self) -> impl Iterator<Item = usize> + use<> {
-        let (count, now_s) = (self.gateways.len(), self.clock.now_s());
-        let from = move |first| (first..first + count).map(move |index| index % count);
-        let open = |gateway: &usize| self.open.get(*gateway).map(Arc::strong_count);
-        let drawn = from(rand::random_range(0..count)).min_by_key(open).unwrap_or_default();
-        let first =
-            from(drawn).find(|gateway| match &mut self.gateways[*gateway].lock().shunned_until_s {
-                Some(until_s) if *until_s > now_s => false,
-                Some(until_s) => {
-                    *until_s = now_s + SHUN_S;
-                    true
-                }
-                None => true,
-            });
-        from(first.unwrap_or(drawn))
+    /// Every gateway, from one that is not shunned if there is one. A balancer chooses anew for each try.
+    fn order(&self) -> impl Iterator<Item = usize> {
+        let count = self.gateways.len();
+        let mut untried = VecDeque::from_iter(0..count);
+        untried.rotate_left(rand::random_range(0..count));
+        std::iter::from_fn(move || {
+            if untried.len() == count || !self.open.is_empty() {
+                let now_s = self.clock.now_s();
+                let open = |gateway: usize| self.open.get(gateway).map_or(0, Arc::strong_count);
+                turn_to_best(&mut untried, open, |it| self.gateways[it].lock().takes_one(now_s));
+            }
+            untried.pop_front()
+        })
+    }
+}
+
+impl Standing {
+    /// Whether it gets a request now.
+    fn takes_one(&mut self, now_s: f64) -> bool {
+        match &mut self.shunned_until_s {
+            Some(until_s) if *until_s > now_s => false,
+            Some(until_s) => {
+                *until_s = now_s + SHUN_S;
+                true
+            }
+            None => true,
+        }
+    }
+}
+
+/// Turns a ring of `gateways` to the first with the fewest `open` requests, of those that take one.
+fn turn_to_best(
+    gateways: &mut VecDeque<usize>,
+    open: impl Fn(usize) -> usize,
+    takes_one: impl Fn(usize) -> bool,
+) {
+    let mut places = Vec::from_iter(0..gateways.len());
+    places.sort_by_cached_key(|at| open(gateways[*at]));
+    let best = places.iter().find(|at| takes_one(gateways[**at])).or(places.first());
+    gateways.rotate_left(best.copied().unwrap_or(0));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_living_share_the_load_evenly_though_a_dead_gateway_has_the_fewest_open() {
+        let mut open = [0, 30, 20, 10];
+        for _ in 0..240 {
+            let mut gateways = VecDeque::from_iter(0..open.len());
+            turn_to_best(&mut gateways, |it| open[it], |it| it != 0);
+            open[gateways[0]] += 1;
+        }
+        assert_eq!(open, [0, 100, 100, 100]);
     }
 }
