@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Result};
 use async_trait::async_trait;
 use hearthmesh_dispatch::{
-    Payload, SessionError,
+    Payload, Release, SessionError,
     canary::{self, Bursts, Coin},
 };
 use hearthmesh_model::Tensor;
@@ -36,9 +36,10 @@ use tokio::{
 };
 
 use super::{
+    Gateway,
     driver::{Output, Request, carry},
     held::StandIn,
-    state::Core,
+    state::{Core, State},
 };
 use crate::{
     generator::Generator,
@@ -296,6 +297,14 @@ impl Canaries {
         self.core.lock().counters.canaries += 1;
         request.payload = Payload { canary: true, repeat: false, ..request.payload };
         std::mem::replace(&mut request.prompt, made_up)
+    }
+}
+
+impl Gateway {
+    /// Whether a canary that took the place of this checked `answer` would have been made again, were it real.
+    pub(crate) fn has_spoilt_canary(&self, answer: u64) -> bool {
+        let State { dispatcher, records, .. } = &*self.core.lock();
+        records.canaries_of(answer).iter().any(|it| dispatcher.release_of(*it) == Release::Never)
     }
 }
 

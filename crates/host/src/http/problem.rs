@@ -13,7 +13,7 @@ use hearthmesh_dispatch::SessionError;
 use hearthmesh_ledger::Refusal;
 use hearthmesh_protocol::{Pass, PublicKey, Terms, message::Unavailable};
 use serde::de::DeserializeOwned;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     Keyring,
@@ -33,12 +33,15 @@ pub struct Problem {
     pub param: Option<String>,
     /// How long the same request would still be refused, as far as that is known.
     pub wait: Duration,
+    /// Further fields for a language API's error object.
+    pub details: Vec<(&'static str, Value)>,
 }
 
 impl Problem {
     /// Any refusal.
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string(), code: None, param: None, wait: Duration::ZERO }
+        let (code, param, wait, details) = Default::default();
+        Self { status, message: message.to_string(), code, param, wait, details }
     }
 
     /// A 400.
@@ -54,6 +57,12 @@ impl Problem {
     /// Names the parameter at fault, and gives it a code.
     pub fn of(self, param: &str, code: &'static str) -> Self {
         Self { param: Some(format!("{param:.64}")), code: Some(code), ..self }
+    }
+
+    /// With one more of its `details`.
+    pub fn with(mut self, key: &'static str, value: impl Into<Value>) -> Self {
+        self.details.push((key, value.into()));
+        self
     }
 
     /// A 404.

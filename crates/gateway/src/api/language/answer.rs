@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hearthmesh_text::{CallReader, Part, Pick};
+use hearthmesh_text::{Allowed, CallReader, Part, Pick};
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 
@@ -27,6 +27,8 @@ pub(super) struct Answer {
     pub choices: Vec<Choice>,
     /// Each prompt counts once, however many choices it has.
     pub prompt_tokens: usize,
+    /// The same for all its choices.
+    allowed: Allowed,
 }
 
 pub(super) struct Choice {
@@ -136,7 +138,14 @@ impl Answer {
             }));
         }
         let prompt_tokens = settings.iter().map(|it| it.prompt.len()).sum();
-        Self { model, receipt: String::new(), created, choices, prompt_tokens }
+        Self {
+            model,
+            receipt: String::new(),
+            created,
+            choices,
+            prompt_tokens,
+            allowed: settings[0].allowed.clone(),
+        }
     }
 
     /// Reads the next `tokens` of a `choice`.
@@ -149,6 +158,14 @@ impl Answer {
             stretch.picks.push(piece.pick);
         }
         stretch
+    }
+
+    /// Whether a choice that has these `tokens` calls a tool, or begins to. Nothing is read by this.
+    pub fn calls_in(&self, tokens: &[Token]) -> bool {
+        let mut reader = CallReader::new(self.model.text.calls(), &self.allowed);
+        let mut parts =
+            tokens.iter().flat_map(|it| reader.push(&it.piece.text, it.piece.finish.is_some()));
+        parts.any(|it| matches!(it, Part::Call(_)))
     }
 
     /// So far. What was cached is known once there is the `hearthmesh` object to say so.

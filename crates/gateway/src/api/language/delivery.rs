@@ -25,7 +25,7 @@ use super::{
     answer::Token,
     endpoint::Event,
     prepare::Purpose,
-    running::{Running, Update},
+    running::{Made, Running, Update},
     streams::Streams,
 };
 use crate::api::{admission::Slot, state::RECEIPT};
@@ -109,25 +109,21 @@ impl Service {
 async fn whole(mut running: Running, first: Token) -> Result<Response, Problem> {
     let mut choices = Vec::from_iter(running.answer.choices.iter().map(|_| Vec::new()));
     let mut update = Update::Token(first);
-    let about = loop {
+    let made = loop {
         match update {
-            Update::Token(token) => {
-                let tokens = &mut choices[token.piece.choice];
-                if token.piece.is_first {
-                    tokens.clear();
-                }
-                tokens.push(token);
-            }
-            Update::End(about) => break about?,
+            Update::Token(token) => choices[token.piece.choice].push(token),
+            Update::End(made) => break *made?,
         }
         update = running.next().await.expect("the end comes first");
     };
-    let Running { mut answer, mut writer, slot, service, .. } = running;
+    let choices =
+        choices.into_iter().enumerate().map(|(at, tokens)| running.answer.read(at, tokens));
+    let mut choices = Vec::from_iter(choices);
+    let about = running.hand_over(made, &mut choices).await?;
+    let Running { answer, mut writer, slot, service, .. } = running;
     // Unless the prompt is written out too, this takes little beside what the tokens took.
     let is_long = writer.repeats_prompt();
     let write = move || {
-        let choices = choices.into_iter().enumerate().map(|(at, tokens)| answer.read(at, tokens));
-        let choices = Vec::from_iter(choices);
         let json = writer.whole(&answer, choices, &about);
         ([(RECEIPT, answer.receipt)], json).into_response()
     };
@@ -143,22 +139,27 @@ fn events(running: Running, first: Token) -> impl Stream<Item = Event> {
             Some(first) => Update::Token(first),
             None => running.next().await?,
         };
-        let Running { answer, writer, service, .. } = &mut running;
         let events = match update {
             Update::Token(token) => {
-                let stretch = answer.read(token.piece.choice, [token]);
-                writer.go_on(answer, stretch)
+                let stretch = running.answer.read(token.piece.choice, [token]);
+                running.writer.go_on(&running.answer, stretch)
             }
-            Update::End(Ok(about)) => writer.end(answer, &about),
-            Update::End(Err(mut problem)) => {
-                problem.message.insert_str(0, "the answer broke off: ");
-                service.api.tally.refused(&problem);
-                writer.break_off(answer, &problem)
-            }
+            Update::End(made) => end(&mut running, made).await,
         };
         Some((stream::iter(events), (running, None)))
     });
     batches.flatten()
+}
+
+async fn end(running: &mut Running, made: Result<Box<Made>, Problem>) -> Vec<Event> {
+    match async { running.hand_over(*made?, &mut []).await }.await {
+        Ok(about) => running.writer.end(&running.answer, &about),
+        Err(mut problem) => {
+            problem.message.insert_str(0, "the answer broke off: ");
+            running.service.api.tally.refused(&problem);
+            running.writer.break_off(&running.answer, &problem)
+        }
+    }
 }
 
 fn frame(Event { name, data }: Event) -> sse::Event {

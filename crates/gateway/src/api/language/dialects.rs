@@ -15,7 +15,7 @@ use super::{
     request::Request,
     responses::{self, Recall},
 };
-use crate::literals;
+use crate::{api::state::RECEIPT, literals};
 
 impl Endpoint {
     /// Reads a request's `body`. It may refer to what its user can `recall`.
@@ -33,28 +33,34 @@ impl Endpoint {
 
     /// An HTTP error in this API's form.
     pub(super) fn refuse(self, problem: Problem) -> Response {
-        let body = match self {
-            Self::Messages => messages::error(&problem),
-            _ => openai_error(&problem),
+        let body = self.error(&problem);
+        let receipt = body["error"]["receipt"].as_str().map(|it| [(RECEIPT, it.to_owned())]);
+        (problem.into_response().into_parts().0, receipt, Json(body)).into_response()
+    }
+
+    fn error(self, problem: &Problem) -> Value {
+        let mut body = match self {
+            Self::Messages => messages::error(problem),
+            _ => openai_error(problem),
         };
-        (problem.into_response().into_parts().0, Json(body)).into_response()
+        for (key, value) in &problem.details {
+            body["error"][key] = value.clone();
+        }
+        body
     }
 
     /// The same as an event, for a stream whose head has gone. It has what the head would have said.
     pub(super) fn error_event(self, problem: &Problem, sequence_number: usize) -> Event {
-        let with_head = |mut body: Value| {
-            body["error"]["status"] = problem.status.as_u16().into();
-            if let Some(wait_s) = problem.retry_after_s() {
-                body["error"]["retry_after"] = wait_s.into();
-            }
-            body
-        };
+        let mut event = self.error(problem);
+        event["error"]["status"] = problem.status.as_u16().into();
+        if let Some(wait_s) = problem.retry_after_s() {
+            event["error"]["retry_after"] = wait_s.into();
+        }
         match self {
-            Self::Chat | Self::Text => Event::unnamed(with_head(openai_error(problem))),
-            Self::Messages => Event::named(with_head(messages::error(problem))),
+            Self::Chat | Self::Text => Event::unnamed(event),
+            Self::Messages => Event::named(event),
             // OpenAI documents the error's fields in the event itself, and sends them under `error`.
             Self::Responses => {
-                let mut event = with_head(openai_error(problem));
                 for key in ["code", "message", "param"] {
                     event[key] = event["error"][key].clone();
                 }

@@ -1,5 +1,6 @@
 //! The APIs that a gateway speaks, and what each one's writer has to do. No I/O.
 
+use futures::future::BoxFuture;
 use hearthmesh_host::http::{LazyJson, Problem};
 use serde_json::Value;
 
@@ -40,6 +41,15 @@ impl Event {
 pub(super) trait Writer: Send {
     /// The events for the next `stretch` of a stream.
     fn go_on(&mut self, answer: &Answer, stretch: Stretch) -> Vec<Event>;
+
+    /// Saves what later requests may refer to. Awaited before `end`, with no `choices`, and before `whole`.
+    fn store(
+        &mut self,
+        _answer: &Answer,
+        _choices: &mut [Stretch],
+    ) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
 
     /// A stream's last events, once its sessions have ended.
     fn end(&mut self, answer: &Answer, about: &Value) -> Vec<Event>;

@@ -10,6 +10,7 @@
 //! - Every token of a prompt or an answer is paid for, however the request ends.
 
 mod answer;
+mod checked;
 mod comparers;
 mod completions;
 mod conversation;

@@ -1,6 +1,6 @@
 //! A request's sessions under way, as its user sees them.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use futures::FutureExt;
 use hearthmesh_dispatch::CheckError;
@@ -10,7 +10,8 @@ use tokio::sync::oneshot;
 
 use super::{
     Service,
-    answer::{Answer, CACHED, Token},
+    answer::{Answer, CACHED, Stretch, Token},
+    checked,
     endpoint::Writer,
     prepare::{CHECK_PRICE, Prepared, finish},
     request::Fitted,
@@ -32,8 +33,12 @@ pub(super) struct Running {
     pub streams: bool,
     pub slot: Arc<Slot>,
     pub service: Service,
+    /// Nothing leaves until it has been [`checked`].
+    awaits_check: bool,
+    /// All of an answer that may be made again, from its sessions' end until it has been read.
+    gathered: Option<VecDeque<Update>>,
     reader: Reader,
-    sessions: Option<oneshot::Receiver<Result<Made, Problem>>>,
+    sessions: Option<oneshot::Receiver<Result<Box<Made>, Problem>>>,
     /// The choices that have no token yet.
     prefilling: Vec<usize>,
     /// How many of the likeliest tokens go with each of a prompt's scores.
@@ -41,7 +46,7 @@ pub(super) struct Running {
 }
 
 /// An answer whose sessions have ended.
-struct Made {
+pub(super) struct Made {
     served: Served,
     /// What the response's `hearthmesh` object has beside its [`About`].
     more: Value,
@@ -49,8 +54,7 @@ struct Made {
 
 pub(super) enum Update {
     Token(Token),
-    /// With the response's `hearthmesh` object.
-    End(Result<Value, Problem>),
+    End(Result<Box<Made>, Problem>),
 }
 
 impl Running {
@@ -59,6 +63,7 @@ impl Running {
         let Fitted { settings, manner, form, .. } = fitted;
         let answer = Answer::new(service.completions.model.clone(), &settings, manner.created);
         let sampling = settings[0].sampling;
+        let awaits_check = manner.assurance.check && !settings[0].allowed.tools.is_empty();
         let seed = settings[0].seeds.as_deref().map_or(json!(sampling.seed), |it| json!(it));
         let prompts =
             answer.choices.iter().map(|it| (rows[it.prompt_index].clone(), it.prompt.clone()));
@@ -71,19 +76,24 @@ impl Running {
             let caller = Caller {
                 user: held.user,
                 exact,
-                streams: manner.streams,
+                streams: manner.streams && !awaits_check,
                 check,
                 cache_key: manner.cache_key,
                 declared: manner.declared,
                 asked: Some(asked),
             };
-            let served = api.core.generate(caller, &prompts, &mut choices, at_once).await;
+            let served = if awaits_check {
+                checked::generate(&api, caller, &prompts, &mut choices, at_once).await
+            } else {
+                let served = api.core.generate(caller, &prompts, &mut choices, at_once).await;
+                served.map(|it| (it, None)).map_err(Problem::from)
+            };
             let was_cancelled = choices.iter().any(Completion::was_cancelled);
             let picked: usize = choices.iter().map(Completion::picked).sum();
             let taken_back: usize = choices.iter().map(|it| it.rows_taken_back).sum();
             let (grammars_cost, kept) =
                 finish(choices.into_iter().filter_map(|it| it.grammar).collect()).await;
-            let served = kept.and(served.map_err(Problem::from));
+            let served = kept.and(served);
 
             // A pool that gave no token charges for none, unless it was the user who broke off.
             let is_read = picked > 0 || was_cancelled;
@@ -94,23 +104,26 @@ impl Running {
             api.tally.prompt_tokens.inc_by(read as u64);
             api.tally.answer_tokens.inc_by(picked as u64);
             // A failed answer's routes are not known here, but each gave a token.
-            let further = |it: &Served| {
+            let further = |(it, _): &(Served, _)| {
                 it.route
                     .len()
                     .saturating_sub(it.entry.receipt.first_route.len())
                     .div_ceil(api.node.pool.stages)
             };
             routes.settle(&api.admission, served.as_ref().map_or(picked, further));
-            let served = served?;
+            let (served, found) = served?;
             api.tally.answered(api.book.peek(&served.entry.receipt), started.elapsed());
             let mut more = json!({ "seed": seed, CACHED: served.cached_tokens });
             if checks {
-                more["check"] = await_check(&api, served.entry.receipt).await;
+                more["check"] = match found {
+                    Some(found) => found,
+                    None => await_check(&api, served.entry.receipt).await,
+                };
                 if more["check"] != failure(CheckError::Unable) {
                     held.settle(0, CHECK_PRICE * (read + picked));
                 }
             }
-            Ok(Made { served, more })
+            Ok(Box::new(Made { served, more }))
         };
         // Its room is held through its check, so that a user's checks wait behind that user's own.
         let held = slot.clone();
@@ -123,6 +136,8 @@ impl Running {
             streams: manner.streams,
             slot,
             service,
+            awaits_check,
+            gathered: None,
             reader,
             sessions: Some(sessions),
             likeliest: sampling.logprobs.unwrap_or(0),
@@ -131,10 +146,50 @@ impl Running {
 
     /// None after the end.
     pub async fn next(&mut self) -> Option<Update> {
+        if self.streams && !self.awaits_check {
+            return self.receive().await;
+        }
+        if self.gathered.is_none() {
+            self.gathered = Some(self.gather().await);
+        }
+        self.gathered.as_mut()?.pop_front()
+    }
+
+    /// The tokens of its last making, choice by choice, and then its end. Only the end, if that is an error.
+    async fn gather(&mut self) -> VecDeque<Update> {
+        let mut choices = Vec::from_iter(self.answer.choices.iter().map(|_| Vec::new()));
+        let mut end = loop {
+            match self.receive().await.expect("the end comes first") {
+                Update::Token(token) => {
+                    let tokens = &mut choices[token.piece.choice];
+                    if token.piece.is_first {
+                        tokens.clear();
+                    }
+                    tokens.push(token);
+                }
+                Update::End(end) => break end,
+            }
+        };
+        if self.awaits_check {
+            let calls = choices.iter().any(|it| self.answer.calls_in(it));
+            end = end.and_then(|made| {
+                checked::vet(&self.service.api, &made.served, &made.more["check"], calls)
+                    .map(|()| made)
+            });
+        }
+        let tokens = choices.into_iter().flatten().filter(|_| end.is_ok());
+        let mut updates = VecDeque::from_iter(tokens.map(Update::Token));
+        updates.push_back(Update::End(end));
+        updates
+    }
+
+    async fn receive(&mut self) -> Option<Update> {
         // While the reader is the one behind, its connection counts as idle.
         let Some(mut piece) = keep_open(self.reader.pieces.recv()).await else {
-            let end = keep_open(self.sessions.take()?).await;
-            return Some(Update::End(self.hand_over(end.expect("a panic ends the process")).await));
+            let end = keep_open(self.sessions.take()?).await.expect("a panic ends the process");
+            // An answer that was made again has another receipt.
+            end.iter().for_each(|it| self.answer.receipt.clone_from(&it.served.entry.id));
+            return Some(Update::End(end));
         };
         if self.answer.receipt.is_empty() {
             self.answer.receipt = self.reader.receipt.get().cloned().unwrap_or_default();
@@ -152,16 +207,26 @@ impl Running {
         Some(Update::Token(Token { piece, scores }))
     }
 
-    /// The label is taken only now, since a slow reader may get here long after the sessions' end.
-    async fn hand_over(&mut self, made: Result<Made, Problem>) -> Result<Value, Problem> {
-        let Made { served, mut more } = made?;
-        // An answer that was made again has another receipt.
-        self.answer.receipt.clone_from(&served.entry.id);
+    /// Gives the response's `hearthmesh` object, once the `choices` that are yet to be written are stored. The
+    /// label is taken only now, since a slow reader may get here long after the sessions' end.
+    pub async fn hand_over(
+        &mut self,
+        made: Made,
+        choices: &mut [Stretch],
+    ) -> Result<Value, Problem> {
+        let Made { served, mut more } = made;
+        if let Some(storing) = self.writer.store(&self.answer, choices) {
+            keep_open(storing).await;
+        }
         let about = About::of(&self.service.api, &served).await;
         if let (Some(more), Value::Object(about)) = (more.as_object_mut(), json!(about)) {
             more.extend(about);
         }
         explain_check(&mut more);
+        if self.awaits_check {
+            // A verdict may have come since.
+            checked::vet(&self.service.api, &served, &more["check"], false)?;
+        }
         Ok(more)
     }
 }
