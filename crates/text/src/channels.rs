@@ -60,6 +60,13 @@ pub(super) fn uses(token: &str) -> bool {
     FRAMES.iter().any(|frame| frame.contains(token))
 }
 
+/// The bytes at the start of `text` that frame a message of the assistant's words.
+pub(super) fn before_words(text: &str) -> usize {
+    let rest = text.strip_prefix(NEXT).unwrap_or(text);
+    let words = [FINAL, FINAL_JSON, REMARK].iter().find_map(|it| rest.strip_prefix(it));
+    text.len() - words.unwrap_or(rest).len()
+}
+
 /// Gives `tool` an empty description if it has none, since the template fails without one.
 pub(super) fn describe(tool: &mut Value) {
     if tool["function"].is_object() && tool["function"]["description"].is_null() {

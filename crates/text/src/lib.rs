@@ -16,6 +16,7 @@ mod template;
 mod thinking;
 mod tokenizer;
 mod tools;
+mod veil;
 mod vocabulary;
 
 use std::collections::BTreeSet;
@@ -35,6 +36,7 @@ pub use tools::{Allowed, CallFormat, CallReader, Part, Tool};
 use self::{
     history::Fit,
     tokenizer::Tokenizer,
+    veil::Veil,
     vocabulary::{Kind, Scheme, Space, Vocabulary},
 };
 
@@ -105,6 +107,7 @@ pub struct Text {
     fits: BTreeSet<Fit>,
     /// None if the model does not think.
     marks: Option<Marks>,
+    veil: Veil,
     thinking_key: &'static str,
     chat_stops: &'static [&'static str],
 }
@@ -154,10 +157,17 @@ impl Text {
             Kind::Normal | Kind::Added | Kind::Byte => SHOWN,
             Kind::Control | Kind::Unknown | Kind::Unused => HIDDEN,
         });
+        let templates = tool_template.iter().chain([&template]).map(Template::source);
+        let sources = templates
+            .chain(calls.marks())
+            .chain(marks.iter().flat_map(|it| [it.open(), it.close()]));
+        let are_marks = veil::marks_among(&vocabulary, &Vec::from_iter(sources));
+        let veiled = tokens.iter().zip(&are_marks).filter(|it| *it.1).map(|it| it.0.as_str());
         let mut text = Self {
+            veil: Veil::new(veiled, marks),
             visibility: visibility.collect(),
             seal: Seal::default(),
-            tokenizer: Tokenizer::new(&vocabulary)?,
+            tokenizer: Tokenizer::new(&vocabulary, &are_marks)?,
             adds_space: matches!(
                 vocabulary.scheme,
                 Scheme::SentencePiece { space: Space::BeforeEach, .. }
@@ -196,19 +206,18 @@ impl Text {
 
     /// Those, after the token that starts a prompt if the model has one.
     pub fn prompt(&self, text: &str) -> Result<Vec<u32>, TextError> {
-        self.encode_after(self.start, text)
+        Ok(self.after(self.start, self.tokenizer.encode(text)?))
     }
 
-    /// The same for the `text` of a [conversation](Self::conversation).
+    /// The same for the `text` of a [conversation](Self::conversation), whose veiled marks are plain text.
     pub fn chat_prompt(&self, text: &str) -> Result<Vec<u32>, TextError> {
-        self.encode_after(self.chat_start, text)
+        Ok(self.after(self.chat_start, self.tokenizer.encode_veiled(text)?))
     }
 
-    fn encode_after(&self, start: Option<u32>, text: &str) -> Result<Vec<u32>, TextError> {
-        let mut tokens = self.tokenizer.encode(text)?;
+    fn after(&self, start: Option<u32>, mut tokens: Vec<u32>) -> Vec<u32> {
         tokens.splice(..0, start.filter(|start| tokens.first() != Some(start)));
         self.assert_intact();
-        Ok(tokens)
+        tokens
     }
 
     /// The prompt for the assistant's next turn.
@@ -238,7 +247,8 @@ impl Text {
         let lengths = (3..usize::BITS).map(|doublings| limit << doublings);
         let starts =
             lengths.take_while(|it| *it < text.len()).map(|it| text.floor_char_boundary(it));
-        let is_long = |start: &&str| self.encode(start).is_ok_and(|it| it.len() > 2 * limit);
+        let is_long =
+            |start: &&str| self.tokenizer.encode_veiled(start).is_ok_and(|it| it.len() > 2 * limit);
         starts.map(|length| &text[..length]).find(is_long).unwrap_or(text)
     }
 

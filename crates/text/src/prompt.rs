@@ -1,6 +1,8 @@
 //! From a conversation to the text of its prompt.
 //!
-//! Invariant: every system message, word, call, result and tool is in the prompt, or there is no prompt.
+//! Invariants:
+//! - Every system message, word, call, result and tool is in the prompt, or there is no prompt.
+//! - Each mark in it is the template's, or one of those around the assistant's thinking.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +13,7 @@ use super::{
     history::{self, Fit},
     losses::Marked,
     results,
+    veil::Cover,
 };
 
 /// What a template is given beside the messages.
@@ -25,6 +28,7 @@ impl Text {
     /// The text of the prompt for the assistant's next turn, for `messages` and `tools` as OpenAI writes
     /// them, except that a call's arguments are an object. The template also gets the `variables`, and
     /// `time_s` since 1970. A conversation that it refuses, or would leave a part out of, is rewritten to suit it.
+    /// Marks in any of those are veiled, so the text is only for [`chat_prompt`](Self::chat_prompt).
     pub fn conversation(
         &self,
         messages: Vec<Value>,
@@ -40,25 +44,35 @@ impl Text {
         }
         let mut messages = results::follow_calls(messages)?;
         history::move_thinking(&mut messages, self.thinking_key);
-        for answer in messages.iter_mut().filter(|it| it["role"] == "assistant") {
-            if let (Some(marks), Value::String(words)) = (self.marks, &mut answer["content"]) {
-                marks.disguise_quoted(words);
-            }
-        }
+        let variables = Value::Object(variables);
+        let veiled = |cover| {
+            let messages = Vec::from_iter(messages.iter().map(|it| self.veil.message(it, cover)));
+            let tools = Vec::from_iter(tools.iter().map(|it| self.veil.value(it, cover)));
+            (messages, tools, self.veil.value(&variables, cover))
+        };
+        let write = |(messages, tools, variables): &(Vec<Value>, Vec<Value>, Value)| {
+            let variables = variables.as_object().expect("it stays an object");
+            self.write(messages, Setting { tools, variables, time_s })
+        };
+        let (usual, strict) = (veiled(Cover::Marks), veiled(Cover::Openers));
+        let prompt = write(&usual)?;
+        Ok(if usual == strict { prompt } else { self.veil.choose(prompt, &write(&strict)?) })
+    }
+
+    /// With tools and calls as the template writes them, or else spelt out in the messages.
+    fn write(&self, messages: &[Value], setting: Setting) -> Result<String, TextError> {
         let of_tools = |it: &Value| it["role"] == "tool" || it["tool_calls"].is_array();
-        let has_tools = !tools.is_empty() || messages.iter().any(of_tools);
-        let setting = Setting { tools: &tools, variables: &variables, time_s };
+        let has_tools = !setting.tools.is_empty() || messages.iter().any(of_tools);
         let spelt_out = || {
-            let messages = self.calls().spell_out(&messages, &tools);
+            let messages = self.calls().spell_out(messages, setting.tools);
             self.render_whole(&messages, Setting { tools: &[], ..setting })
         };
-        let native = || match self.render_whole(&messages, setting) {
+        let native = || match self.render_whole(messages, setting) {
             // Some templates can write only the plainest schemas and arguments.
             Err(TextError::Refused(_) | TextError::LeftOut(_)) if has_tools => spelt_out(),
             done => done,
         };
-        let prompt = if has_tools && !self.calls.is_native { spelt_out() } else { native() }?;
-        Ok(self.marks.map(|marks| marks.reveal_quoted(&prompt)).unwrap_or(prompt))
+        if has_tools && !self.calls.is_native { spelt_out() } else { native() }
     }
 
     /// Adds fits until the template takes `messages`, and writes all of them.
@@ -131,7 +145,9 @@ impl Text {
     pub fn add_thought(&self, prompt: &mut String, thought: &str) -> Result<(), TextError> {
         if !thought.is_empty() {
             let lost = || TextError::LeftOut("the thinking in the assistant's last message".into());
-            self.marks.ok_or_else(lost)?.add_thought(prompt, thought);
+            self.marks
+                .ok_or_else(lost)?
+                .add_thought(prompt, &self.veil.text(thought, Cover::Marks));
         }
         Ok(())
     }
@@ -139,6 +155,8 @@ impl Text {
     /// Ends a chat's `prompt` with the assistant's first `words`, if there are any. Gives whether what
     /// the model then writes begins with thinking.
     pub fn prefill(&self, prompt: &mut String, words: &str) -> Thinking {
+        let is_open = matches!(self.thinking(prompt), Thinking::Begun(_));
+        let words = &self.veil.answer(words, is_open, Cover::Marks);
         match self.marks {
             Some(marks) if !words.is_empty() => marks.prefill(prompt, words),
             _ => {

@@ -19,8 +19,6 @@ const MARKS: [(&str, &str); 6] = [
 ];
 /// Models write these, and their closing ones, on lines of their own.
 const MARKS_ON_LINES: [&str; 2] = ["<think>", "<thought>"];
-/// Digits, since no template escapes those.
-const DISGUISE: &str = "840917362550418273094651";
 /// Around a mark these belong to neither the thinking nor the answer.
 pub(super) const BLANKS: [char; 4] = [' ', '\t', '\r', '\n'];
 /// Any number of them, in llguidance's Lark.
@@ -31,7 +29,7 @@ pub(super) const BLANKS_RULE: &str = r"/[ \t\r\n]*/";
 pub struct Marks(usize);
 
 impl Marks {
-    const CHANNELS: Self = Self(MARKS.len() - 1);
+    pub(super) const CHANNELS: Self = Self(MARKS.len() - 1);
 
     /// Those that the `source` of a template names, if any.
     pub(super) fn of(source: &str) -> Option<Self> {
@@ -56,18 +54,6 @@ impl Marks {
 
     pub(super) fn close(self) -> &'static str {
         MARKS[self.0].1
-    }
-
-    /// Hides the closing mark in an earlier `answer` that only quotes it, since templates drop all before it.
-    pub(super) fn disguise_quoted(self, answer: &mut String) {
-        if !answer.trim_start_matches(BLANKS).starts_with(self.open()) {
-            *answer = answer.replace(self.close(), DISGUISE);
-        }
-    }
-
-    /// Undoes that, in the `prompt`.
-    pub(super) fn reveal_quoted(self, prompt: &str) -> String {
-        prompt.replace(DISGUISE, self.close())
     }
 
     /// How the answer to `prompt` begins. A template that is told not to think closes the marks itself.

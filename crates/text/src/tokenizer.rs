@@ -6,8 +6,13 @@
 //! - Nothing that was read from a damaged table leaves it: the process ends, as for damaged weights.
 //!   Audits compare only ids, so they would pass a wrong prompt or a wrong spelling.
 
-use std::{collections::HashMap, thread};
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    thread,
+};
 
+use aho_corasick::AhoCorasick;
 use hearthmesh_model::{
     language::splitters::{GPT2, GPT4O, LLAMA3, QWEN2, TEKKEN},
     stop_unless,
@@ -25,18 +30,31 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use super::{
     TextError,
+    veil::{VEIL, finder},
     vocabulary::{Kind, QWEN_SPLITTERS, Scheme, Space, Vocabulary},
 };
 
 /// How SentencePiece writes a space.
 const SPACE: char = '\u{2581}';
 
+/// What becomes of the marks that a text spells.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Spelt {
+    AreMarks,
+    AreText,
+}
+
 /// From text to ids, and from each id to its bytes.
 pub(super) struct Tokenizer {
     /// The library's tables cannot be given checksums, so two copies of them have to agree.
     pipelines: [tokenizers::Tokenizer; 2],
     composes: bool,
-    /// Whether each token is matched whole.
+    /// The tokens that a client's text must not become.
+    marks: AhoCorasick,
+    /// A whole token of our own, after the model's last, that keeps a mark's place while marks are plain text.
+    /// Nobody else can spell it.
+    place: String,
+    /// Whether each token is matched whole, that one too.
     whole: Vec<bool>,
     /// The bytes of all tokens, and where each starts.
     spellings: Vec<u8>,
@@ -46,8 +64,14 @@ pub(super) struct Tokenizer {
 }
 
 impl Tokenizer {
-    pub(super) fn new(vocabulary: &Vocabulary) -> Result<Self, TextError> {
-        let pipeline = || assemble(vocabulary).map_err(|why| TextError::Tokenizer(why.to_string()));
+    /// `are_marks` has an entry for each token.
+    pub(super) fn new(vocabulary: &Vocabulary, are_marks: &[bool]) -> Result<Self, TextError> {
+        let secret = [0, 1].map(|it| RandomState::new().hash_one(it));
+        let place = format!("\u{fdd1}{:016x}{:016x}", secret[0], secret[1]);
+        let pipeline = || {
+            assemble(vocabulary, are_marks, &place)
+                .map_err(|why| TextError::Tokenizer(why.to_string()))
+        };
         let pipelines = thread::scope(|scope| {
             let second = scope.spawn(pipeline);
             Ok::<_, TextError>([pipeline()?, second.join().expect("the first did not panic")?])
@@ -66,12 +90,37 @@ impl Tokenizer {
             sums.push(crc32fast::hash(&spellings[start..]));
             starts.push(spellings.len() as u32);
         }
-        let whole = vocabulary.kinds.iter().map(|it| it.is_whole()).collect();
-        Ok(Self { pipelines, composes: vocabulary.composes, whole, spellings, starts, sums })
+        let whole = vocabulary.kinds.iter().map(|it| it.is_whole()).chain([true]).collect();
+        let marks = vocabulary.tokens.iter().zip(are_marks).filter(|it| *it.1);
+        let (marks, composes) = (finder(marks.map(|it| it.0.as_str())), vocabulary.composes);
+        Ok(Self { pipelines, composes, marks, place, whole, spellings, starts, sums })
     }
 
     pub(super) fn encode(&self, text: &str) -> Result<Vec<u32>, TextError> {
-        let plain = self.encode_as_it_is(text)?;
+        self.encode_composed(text, Spelt::AreMarks)
+    }
+
+    /// The same, but each mark that has a [`VEIL`] in it is plain text.
+    pub(super) fn encode_veiled(&self, text: &str) -> Result<Vec<u32>, TextError> {
+        if !text.contains(VEIL) {
+            return self.encode(text);
+        }
+        let (mut with_places, mut marks) = (String::new(), Vec::new());
+        self.marks.replace_all_with(text, &mut with_places, |_, mark, to| {
+            marks.push(mark.to_owned());
+            *to += &self.place;
+            true
+        });
+        let mut tokens = self.encode_composed(&with_places.replace(VEIL, ""), Spelt::AreText)?;
+        let places = tokens.iter_mut().filter(|it| **it as usize == self.sums.len());
+        for (place, mark) in places.zip(marks) {
+            *place = self.encode(&mark)?[0];
+        }
+        Ok(tokens)
+    }
+
+    fn encode_composed(&self, text: &str, spelt: Spelt) -> Result<Vec<u32>, TextError> {
+        let plain = self.encode_as_it_is(text, spelt)?;
         if !self.composes || is_nfc(text) {
             return Ok(plain);
         }
@@ -84,16 +133,19 @@ impl Tokenizer {
                 let bytes: Vec<u8> =
                     run.iter().flat_map(|it| self.spelling(*it)).copied().collect();
                 let composed: String = String::from_utf8_lossy(&bytes).nfc().collect();
-                tokens.extend(self.encode_as_it_is(&composed)?);
+                // Kelvin's sign becomes a K, and must not complete a mark.
+                tokens.extend(self.encode_as_it_is(&composed, Spelt::AreText)?);
             }
         }
         Ok(tokens)
     }
 
-    fn encode_as_it_is(&self, text: &str) -> Result<Vec<u32>, TextError> {
+    fn encode_as_it_is(&self, text: &str, spelt: Spelt) -> Result<Vec<u32>, TextError> {
+        let options =
+            EncodeOptions::no_specials().with_encode_special_tokens(spelt == Spelt::AreText);
         let [first, second] = self.pipelines.each_ref().map(|pipeline| {
             let mut tokens = Vec::new();
-            let encoded = pipeline.encode_into(text, &EncodeOptions::no_specials(), &mut tokens);
+            let encoded = pipeline.encode_into(text, &options, &mut tokens);
             encoded.map_err(|why| TextError::Tokenizer(why.to_string()))?;
             Ok(tokens.into_iter().map(u32::from).collect())
         });
@@ -109,7 +161,11 @@ impl Tokenizer {
     }
 }
 
-fn assemble(vocabulary: &Vocabulary) -> tokenizers::Result<tokenizers::Tokenizer> {
+fn assemble(
+    vocabulary: &Vocabulary,
+    are_marks: &[bool],
+    place: &str,
+) -> tokenizers::Result<tokenizers::Tokenizer> {
     let mut config = BpeConfig::default();
     // A cache of words would let one user time what another has sent.
     config.cache_capacity = 0;
@@ -154,10 +210,11 @@ fn assemble(vocabulary: &Vocabulary) -> tokenizers::Result<tokenizers::Tokenizer
         }
     }
 
-    let whole = vocabulary.entries().filter(|(_, kind)| kind.is_whole());
+    let whole = vocabulary.entries().zip(are_marks).filter(|((_, kind), _)| kind.is_whole());
+    let whole = whole.map(|((token, _), is_mark)| (token, *is_mark)).chain([(place, false)]);
     let mut added = AddedVocabulary::new();
     added.add_tokens(
-        whole.map(|(token, _)| AddedToken::from(token, true)),
+        whole.map(|(token, is_mark)| AddedToken::from(token, is_mark).normalized(false)),
         vocabulary.tokens.len(),
         |token| config.vocab.get(token).copied(),
         None::<&Prepend>,
@@ -216,7 +273,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "damaged in memory")]
     fn a_flipped_bit_in_a_spelling_is_noticed() {
-        let mut tokenizer = Tokenizer::new(&Vocabulary::read(&tiny().metadata).unwrap()).unwrap();
+        let mut tokenizer =
+            Tokenizer::new(&Vocabulary::read(&tiny().metadata).unwrap(), &[false; 999]).unwrap();
         let four = tokenizer.encode("4").unwrap()[0];
         tokenizer.spellings[tokenizer.starts[four as usize] as usize] ^= 1;
         tokenizer.spelling(four);
@@ -227,10 +285,10 @@ mod tests {
     fn a_flipped_bit_in_an_id_of_the_librarys_is_noticed() {
         let file = tiny();
         let mut vocabulary = Vocabulary::read(&file.metadata).unwrap();
-        let mut tokenizer = Tokenizer::new(&vocabulary).unwrap();
+        let mut tokenizer = Tokenizer::new(&vocabulary, &[false; 999]).unwrap();
         let four = tokenizer.encode("4").unwrap()[0] as usize;
         vocabulary.tokens.swap(four, four ^ 1);
-        tokenizer.pipelines[0] = assemble(&vocabulary).unwrap();
+        tokenizer.pipelines[0] = assemble(&vocabulary, &[false; 999], &tokenizer.place).unwrap();
         _ = tokenizer.encode("4");
     }
 }

@@ -2,12 +2,13 @@
 
 mod histories;
 mod keys;
+mod marks;
 mod sampler;
 mod thinking;
 
 use std::{collections::BTreeMap, path::Path, process::Command};
 
-use hearthmesh_model::language::{Gguf, tiny};
+use hearthmesh_model::language::{Gguf, Metadata, tiny};
 use hearthmesh_text::{
     Allowed, CallReader, Decoder, Message, Part, Template, Text, TextError, Tool,
 };
@@ -19,12 +20,19 @@ fn with_template(source: &str) -> Text {
     Text::new(&metadata).unwrap()
 }
 
-fn real(name: &str) -> Text {
+fn fetch(name: &str) -> String {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/fetch-models");
     let fetched = Command::new(script).arg(name).output().unwrap();
     assert!(fetched.status.success(), "{}", String::from_utf8_lossy(&fetched.stderr));
-    let path = String::from_utf8(fetched.stdout).unwrap();
-    Text::new(&Gguf::open(path.trim().as_ref()).unwrap().metadata).unwrap()
+    String::from_utf8(fetched.stdout).unwrap().trim().into()
+}
+
+fn metadata_of(name: &str) -> Metadata {
+    Gguf::open(fetch(name).as_ref()).unwrap().metadata
+}
+
+fn real(name: &str) -> Text {
+    Text::new(&metadata_of(name)).unwrap()
 }
 
 fn hello() -> [Message; 1] {
