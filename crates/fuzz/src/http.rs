@@ -54,6 +54,7 @@ fn words() -> Decoder {
         budget: Some(4),
         expires_s: Some(5),
         rights,
+        is_one_person: true,
     };
     let token = grant.sign(&SECRET.signer()).expect("the name is plain");
     let pass = Pass::new(invitation(), &SECRET.signer()).to_string();

@@ -9,6 +9,7 @@ pub mod generator;
 pub mod language;
 mod literals;
 mod pace;
+mod reach;
 mod reference;
 mod served;
 pub mod signed_receipt;

@@ -1,13 +1,17 @@
 //! What a gateway's core is asked, and what it says of an answer and of itself.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use hearthmesh_dispatch::{Carried, Payload};
 use hearthmesh_host::operator::UserId;
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::Name;
 use hearthmesh_transport::Traffic;
 
-use crate::answers::Entry;
+use crate::{answers::Entry, reach::Thread};
 
 /// Who sends a request, and how it is to be served.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +30,14 @@ pub struct Caller {
     pub declared: Option<Declared>,
     /// When it began to wait for room, if that may have taken long.
     pub asked: Option<Instant>,
+}
+
+/// What one of an answer's choices follows.
+pub(crate) struct Prompt {
+    /// As the first stage takes it.
+    pub rows: Tensor,
+    pub tokens: Arc<[u32]>,
+    pub thread: Thread,
 }
 
 /// A request's word that others of its user will begin as it does.

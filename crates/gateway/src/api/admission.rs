@@ -287,6 +287,8 @@ impl Drop for InLine {
 /// One open request. What it holds is given back when this is dropped.
 pub struct Slot {
     pub user: UserId,
+    /// See [`Grant::is_one_person`].
+    pub is_one_person: bool,
     admission: Arc<Admission>,
     tokens: Rate,
     tab: Mutex<Tab>,
@@ -330,8 +332,15 @@ impl Admission {
         let queue = self.state.lock().account(user).queue.clone();
         let (tokens, tab) =
             (Rate::of_tokens(grant.tokens_per_min), Mutex::new(self.usage.open(grant)));
-        let slot =
-            Slot { user, admission: self.clone(), tokens, tab, queue, held: Mutex::default() };
+        let slot = Slot {
+            user,
+            is_one_person: grant.is_one_person,
+            admission: self.clone(),
+            tokens,
+            tab,
+            queue,
+            held: Mutex::default(),
+        };
         slot.take(&[(Resource::Requests, 1)])?;
         if !self.has_sessions {
             // The stand-in has no tokens to count.

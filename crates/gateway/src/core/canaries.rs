@@ -5,6 +5,7 @@
 //! - In an overload, a request is refused if its [`Floor`] has allowed no token in [its time](pace::wait_max),
 //!   and at once if that is plain when it comes. It stays in an overload that it has met.
 //! - Once its floor has allowed a token, a prompt has as long as its chunks keep coming back.
+//! - An answer that is made again keeps its coin.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's. If that
 //!   fails, the canary ends and volunteers compute the rest.
 
@@ -136,20 +137,22 @@ impl Canaries {
         answer: &mut Completion,
     ) -> Result<(), SessionError> {
         let ((owner, tokens), user) = (request.turn, request.payload.user.unwrap_or_default());
+        let (thread, reach) = (request.thread, &*request.thread.reach);
         request.payload.answer_rows = answer.tokens_left() as u32;
         // While some stage has no auditor nothing is being checked, so there is no canary to hide.
         let costs = self.reference.as_ref().and_then(|it| it.costs());
         let (Some(reference), Some(language), Some(costs)) =
             (&self.reference, &self.language, costs)
         else {
-            let earlier = self.core.turns.lock().take(owner, tokens);
+            let earlier = self.core.turns.lock().take(owner, tokens, reach);
             request.earlier = earlier.filter(|(it, _)| it.made_up.is_none());
             return carry(&self.core, request, answer).await;
         };
         self.core.turns.lock().note_auditors_failures(reference.failures());
         if self.bursts == Bursts::Draw
             && reference.prompts.crowding(user) > 1.0
-            && self.core.turns.lock().find(owner, tokens).is_none()
+            && thread.coin.get().is_none()
+            && self.core.turns.lock().find(owner, tokens, reach).is_none()
         {
             request.payload.is_drawn = self.coin.lock().toss(None);
             return carry(&self.core, request, answer).await;
@@ -184,7 +187,7 @@ impl Canaries {
         };
         let has_room = async {
             let shared = request.prefixes.kept().map_or(0, |(_, rows)| rows);
-            let reusable = self.core.turns.lock().reusable_rows(owner, tokens).max(shared);
+            let reusable = self.core.turns.lock().reusable_rows(owner, tokens, reach).max(shared);
             let work = costs.prompt(new_rows(reusable));
             // A later choice waits, since it may be its own siblings who take the room.
             let is_first = !draft.is_admitted.load(Relaxed);
@@ -210,7 +213,7 @@ impl Canaries {
         }
         let reused;
         (request.earlier, reused) =
-            self.core.turns.lock().take_with_caches(owner, tokens, reference.losses());
+            self.core.turns.lock().take_with_caches(owner, (tokens, reach), reference.losses());
         let caches = request.earlier.as_mut().and_then(|(it, _)| it.kept.take());
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.tokens_left());
         let (places, entered) = (reference.enter(user), Instant::now());
@@ -223,7 +226,9 @@ impl Canaries {
         let floor = Floor::new(places.clone(), costs, new_rows(reused));
         let refusal = SetOnce::new();
         let mut paced = Paced::new(answer, &floor, &refusal);
-        let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
+        let as_before = earlier.map(|(it, _)| it.made_up.is_some()).or(thread.coin.get().copied());
+        let is_chosen = self.coin.lock().toss(as_before);
+        thread.coin.get_or_init(|| is_chosen);
         let kept = earlier.and_then(|(it, rows)| {
             let own =
                 || Some((&it.tokens, Tensor::join(std::slice::from_ref(&request.prompt), 0..1)?));
@@ -280,7 +285,8 @@ impl Canaries {
                 (answer.resume(), Default::default());
             let turn = (owner, &tokens[..]);
             let payload = Payload { answer_rows: answer.tokens_left() as u32, ..payload };
-            let request = Request { payload, prompt, turn, earlier, prefixes, draft, is_hurried };
+            let request =
+                Request { payload, prompt, turn, thread, earlier, prefixes, draft, is_hurried };
             return carry(&self.core, request, answer).await;
         }
         let ended = ended.map_err(|why| paced.explain(why));

@@ -28,6 +28,7 @@ use super::{
 use crate::{
     answers::Entry,
     generator::{Generator, Trip},
+    reach::Thread,
 };
 
 #[cfg(test)]
@@ -44,6 +45,7 @@ pub(super) struct Request<'a> {
     pub(super) prompt: Tensor,
     /// Whose later turns may take over its rows, and the tokens of its prompt. The stand-in has none.
     pub(super) turn: (Owner, &'a [u32]),
+    pub(super) thread: &'a Thread,
     /// The attempt that it follows, and the rows that they have in common.
     pub(super) earlier: Option<(Parked, u32)>,
     /// The declared prefixes that its prompt begins with.
@@ -85,6 +87,7 @@ pub(super) async fn carry(
     let steps = if core.node.model.language().is_some() { Steps::Many } else { Steps::One };
     let follows = earlier.as_ref().and_then(|(it, rows)| Some((it.exchange.serial?, *rows)));
     let turns = earlier.as_ref().map_or(0, |(it, _)| it.turns + 1);
+    let guard = request.thread.guard(earlier.as_ref().map(|(it, _)| &it.guard));
     let prefix = prefixes.ready();
     let payload = Payload {
         rows: prompt.rows() as u32,
@@ -170,6 +173,7 @@ pub(super) async fn carry(
                         let parked = Parked {
                             user,
                             tokens,
+                            guard,
                             made_up,
                             kept,
                             rows_to_match: to_match,

@@ -1,16 +1,15 @@
 //! Makes a language model's answer: a session for each choice, and all of them again if they are spoilt.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use futures::{FutureExt, StreamExt, stream};
 use hearthmesh_dispatch::SessionError;
-use hearthmesh_model::Tensor;
 
 use super::{Gateway, MAKINGS_MAX, driver::Request, records::Draft, state::State};
 use crate::{
     generator::Generator,
     language::Completion,
-    served::{Caller, Served},
+    served::{Caller, Prompt, Served},
 };
 
 impl Gateway {
@@ -20,7 +19,7 @@ impl Gateway {
     pub(crate) async fn generate(
         &self,
         caller: Caller,
-        prompts: &[(Tensor, Arc<[u32]>)],
+        prompts: &[Prompt],
         generators: &mut [Completion],
         at_once: usize,
     ) -> Result<Served, SessionError> {
@@ -51,7 +50,7 @@ impl Gateway {
     async fn make(
         &self,
         caller: Caller,
-        prompts: &[(Tensor, Arc<[u32]>)],
+        prompts: &[Prompt],
         draft: &Draft<'_>,
         generators: &mut [Completion],
         at_once: usize,
@@ -59,19 +58,17 @@ impl Gateway {
         let user = (caller.user.0, caller.cache_key);
         // One failure fails the whole answer, so no session begins after it.
         let failure = &OnceLock::new();
-        let sessions =
-            generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
-                failure.get().copied().map_or(Ok(()), Err)?;
-                self.moves.bring(user, tokens).await;
-                let prompt = (tokens.to_vec(), prompt.clone());
-                let ended = self.make_choice(caller, prompt, draft, generator).await;
-                self.moves.announce_answer(user, tokens, generator.answer());
-                ended.inspect_err(|why| {
-                    if *why != SessionError::Cancelled {
-                        failure.get_or_init(|| *why);
-                    }
-                })
-            });
+        let sessions = generators.iter_mut().zip(prompts).map(|(generator, prompt)| async move {
+            failure.get().copied().map_or(Ok(()), Err)?;
+            self.moves.bring(user, &prompt.tokens, &prompt.thread.reach).await;
+            let ended = self.make_choice(caller, prompt, draft, generator).await;
+            self.moves.announce_answer(user, &prompt.tokens, generator.answer());
+            ended.inspect_err(|why| {
+                if *why != SessionError::Cancelled {
+                    failure.get_or_init(|| *why);
+                }
+            })
+        });
         stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
     }
 
@@ -79,17 +76,27 @@ impl Gateway {
     async fn make_choice(
         &self,
         caller: Caller,
-        (mut tokens, mut prompt): (Vec<u32>, Tensor),
+        Prompt { rows, tokens, thread }: &Prompt,
         draft: &Draft<'_>,
         generator: &mut Completion,
     ) -> Result<(), SessionError> {
+        let (mut tokens, mut prompt) = (tokens.to_vec(), rows.clone());
         let (user, own) = ((caller.user.0, caller.cache_key), tokens.len());
         loop {
-            let prefixes = self.prefixes.find(user, &tokens[..own], caller.declared);
+            let prefixes =
+                self.prefixes.find(user, (&tokens[..own], &thread.reach), caller.declared);
             self.moves.announce(user, &tokens[..own], prefixes.declared());
             let (payload, turn) = (caller.into(), (user, &tokens[..]));
-            let request =
-                Request { payload, prompt, turn, earlier: None, prefixes, draft, is_hurried: true };
+            let request = Request {
+                payload,
+                prompt,
+                turn,
+                thread,
+                earlier: None,
+                prefixes,
+                draft,
+                is_hurried: true,
+            };
             self.canaries.generate(request, generator).await?;
             let Some(next) = generator.take_back() else { return Ok(()) };
             (tokens, prompt) = next;

@@ -156,6 +156,7 @@ impl Gateway {
                 payload: Payload { repeat, ..caller.into() },
                 prompt: prompt.clone(),
                 turn: ((0, 0), &[]),
+                thread: &Default::default(),
                 earlier: None,
                 prefixes: Default::default(),
                 draft: &draft,

@@ -41,7 +41,10 @@ use super::{
     state::{Core, State},
     turns::{Fingerprint, Owner, Parked, fingerprint_index, rows_to_match},
 };
-use crate::answers::AnswerBook;
+use crate::{
+    answers::AnswerBook,
+    reach::{Guard, Reach},
+};
 
 /// Another gateway has so long to answer, and the time that a turn's tensor takes on a slow line.
 const CALL_TIMEOUT: Duration = Duration::from_millis(750);
@@ -65,7 +68,7 @@ enum Call {
     News(Vec<Fingerprint>, Vec<RequestId>),
     /// It wants the turn that this prompt follows, and has this share of canaries. The reply is a
     /// `Result<Given, Unmoved>`.
-    Give(Owner, Vec<u32>, f64),
+    Give(Owner, Vec<u32>, Reach, f64),
     /// It has made each of these answers on the caches of that turn, which the other gave away. The reply is the
     /// other's [`RunId`].
     Heirs(Vec<(RequestId, AnswerId)>),
@@ -82,6 +85,7 @@ struct Given {
     dithers: Vec<u64>,
     turns: u32,
     prefix_rows: usize,
+    guard: Guard,
     made_up: Option<(Vec<u32>, Tensor)>,
     /// All who have had its caches so far.
     givers: Vec<Giver>,
@@ -145,17 +149,27 @@ impl Moves {
     }
 
     /// Brings the turn that `prompt` follows here, if another gateway has it.
-    pub(super) async fn bring(&self, owner: Owner, prompt: &[u32]) {
+    pub(super) async fn bring(&self, owner: Owner, prompt: &[u32], reach: &Reach) {
         if self.others().next().is_none() {
             return;
         }
         let (fingerprints, known) = {
             let turns = self.core.turns.lock();
-            let known = turns.find(owner, prompt).map(|it| fingerprint_index(it.rows as usize));
+            let known =
+                turns.find(owner, prompt, reach).map(|it| fingerprint_index(it.rows as usize));
             (turns.fingerprints(owner, &prompt[..prompt.len() - 1]), known)
         };
-        if let Some(peer) = self.holder(&fingerprints[known.map_or(0, |index| index + 1)..]) {
-            self.fetch(peer, owner, prompt).await;
+        let from = known.map_or(0, |index| index + 1);
+        let open = fingerprints.len().min(reach.opening() / REUSED_ROWS_MIN);
+        // Whether an opening is brought must not depend on a guess at what follows it.
+        if let Some(by_signs) = reach.by_signs()
+            && let Some(peer) = self.holder(&fingerprints[from.max(open)..])
+            && self.fetch(peer, owner, prompt, &by_signs).await.is_some()
+        {
+            return;
+        }
+        if let Some(peer) = self.holder(&fingerprints[from.min(open)..open]) {
+            self.fetch(peer, owner, prompt, reach).await;
         }
     }
 
@@ -189,9 +203,10 @@ impl Moves {
             Call::Give(.., share) if share != self.canary_share => {
                 Some(encode(&Err::<Given, _>(Unmoved::Never)))
             }
-            Call::Give(owner, prompt, _) => {
-                let given =
-                    self.core.decide(|it, _| self.give(&mut it.dispatcher, peer, owner, &prompt));
+            Call::Give(owner, prompt, reach, _) => {
+                let given = self
+                    .core
+                    .decide(|it, _| self.give(&mut it.dispatcher, peer, owner, (&prompt, &reach)));
                 Some(encode(&given))
             }
             Call::News(fingerprints, tainted) => {
@@ -292,13 +307,14 @@ impl Moves {
         (peer.outbox.lock().silences == holder.silences).then_some(peer)
     }
 
-    async fn fetch(&self, peer: &Peer, owner: Owner, prompt: &[u32]) -> Option<()> {
+    async fn fetch(&self, peer: &Peer, owner: Owner, prompt: &[u32], reach: &Reach) -> Option<()> {
         let bytes = prompt.len() * self.core.node.pool.width * size_of::<f32>();
         let limit = CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_S);
         let deadline = Instant::now() + Duration::from_millis(HAND_ON_WITHIN_MS);
         loop {
-            let Some(reply) =
-                peer.call(&Call::Give(owner, prompt.into(), self.canary_share), limit).await
+            let Some(reply) = peer
+                .call(&Call::Give(owner, prompt.into(), reach.clone(), self.canary_share), limit)
+                .await
             else {
                 peer.outbox.lock().silences += 1;
                 return None;
@@ -312,7 +328,7 @@ impl Moves {
     }
 
     fn adopt(&self, owner: Owner, prompt: &[u32], given: Given) -> Option<()> {
-        let Given { turn, output, dithers, turns, prefix_rows, made_up, givers } = given;
+        let Given { turn, output, dithers, turns, prefix_rows, guard, made_up, givers } = given;
         let (pool, rows) = (&self.core.node.pool, output.rows());
         let tokens = prompt.get(..rows)?.to_vec();
         let fits = |it: &Tensor| it.width() == pool.width && it.rows() > 0;
@@ -329,6 +345,7 @@ impl Moves {
         self.core.turns.lock().park(Parked {
             user: owner,
             tokens,
+            guard,
             rows_to_match: rows,
             prefix_rows,
             made_up,
@@ -345,12 +362,12 @@ impl Moves {
         dispatcher: &mut Dispatcher,
         peer: &Peer,
         owner: Owner,
-        prompt: &[u32],
+        (prompt, reach): (&[u32], &Reach),
     ) -> Result<Given, Unmoved> {
         let mut turns = self.core.turns.lock();
-        let serial = turns.find(owner, prompt).and_then(|it| it.parked.serial_to_follow());
+        let serial = turns.find(owner, prompt, reach).and_then(|it| it.parked.serial_to_follow());
         let turn = dispatcher.give_turn(self.core.now_ms(), serial.ok_or(Unmoved::Never)?)?;
-        let (mut parked, rows) = turns.take(owner, prompt).ok_or(Unmoved::Never)?;
+        let (mut parked, rows) = turns.take(owner, prompt, reach).ok_or(Unmoved::Never)?;
         let exchange = &mut parked.exchange;
         let output = Tensor::join(exchange.outputs(), 0..rows as usize).ok_or(Unmoved::Never)?;
         let taint = exchange.transcript.taint.clone();
@@ -368,6 +385,7 @@ impl Moves {
             dithers,
             turns: parked.turns,
             prefix_rows: parked.prefix_rows,
+            guard: parked.guard.for_another(),
             made_up: parked.made_up.take(),
             givers,
         })

@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     language::{Completions, openings},
+    reach::Reach,
     reference::{Kept, Reference},
     served::Declared,
 };
@@ -114,7 +115,12 @@ impl Prefixes {
 
     /// The prefixes of `prompt` that `owner` may use, the one that it has `declared` among them. Those that are
     /// not ready are made so for later prompts.
-    pub(super) fn find(&self, owner: Owner, prompt: &[u32], declared: Option<Declared>) -> Found {
+    pub(super) fn find(
+        &self,
+        owner: Owner,
+        (prompt, reach): (&[u32], &Reach),
+        declared: Option<Declared>,
+    ) -> Found {
         let Some(language) = &self.language else { return Found::default() };
         let mut known = self.operators.lock().clone();
         known.retain(|prefix| prefix.begins(prompt));
@@ -127,7 +133,7 @@ impl Prefixes {
         known.sort_by_key(|prefix| prefix.tokens.len());
         let ready = known.iter().filter(|prefix| prefix.is_ready()).cloned().collect();
         // The later turns of one conversation need no prefix.
-        let is_first_turn = || self.core.turns.lock().find(owner, prompt).is_none();
+        let is_first_turn = || self.core.turns.lock().find(owner, prompt, reach).is_none();
         let wanted = known.iter().filter(|it| it.is_operators() || is_first_turn());
         wanted.for_each(|prefix| prefix.want(language));
         if let Some(Declared { tokens, is_urgent }) = declared

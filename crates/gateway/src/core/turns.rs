@@ -3,7 +3,7 @@
 //!
 //! Invariants:
 //! - A prompt is compared only with its own user's earlier ones, so neither an answer nor its timing
-//!   tells what another has sent.
+//!   tells what another has sent. Among those who share a token, its [`Reach`] sees to that.
 //! - A cache goes to one later turn. One that is given up here is closed at its volunteers.
 //! - No tensors and no caches are kept for an attempt that is too old for a later turn. A tainted one's are
 //!   kept as long, or a cheater would learn of its hit.
@@ -23,7 +23,11 @@ use hearthmesh_model::Tensor;
 use hearthmesh_protocol::message::ToVolunteer;
 
 use super::exchange::{Exchange, REUSED_ROWS_MIN};
-use crate::{language::common_start, reference::Kept};
+use crate::{
+    language::common_start,
+    reach::{Guard, Reach},
+    reference::Kept,
+};
 
 /// A user may have so many attempts parked, however little room the volunteers have.
 const OWN_MIN: usize = 32;
@@ -47,6 +51,7 @@ pub(super) struct Parked {
     pub(super) user: Owner,
     /// The token of each row.
     pub(super) tokens: Vec<u32>,
+    pub(super) guard: Guard,
     /// A prompt with fewer of those is another conversation's; see [`rows_to_match`].
     pub(super) rows_to_match: usize,
     /// So many of them were a declared prefix when its conversation began, and so are a canary's too.
@@ -158,15 +163,15 @@ impl Turns {
         tokens.as_chunks().0.iter().map(add).collect()
     }
 
-    /// The attempt of `owner` that has the most rows in common with `prompt`, if those are enough.
-    pub(super) fn find(&self, owner: Owner, prompt: &[u32]) -> Option<Match<'_>> {
+    /// The attempt of `owner` that has the most rows in common with `prompt` and within its `reach`, if those are enough.
+    pub(super) fn find(&self, owner: Owner, prompt: &[u32], reach: &Reach) -> Option<Match<'_>> {
         // The last row has to be sent, for a token to come of it.
         let (_, prompt) = prompt.split_last()?;
         let with = |it| self.by_fingerprint.range((it, 0)..=(it, u64::MAX));
         let candidates = self.fingerprints(owner, prompt).into_iter().flat_map(with);
         let matches = candidates.filter_map(|&(_, number)| {
             let (parked, _) = &self.all[&number];
-            let rows = common_start(&parked.tokens, prompt);
+            let rows = common_start(&parked.tokens, prompt).min(reach.rows_of(&parked.guard));
             let found = Match { parked, rows: rows as u32, number };
             (parked.user == owner && rows >= parked.rows_to_match).then_some(found)
         });
@@ -174,8 +179,13 @@ impl Turns {
     }
 
     /// Takes that attempt away, and gives those rows too.
-    pub(super) fn take(&mut self, owner: Owner, prompt: &[u32]) -> Option<(Parked, u32)> {
-        let Match { rows, number, .. } = self.find(owner, prompt)?;
+    pub(super) fn take(
+        &mut self,
+        owner: Owner,
+        prompt: &[u32],
+        reach: &Reach,
+    ) -> Option<(Parked, u32)> {
+        let Match { rows, number, .. } = self.find(owner, prompt, reach)?;
         let mut parked = self.remove(number)?;
         if parked.serial_to_follow().is_none() {
             (parked.exchange.serial, parked.kept) = (None, None);
@@ -184,11 +194,11 @@ impl Turns {
     }
 
     /// Those rows, if the reference would have them too had that attempt been a canary.
-    pub(super) fn reusable_rows(&self, owner: Owner, prompt: &[u32]) -> usize {
+    pub(super) fn reusable_rows(&self, owner: Owner, prompt: &[u32], reach: &Reach) -> usize {
         let is_kept = |it: &Match| {
             it.parked.serial_to_follow().is_some() && !it.parked.is_unknown_to_auditors
         };
-        self.find(owner, prompt).filter(is_kept).map_or(0, |it| it.rows as usize)
+        self.find(owner, prompt, reach).filter(is_kept).map_or(0, |it| it.rows as usize)
     }
 
     /// Auditors have failed so many times by now. Each failure costs all parked turns their lower floor, real ones
@@ -204,15 +214,16 @@ impl Turns {
     pub(super) fn take_with_caches(
         &mut self,
         owner: Owner,
-        prompt: &[u32],
+        (prompt, reach): (&[u32], &Reach),
         losses: u64,
     ) -> (Option<(Parked, u32)>, usize) {
         if std::mem::replace(&mut self.auditors_losses, losses) != losses
-            || self.find(owner, prompt).is_some_and(|it| it.parked.has_just_lost_caches())
+            || self.find(owner, prompt, reach).is_some_and(|it| it.parked.has_just_lost_caches())
         {
             self.hide_lost_caches();
         }
-        let (reusable, mut earlier) = (self.reusable_rows(owner, prompt), self.take(owner, prompt));
+        let (reusable, mut earlier) =
+            (self.reusable_rows(owner, prompt, reach), self.take(owner, prompt, reach));
         earlier.iter_mut().for_each(|(it, _)| _ = it.kept.take_if(|it| it.is_lost()));
         (earlier, reusable)
     }
@@ -352,6 +363,7 @@ pub(super) mod tests {
         turns.park(Parked {
             user: (user, 0),
             tokens: vec![token; REUSED_ROWS_MIN],
+            guard: Guard::default(),
             rows_to_match: REUSED_ROWS_MIN,
             prefix_rows: 0,
             made_up: None,
@@ -364,7 +376,7 @@ pub(super) mod tests {
     }
 
     fn has(turns: &Turns, user: u64, token: u32) -> bool {
-        turns.find((user, 0), &[token; 99]).is_some()
+        turns.find((user, 0), &[token; 99], &Reach::All).is_some()
     }
 
     #[test]
@@ -396,7 +408,8 @@ pub(super) mod tests {
         parked.made_up = Some((vec![1; REUSED_ROWS_MIN], Matrix::zeros(1, 32).into()));
         parked.kept = Some(seat(&reference, 0, 400).keep());
         parked.exchange.transcript.taint.set();
-        let (earlier, reusable) = turns.take_with_caches((0, 0), &[0; 99], reference.losses());
+        let (earlier, reusable) =
+            turns.take_with_caches((0, 0), (&[0; 99], &Reach::All), reference.losses());
         let (earlier, _) = earlier.expect("it begins anew, with another coin");
         assert!(earlier.made_up.is_some() && earlier.kept.is_none());
         assert_eq!((earlier.exchange.serial, reusable), (None, 0));
@@ -415,7 +428,7 @@ pub(super) mod tests {
             overflow(&reference, &echo).await;
             for user in order {
                 let (earlier, reusable) =
-                    turns.take_with_caches((user, 0), &[0; 99], reference.losses());
+                    turns.take_with_caches((user, 0), (&[0; 99], &Reach::All), reference.losses());
                 assert!(earlier.expect("it begins anew").0.kept.is_none());
                 assert_eq!(reusable, if user == 2 { REUSED_ROWS_MIN } else { 0 }, "user {user}");
             }

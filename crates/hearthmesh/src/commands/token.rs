@@ -27,6 +27,11 @@ pub struct Args {
     /// It expires after so many days [default: never]
     #[arg(long)]
     days: Option<f64>,
+    /// Only one person uses it, so all its requests may reuse each other's caches, whatever their keys
+    // Off, since those who share a token could then test guesses at each other's messages. Turn it on for
+    // an agent that has a new key for each session. See journal/shared-tokens.md.
+    #[arg(long)]
+    one_person: bool,
     /// Let it see open cases, metrics, usage, evidence and backups
     // Off, since evidence can show users' conversations, and open cases would warn a cheater. Turn
     // it on only for the operator's own tools. There is no gain to measure, and no journal entry;
@@ -65,6 +70,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         budget: args.budget,
         expires_s,
         rights,
+        is_one_person: args.one_person,
     };
     let token = grant.sign(&issuer.key)?;
     issuer.note(

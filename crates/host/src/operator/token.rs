@@ -1,4 +1,4 @@
-//! Bearer tokens: `hm1.<rights>[-<expiry>].<user>.<serial>.<limits>.<signature>`. The rights are `user`,
+//! Bearer tokens: `hm1.<rights>[_one][-<expiry>].<user>.<serial>.<limits>.<signature>`. The rights are `user`,
 //! `operator` or `metrics`, and the limits are `<requests a second>[-<tokens a minute>[-<budget>]]`.
 //!
 //! A token carries all that a gateway needs, under the issuer's signature, so gateways keep no list
@@ -9,6 +9,7 @@ use hearthmesh_protocol::{Identity, PublicKey, Signature, digest_of};
 use serde::{Deserialize, Serialize};
 
 const CONTEXT: &str = "hearthmesh token";
+const ONE_PERSON: &str = "_one";
 const USER_BYTES_MAX: usize = 64;
 
 /// What the holder of a token may do.
@@ -39,6 +40,8 @@ pub struct Grant<'a> {
     pub expires_s: Option<u64>,
     /// What it may do.
     pub rights: Rights,
+    /// Nobody else uses it, so all its requests may reuse each other's caches.
+    pub is_one_person: bool,
 }
 
 /// A user's name, in fixed size.
@@ -83,6 +86,7 @@ impl<'a> Grant<'a> {
             budget: None,
             expires_s: None,
             rights: Rights::User,
+            is_one_person: false,
         }
     }
 
@@ -99,8 +103,9 @@ impl<'a> Grant<'a> {
 
     /// Its token.
     pub fn sign(self, issuer: &Identity) -> Result<String, BadToken> {
-        let Grant { user, serial, requests_per_s, tokens_per_min, budget, expires_s, rights } =
-            self;
+        let Grant {
+            user, serial, requests_per_s, tokens_per_min, budget, expires_s, rights, ..
+        } = self;
         if !Self::is_name(user) {
             return Err(BadToken::Name);
         }
@@ -109,10 +114,11 @@ impl<'a> Grant<'a> {
             Rights::Operator => "operator",
             Rights::Metrics => "metrics",
         };
+        let one = if self.is_one_person { ONE_PERSON } else { "" };
         let [until, budget] =
             [expires_s, budget].map(|it| it.map(|it| format!("-{it}")).unwrap_or_default());
         let claims = format!(
-            "hm1.{rights}{until}.{user}.{serial}.{requests_per_s}-{tokens_per_min}{budget}"
+            "hm1.{rights}{one}{until}.{user}.{serial}.{requests_per_s}-{tokens_per_min}{budget}"
         );
         let Signature(halves) = issuer.sign(&digest_of(CONTEXT, &claims));
         Ok(format!("{claims}.{}", BASE64_URL_SAFE_NO_PAD.encode(halves.as_flattened())))
@@ -145,7 +151,8 @@ impl<'a> Grant<'a> {
                 tokens_per_min: tokens_per_min.parse().ok()?,
                 budget: budget.map(str::parse).transpose().ok()?,
                 expires_s: expires_s.map(str::parse).transpose().ok()?,
-                rights: match rights {
+                is_one_person: rights.ends_with(ONE_PERSON),
+                rights: match rights.trim_end_matches(ONE_PERSON) {
                     "operator" => Rights::Operator,
                     "metrics" => Rights::Metrics,
                     _ => Rights::User,
@@ -173,6 +180,7 @@ mod tests {
         budget: Some(5_000),
         expires_s: Some(1_234),
         rights: Rights::User,
+        is_one_person: false,
     };
 
     #[test]
@@ -193,8 +201,11 @@ mod tests {
         let issuer = Identity::generate();
         let (token, key) = (ADA.sign(&issuer).unwrap(), issuer.public_key());
         assert_eq!(Grant::check(&token, key), Ok(ADA));
+        let alone = Grant { rights: Rights::Operator, is_one_person: true, ..ADA };
+        assert_eq!(Grant::check(&alone.sign(&issuer).unwrap(), key), Ok(alone));
         for (from, to) in [
             (".user-", ".operator-"),
+            (".user-", ".user_one-"),
             ("-1234.", "."),
             ("-5000.", "."),
             (".20-", ".0-"),

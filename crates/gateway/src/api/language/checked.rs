@@ -11,7 +11,6 @@ use std::{fmt::Display, sync::Arc};
 
 use futures::FutureExt;
 use hearthmesh_host::http::Problem;
-use hearthmesh_model::Tensor;
 use hearthmesh_trust::{Fact, Label};
 use serde_json::Value;
 
@@ -19,7 +18,7 @@ use crate::{
     api::{receipts::await_check, state::Api},
     generator::Generator,
     language::Completion,
-    served::{Caller, Served},
+    served::{Caller, Prompt, Served},
 };
 
 /// Each failure shows up a cheater, which the next making avoids.
@@ -29,7 +28,7 @@ const MAKINGS_MAX: usize = 6;
 pub(super) async fn generate(
     api: &Arc<Api>,
     mut caller: Caller,
-    prompts: &[(Tensor, Arc<[u32]>)],
+    prompts: &[Prompt],
     choices: &mut [Completion],
     at_once: usize,
 ) -> Result<(Served, Option<Value>), Problem> {

@@ -29,6 +29,7 @@ mod prepare;
 mod request;
 mod responses;
 mod running;
+mod signs;
 mod streams;
 #[cfg(test)]
 mod tests;

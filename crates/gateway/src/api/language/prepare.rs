@@ -12,7 +12,7 @@ use super::{
     BODY_BYTES, BODY_BYTES_A_TOKEN, Endpoint, Service, check_model,
     extent::Extent,
     further_routes::FurtherRoutes,
-    request::{Fitted, Request},
+    request::{Fitted, ONE_PERSON, Request},
     responses::{self, Shelf},
     streams::Streams,
 };
@@ -118,8 +118,12 @@ impl Service {
         if endpoint == Endpoint::Responses {
             responses::fetch((&self.api, completions), &shelf, body.clone(), BODY_BYTES).await?;
         }
+        let is_one_person = slot.is_one_person;
         let fitted = completions.aside(move |model| -> Result<_, Problem> {
-            let (request, tree_bytes) = read(endpoint, &body, (model, context), &shelf)?;
+            let (mut request, tree_bytes) = read(endpoint, &body, (model, context), &shelf)?;
+            if is_one_person {
+                request.manner.cache_key = ONE_PERSON;
+            }
             if request.answer.is_some() != compares {
                 return Err(Problem::invalid("answer", "a comparison has one, and no other call"));
             }

@@ -9,10 +9,11 @@ use serde_json::json;
 
 use super::{
     Endpoint, conversation::Conversation, examples, fields::Fields, form::Form, plain::Plain,
-    wishes::Wishes,
+    signs::History, wishes::Wishes,
 };
 use crate::{
     language::{Given, Settings, common_start},
+    reach::digest,
     served::Declared,
 };
 
@@ -25,6 +26,11 @@ const TEXT_TOKENS_DEFAULT: usize = 16;
 const CHAT_TOKENS_DEFAULT: usize = 8_192;
 /// Clients count a prompt to learn by how much it is too long, so one of twice so many is counted.
 const COUNTED_TOKENS_MIN: usize = 1 << 17;
+
+/// The key of the caches of requests that name no user and no key.
+const NOBODY: u128 = 0;
+/// That of all requests with a token for one person.
+pub(super) const ONE_PERSON: u128 = 1;
 
 /// A request that is well formed, though perhaps not for this model.
 #[derive(Debug)]
@@ -51,7 +57,8 @@ pub(super) struct Manner {
     pub assurance: Assurance,
     /// Seconds since 1970. A template that writes the date is given this.
     pub created: u64,
-    /// A hash of its `prompt_cache_key`, or else of whom an application says that it asks for.
+    /// A hash of its `prompt_cache_key`, or else of whom an application says that it asks for. Without either,
+    /// [`NOBODY`].
     pub cache_key: u128,
     pub has_cache_key: bool,
     /// Some part of it has a `cache_control`.
@@ -96,6 +103,8 @@ pub struct Fitted {
     pub(super) answer: Option<Given>,
     pub(super) manner: Manner,
     pub(super) form: Form,
+    /// If it names nobody.
+    pub(super) history: Option<History>,
 }
 
 impl Request {
@@ -113,13 +122,14 @@ impl Request {
             choices: 1,
             ..Settings::default()
         };
-        let (given_key, end_user) = (fields.take::<String>("prompt_cache_key")?, fields.end_user());
+        let given_key = fields.take::<String>("prompt_cache_key")?.filter(|it| !it.is_empty());
+        let end_user = fields.end_user();
         let manner = Manner {
             streams: fields.take("stream")?.unwrap_or(false),
             assurance: fields.take("hearthmesh")?.unwrap_or_default(),
             created: now_s(),
             has_cache_key: given_key.is_some(),
-            cache_key: given_key.or(end_user).as_deref().map_or(0, hash_key),
+            cache_key: given_key.or(end_user).map_or(NOBODY, |it| digest(it.as_bytes())),
             asks_to_cache: false,
             declared: None,
         };
@@ -180,8 +190,13 @@ impl Request {
         }
         let given = answer.as_ref().map_or(&[][..], |it| &it.token_ids);
         let time_s = answer.as_ref().map_or(Some(manner.created), |it| it.created.map(u64::from));
+        let mut history = (manner.cache_key == NOBODY).then(|| match &prompts {
+            Prompts::Chat(chat) => History::of(chat),
+            Prompts::Plain(_) => History::Raw,
+        });
+        let declares = manner.asks_to_cache || manner.has_cache_key;
         let opening = match &prompts {
-            Prompts::Chat(chat) if manner.asks_to_cache || manner.has_cache_key => chat.opening(),
+            Prompts::Chat(chat) if declares || history.is_some() => chat.opening(),
             _ => None,
         };
         let (prompts, thinking) = prompts.render(text, time_s, endpoint)?;
@@ -192,14 +207,16 @@ impl Request {
             examples::invite_unlisted_keys(schema, prompt);
         }
         let prompts = tokenize(text, (prompts, is_chat), endpoint, context)?;
-        manner.declared = opening.and_then(|opening| {
+        let opening = opening.and_then(|opening| {
             let (opening, _) = Prompts::Chat(opening.into()).render(text, time_s, endpoint).ok()?;
-            let tokens = common_start(
+            Some(common_start(
                 &prompts[0],
                 &tokenize(text, (opening, true), endpoint, context).ok()?[0],
-            );
-            Some(Declared { tokens, is_urgent: manner.asks_to_cache })
+            ))
         });
+        let is_urgent = manner.asks_to_cache;
+        manner.declared = opening.filter(|_| declares).map(|tokens| Declared { tokens, is_urgent });
+        history.iter_mut().for_each(|it| it.set_opening(opening.unwrap_or(0)));
         check_ids(text, "logit_bias", settings.biases.iter().map(|it| it.0))?;
         check_ids(text, "answer", given.iter().copied())?;
         if is_chat && !settings.ignore_eos {
@@ -217,7 +234,7 @@ impl Request {
             check_settings(text, &settings).map(|()| settings)
         };
         let settings = prompts.into_iter().map(fit).collect::<Result<_, _>>()?;
-        Ok(Fitted { settings, answer, manner, form })
+        Ok(Fitted { settings, answer, manner, form, history })
     }
 }
 
@@ -302,7 +319,7 @@ impl Fields<'_> {
     fn end_user(&self) -> Option<String> {
         let ids =
             [self.peek("safety_identifier"), self.peek("user"), &self.peek("metadata")["user_id"]];
-        ids.iter().any(|it| !it.is_null()).then(|| format!("\0{}", json!(ids)))
+        ids.iter().any(|it| !it.is_null() && *it != "").then(|| format!("\0{}", json!(ids)))
     }
 
     fn biases(&mut self) -> Result<Vec<(u32, f32)>, Problem> {
@@ -337,12 +354,6 @@ impl Fields<'_> {
         }
         Ok(stops)
     }
-}
-
-/// The same at every gateway, and too long for anybody to make two keys collide.
-fn hash_key(key: &str) -> u128 {
-    let hash = blake3::hash(key.as_bytes());
-    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// Seconds since 1970.

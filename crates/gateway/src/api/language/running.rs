@@ -23,8 +23,9 @@ use crate::{
         shown::{explain_check, failure},
         state::{About, EXACT_PRICE},
     },
-    language::{Completion, Reader},
-    served::{Caller, Served},
+    language::{Completion, Reader, Settings},
+    reach::Thread,
+    served::{Caller, Prompt, Served},
 };
 
 pub(super) struct Running {
@@ -60,14 +61,20 @@ pub(super) enum Update {
 impl Running {
     pub fn start(service: Service, slot: Arc<Slot>, prepared: Prepared) -> Self {
         let Prepared { fitted, rows, grammars, prepaid, routes, at_once, asked } = prepared;
-        let Fitted { settings, manner, form, .. } = fitted;
-        let answer = Answer::new(service.completions.model.clone(), &settings, manner.created);
+        let Fitted { settings, manner, form, history, .. } = fitted;
+        let mut answer = Answer::new(service.completions.model.clone(), &settings, manner.created);
         let sampling = settings[0].sampling;
         let awaits_check = manner.assurance.check && !settings[0].allowed.tools.is_empty();
         let seed = settings[0].seeds.as_deref().map_or(json!(sampling.seed), |it| json!(it));
-        let prompts =
-            answer.choices.iter().map(|it| (rows[it.prompt_index].clone(), it.prompt.clone()));
-        let prompts = Vec::from_iter(prompts);
+        let text = &service.completions.model.text;
+        let reach = |it: &Settings| history.as_ref().map(|history| history.reach(text, &it.prompt));
+        let reaches =
+            Vec::from_iter(settings.iter().map(|it| Arc::new(reach(it).unwrap_or_default())));
+        let prompts = Vec::from_iter(answer.choices.iter_mut().map(|it| {
+            let thread = Thread { reach: reaches[it.prompt_index].clone(), ..Thread::default() };
+            it.listener = history.as_ref().and_then(|history| history.listener(&thread));
+            Prompt { rows: rows[it.prompt_index].clone(), tokens: it.prompt.clone(), thread }
+        }));
         let (mut choices, reader) = Completion::several(service.completions.clone(), settings);
         choices.iter_mut().zip(grammars).for_each(|(it, grammar)| it.grammar = Some(grammar));
         let (api, held, started) = (service.api.clone(), slot.clone(), Instant::now());
@@ -97,7 +104,7 @@ impl Running {
 
             // A pool that gave no token charges for none, unless it was the user who broke off.
             let is_read = picked > 0 || was_cancelled;
-            let read = if is_read { prompts.iter().map(|it| it.1.len()).sum() } else { 0 };
+            let read = if is_read { prompts.iter().map(|it| it.tokens.len()).sum() } else { 0 };
             let checks = check && served.is_ok() && !was_cancelled;
             let price = if exact { EXACT_PRICE } else { 1 };
             held.settle(prepaid, price * (read + picked + taken_back) + grammars_cost);
