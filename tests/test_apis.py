@@ -139,6 +139,7 @@ def test_an_echoed_prompt_has_the_scores_that_its_tokens_had_as_an_answer(pool: 
     asked = {"prompt": [5], "max_tokens": 300, "logprobs": 2} | EXACT | ENDLESS
     [made] = post(pool, "/v1/completions", asked)["choices"]
     scoring = {"prompt": [[5, *made["token_ids"][:-1]]], "echo": True, "logprobs": 2, "max_tokens": 1, "temperature": 0}
+    scoring["user"] = "ada"
     for _ in range(2):
         answer = post(pool, "/v1/completions", scoring)
         scores = answer["choices"][0]["logprobs"]

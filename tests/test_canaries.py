@@ -319,7 +319,7 @@ def converse(pool, gateway, first, more):
     for added in [[], more, more[:3], []]:
         # A gateway guesses for no session while its audits are 15 s behind, and the two gateways' need not be alike in that.
         eventually(lambda: float(re.search(r"^hearthmesh_audit_lag_seconds (.+)", gateway.call("GET", "/metrics", pool.operator).text, re.M)[1]) < 5, "its audits keep up", 120)
-        answer = complete(gateway, prompt=prompt + added, seed=1, max_tokens=25, stop="DDD", **FEW)["choices"][0]["token_ids"]
+        answer = complete(gateway, prompt=prompt + added, seed=1, max_tokens=25, stop="DDD", user="ada", **FEW)["choices"][0]["token_ids"]
         prompt = prompt + added + answer[:-1] * (len(added) != 3)
     return (pool.stage.seen.copy(), pool.stage.last) if metric(pool, gateway, "attempts") == attempts + 4 else None
 
@@ -363,7 +363,7 @@ def test_a_user_cannot_keep_a_displaced_conversation_going(pool):
     for _ in range(40):
         prompt = tokens(32)
         for _ in range(17):
-            about = complete(gateway, prompt=(prompt := prompt + tokens(2)), max_tokens=1)["hearthmesh"]
+            about = complete(gateway, prompt=(prompt := prompt + tokens(2)), max_tokens=1, user="ada")["hearthmesh"]
             kinds.append("served_by" in about)
         if kinds[-17] and not kinds[-1]:
             return

@@ -41,7 +41,7 @@ def test_a_later_turn_says_how_much_of_it_was_cached(pool: Pool) -> None:
 
     def reuses_a_turn() -> bool:
         prompt = tokens(100)
-        first, second = (complete(pool.gateways[0], prompt=it) for it in (prompt, prompt + prompt))
+        first, second = (complete(pool.gateways[0], prompt=it, user="ada") for it in (prompt, prompt + prompt))
         cached = [it["usage"]["prompt_tokens_details"]["cached_tokens"] for it in (first, second)]
         return "served_by" in second["hearthmesh"] and cached[0] == 0 and cached[1] >= len(prompt)
 

@@ -122,8 +122,8 @@ def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path:
             giver, taker = pool.gateways
             for gateway in pool.gateways:
                 eventually(lambda it=gateway: ask(it, words(9))["hearthmesh"]["integrity"] != "unverified", "it audits")
-            first = ask(giver, prompt := words(61))["hearthmesh"]
-            later = ask(taker, [*prompt[:40], 30])
+            first = ask(giver, prompt := words(61), user="ada")["hearthmesh"]
+            later = ask(taker, [*prompt[:40], 30], user="ada")
             # If the taint came in mid-answer, that was made again on new caches, and tells of no reuse.
             if first.get("served_by") or not cached(later):
                 return False
@@ -147,7 +147,7 @@ def test_a_conversation_keeps_its_coin_at_another_gateway_though_it_is_too_old_t
         (first, other), prompts = pool.gateways, [words(60) for _ in range(30)]
 
         def is_displaced(gateway: Gateway, prompt: list[int]) -> bool:
-            return bool(ask(gateway, prompt, max_tokens=1)["hearthmesh"].get("served_by"))
+            return bool(ask(gateway, prompt, max_tokens=1, user="ada")["hearthmesh"].get("served_by"))
 
         before, crowd = [is_displaced(first, it) for it in prompts], pool.new_token("crowd")
         # A cache is too old after 1,024 further sessions.

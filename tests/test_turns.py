@@ -62,7 +62,7 @@ def cached_with_keys(pool, keys):
 
 def ask(client, prompt, **assurance):
     """How many tokens were cached, those of the answer with their log-probabilities, and its mark."""
-    asked = dict(model="hearthmesh", prompt=prompt, max_tokens=5, temperature=0, logprobs=0,
+    asked = dict(model="hearthmesh", prompt=prompt, max_tokens=5, temperature=0, logprobs=0, user="ada",
                  extra_body={"ignore_eos": True, "return_token_ids": True, "hearthmesh": assurance})
     answer = from_volunteers(lambda: client.completions.create(**asked), about)
     choice = answer.choices[0]

@@ -53,7 +53,7 @@ class Errands:
         hoarder, other = [await asyncio.to_thread(self.rig.new_token, f"{name}{len(self.record['hoards'])}") for name in ("hoarder", "bystander")]
         prompts, began, cached, routes = [self.rng.choices(range(40, 120), k=34) for _ in range(48)], self.it.now(), [], []
         for token, prompt in [(other, prompts[0]), *((hoarder, it) for it in [*prompts, prompts[-1]]), (other, prompts[0])]:
-            _, ended, code, body = await self.it.call("POST", GATEWAYS[1], "/v1/completions", token, json=self.short | {"prompt": prompt})
+            _, ended, code, body = await self.it.call("POST", GATEWAYS[1], "/v1/completions", token, json=self.short | {"prompt": prompt, "user": "ada"})
             if code != 200:
                 return
             cached.append(body["usage"]["prompt_tokens_details"]["cached_tokens"])

@@ -103,7 +103,8 @@ impl Question {
         let mut body = json!({
             "model": "hearthmesh", "prompt": sent, "max_tokens": max_tokens,
             "temperature": 0, "stream": true, "ignore_eos": true, "return_token_ids": true,
-            "hearthmesh": {"exact": exact},
+            // Its conversations go on from answers that it has hung up on, too.
+            "user": "lab", "hearthmesh": {"exact": exact},
         });
         if let Some((ends, limit)) = ending {
             body["max_tokens"] = limit.into();
