@@ -4,6 +4,7 @@ import signal
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from pool import Pool
@@ -12,7 +13,6 @@ from pool.gateway import Gateway, all_from_volunteers
 TINY = "pool = { model = 'tiny', stages = 2, pipelines = 1, spares = 0, gateways = 2, verifiers = 1, auditors = 1 }"
 
 
-@pytest.mark.xfail(strict=True, reason="the rest of K47: nothing tells apart those who share a token and name no user")
 def test_whoever_shares_a_token_learns_nothing_of_its_prompts(tmp_path: Path) -> None:
     with Pool.up(tmp_path, TINY) as pool:
         asked = {"prompt": list(range(40, 240)), "max_tokens": 1}
@@ -22,6 +22,20 @@ def test_whoever_shares_a_token_learns_nothing_of_its_prompts(tmp_path: Path) ->
             lambda it: it["hearthmesh"],
         )
         assert answers[1]["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+
+
+@pytest.mark.no_canaries("it counts cached tokens")
+@pytest.mark.xfail(strict=True, reason="the rest of K47: whoever guesses the answer too passes for its asker")
+def test_nor_does_one_who_can_work_out_the_answer_to_a_guess(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TINY) as pool:
+
+        def ask(prompt: list[int], **more: str) -> dict[str, Any]:
+            asked = {"prompt": prompt, "max_tokens": 4, "temperature": 0, "return_token_ids": True}
+            return pool.gateways[0].call("POST", "/v1/completions", json=asked | more).json()
+
+        ask(guess := list(range(40, 240)))
+        answer = ask(guess, user="eve")["choices"][0]["token_ids"]
+        assert ask(guess + answer)["hearthmesh"]["cached_tokens"] == 0
 
 
 @pytest.mark.xfail(reason="K88: gateways that cannot reach each other each spend all that is left")

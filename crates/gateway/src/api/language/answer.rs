@@ -9,7 +9,6 @@ use hearthmesh_text::{Allowed, CallReader, Part, Pick};
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 
-use super::signs::Listener;
 use crate::language::{Finish, Piece, Settings, TextModel};
 
 /// A field of the `hearthmesh` object.
@@ -41,8 +40,6 @@ pub(super) struct Choice {
     thought_tokens: usize,
     /// Known with its last token.
     pub ending: Option<Ending>,
-    /// If its request names nobody.
-    pub listener: Option<Listener>,
     reader: CallReader,
     /// The kind of its latest item.
     kind: Option<Kind>,
@@ -133,7 +130,6 @@ impl Answer {
                 tokens: 0,
                 thought_tokens: 0,
                 ending: None,
-                listener: None,
                 reader: CallReader::new(model.text.calls(), &asked.allowed),
                 kind: None,
                 stops: stops.clone(),
@@ -161,8 +157,6 @@ impl Answer {
             stretch.scores.extend(scores);
             stretch.picks.push(piece.pick);
         }
-        let Choice { listener, ending, .. } = &mut self.choices[choice];
-        listener.iter_mut().for_each(|it| it.hear(&self.model.text, &stretch, ending.is_some()));
         stretch
     }
 

@@ -116,8 +116,7 @@ async fn whole(mut running: Running, first: Token) -> Result<Response, Problem> 
         }
         update = running.next().await.expect("the end comes first");
     };
-    let choices =
-        choices.into_iter().enumerate().map(|(at, tokens)| running.answer.read(at, tokens));
+    let choices = choices.into_iter().enumerate().map(|(at, tokens)| running.read(at, tokens));
     let mut choices = Vec::from_iter(choices);
     let about = running.hand_over(made, &mut choices).await?;
     let Running { answer, mut writer, slot, service, .. } = running;
@@ -141,7 +140,7 @@ fn events(running: Running, first: Token) -> impl Stream<Item = Event> {
         };
         let events = match update {
             Update::Token(token) => {
-                let stretch = running.answer.read(token.piece.choice, [token]);
+                let stretch = running.read(token.piece.choice, [token]);
                 running.writer.go_on(&running.answer, stretch)
             }
             Update::End(made) => end(&mut running, made).await,

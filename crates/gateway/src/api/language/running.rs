@@ -15,6 +15,7 @@ use super::{
     endpoint::Writer,
     prepare::{CHECK_PRICE, Prepared, finish},
     request::Fitted,
+    signs::Listener,
 };
 use crate::{
     api::{
@@ -38,6 +39,8 @@ pub(super) struct Running {
     awaits_check: bool,
     /// All of an answer that may be made again, from its sessions' end until it has been read.
     gathered: Option<VecDeque<Update>>,
+    /// One for each choice, if its request names nobody.
+    listeners: Vec<Listener>,
     reader: Reader,
     sessions: Option<oneshot::Receiver<Result<Box<Made>, Problem>>>,
     /// The choices that have no token yet.
@@ -62,7 +65,7 @@ impl Running {
     pub fn start(service: Service, slot: Arc<Slot>, prepared: Prepared) -> Self {
         let Prepared { fitted, rows, grammars, prepaid, routes, at_once, asked } = prepared;
         let Fitted { settings, manner, form, history, .. } = fitted;
-        let mut answer = Answer::new(service.completions.model.clone(), &settings, manner.created);
+        let answer = Answer::new(service.completions.model.clone(), &settings, manner.created);
         let sampling = settings[0].sampling;
         let awaits_check = manner.assurance.check && !settings[0].allowed.tools.is_empty();
         let seed = settings[0].seeds.as_deref().map_or(json!(sampling.seed), |it| json!(it));
@@ -70,11 +73,12 @@ impl Running {
         let reach = |it: &Settings| history.as_ref().map(|history| history.reach(text, &it.prompt));
         let reaches =
             Vec::from_iter(settings.iter().map(|it| Arc::new(reach(it).unwrap_or_default())));
-        let prompts = Vec::from_iter(answer.choices.iter_mut().map(|it| {
+        let prompts = Vec::from_iter(answer.choices.iter().map(|it| {
             let thread = Thread { reach: reaches[it.prompt_index].clone(), ..Thread::default() };
-            it.listener = history.as_ref().and_then(|history| history.listener(&thread));
             Prompt { rows: rows[it.prompt_index].clone(), tokens: it.prompt.clone(), thread }
         }));
+        let listeners =
+            prompts.iter().filter_map(|it| history.as_ref()?.listener(&it.thread)).collect();
         let (mut choices, reader) = Completion::several(service.completions.clone(), settings);
         choices.iter_mut().zip(grammars).for_each(|(it, grammar)| it.grammar = Some(grammar));
         let (api, held, started) = (service.api.clone(), slot.clone(), Instant::now());
@@ -145,10 +149,24 @@ impl Running {
             service,
             awaits_check,
             gathered: None,
+            listeners,
             reader,
             sessions: Some(sessions),
             likeliest: sampling.logprobs.unwrap_or(0),
         }
+    }
+
+    /// Reads the next `tokens` of a `choice`, which its client is about to get.
+    pub fn read(&mut self, choice: usize, tokens: impl IntoIterator<Item = Token>) -> Stretch {
+        let stretch = self.answer.read(choice, tokens);
+        if let Some(listener) = self.listeners.get_mut(choice) {
+            listener.hear(
+                &self.answer.model.text,
+                &stretch,
+                self.answer.choices[choice].ending.is_some(),
+            );
+        }
+        stretch
     }
 
     /// None after the end.
