@@ -116,6 +116,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [naming-by-key](naming-by-key.md) | Reports carry the keys and signed bindings behind their ids, so they outlive a restore. |
 | [a-start-with-the-date-behind](a-start-with-the-date-behind.md) | No answer is dated earlier than the verifiers' date. |
 | [recording-format-1](recording-format-1.md) | Whole pools of the released format are kept, and what that release shows of them is the oracle. |
+| [safe-defaults](safe-defaults.md) | A new converted pool takes only `exact`, plain HTTP off loopback has to be asked for, and only TLS can carry our own secrets. |
 | [keys](keys.md) | An offline root signs the pool file, and auditors their hits. With one of two auditors dead the gateway confirms them. What a thief could do. |
 | [ledger-storage](ledger-storage.md) | openraft, on one redb file, with the judge in memory. |
 | [rejoining](rejoining.md) | No start is trusted: a replica first takes a vote and a floor from its peers. |
