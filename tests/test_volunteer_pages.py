@@ -3,6 +3,7 @@
 import json
 import signal
 import socket
+import uuid
 from pathlib import Path
 
 from browsing import browser, look, page  # noqa: F401
@@ -119,10 +120,22 @@ def test_a_stage_whose_only_volunteer_hangs_is_empty_everywhere(tmp_path: Path, 
 
 def test_every_name_of_a_flagged_machine_is_shown_as_flagged(tmp_path: Path, page: Page) -> None:  # noqa: F811
     with tiny_pool(tmp_path) as pool:
-        name = by_word(pool, "machine", 1).says(JOINED)
-        shown = eventually(lambda: pool.get(f"/v1/volunteers/{name}"), "it is listed")
-        shown |= {"standing": "flagged", "flagged_as": "s2-7", "online": False}
-        page.route(f"**/v1/volunteers/{name}", lambda route: route.fulfill(json=shown))
-        page.goto(f"{pool.url}/#/volunteers/{name}")
-        expect(page.locator("h1")).to_have_text(f"{name} is flagged")
-        expect(page.get_by_text("The verdict names s2-7")).to_be_visible()
+        skipping = ["--backend", pool.backend(lambda x, **_: x), "--class", "fp32", "--skip-self-test"]
+        by_word(pool, "honest", 1, "--class", "fp32").says(JOINED)
+        leaver = by_word(pool, "leaver", 2, "--class", "fp32")
+        leaver.says(JOINED)
+        old = by_link(pool, "cheater", pool.command("invite"), *skipping).says(JOINED)
+        assert old.startswith("s1-")
+        leaver.stop()
+        new = eventually(lambda: pool.get(f"/v1/volunteers/{old}").get("moved_to"), "it has moved", 120)
+
+        def is_flagged() -> bool:
+            asked = {"prompt": uuid.uuid4().hex, "max_tokens": 2, "hearthmesh": {"check": True, "exact": False}}
+            pool.gateways[0].call("POST", "/v1/completions", json=asked)
+            return new in pool.blamed()
+
+        eventually(is_flagged, "it is flagged", 90)
+        page.goto(f"{pool.url}/#/volunteers/{old}")
+        expect(page.locator("h1")).to_have_text(f"{old} is flagged")
+        expect(page.get_by_text(f"The verdict names {new}")).to_be_visible()
+        expect(page.get_by_role("link", name="See what it did")).to_be_visible()
