@@ -4,6 +4,7 @@ import ctypes
 import http.client
 import json
 import os
+import random
 import re
 import signal
 import subprocess
@@ -101,4 +102,4 @@ class Process:
 
 
 def normal(rows):
-    return np.random.default_rng().standard_normal((rows, WIDTH), "f4")
+    return np.random.default_rng(random.getrandbits(64)).standard_normal((rows, WIDTH), "f4")

@@ -6,25 +6,12 @@ import pytest
 # of threads hangs under that. This has to come before NumPy is imported.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
+pytest_plugins = ["lanes"]
+
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "no_canaries(reason): the gateways that this test or file starts send no canaries")
     config.addinivalue_line("markers", "long: it takes a minute or more, so it starts early")
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config, items):
-    """Tests that share a fixture of their file stay with one worker, in order. The others go to whichever is free."""
-    if not hasattr(config, "workerinput"):
-        return
-    for item in filter(shares_a_fixture, items):
-        item.add_marker(pytest.mark.xdist_group(item.path.stem))
-    items.sort(key=lambda item: not (shares_a_fixture(item) or item.get_closest_marker("long")))
-
-
-def shares_a_fixture(item):
-    fixtures = item._fixtureinfo.name2fixturedefs
-    return any(fixtures[name][-1].scope == "module" for name in fixtures.keys() - {"canaries_of_a_file"})
 
 
 def with_canaries_as_marked(node):

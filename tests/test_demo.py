@@ -196,6 +196,7 @@ def test_the_readme_is_short_and_its_client_works_with_what_the_demo_prints(demo
     assert "volcano" in said and said.split()[-1] == "audited"
 
 
+@pytest.mark.own_cores
 def test_the_demo_takes_a_model_and_ends_by_itself(demo, tmp_path):
     (tmp_path / "mine.gguf").symlink_to(demo.model)
     assert "serve mine.gguf" in lab("demo", "--model", "mine.gguf", "--duration-s", 0.1, cwd=tmp_path).stdout

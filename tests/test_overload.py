@@ -80,6 +80,7 @@ def starves(user: int, requests: list[Request]) -> bool:
 
 
 @pytest.mark.long
+@pytest.mark.own_cores
 def test_each_request_gets_a_whole_answer_or_a_timely_refusal_and_no_user_starves(tmp_path: Path) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Pool.up(tmp_path, SCENARIO) as pool:

@@ -10,6 +10,7 @@ CHANGES = {
 
 
 @pytest.mark.long
+@pytest.mark.own_cores
 def test_no_run_loses_more_than_one_stream_in_a_thousand(tmp_path):
     scenario = (ROOT / "scenarios/slow/every-stage.toml").read_text()
     for old, new in CHANGES.items():

@@ -65,6 +65,7 @@ def over_https(folder, hosts, options):
     pytest.param("127.0.0.66", id="another address"),
     pytest.param("127.0.0.1", id="the user's address", marks=pytest.mark.xfail(reason="bug 52: before a handshake nothing else tells them apart")),
 ])
+@pytest.mark.own_cores
 def test_replayed_hellos_cost_a_user_no_request(tmp_path, monkeypatch, source):
     host = own_loopback_address()
     monkeypatch.setenv("SSL_CERT_FILE", str(cert := tmp_path / "cert.pem"))
