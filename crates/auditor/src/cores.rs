@@ -20,7 +20,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
-use crate::hangs::Hangs;
+use crate::hangs::{Arithmetic, Hangs};
 
 /// In hops × rows × width²: a few milliseconds.
 const SMALL_WORK: u64 = 1 << 24;
@@ -70,6 +70,16 @@ impl Cores {
         lane: Lane,
         arithmetic: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
+        self.run_as(Arithmetic::Uncounted, (work, lane), arithmetic).await
+    }
+
+    /// The same for any `kind` of arithmetic.
+    pub(super) async fn run_as<T: Send + 'static>(
+        &self,
+        kind: Arithmetic,
+        (work, lane): (u64, Lane),
+        arithmetic: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
         let started = Instant::now();
         if work == 0 || (work <= SMALL_WORK && started >= *self.links_only_until.lock()) {
             let (result, ended) = (arithmetic(), Instant::now());
@@ -77,7 +87,7 @@ impl Cores {
             *until = ended.max(*until) + (ended - started);
             return Some(result);
         }
-        let arithmetic = self.hangs.watch(arithmetic);
+        let arithmetic = self.hangs.watch(kind, arithmetic);
         if let Lane::Of(user) = lane {
             let share = self.shares.of(user, 1);
             let _thread = tokio::select! {

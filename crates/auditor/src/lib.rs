@@ -21,6 +21,7 @@ mod prefixes;
 mod readers;
 mod readiness;
 mod stopping;
+mod trials;
 mod volunteers;
 
 use std::{
@@ -54,6 +55,7 @@ use serde::Serialize;
 use self::{
     cores::{Cores, Lane},
     displaced::Displaced,
+    hangs::Arithmetic,
     kept_jobs::KeptJobs,
     memory::{Memory, arithmetic_bytes, tensor_bytes},
     orphans::Orphans,
@@ -97,15 +99,20 @@ pub async fn run_in(
         .filter(|it| stages.contains(*it))
         .map(|it| node.model.exact(it.position()))
         .collect();
-    let held = held?;
+    let (held, cores) = (held?, Cores::new());
     let auditor = Arc::new(Auditor {
-        displaced: Displaced::new(&node.model, &held, node.pool.max_rows, spare_bytes),
+        displaced: Displaced::new(
+            &node.model,
+            &held,
+            node.pool.max_rows,
+            (spare_bytes, cores.hangs.clone()),
+        ),
         prefixes: Prefixes::new(&held, spare_bytes),
         readers: readers::Readers::new(&node),
         baton_key: node.secrets().first().derive("hearthmesh baton"),
         stages,
         volunteers: Volunteers::default(),
-        cores: Cores::new(),
+        cores,
         calls: Calls::new(node.stop.clone()),
         memory: Memory::new(spare_bytes),
         courier: Courier::start(&node, Role::Auditor, &endpoint, Box::new(|_| {}))?,
@@ -130,7 +137,7 @@ pub async fn run_in(
         .transpose()
         .context("an auditor needs the model's head")?;
     if let Some(displaced) = &auditor.displaced {
-        tokio::spawn(displaced.timing.clone().keep_probing());
+        tokio::spawn(displaced.clone().keep_probing());
     }
     auditor.endpoint.serve(Arc::new(LinkHandler(auditor.clone())));
     let Auditor { node, endpoint, volunteers, .. } = &*auditor;
@@ -148,6 +155,7 @@ pub async fn run_in(
         never = auditor.courier.keep_through_any_verifier() => never,
         () = witness.keep_through_any_verifier(auditor.courier.peers()) => Ok(()),
         never = auditor.keep_house() => never,
+        never = trials::keep_trying(&auditor.cores.hangs, &held[0], node.pool.width) => never,
         () = auditor.calls.drained() => {
             auditor.courier.flush();
             Ok(())
@@ -198,7 +206,9 @@ impl Auditor {
                 Some((this.attest(&job, findings), baton))
             };
             let _room = self.memory.arithmetic.book(lane, arithmetic_bytes).await?;
-            if let Some(reply) = self.cores.run(work, lane, examine).await? {
+            if let Some(reply) =
+                self.cores.run_as(Arithmetic::of_exact(model, rows), (work, lane), examine).await?
+            {
                 return Some(reply);
             }
         }

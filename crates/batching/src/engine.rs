@@ -133,6 +133,7 @@ impl Engine {
     }
 
     fn run_or_await_batch(&self, state: &mut MutexGuard<State>) {
+        hearthmesh_exact::Progress::note();
         let Some(mut kernel) = state.kernel.take() else {
             self.batch_ended.wait(state);
             return;

@@ -11,6 +11,7 @@ pub mod definition;
 mod device;
 mod kinds;
 mod matrix;
+mod progress;
 mod routes;
 mod rows;
 pub mod samples;
@@ -20,6 +21,7 @@ pub use self::{
     device::{CardMemory, Chunk, Device, DeviceError, HeadKernel, PAGE_ROWS, StageKernel},
     kinds::{Activation, Precision},
     matrix::{GROUP, Group, Matrix, Values},
+    progress::Progress,
     routes::{Routes, Visit},
     rows::{BLOCK, Rows},
     stage::{

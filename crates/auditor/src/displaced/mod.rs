@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use self::{shelf::Shelf, timing::Timing};
+use crate::hangs::{Arithmetic, Hangs};
 
 /// A later deadline counts as this one.
 const DUE_MAX: Duration = Duration::from_secs(3600);
@@ -30,7 +31,8 @@ pub(super) struct Displaced {
     model: Model,
     max_rows: usize,
     shelf: Mutex<Shelf<Arc<Mutex<Answer>>>>,
-    pub(super) timing: Arc<Timing>,
+    timing: Arc<Timing>,
+    hangs: Hangs,
 }
 
 #[derive(Default)]
@@ -48,7 +50,7 @@ impl Displaced {
         model: &Model,
         held: &[ExactStage],
         max_rows: usize,
-        spare_bytes: usize,
+        (spare_bytes, hangs): (usize, Hangs),
     ) -> Option<Arc<Self>> {
         model.language()?;
         // In integers the engine has the keys and values, and a session only its input.
@@ -62,7 +64,13 @@ impl Displaced {
             max_rows,
             shelf: Shelf::new(room.max(CONTEXTS_MIN * max_rows)).into(),
             timing: Timing::measure(held.into(), model.width()).into(),
+            hangs,
         }))
+    }
+
+    /// See [`Timing::keep_probing`].
+    pub(super) async fn keep_probing(self: Arc<Self>) {
+        self.timing.clone().keep_probing(&self.hangs, Arithmetic::of_exact(&self.model, 0)).await;
     }
 
     /// Frees what `gateway` no longer needs.
@@ -79,7 +87,10 @@ impl Displaced {
     ) -> Option<Tensor> {
         let deadline = Instant::now() + step.due_in.min(DUE_MAX);
         let (this, _no_probe) = (self.clone(), self.timing.machine.read().await);
-        spawn_blocking(move || this.compute_now(gateway, step, deadline)).await.ok()?
+        // A step is one chunk at most.
+        let arithmetic = Arithmetic::of_exact(&self.model, 0);
+        let compute = move || this.compute_now(gateway, step, deadline);
+        spawn_blocking(self.hangs.watch(arithmetic, compute)).await.ok()?
     }
 
     fn compute_now(
@@ -151,7 +162,7 @@ mod tests {
         for form in [None, Some(Form::Original)] {
             let model = Form::open(form, "tiny".as_ref(), 2).unwrap().0;
             let held = [0, 1].map(|at| model.exact(at).unwrap());
-            let displaced = Displaced::new(&model, &held, 400, 0).unwrap();
+            let displaced = Displaced::new(&model, &held, 400, Default::default()).unwrap();
             let (gateway, tokens) = (Identity::generate().public_key(), Vec::from_iter(5..205));
             let compute = |(answer, sequence), fork_of, position, tokens: &[u32]| {
                 let (input, due_in) = (StepInput::Tokens(tokens.into()), Duration::ZERO);
@@ -188,8 +199,10 @@ mod tests {
     async fn an_open_answer_whose_caches_give_way_is_refused_and_another_users_goes_on() {
         let model = Form::open(None, "tiny".as_ref(), 2).unwrap().0;
         let held = [0, 1].map(|at| model.exact(at).unwrap());
-        let (displaced, gateway) =
-            (Displaced::new(&model, &held, 400, 0).unwrap(), Identity::generate().public_key());
+        let (displaced, gateway) = (
+            Displaced::new(&model, &held, 400, Default::default()).unwrap(),
+            Identity::generate().public_key(),
+        );
         *displaced.shelf.lock() = Shelf::new(400);
         let compute = |user, answer, rows: std::ops::Range<usize>| {
             let step = AnswerStep {

@@ -18,6 +18,8 @@ use hearthmesh_protocol::displaced::Speed;
 use parking_lot::Mutex;
 use tokio::{sync::RwLock, task::spawn_blocking, time::sleep_until};
 
+use crate::hangs::{Arithmetic, Hangs};
+
 /// The rows from which the time for one of many is learnt.
 const MANY_ROWS: usize = 48;
 /// Each timing at the start is the least of so many, or of as many as fit in this time.
@@ -88,7 +90,7 @@ impl Timing {
     }
 
     /// A probe may have had to wait for a displaced answer's step, so what it found is told only when the next is due.
-    pub(crate) async fn keep_probing(self: Arc<Self>) {
+    pub(super) async fn keep_probing(self: Arc<Self>, hangs: &Hangs, arithmetic: Arithmetic) {
         let (mut due, mut probes) = (Instant::now(), 0);
         loop {
             let probe_s = self.speed.lock().probe * self.stages.len() as f64;
@@ -102,7 +104,8 @@ impl Timing {
             if self.is_wanted.swap(false, Relaxed) || is_early {
                 let (this, _alone) = (self.clone(), self.machine.write().await);
                 probes += 1;
-                found = spawn_blocking(move || this.probe(probes)).await.ok();
+                found =
+                    spawn_blocking(hangs.watch(arithmetic, move || this.probe(probes))).await.ok();
             }
             while due <= Instant::now() {
                 due += every;

@@ -18,7 +18,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::memory::Buffer;
-use crate::DeviceError;
+use crate::{DeviceError, Progress};
 
 /// The longest that a thread spins before it sleeps, which is about what waking it would take.
 const SPIN: Duration = Duration::from_micros(50);
@@ -134,8 +134,12 @@ impl Team {
     pub fn for_each(&self, count: usize, effort: Effort, task: &Task<'_>) {
         let threads = self.threads().min(count);
         if threads <= 1 || effort == Effort::Small {
-            return SCRATCH
-                .with_borrow_mut(|scratch| (0..count).for_each(|index| task(index, scratch)));
+            return SCRATCH.with_borrow_mut(|scratch| {
+                for index in 0..count {
+                    task(index, scratch);
+                    Progress::note();
+                }
+            });
         }
         let share = |rank: usize| Share {
             next: (rank * count / threads).into(),
@@ -209,6 +213,7 @@ impl Job {
                 if panic::catch_unwind(AssertUnwindSafe(call)).is_err() {
                     self.has_panicked.store(true, SeqCst);
                 }
+                Progress::note();
                 done += 1;
             }
         }
