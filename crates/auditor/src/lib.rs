@@ -45,7 +45,9 @@ use hearthmesh_host::{
 };
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    Attestation, Finding, Outcome, Pool, PublicKey, RequestId, Stage, StageSet, decode, encode,
+    Attestation, Finding, Outcome, Pool, PublicKey, RequestId, Stage, StageSet, decode,
+    displaced::Again,
+    encode,
     message::{AuditJob, AuditReply, AuditorState, Refusal, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
@@ -306,6 +308,20 @@ impl Auditor {
         self.cores.run(work, Lane::Of(user), output).await
     }
 
+    /// Computes a displaced answer a second time.
+    async fn compute_again(self: Arc<Self>, again: Again) -> Option<Tensor> {
+        let (model, rows, lane) =
+            (&self.node.model, again.input.rows(), Lane::Of(Some(again.user)));
+        self.holds(&again.stages).then_some(())?;
+        if self.prefixes.is_none() {
+            return self.reference(again.stages, again.input, Some(again.user)).await;
+        }
+        let bytes = arithmetic_bytes(model, (again.stages.start, again.stages.len()), rows);
+        let (this, _room) = (self.clone(), self.memory.arithmetic.book(lane, bytes).await?);
+        let compute = move || this.prefixes.as_ref()?.compute_again(&this.node.model, &again);
+        self.cores.run_as(Arithmetic::of_exact(model, rows), (u64::MAX, lane), compute).await?
+    }
+
     /// For ever, lets go of old jobs, and finds out when it is no longer cut off.
     async fn keep_house(&self) -> ! {
         loop {
@@ -443,6 +459,13 @@ impl Handler for LinkHandler {
             {
                 input.rewinds = rewinds;
                 auditor.reply_later(reply, auditor.clone().reference(stages, input, user));
+            }
+            (ToAuditor::Again(again), true)
+                if again.input.width() == auditor.node.pool.width
+                    && again.input.element() == auditor.node.model.exact_element()
+                    && again.input.rows() <= auditor.node.pool.max_rows =>
+            {
+                auditor.reply_later(reply, auditor.clone().compute_again(again));
             }
             (ToAuditor::Step(step), true) if auditor.holds(&step.stages) => {
                 let Some(displaced) = auditor.displaced.clone() else { return link.close() };

@@ -8,11 +8,11 @@
 //! - All that it holds is the reference's own, whatever volunteers did on the turns that it came of.
 //! - Beyond a declared prefix a key stands for its user too, so no audit's time tells what another has sent.
 
-use std::{collections::VecDeque, slice, sync::Arc};
+use std::{collections::VecDeque, ops::Range, slice, sync::Arc};
 
 use hearthmesh_exact::PAGE_ROWS;
 use hearthmesh_model::{ExactStage, Model, Tensor, language::ExactSession};
-use hearthmesh_protocol::{RunningDigest, digest_of, message::AuditJob};
+use hearthmesh_protocol::{Digest, RunningDigest, digest_of, displaced::Again, message::AuditJob};
 use parking_lot::Mutex;
 
 /// It takes one part in so many of the auditor's spare memory at most, and of the engine's pages.
@@ -50,6 +50,17 @@ pub(super) struct Cleared {
     pub cached_rows: usize,
 }
 
+/// Some stages of a session, and whose rows it may share.
+struct Pass<'a> {
+    stages: Range<usize>,
+    is_last: bool,
+    owner: Option<u64>,
+    shared_rows: u32,
+    input: &'a Tensor,
+    /// The rows from this one on are computed, whatever the cache has.
+    first_row: usize,
+}
+
 impl Prefixes {
     /// For an auditor of these `stages`. None unless they are in integers: other caches cannot share pages.
     pub(super) fn new(stages: &[ExactStage], spare_bytes: usize) -> Option<Self> {
@@ -65,15 +76,51 @@ impl Prefixes {
 
     /// Computes the part of `job` from its `input`. None if some signed hash is not the reference's. Blocks.
     pub(super) fn clear(&self, model: &Model, job: &AuditJob, input: &Tensor) -> Option<Cleared> {
-        let keys = page_keys(job, input);
-        // A last row is left to compute, since the hashes come of that.
-        let usable = &keys[..keys.len().min((input.rows() - 1) / PAGE_ROWS)];
-        let found = self.find(usable, job.part.stages.len());
+        let AuditJob { scope, part, trail, .. } = job;
+        let pass = Pass {
+            stages: part.stages.clone(),
+            is_last: part.is_last,
+            owner: scope.owner,
+            shared_rows: scope.shared_rows,
+            input,
+            // The hashes come of the last row.
+            first_row: input.rows() - 1,
+        };
+        let is_signed =
+            |at: usize, it| trail.signed_hops.get(at).is_some_and(|hop| hop.output == it);
+        Some(self.compute(model, &pass, is_signed)?.0)
+    }
+
+    /// The output that is asked for `again`. Blocks.
+    pub(super) fn compute_again(&self, model: &Model, again: &Again) -> Option<Tensor> {
+        let pass = Pass {
+            stages: again.stages.clone(),
+            is_last: again.stages.end == model.stages(),
+            owner: Some(again.conversation),
+            shared_rows: again.shared_rows,
+            input: &again.input,
+            first_row: again.first_row.min(again.input.rows().checked_sub(1)?),
+        };
+        let (cleared, new_rows) = self.compute(model, &pass, |_, _| true)?;
+        cleared.output.or(Some(new_rows))
+    }
+
+    /// Gives the last stage's output for the rows that were not cached, too. None if the hash of some stage's output is
+    /// not as it `should_be`.
+    fn compute(
+        &self,
+        model: &Model,
+        pass: &Pass,
+        should_be: impl Fn(usize, Digest) -> bool,
+    ) -> Option<(Cleared, Tensor)> {
+        let (keys, input) = (page_keys(pass), pass.input);
+        let usable = &keys[..keys.len().min(pass.first_row / PAGE_ROWS)];
+        let found = self.find(usable, pass.stages.len());
         let cached_rows = found.as_ref().map_or(0, |(_, pages)| pages * PAGE_ROWS);
 
         let mut rest = Tensor::join(slice::from_ref(input), cached_rows..input.rows())?;
         let mut stages = Vec::new();
-        for position in job.part.stages.clone() {
+        for position in pass.stages.clone() {
             let mut state = match &found {
                 Some((entry, pages)) => entry.stages[stages.len()].fork(*pages),
                 None => {
@@ -89,19 +136,20 @@ impl Prefixes {
                 digest = running.add(&Tensor::join(slice::from_ref(&rest), page)?);
                 state.digests.push(running.clone());
             }
-            (digest? == job.trail.signed_hops.get(position)?.output).then_some(())?;
+            should_be(position, digest?).then_some(())?;
             stages.push(state);
         }
 
         let earlier = found.map(|(entry, _)| entry);
-        let output = (!job.part.is_last).then(|| {
+        let output = (!pass.is_last).then(|| {
             let kept = earlier.as_ref().map_or(&[][..], |it| it.output.as_slice());
-            let parts =
-                Vec::from_iter(Tensor::join(kept, 0..cached_rows).into_iter().chain([rest]));
+            let parts = Vec::from_iter(
+                Tensor::join(kept, 0..cached_rows).into_iter().chain([rest.clone()]),
+            );
             Tensor::join(&parts, 0..input.rows()).expect("such a part's entries keep their output")
         });
         self.insert(Entry { keys, rows: input.rows(), stages, output: output.clone() });
-        Some(Cleared { output, cached_rows })
+        Some((Cleared { output, cached_rows }, rest))
     }
 
     /// The entry of so many `stages` or more that has the most of these `keys`, and how many.
@@ -143,15 +191,15 @@ impl StageState {
 }
 
 /// Those of the whole pages of `input` that no rewind has gone back over.
-fn page_keys(AuditJob { scope, part, .. }: &AuditJob, input: &Tensor) -> Vec<PageKey> {
+fn page_keys(Pass { stages, is_last, owner, shared_rows, input, .. }: &Pass) -> Vec<PageKey> {
     let pages = input.rewinds.unbroken(input.rows()) / PAGE_ROWS;
     let page_bytes = input.bytes().len() / input.rows() * PAGE_ROWS;
     // A part that hands its output on can use only entries that end with the same stage.
-    let end = (!part.is_last).then_some(part.stages.end);
-    let mut key = digest_of("hearthmesh prefix", &(part.stages.start, end));
+    let end = (!is_last).then_some(stages.end);
+    let mut key = digest_of("hearthmesh prefix", &(stages.start, end));
     let next = |(page, bytes): (usize, &[u8])| {
-        let is_shared = (page + 1) * PAGE_ROWS <= scope.shared_rows as usize;
-        let owner = (!is_shared).then_some(scope.owner);
+        let is_shared = (page + 1) * PAGE_ROWS <= *shared_rows as usize;
+        let owner = (!is_shared).then_some(owner);
         key = digest_of("hearthmesh prefix", &(key, owner, blake3::hash(bytes).as_bytes()));
         key
     };

@@ -77,3 +77,21 @@ pub struct Speed {
     /// How many answers it can give a token in the time that one alone takes.
     pub tokens_at_once: usize,
 }
+
+/// All the rows of a displaced answer, to be computed a second time. Like an audit from tokens, that may use the
+/// auditor's cache of what it has audited, so that a check takes no longer than a real answer's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Again {
+    /// The positions of the stages.
+    pub stages: Range<usize>,
+    /// Of the first of those.
+    pub input: Tensor,
+    /// The reply has the output of at least the rows from this one on, and of all unless the last stage is among them.
+    pub first_row: usize,
+    /// In whose share it waits.
+    pub user: u64,
+    /// The same for every turn of one conversation, and for no other.
+    pub conversation: u64,
+    /// So many first rows are a declared prefix.
+    pub shared_rows: u32,
+}

@@ -305,6 +305,8 @@ pub enum ToAuditor {
     Step(crate::displaced::AnswerStep),
     /// A gateway's regular call, in a pool that has canaries. The reply is an `Option<Roll>`.
     RollCall(crate::displaced::RollCall),
+    /// A gateway's call, for the check of a displaced answer. The reply is an `Option<Tensor>`.
+    Again(crate::displaced::Again),
 }
 
 /// What an auditor knows of some attempts whose gateway has gone.

@@ -4,6 +4,7 @@
 //!
 //! Invariants:
 //! - An answer is as bad as its worst attempt, and is checked or settled only when all of them are.
+//! - One that a canary has displaced, wholly or in part, is checked only once that part has been computed again.
 //! - A mark made before an attempt is linked to its answer is applied when it is.
 //! - Of a canary, the answer that it displaced takes only when it settles, and how long its check takes.
 
@@ -30,6 +31,7 @@ struct Attempt {
     answer: Option<u64>,
     /// The one whose place it took, if it is a canary.
     displaced: Option<u64>,
+    is_computed_again: bool,
     is_doubted: bool,
     is_checked: bool,
     is_tainted: bool,
@@ -88,9 +90,21 @@ impl Links {
     fn mark_if_checked(&self, now_ms: u64, book: &mut Book, answer: u64) {
         let has_passed =
             |it| self.attempts.get(it).is_some_and(|it| it.is_checked && !it.is_tainted);
-        if self.attempts_of(answer).is_some_and(|serials| serials.iter().all(has_passed)) {
+        let is_once_computed =
+            |it: &u64| !self.attempts.get(it).is_some_and(|it| it.is_computed_again);
+        if self.attempts_of(answer).is_some_and(|serials| serials.iter().all(has_passed))
+            && !self.canaries_of(answer).iter().any(is_once_computed)
+        {
             book.mark(now_ms, answer, Fact::Checked);
         }
+    }
+
+    /// Whatever canaries displaced of `answer` has been computed again, and has come out the same.
+    pub fn mark_computed_again(&mut self, now_ms: u64, book: &mut Book, answer: u64) {
+        for serial in self.canaries_of(answer).to_vec() {
+            self.attempts.entry(serial).or_default().is_computed_again = true;
+        }
+        self.mark_if_checked(now_ms, book, answer);
     }
 
     /// All of `answer` has been computed, by these linked `attempts`, and none of it has escaped the draw. Without

@@ -14,7 +14,9 @@ use hearthmesh_host::{Client, Keyring, Trusted, operator::Role, stage_files};
 use hearthmesh_model::{STAGES_MAX, Tensor, Tokens};
 use hearthmesh_protocol::{
     ABSENCE_MAX_MS, Finding, Findings, Outcome, PublicKey, Recheck, RequestId, STEP_ROWS_MAX,
-    Stage, StageSet, decode, digest_of, encode,
+    Stage, StageSet, decode, digest_of,
+    displaced::Again,
+    encode,
     message::{AuditJob, AuditorState, Part, PartEnd, Scope, Shown, ToAuditor, Vouchers},
 };
 use hearthmesh_transport::Endpoint;
@@ -363,6 +365,21 @@ impl Auditors {
         Some(x)
     }
 
+    /// The same for a displaced answer, at the auditors that may have cached its conversation.
+    pub(super) async fn compute_again(&self, mut again: Again) -> Option<Tensor> {
+        let (among, mut start) = ((again.conversation as usize, &[][..]), 0);
+        while start < self.stages {
+            let call = |held: Range<usize>| {
+                ToAuditor::Again(Again {
+                    stages: held.start..held.end.min(self.stages),
+                    ..again.clone()
+                })
+            };
+            (again.input, start, _) = self.ask_by(Choice::First, among, start, call).await?;
+        }
+        Some(again.input)
+    }
+
     /// Makes a call, whose reply is an `Option<T>`, about as many stages from `start` on as some auditor
     /// holds. Gives their end too, and who answered; or nothing once none is left to try. An auditor
     /// loses its calls by not answering pings, or by hanging.
@@ -421,7 +438,9 @@ impl Auditors {
     fn weigh(&self, call: ToAuditor) -> (Bytes, bool, Duration) {
         let (is_prompt, rows) = match &call {
             ToAuditor::Audit(job) => (job.scope.is_prompt(), job.trail.ticket.rows),
-            ToAuditor::Reference(_, input, ..) => (false, input.rows() as u32),
+            ToAuditor::Reference(_, input, ..) | ToAuditor::Again(Again { input, .. }) => {
+                (false, input.rows() as u32)
+            }
             ToAuditor::Confirm(Finding { outcome: Outcome::Beyond { row_proof, .. }, .. }) => {
                 (true, row_proof.hop.rows)
             }

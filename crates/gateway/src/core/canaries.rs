@@ -40,6 +40,7 @@ use super::{
     Gateway,
     driver::{Output, Request, carry},
     held::StandIn,
+    second_computing,
     state::{Core, State},
 };
 use crate::{
@@ -127,7 +128,12 @@ impl Canaries {
         let made_up = Tensor::round(&made_up, prompt.element());
         let (rows, is_chosen) = (prompt.rows(), self.coin.lock().toss(None));
         let displaced = is_chosen.then(|| self.displace(&mut request, made_up));
-        carry(&self.core, request, &mut stand_in.hold(output, rows, displaced)).await
+        let (draft, input) = (request.draft, displaced.clone());
+        let ended = carry(&self.core, request, &mut stand_in.hold(output, rows, displaced)).await;
+        if let (Some(input), Some(answer)) = (input, &output.0) {
+            draft.displaced.lock().push(second_computing::Displaced::of_stand_in(input, answer));
+        }
+        ended
     }
 
     /// Runs the session of one `answer`, as a later turn if it can be one.
@@ -238,6 +244,17 @@ impl Canaries {
         });
         let kept_rows = kept.as_ref().map_or(request.prefixes.tokens().len(), |it| it.0.len());
         let seat = is_chosen.then(|| Seat::new(reference, places, most, caches));
+        if let Some(seat) = &seat {
+            let whose = (user, request.prefixes.shared_rows());
+            let displaced = second_computing::Displaced::of_language(seat.keep().trace(), whose);
+            if draft.is_to_be_checked {
+                let (displaced, core) = (displaced.clone(), self.core.clone());
+                tokio::spawn(async move {
+                    displaced.is_right((&core.node.model, &core.auditors)).await
+                });
+            }
+            draft.displaced.lock().push(displaced);
+        }
         // Opens the floor, and returns only if the session is to be refused.
         let opening = async {
             tokio::select! {

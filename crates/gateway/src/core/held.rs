@@ -11,7 +11,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::driver::Output;
+use super::{driver::Output, second_computing::run_stand_in};
 use crate::{answers::Entry, generator::Generator};
 
 /// An answer is held back for so many times what the reference needs for it, and so much more.
@@ -39,7 +39,9 @@ impl StandIn {
     pub(super) fn new(model: &Model) -> Self {
         let least = |rows| {
             let time = |_| {
-                (Instant::now(), compute(model, Matrix::zeros(rows, model.width()))).0.elapsed()
+                (Instant::now(), run_stand_in(model, Matrix::zeros(rows, model.width())))
+                    .0
+                    .elapsed()
             };
             (0..TIMINGS).map(time).min().unwrap_or_default()
         };
@@ -60,15 +62,12 @@ impl StandIn {
         let model = self.model.clone();
         // Every request wakes a thread, or on a busy core a canary would leave later than others.
         let is_displaced = displaced.is_some();
-        let answer = spawn_blocking(move || displaced.map(|x| compute(&model, x.unpack()).into()));
+        let answer =
+            spawn_blocking(move || displaced.map(|x| run_stand_in(&model, x.unpack()).into()));
         let displaced = is_displaced.then_some(answer);
         let time = HELD_FOR.0 * self.lone_row.max(self.row * rows as u32) + HELD_FOR.1;
         Held { output, time, displaced }
     }
-}
-
-fn compute(model: &Model, x: Matrix) -> Matrix {
-    (0..model.stages()).fold(x, |x, position| model.reference(position, &x))
 }
 
 #[async_trait]

@@ -30,7 +30,7 @@ impl Gateway {
         for making in 0..MAKINGS_MAX {
             let mut draft = Draft::new(caller.user, book);
             draft.asked = caller.asked.filter(|_| making == 0);
-            draft.streams = caller.streams;
+            (draft.streams, draft.is_to_be_checked) = (caller.streams, caller.check);
             let ended = self.make(caller, prompts, &draft, generators, at_once).await;
             let is_held = !caller.streams && !caller.check && ended.iter().all(Result::is_ok);
             let is_fit = !is_held || self.await_fitness(&draft, &generators[0]).await;

@@ -29,6 +29,7 @@ mod prefixes;
 mod presence;
 mod records;
 mod reporting;
+mod second_computing;
 mod state;
 mod stopping;
 mod turns;
@@ -41,6 +42,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError, canary::Bursts};
 use hearthmesh_host::{
     Client, Trusted,
@@ -52,7 +54,7 @@ use hearthmesh_protocol::{
     message::ToGateway,
 };
 use hearthmesh_transport::Endpoint;
-use hearthmesh_trust::{AnswerId, Commit, Fact, Label, RunId};
+use hearthmesh_trust::{AnswerId, Commit, Label, RunId};
 use parking_lot::Mutex;
 
 use self::{
@@ -235,6 +237,7 @@ impl Gateway {
             dispatcher.handle_labels_committed(at_ms, commit == Commit::Overruled);
             dispatcher.handle_reopened();
         });
+        self.core.committed.notify_waiters();
     }
 
     /// See [`Book::vouches_for`](hearthmesh_trust::Book::vouches_for).
@@ -245,20 +248,26 @@ impl Gateway {
     }
 
     /// Starts to recompute every hop of an answer. The outcome goes into the answer book, and so does a refusal.
-    /// Canaries that took its place are checked too, and it waits for that, whatever is found of them.
+    /// What canaries displaced is computed again. They are checked too, and it waits for that, whatever is found of them.
     pub(super) fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
         let (core, asked) = (self.core.clone(), Instant::now());
         let begun = core.decide(|State { dispatcher, records, .. }, _| {
             let serials = records.attempts_of(answer).ok_or(CheckError::TooOld)?.to_vec();
             core.auditors.suffice().then_some(()).ok_or(CheckError::Unable)?;
-            serials.iter().try_for_each(|it| dispatcher.check_in_full(*it))?;
             let mut canaries = records.canaries_of(answer).to_vec();
+            let again = records.displaced.begin_check(answer);
+            (again.is_some() || canaries.is_empty()).then_some(()).ok_or(CheckError::TooOld)?;
+            serials.iter().try_for_each(|it| dispatcher.check_in_full(*it))?;
             canaries.retain(|it| dispatcher.check_in_full(*it).is_ok());
-            Ok((serials, canaries))
+            Ok((serials, canaries, again))
         });
-        core.book.with(|book, now_ms| book.note_check(now_ms, answer, begun.clone().err()));
-        let (serials, canaries) = begun?;
+        core.book
+            .with(|book, now_ms| book.note_check(now_ms, answer, begun.as_ref().err().copied()));
+        let (serials, canaries, again) = begun?;
         tokio::spawn(async move {
+            let (book, computers) =
+                ((&*core.book, &core.committed), (&core.node.model, &core.auditors));
+            let is_right = OptionFuture::from(again.map(|it| it.run(book, computers))).await;
             let endings = loop {
                 // An audit marks a real answer as it ends. A displaced one is marked here, and must be no later.
                 let pause = if canaries.is_empty() { CHECK_POLL } else { asked.elapsed() / 200 };
@@ -271,10 +280,11 @@ impl Gateway {
                     break Result::<(), _>::from_iter::<Vec<_>>(all);
                 }
             };
-            if serials.is_empty() {
-                // The reference itself computed all of it.
-                core.book.mark(answer, Fact::Checked);
+            if is_right == Some(Some(true)) {
+                core.lock().records.mark_computed_again(answer);
             }
+            let endings =
+                endings.and(is_right.map_or(Ok(()), |it| it.map(drop).ok_or(CheckError::Unable)));
             // A mark hides this. If all passed and there is none, an early attempt was forgotten meanwhile.
             let failure = endings.err().or(Some(CheckError::TooOld));
             core.book.with(|book, now_ms| book.note_check(now_ms, answer, failure));

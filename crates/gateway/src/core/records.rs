@@ -34,6 +34,7 @@ use super::{
     caches_taint::CachesTaint,
     exchange::Transcript,
     flights::{Listener, News},
+    second_computing::{Displaced, DisplacedAnswers},
 };
 use crate::{answers::AnswerBook, served::Served};
 
@@ -106,6 +107,7 @@ pub(super) struct Records {
     unfinished: BTreeMap<u64, usize>,
     unfinished_bytes: usize,
     links: Links,
+    pub(super) displaced: DisplacedAnswers,
     roster_version: u64,
 }
 
@@ -121,6 +123,7 @@ impl Records {
             unfinished,
             unfinished_bytes,
             links,
+            displaced: DisplacedAnswers::default(),
             roster_version: 0,
         }
     }
@@ -205,6 +208,11 @@ impl Records {
         self.book.with(|book, now_ms| self.links.mark(now_ms, book, serial, fact));
     }
 
+    /// See [`Links::mark_computed_again`].
+    pub(super) fn mark_computed_again(&mut self, answer: u64) {
+        self.book.with(|book, now_ms| self.links.mark_computed_again(now_ms, book, answer));
+    }
+
     /// Tells the book of the dispatcher's `roster`.
     pub(super) fn follow(&mut self, roster: &Roster) {
         if std::mem::replace(&mut self.roster_version, roster.version) != roster.version {
@@ -238,7 +246,11 @@ impl Records {
         drop(needless);
         let remembers = &|serial| dispatcher.remembers(serial);
         self.log.forget_below(forgotten_below, remembers);
-        let at_stake = dispatcher.second_looks().flat_map(|it| self.at_stake(it)).collect();
+        self.displaced.tidy(|answer| self.links.attempts_of(answer).is_some());
+        let displaced =
+            self.displaced.at_stake().map(|it| self.book.with(|book, _| book.id_of(it)));
+        let at_stake =
+            dispatcher.second_looks().flat_map(|it| self.at_stake(it)).chain(displaced).collect();
         let tidying = Tidying { finished_below, forgotten_below, remembers, at_stake };
         self.book.with(|book, now_ms| self.links.tidy(now_ms, book, tidying));
     }
@@ -270,6 +282,10 @@ pub(super) struct Draft<'a> {
     pub(super) asked: Option<Instant>,
     /// Its user gets its receipt with its first token.
     pub(super) streams: bool,
+    /// Its user waits for a full check.
+    pub(super) is_to_be_checked: bool,
+    /// Its sessions whose place a canary took.
+    pub(super) displaced: Mutex<Vec<Arc<Displaced>>>,
     /// The reference has let one of its sessions in.
     pub(super) is_admitted: AtomicBool,
     /// The floor has allowed one of them a token.
@@ -296,6 +312,8 @@ impl<'a> Draft<'a> {
             book,
             asked: None,
             streams: false,
+            is_to_be_checked: false,
+            displaced: Mutex::default(),
             is_admitted: false.into(),
             is_allowed: false.into(),
             is_refused: false.into(),
@@ -400,6 +418,9 @@ impl<'a> Draft<'a> {
             self.book.mark(answer, Fact::Doubted);
         }
         if is_covered {
+            if !attempts.canaries.is_empty() {
+                records.displaced.add(answer, std::mem::take(&mut self.displaced.lock()));
+            }
             self.book.with(|book, now_ms| records.links.complete(now_ms, book, answer, attempts));
         }
         Some(served)

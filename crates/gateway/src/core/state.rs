@@ -52,6 +52,8 @@ pub(super) struct Core {
     pub(super) progress_due: Notify,
     /// Draws have been committed, or a progress report has been answered or has failed.
     pub(super) reported: Notify,
+    /// The ledger has all that the answer book knew at some moment.
+    pub(super) committed: Notify,
     /// There may be a numbered batch to submit.
     pub(super) submit_due: Notify,
     pub(super) started: Instant,
@@ -135,6 +137,7 @@ impl Core {
             batch_due,
             progress_due: Notify::new(),
             reported: Notify::new(),
+            committed: Notify::new(),
             submit_due,
             started,
             started_ms,

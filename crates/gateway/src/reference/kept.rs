@@ -12,9 +12,10 @@ use std::{
 
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::displaced::{AnswerStep, StepInput};
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::{sync::SetOnce, time::timeout};
 
-use super::Reference;
+use super::{Reference, Trace};
 
 /// A step that is so late is given up. A dead auditor is noticed sooner, by its pings.
 const LATE_MAX: Duration = Duration::from_secs(5);
@@ -39,6 +40,7 @@ pub struct Kept {
     /// The first rows that all of them are known to have.
     rows: AtomicUsize,
     steps: AtomicU64,
+    trace: Mutex<Arc<SetOnce<Trace>>>,
 }
 
 /// Some rows of the answer that is [`Kept`].
@@ -62,14 +64,25 @@ impl Kept {
         };
         let legs = prefix.map(|it| it.legs.clone()).or_else(|| reference.legs(number as usize));
         let legs = legs.unwrap_or_default();
-        let (absences, (rows, steps)) = (reference.absences(&legs), Default::default());
-        Self { reference: reference.clone(), number, user, legs, absences, rows, steps }
+        let (absences, (rows, steps, trace)) = (reference.absences(&legs), Default::default());
+        Self { reference: reference.clone(), number, user, legs, absences, rows, steps, trace }
     }
 
     /// Whether its caches had to give way, or an auditor of theirs has been away.
     pub fn is_lost(&self) -> bool {
         !self.reference.wanted.lock().numbers.contains(&self.number)
             || self.reference.absences(&self.legs) != self.absences
+    }
+
+    /// That of its latest turn. It is set once the reference has stopped working on that.
+    pub fn trace(&self) -> Arc<SetOnce<Trace>> {
+        self.trace.lock().clone()
+    }
+
+    /// Gives what the new turn has so far, and where that belongs in the end.
+    pub(super) fn begin_turn(&self) -> (Trace, Arc<SetOnce<Trace>>) {
+        *self.trace.lock() = Arc::default();
+        (Trace { conversation: self.number, ..Trace::default() }, self.trace())
     }
 
     pub(super) fn rows(&self) -> usize {

@@ -11,6 +11,7 @@ mod kept;
 mod seat;
 #[cfg(test)]
 pub(super) mod tests;
+mod trace;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -32,11 +33,14 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-pub use self::kept::Kept;
 use self::kept::{Leg, Rows, Wanted};
 pub(super) use self::{
     costs::Costs,
     seat::{Earlier, Seat},
+};
+pub use self::{
+    kept::Kept,
+    trace::{LastRows, Trace},
 };
 use super::pace::{Pace, Places};
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use hearthmesh_model::Tensor;
+use tokio::sync::SetOnce;
 
-use super::{Costs, Kept, Reference, Taken, kept::Rows};
+use super::{Costs, Kept, Reference, Taken, Trace, kept::Rows};
 use crate::pace::Places;
 
 /// Where auditors have the first rows of a prompt.
@@ -26,6 +27,8 @@ pub(crate) struct Seat {
     /// When its last step was due, on the clock of its prompt and then on that of its tokens.
     due: f64,
     has_prompt: bool,
+    trace: Trace,
+    whole_trace: Arc<SetOnce<Trace>>,
 }
 
 impl Seat {
@@ -42,7 +45,10 @@ impl Seat {
             Some(Earlier::Prefix(it)) => (Kept::new(reference, user, Some(&it)).into(), Some(it)),
             None => (Kept::new(reference, user, None).into(), None),
         };
+        let (trace, whole_trace) = kept.begin_turn();
         Self {
+            trace,
+            whole_trace,
             number: reference.take_seat(Taken { user, booked: rows, has_prompt: false }),
             costs: reference.costs().unwrap_or_default(),
             reference: reference.clone(),
@@ -74,6 +80,9 @@ impl Seat {
         for chunk in self.costs.chunks(self.rows..prompt.len()) {
             outputs.push(self.step(&prompt[chunk], wants_all).await?);
         }
+        let used = if wants_all { 0 } else { outputs.len().saturating_sub(1) };
+        outputs[used..].iter().for_each(|it| self.trace.output.add(it));
+        self.trace.tokens = prompt.into();
         (self.has_prompt, self.due) = (true, self.places.tokens.now());
         self.reference.seats.lock().entry(self.number).and_modify(|it| it.has_prompt = true);
         Some(outputs)
@@ -86,7 +95,10 @@ impl Seat {
             (self.costs, self.due) = (lower, self.due.min(self.places.tokens.now()));
         }
         self.due += self.costs.pick();
-        self.step(&[token], false).await
+        let output = self.step(&[token], false).await?;
+        self.trace.tokens.push(token);
+        self.trace.output.add(&output);
+        Some(output)
     }
 
     async fn step(&mut self, tokens: &[u32], wants_all: bool) -> Option<Tensor> {
@@ -109,6 +121,7 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
+        _ = self.whole_trace.set(std::mem::take(&mut self.trace));
         self.reference.seats.lock().remove(&self.number);
         self.reference.freed.notify_waiters();
     }

@@ -92,3 +92,16 @@ fn an_answer_is_as_bad_as_its_worst_attempt_and_settles_after_its_rechecks() {
     links.mark(0, book, 0, Fact::Tainted);
     assert!(book.row(id).has(Fact::Tainted));
 }
+
+#[test]
+fn an_answer_that_was_displaced_in_part_is_checked_only_once_that_part_is_computed_again() {
+    let mut ledger = Ledger::new();
+    let (mut run, mut links) = (ledger.start(0, 1), Links::default());
+    let (id, book) = (ledger.open(&mut run).id, &mut run.book);
+    links.link(0, book, 0, id.number);
+    links.complete(0, book, id.number, Attempts { own: vec![0], canaries: vec![1] });
+    [0, 1].into_iter().for_each(|serial| links.mark(0, book, serial, Fact::Checked));
+    assert!(!book.row(id).has(Fact::Checked));
+    links.mark_computed_again(0, book, id.number);
+    assert!(book.row(id).has(Fact::Checked));
+}
