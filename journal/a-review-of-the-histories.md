@@ -12,7 +12,7 @@ The mistake was the same each time: a row compared what the pool keeps today, an
 | A restore loses `checked` | A recomputed answer is right in both histories, so it could stay `checked`. | Declined. A user who had seen `tainted` would then see `checked`, and a spoilt cache can taint a checked answer. |
 | A backup holds a recheck | The pair could keep the auditor's signed word that it had passed, and so end its term. | Not tried. It would spare the honest pair, and still publish no stop. |
 | A silence under a stolen key | It could start a term and a recheck, and never a stop. | Not tried. It gives the thief terms to hand out after `rotate`. |
-| An auditor's thread spins | The step is our own code, and could count the products that it finishes. | Not tried. It touches every kernel's inner loop, and no fault but a bug of ours makes a thread spin. |
-| A gateway and an auditor are cut off together; parts of two models | Both stand. | |
+| An auditor's thread spins | The step is our own code, and could count the products that it finishes. | Done for integers: [K17](bugs/bug-k17-audited-while-the-auditor-hangs.md). It took one line for each task, and no inner loop. |
+| A gateway and an auditor are cut off together; parts of two models | Both stand. | The first fell later: [the ledger can know that a check runs](reopening-settled-answers.md). |
 
 So K3, K5, K6 and K17 are open bugs with a way left to try, and not limits. [The same review](histories-that-blame-cannot-tell-apart.md) covered the arguments about blame.

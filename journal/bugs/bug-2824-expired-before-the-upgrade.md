@@ -1,4 +1,4 @@
-# Bug 2824: what expired before the upgrade to version 3 stays `expired` (open)
+# Bug 2824: what expired before the upgrade to version 3 stayed `expired`
 
 **Found by** an independent test of upgrades.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Format 2 dropped an expired answer's row from the ledger and its line from the index, and kept later volunteers in no outbox. An id holds only the first route.
 
-**No fix gives the taint back.** On every disk such an answer looks like one that never moved. The one label that is true of both is `unverified`, but then every receipt of a pool that has ever flagged anybody would change at the upgrade, and what a release stored is promised to read the same. So they read as that release left them.
+**No fix gives the taint back.** On every disk such an answer looks like one that never moved. The one label that is true of both is `unverified`. At first they were left `expired`, since what a release stored is promised to read the same. But `expired` says that nothing taints an answer, so that promise gave way.
 
-**Test.** `known_issue_2824_…` in `crates/trust/tests/labels/known_issues.rs`.
+**Fix.** `expired` always takes a row that has the whole route. The table no longer keeps the time from which it has such rows.
+
+**Test.** `a_tainted_answer_that_format_2_has_dropped_…` in `crates/trust/tests/labels/expiry.rs`.

@@ -1,5 +1,7 @@
 # Bug K2: an answer whose taint was not saved yet read `audited` at another gateway (partly fixed)
 
+The witnesses that this page describes are gone. [Reopening](../reopening-settled-answers.md) took their place, and refuted both arguments below that no fix exists. What is left concerns later turns.
+
 **Found by** the record of promises (seed 5006), and then shown on real processes by an independent test of known bugs.
 
 **How it showed.** In an outage a gateway warned of a taint. It and the auditors then hung, the others came back, and another gateway said `audited`.

@@ -20,9 +20,19 @@ One step of arithmetic may honestly take seconds, so no time limit fits. The aud
 
 **Cost.** One batch that lasts over 1.5 s, on a GPU or for a displaced answer while all audits wait for it, has the auditor away meanwhile.
 
-**What is left.** A thread that spins for ever, or hangs outside Linux, is found only by the gateway's watch of 15 s.
+## Threads that hang under load (3004)
 
-Asking the kernel cannot mend the first: a thread that spins and one in a long step both run, and neither ends a call. A limit under 15 s would take a slow auditor out for good, since each audit would begin anew. So the gateway's watch decides, and it then takes `audited` back from every answer that had not settled.
+**How it showed.** A recording stopped every thread of all auditors but the one that answers pings, and each new thread within milliseconds. Responses said `audited` for up to 20 s.
+
+**Cause.** The test above has threads that never begin. Here each new audit's thread ran for a moment, which counted as work, and under load one began between any two looks. An empty job, such as a gateway's probe, could even end in that moment, and had the auditor forget all that hung.
+
+**Fix.** A job stands still by its own account, and only one that is at work after its first look excuses it. Steps of displaced answers and the probes of speed are watched too, so one long batch of those no longer looks like a hang. An auditor that has hung for 10 s tries a new thread for a second, and goes on without the others only if that works.
+
+**Threads that spin.** We had argued that a thread that spins cannot be told from one in a long step. It can, if the step counts its work: each task of the processor's kernels and each batch of the engine adds one to a counter of its thread. Jobs in integers that together use 2 s of processor time and count nothing spin. A limit in processor time cannot be reached by a machine that is only slow or crowded. A limit for each job would not do, since every new job would bring 2 s more.
+
+**Tests.** Those in `crates/auditor/src/hangs.rs`, with real threads. No real process was made to spin, and nothing ran on a GPU.
+
+**What is left.** A thread that spins in floating point, or hangs outside Linux, is found only by the gateway's watch of 15 s. That then takes `audited` back from every answer that had not settled.
 
 ## Labels that came back late
 
