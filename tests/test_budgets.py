@@ -130,3 +130,19 @@ def test_on_the_stand_in_a_budget_counts_requests(tmp_path: Path) -> None:
         token = pool.command("token", "dee", "--budget", 3)
         calls = [pool.gateways[0].call("POST", INFER, token, json=request_for(normal(1))) for _ in range(4)]
         assert [it.status_code for it in calls] == [200, 200, 200, 429]
+
+
+def test_usage_outlives_a_lone_gateways_disk_and_before_that_the_disk_that_has_its_copy(tmp_path: Path) -> None:
+    scenario = SCENARIO.replace("gateways = 2", "gateways = 1").replace("verifiers = 1", "verifiers = 3")
+    with Pool.up(tmp_path, scenario) as pool:
+        token = pool.command("token", "frugal", "--budget", 1)
+        copies = Path(pool.nodes["verifier:2"]["data_dir"], "copies")
+        assert ask(pool, token).ok
+        spent, copy = usage(pool, "frugal"), copies / "usage.redb"
+        for lost, folder in ("verifier:2", copies), (GATEWAYS[0], Path(pool.nodes[GATEWAYS[0]]["data_dir"])):
+            eventually(lambda: copy.exists() and b"frugal" in copy.read_bytes(), "a verifier has it")
+            pool.kill(lost)
+            shutil.rmtree(folder)
+            restart(pool, lost)
+        eventually(lambda: pool.gateways[0].get("/v1/usage", pool.operator)["complete"], "the copy is read")
+        assert usage(pool, "frugal") == spent and ask(pool, token).status_code == 429

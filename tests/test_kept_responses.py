@@ -1,6 +1,9 @@
-"""A response can be referred to after its gateway has restarted."""
+"""A response that says that it is stored can be referred to, whatever becomes of one gateway."""
 
+import json
+import secrets
 import shutil
+import signal
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,6 +13,7 @@ import pytest
 from common import eventually, hearthmesh
 from pool import Pool
 from pool.gateway import Gateway
+from test_gateway_disks import OWNER, PEER, come_back, hanging_disks
 
 TINY = "pool = { model = 'tiny', stages = 2, pipelines = 1, spares = 0, gateways = 2, verifiers = 1, auditors = 1 }"
 QUESTION = "Tell me all about the sea, and why it is salty."
@@ -25,17 +29,34 @@ def respond(gateway: Gateway, token: Any = ..., **body: Any) -> Any:
     return gateway.call("POST", "/v1/responses", token, json={"max_output_tokens": 4} | body)
 
 
-def saved(pool: Pool) -> set[bytes]:
-    files = Path(pool.nodes["gateway:0"]["data_dir"]).glob("responses/*")
-    return {it.read_bytes() for it in files if not it.suffix} - {b""}
+def disk(pool: Pool) -> bytes:
+    return Path(pool.nodes[OWNER]["data_dir"], "responses.redb").read_bytes()
+
+
+def stored(gateway: Gateway, **body: Any) -> dict[str, Any]:
+    """The first response that says so. None can while a gateway is away."""
+
+    def attempt() -> dict[str, Any] | None:
+        response: dict[str, Any] = respond(gateway, **{"input": QUESTION, "ignore_eos": True} | body).json()
+        return response if response.get("store") else None
+
+    response: dict[str, Any] = eventually(attempt, "a response is stored", 60)
+    return response
+
+
+def after(response: dict[str, Any]) -> dict[str, Any]:
+    return {"previous_response_id": response["id"], "input": "Why?", "store": False}
 
 
 def store(pool: Pool) -> dict[str, Any]:
-    """Has the first gateway save a response, and gives a request that refers to it."""
-    before = len(saved(pool))
-    first = respond(pool.gateways[0], input=QUESTION, ignore_eos=True).json()
-    eventually(lambda: len(saved(pool)) == before + 1 + len(first["output"]), "it is saved, with its items", 10)
-    return {"previous_response_id": first["id"], "input": "Why?", "store": False}
+    """Has the first gateway store a response, and gives a request that refers to it."""
+    return after(stored(pool.gateways[0]))
+
+
+def first_status(gateway: Gateway, **body: Any) -> int:
+    """The first that is not a 503."""
+    [status] = eventually(lambda: {respond(gateway, **body).status_code} - {503}, "it can say", 60)
+    return int(status)
 
 
 def replace(pool: Pool, node: str, *options: str) -> None:
@@ -47,7 +68,7 @@ def replace(pool: Pool, node: str, *options: str) -> None:
 def test_a_response_outlives_its_gateways_process_sealed_and_for_its_own_user_alone(pool: Pool) -> None:
     later = store(pool)
     tokens = respond(pool.gateways[0], **later).json()["usage"]["input_tokens"]
-    assert not any(b"salty" in it for it in saved(pool))
+    assert b"salty" not in disk(pool)
     pool.kill("gateway:0")
     pool.restart("gateway:0")
     for gateway in pool.gateways:
@@ -66,11 +87,14 @@ def test_responses_outlive_their_gateways_key_after_anothers_was_stolen(pool: Po
 
 def test_a_theft_has_responses_sealed_anew_and_a_start_from_an_old_pool_file_loses_none(pool: Pool) -> None:
     gateway, latest, old = pool.nodes["gateway:0"], pool.cluster["pool"], pool.files / "old.toml"
-    later = store(pool)
-    open_to_the_thief = saved(pool)
+    later = after(stored(pool.gateways[0], input=secrets.token_urlsafe(900)))
+    # Nothing else in the file is as varied as sealed text.
+    sealed = disk(pool)
+    open_to_the_thief = [it for at in range(0, len(sealed), 256) if len(set(it := sealed[at : at + 256])) > 140]
+    assert open_to_the_thief
     shutil.copy(latest, old)
     replace(pool, "gateway:1")
-    eventually(lambda: not saved(pool) & open_to_the_thief, "no file is as it was", 20)
+    eventually(lambda: not any(map(disk(pool).__contains__, open_to_the_thief)), "nothing is as it was", 20)
     pool.kill("gateway:0")
     gateway["command"] = [word.replace(latest, str(old)) for word in gateway["command"]]
     pool.start("gateway:0")
@@ -97,18 +121,74 @@ def test_a_start_from_an_edition_that_is_then_dropped_loses_no_response(pool: Po
 
 def test_a_client_is_told_to_try_again_only_while_the_responses_gateway_is_away(pool: Pool) -> None:
     later, other = store(pool), pool.gateways[1]
-    unkept = later | {"previous_response_id": respond(pool.gateways[0], input=QUESTION, store=False).json()["id"]}
-    pool.kill("gateway:0")
+    unkept = after(respond(pool.gateways[0], input=QUESTION, store=False).json())
+    pool.kill(OWNER, PEER)
+    come_back(pool, "empty", PEER)
+    assert first_status(other, input="Hi", store=False) == 200
     refusal = respond(other, **later)
     assert refusal.status_code == 503 and "Retry-After" in refusal.headers
     assert respond(other, pool.new_token("eve"), **later).status_code == 400
-    pool.start("gateway:0")
-    assert eventually(lambda: {respond(other, **later).status_code} - {503}, "its gateway is back", 60) == {200}
-    assert eventually(lambda: {respond(other, **unkept).status_code} - {503}, "it has caught up", 60) == {400}
+    pool.start(OWNER)
+    assert [first_status(other, **it) for it in (later, unkept)] == [200, 400]
 
 
-@pytest.mark.xfail(strict=True, reason="the rest of K95: only the gateway that gave a response keeps it")
 def test_a_response_can_be_referred_to_while_its_gateway_is_down(pool: Pool) -> None:
-    first = respond(pool.gateways[0], input=QUESTION).json()
-    pool.kill("gateway:0")
-    assert respond(pool.gateways[1], previous_response_id=first["id"], input="Why?").status_code == 200
+    first = stored(pool.gateways[0])
+    pool.kill(OWNER)
+    item = {"type": "item_reference", "id": first["output"][0]["id"]}
+    assert respond(pool.gateways[1], **after(first)).status_code == 200
+    assert respond(pool.gateways[1], input=[item, {"role": "user", "content": "Why?"}]).status_code == 200
+
+
+def test_a_response_that_says_store_true_is_kept(pool: Pool) -> None:
+    """Both gateways are killed the moment that it has come, and either one's disk is enough."""
+    for lost in OWNER, PEER, OWNER, PEER:
+        later = store(pool)
+        pool.kill(OWNER, PEER)
+        for name in OWNER, PEER:
+            come_back(pool, "empty" if name == lost else "same", name)
+        assert [first_status(it, **later) for it in pool.gateways] == [200, 200], lost
+
+
+def test_a_response_says_store_false_unless_both_disks_have_it_and_is_kept_if_it_can_be(pool: Pool) -> None:
+    owner, hang = pool.gateways[0], hanging_disks(pool)
+    stored(owner)
+    hang(True)
+    unsynced = [respond(it, input=QUESTION).json() for it in pool.gateways]
+    pool.signal(OWNER, signal.SIGTERM)
+    assert pool.has_ended(OWNER, 60)
+    hang(False)
+    unsynced.append(respond(pool.gateways[1], input=QUESTION).json())
+    assert [it["store"] for it in unsynced] == [False] * 3
+    assert [first_status(pool.gateways[1], **after(it)) for it in unsynced] == [200] * 3
+
+
+def test_a_lone_gateway_says_store_true_only_in_a_streams_last_event_and_a_kill_loses_nothing(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, TINY.replace("gateways = 2", "gateways = 1")) as pool:
+        gateway = pool.gateways[0]
+        for _ in range(3):
+            stored(gateway)
+            lines = respond(gateway, input=QUESTION, stream=True).text.splitlines()
+            come_back(pool, "same")
+            events = [json.loads(it[5:]) for it in lines if it.startswith("data:")]
+            responses = [it["response"] for it in events if "response" in it]
+            assert [it["store"] for it in responses] == [False, False, True]
+            assert first_status(gateway, **after(responses[-1])) == 200
+        assert not list(Path(pool.nodes["verifier:0"]["data_dir"]).rglob("responses*"))
+
+
+def test_only_its_user_deletes_a_response_and_no_old_disk_brings_it_or_its_items_back(pool: Pool) -> None:
+    (owner, peer), first = pool.gateways, stored(pool.gateways[0])
+    second, path = stored(owner, previous_response_id=first["id"]), f"/v1/responses/{first['id']}"
+    pool.copy_disk(OWNER)
+    assert peer.call("DELETE", path, pool.new_token("eve")).status_code == 404
+    assert respond(peer, **after(first)).ok
+    assert peer.call("DELETE", path).json() == {"id": first["id"], "object": "response", "deleted": True}
+    assert owner.call("DELETE", path).status_code == 404
+    come_back(pool, "old")
+    item = {"input": [{"id": first["output"][0]["id"]}], "store": False}
+    bodies = after(first), item, after(second)
+    eventually(
+        lambda: [first_status(it, **body) for it in pool.gateways for body in bodies] == [400, 400, 200] * 2,
+        "the old disk has caught up",
+    )

@@ -4,6 +4,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 from common import eventually, hearthmesh
@@ -44,9 +45,7 @@ def listed_at(gateway: Gateway, token: str) -> list[str] | None:
     return sorted(it["receipt"] for it in reply.json()["answers"]) if reply.ok else None
 
 
-@pytest.mark.parametrize(
-    "gateways", [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="K9: only gateways keep copies"))]
-)
+@pytest.mark.parametrize("gateways", [2, 1])
 def test_a_list_keeps_the_taints_of_a_gateway_that_has_lost_its_disk(tmp_path: Path, gateways: int) -> None:
     with Pool.up(tmp_path, POOL.replace("gateways = 2", f"gateways = {gateways}") + "pipelines = 1") as pool:
         gateway, spoilt = pool.gateways[0], undrawn_wrong_answer(pool)
@@ -111,12 +110,77 @@ def test_a_list_is_not_complete_after_the_restore_of_a_backup_from_before_any_vo
         come_back(pool, "empty")
         pool.restart(*verifiers)
         eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "they are back", 120)
-
-        def current_list() -> dict[str, object] | None:
-            listed = gateway.call("GET", "/v1/tainted").json()
-            return listed if listed.get("complete_from_ms") is not None else None
-
-        listed = eventually(current_list, "the ledger is back", 60)
+        listed = current_list(gateway, pool.token)
         assert not listed["complete"] and listed["complete_from_ms"] > time_ms
         for _ in range(2):
             pool.command("backup", backup)
+
+
+def current_list(gateway: Gateway, token: str, from_ms: int = 0) -> dict[str, Any]:
+    def attempt() -> dict[str, Any] | None:
+        listed: dict[str, Any] = gateway.call("GET", f"/v1/tainted?from_ms={from_ms}", token).json()
+        return listed if listed.get("complete_from_ms") is not None else None
+
+    listed: dict[str, Any] = eventually(attempt, "the ledger and every gateway are heard", 60)
+    return listed
+
+
+def answers_through_the_cheater(pool: Pool, token: str) -> list[str]:
+    answers: list[dict[str, Any]] = []
+    while len(answers) < 4:
+        answers += [it for it in [pool.gateways[0].answer(token)] if CHEATER in it["route"].split(",")]
+    return sorted(it["receipt"] for it in answers)
+
+
+def test_a_verdict_that_comes_long_after_the_window_is_listed_and_streamed_even_from_a_verifiers_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("HEARTHMESH_RETENTION_S", "1")
+    with Pool.up(tmp_path, WITH_CHEATER.replace("auditors = 1", "auditors = 1\ngateways = 1")) as pool:
+        gateway, ada = pool.gateways[0], pool.new_token("ada")
+        events, bad = follow(gateway, ada), answers_through_the_cheater(pool, ada)
+        # The gateway moves old receipts to its archive every 10 s.
+        time.sleep(13)
+        pool.catch_cheater()
+        listed = current_list(gateway, ada)
+        assert listed["complete"] and sorted(it["receipt"] for it in listed["answers"]) == bad
+        assert sorted((events.get(timeout=30) or {})["receipt"] for _ in bad) == bad
+        pool.command("revoke", "token", ada)
+        assert events.get(timeout=30) is None
+        come_back(pool, "empty")
+        ada = pool.new_token("ada")
+        eventually(lambda: listed_at(gateway, ada) == bad, "they come back", 60)
+
+
+def test_a_list_that_has_run_out_of_room_says_from_when_it_is_complete(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("HEARTHMESH_RETENTION_S", "1")
+    monkeypatch.setenv("HEARTHMESH_HISTORY_GIB", "0")
+    with Pool.up(tmp_path, WITH_CHEATER) as pool:
+        gateway, ada = pool.gateways[0], pool.new_token("ada")
+        bad = answers_through_the_cheater(pool, ada)
+        times = [gateway.get(f"/v1/receipts/{it}", ada)["time_ms"] for it in bad]
+        pool.catch_cheater()
+        eventually(lambda: listed_at(gateway, ada) == [], "they are dropped", 60)
+        listed = current_list(gateway, ada)
+        assert not listed["complete"] and listed["complete_from_ms"] > max(times)
+        assert current_list(gateway, ada, listed["complete_from_ms"])["complete"]
+
+
+def test_a_ninth_stream_of_taints_ends_its_users_oldest_and_no_other(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, WITH_CHEATER) as pool:
+        gateway, ada, eve = pool.gateways[0], pool.new_token("ada"), pool.new_token("eve")
+        strangers, streams = follow(gateway, eve), []
+        for _ in range(9):
+            streams.append(follow(gateway, ada))
+            # A user may ask once a second.
+            time.sleep(1.1)
+        assert streams[0].get(timeout=30) is None
+        pool.catch_cheater(ada)
+        assert all(it.get(timeout=30) for it in streams[1:]) and strangers.empty()
+        for token in ada, eve:
+            pool.command("revoke", "token", token)
+        for events in strangers, *streams[1:]:
+            while events.get(timeout=30):
+                pass

@@ -257,7 +257,8 @@ def test_the_openapi_document_and_the_guide_are_true(pool):
         gateway.call("GET", "/v1/models", token), gateway.call("GET", "/v1/models/tiny", token)
         gateway.call("POST", "/v1/completions", token, json={"prompt": "Hi", "logprobs": 1} | ENDLESS)
         gateway.call("POST", "/v1/chat/completions", token, json={"messages": HELLO, "max_tokens": 3, "logprobs": True})
-        gateway.call("POST", "/v1/responses", token, json={"input": "Hi", "max_output_tokens": 3})
+        response = gateway.call("POST", "/v1/responses", token, json={"input": "Hi", "max_output_tokens": 3})
+        gateway.call("DELETE", f"/v1/responses/{response.json().get('id')}", token)
         gateway.call("POST", "/v1/responses/input_tokens", token, json={"input": "Hi"})
         for path in ("/v1/messages", "/v1/messages/count_tokens"):
             gateway.call("POST", path, token, json={"messages": HELLO, "max_tokens": 3})

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use hearthmesh_gateway::api::{Briefing, CheckRefusal, List, Question, UsagePage};
+use hearthmesh_gateway::api::{Briefing, CheckRefusal, List, Question};
 use hearthmesh_host::operator::UserId;
 use hearthmesh_judge::{Evidence, HITS_MIN, Judge};
 use hearthmesh_ledger::wire::{Reply, Request, Stamped};
@@ -63,8 +63,7 @@ pub fn decoders() -> Vec<Decoder> {
         message::<ToPeer>(&[], drop),
         message(&[Question::Tainted(UserId(1), 2)], drop),
         message(&[briefing], drop),
-        message::<UsagePage>(&[], drop),
-        message::<hearthmesh_gateway::answers::Page>(&[], drop),
+        message::<hearthmesh_host::copies::Reply>(&[], drop),
         message(&[answers], |it| it.rows.bad_news().merge(&it.rows)),
         message::<List>(&[], drop),
         message::<Result<(), CheckRefusal>>(&[], drop),

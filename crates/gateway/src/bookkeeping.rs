@@ -14,7 +14,14 @@ use crate::{
 const OLD_BOOK_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// Begins that standing work. Returns once the gateway knows the flags and revocations that format 1 left it.
-pub(crate) async fn start(node: Trusted, gateway: Arc<Gateway>, book: Arc<AnswerBook>) {
+/// The archive of receipts is given `archive_bytes`.
+pub(crate) async fn start(
+    node: Trusted,
+    gateway: Arc<Gateway>,
+    book: Arc<AnswerBook>,
+    archive_bytes: u64,
+) {
+    book.index.start();
     let (has_read, was_read) = oneshot::channel();
     tokio::spawn(async move {
         tokio::join!(
@@ -23,8 +30,11 @@ pub(crate) async fn start(node: Trusted, gateway: Arc<Gateway>, book: Arc<Answer
                 |at, commit| gateway.note_committed(at, commit)
             ),
             book.keep_offering_bad_news(|| gateway.ledger.gather()),
-            book.keep_indexing(),
-            import(&node, &gateway, &book, has_read),
+            async {
+                // That reads lines which are not archived yet.
+                import(&node, &gateway, &book, has_read).await;
+                book.keep_tidying(archive_bytes).await;
+            },
         )
     });
     _ = timeout(OLD_BOOK_WAIT_MAX, was_read).await;

@@ -34,13 +34,13 @@ use self::{
 };
 
 /// Runs a gateway, on the HTTP `port` that was reserved for it, until it has been asked to stop and has drained.
-/// Receipts can be looked up for `retention`. Canaries take the
+/// Receipts can be looked up for `retention`. Its lists of answers and its stored responses have `history_bytes` of disk. Canaries take the
 /// place of a `canary_share` of sessions, and a language model's take their words from `corpus`, or
 /// else from the built-in one. Its next tokens are guessed on routes whose links take at least `guess_above`,
 /// by the `draft` model if there is one. All users share the caches of the `shared_prefixes`.
 pub async fn run(
     (node, port): (Trusted, http::ReservedPort),
-    retention: Duration,
+    (retention, history_bytes): (Duration, u64),
     (canary_share, bursts, corpus): (f64, Bursts, Option<String>),
     (guess_above, draft): (Option<Duration>, Option<Model>),
     shared_prefixes: Vec<String>,
@@ -71,12 +71,14 @@ pub async fn run(
         book.clone(),
         (canary_share, bursts, completions.clone()),
     )?;
-    bookkeeping::start(node.clone(), gateway.clone(), book.clone()).await;
-    let api = api::Api::new(&node, gateway.clone(), book.clone());
+    // Each has half, and a file can take twice what its rows do.
+    let bytes_each = history_bytes / 4;
+    bookkeeping::start(node.clone(), gateway.clone(), book.clone(), bytes_each).await;
+    let api = api::Api::new(&node, gateway.clone(), book.clone(), bytes_each);
     let peers = api.peers.clone();
     gateway.start(Box::new(move |question| peers.clone().reply(question).boxed()))?;
     gateway.share_prefixes(shared_prefixes);
-    tokio::spawn(api.peers.clone().keep(node.data_dir.clone()));
+    tokio::spawn(api.peers.clone().keep());
     tokio::spawn(api.feed.clone().keep());
     tokio::spawn(editions::keep_to_the_ledgers(gateway.clone(), node.keyring.clone()));
     scopeguard::defer!({

@@ -2,6 +2,7 @@
 
 pub mod checksum;
 mod client;
+pub mod copies;
 pub mod courier;
 mod date;
 pub mod disk;

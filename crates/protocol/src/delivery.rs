@@ -72,4 +72,6 @@ pub enum ToOutbox {
     Format1Piece(u32),
     /// That gateway has saved all of those. Gives `()`.
     Format1Imported,
+    /// From a lone gateway, for a verifier's copy of one of its tables. `host::copies` has the call and its reply.
+    Copies(Bytes),
 }

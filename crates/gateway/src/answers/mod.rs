@@ -19,7 +19,9 @@ use std::{
 };
 
 pub(crate) use format1::OldBook;
-use hearthmesh_host::{Keyring, Trusted, date_ms, keyring::RoleSecrets, operator::UserId};
+use hearthmesh_host::{
+    Keyring, Trusted, copies::Ring, date_ms, keyring::RoleSecrets, operator::UserId,
+};
 use hearthmesh_protocol::{
     Flag, Holder, Identity, LedgerTime, RoleSecret, Roster, SignedAnswers, digest_of,
 };
@@ -30,12 +32,17 @@ use parking_lot::Mutex;
 use rand::{TryRngCore, rngs::OsRng};
 use tokio::{
     sync::{Notify, watch},
+    task::spawn_blocking,
     time::{sleep, timeout_at},
 };
 
-pub use self::index::{Cursor, Keeper, Page, Reader};
-use self::index::{Index, Line};
+use self::index::{Ages, Index, Line, PERIOD_S};
+pub(crate) use self::index::{Reader, Taints};
 
+/// How long lists have an answer, if there is room, and how long a response is stored.
+pub(crate) const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3_600);
+
+const TIDY_EVERY: Duration = Duration::from_secs(10);
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// When a failure moves thousands of answers, they share few records.
 const BAD_NEWS_GAP: Duration = Duration::from_millis(20);
@@ -90,10 +97,10 @@ impl Entry {
 
     /// Its user is about to get its receipt, so lists may have it from now on.
     pub fn reveal(&self) {
-        let later = self.book.with(|book, _| book.row(self.receipt.id).later);
-        let line = Line { receipt: self.receipt, later };
-        if self.book.index.reveal(&line) {
-            self.book.note_listable(&[line]);
+        if self.book.index.reveal(self.receipt.id) {
+            let line = self.book.line_of(&self.receipt);
+            self.book.index.put(&line);
+            self.book.note_listable(Some(&[line]));
         }
     }
 }
@@ -107,7 +114,7 @@ impl fmt::Debug for Entry {
 impl Drop for Entry {
     fn drop(&mut self) {
         self.book.mark(self.number(), Fact::Ended);
-        self.book.index.close_line(&self.receipt);
+        self.book.index.reveal(self.receipt.id);
     }
 }
 
@@ -130,12 +137,12 @@ impl AnswerBook {
         let run = RunId(rand::random());
         let secrets =
             RoleSecrets::new(node.keyring.clone(), node.identity.clone(), node.secret.clone());
-        Arc::new(Self {
+        let book = Arc::new(Self {
             gateway,
             run,
             retention,
             key: ids::ReceiptKeys { secrets, retention_ms },
-            index: Index::new(&data_dir.join("answers")),
+            index: Index::new(data_dir),
             is_imported: watch::Sender::new(false),
             book: Book::new(BookOptions { gateway, run, retention_ms }).into(),
             identity: node.identity.clone(),
@@ -145,7 +152,11 @@ impl AnswerBook {
             late_taints: AtomicU64::new(0),
             record_due: Notify::new(),
             bad_news_due: Notify::new(),
-        })
+        });
+        let weak = Arc::downgrade(&book);
+        book.index
+            .heed_copies(move |lines| weak.upgrade().iter().for_each(|it| it.note_listable(lines)));
+        book
     }
 
     /// Reads or changes the book at the present time, and wakes whoever has to tell of that.
@@ -170,15 +181,19 @@ impl AnswerBook {
             book.open(now_ms, time_ms, user.0, route)
         });
         let receipt = Receipt { secret: self.key.secrets.present() as u16, ..receipt };
-        self.index.open_line(receipt);
+        self.index.conceal(receipt.id);
         Entry { id: self.key.encrypt(&receipt), receipt, was_found_fit: false, book: self.clone() }
     }
 
     /// See [`Book::add_route`].
     pub fn add_route(&self, receipt: &Receipt, route: &[Holder]) {
         if self.with(|book, now_ms| book.add_route(now_ms, receipt, route)) {
-            self.index.put(*receipt, self.with(|book, _| book.row(receipt.id).later));
+            self.index.put(&self.line_of(receipt));
         }
+    }
+
+    fn line_of(&self, receipt: &Receipt) -> Line {
+        Line { receipt: *receipt, later: self.with(|book, _| book.row(receipt.id).later) }
     }
 
     pub fn mark(&self, number: u64, fact: Fact) {
@@ -226,27 +241,22 @@ impl AnswerBook {
         self.run.0.wrapping_add(known + self.late_taints.load(SeqCst))
     }
 
-    /// Lists can have these `lines` from now on. Streams have to look again if any is tainted already.
-    fn note_listable(&self, lines: &[Line]) {
+    /// Lists can have these `lines` from now on. Streams have to look again if any is tainted already, or if
+    /// they are not known.
+    fn note_listable(&self, lines: Option<&[Line]>) {
         let is_tainted = |it: &Line| {
             let book = self.book.lock();
             book.peek(&it.receipt) == Label::Tainted
                 || !flagged_among(&it.later, book.flags()).is_empty()
         };
-        if lines.iter().any(is_tainted) {
+        if lines.is_none_or(|it| it.iter().any(is_tainted)) {
             self.late_taints.fetch_add(1, SeqCst);
         }
     }
 
-    /// Keeps copies of the lines of a `peer` that this gateway should have, for ever. See [`Index::follow`].
-    pub async fn follow_index<F: Future<Output = Option<Page>>>(
-        &self,
-        peer: u16,
-        ask: impl Fn(Keeper, Cursor) -> F,
-    ) {
-        let keeper =
-            || Keeper { seat: self.gateway, gateways: self.keyring.pool().gateways.len() as u16 };
-        self.index.follow((keeper, peer), ask, |lines| self.note_listable(lines)).await;
+    /// Its gateway's place among those of the present pool file.
+    pub fn ring(&self) -> Ring {
+        Ring { seat: self.gateway, gateways: self.keyring.pool().gateways.len() as u16 }
     }
 
     pub fn sign(&self, record: &Answers) -> SignedAnswers {
@@ -259,19 +269,24 @@ impl AnswerBook {
         if own_ms.abs_diff(theirs_ms) > SKEW_MAX_MS { theirs_ms } else { own_ms }
     }
 
-    fn window_start_ms(&self) -> u64 {
-        self.date_ms().saturating_sub(self.retention.as_millis() as u64)
+    /// An answer has reached this `age`, and left the retention window, if it began before the date and expired before
+    /// the ledger's time that this gives. None until the ledger has been heard.
+    pub fn times_before(&self, age: Duration) -> Option<(u64, u64)> {
+        let horizon_ms = self.with(|book, now_ms| book.ledger_time(now_ms))?.horizon_ms;
+        let less = |time_ms: u64, span: Duration| time_ms.saturating_sub(span.as_millis() as u64);
+        let date_ms = less(self.date_ms(), age.max(self.retention));
+        Some((date_ms, less(horizon_ms, age.saturating_sub(self.retention))))
     }
 
     /// The index lacks no answer that began at this date or later, in a pool that gave none before `founded_ms`.
-    /// 0 if it lacks none in the window, and `u64::MAX` if there is no telling.
+    /// 0 if it lacks none at all, and `u64::MAX` if there is no telling.
     pub fn complete_from_ms(&self, founded_ms: Option<u64>) -> u64 {
         let (Some(founded_ms), now_ms) = (founded_ms, self.date_ms()) else { return 0 };
         if now_ms + SKEW_MAX_MS < founded_ms {
             return u64::MAX;
         }
         let lost_ms = self.date_of_last_loss(now_ms);
-        if lost_ms < founded_ms.max(self.window_start_ms()) { 0 } else { lost_ms + 1 }
+        self.index.kept_from_ms().max(if lost_ms < founded_ms { 0 } else { lost_ms + 1 })
     }
 
     /// A user asks again from that date, so it must not move by a rounding. It does if the date was wrong.
@@ -321,13 +336,20 @@ impl AnswerBook {
         }
     }
 
-    /// Writes the index, and drops from it what has expired, for ever.
-    pub async fn keep_indexing(&self) {
-        let window = || {
-            let time = self.with(|book, now_ms| book.ledger_time(now_ms))?;
-            Some(index::Window { start_ms: self.window_start_ms(), horizon_ms: time.horizon_ms })
-        };
-        self.index.keep(window).await;
+    /// Archives the index's older lines, and drops the oldest, for ever. The archive's rows take at most `bytes_max`.
+    pub async fn keep_tidying(&self, bytes_max: u64) {
+        // Every gateway cuts at the same dates, so that their batches are alike.
+        let step_ms = 1_000 * PERIOD_S.min(self.retention.as_secs()).max(1);
+        loop {
+            sleep(TIDY_EVERY).await;
+            let ages = Ages {
+                archived_before_ms: (self.date_ms() / step_ms).saturating_sub(1) * step_ms,
+                dropped_before_ms: self.times_before(KEPT_FOR).unwrap_or_default(),
+                bytes_max,
+            };
+            let index = self.index.clone();
+            _ = spawn_blocking(move || index.tidy(ages)).await;
+        }
     }
 }
 
@@ -349,7 +371,10 @@ mod tests {
         let keys = Keys { secret: &RoleSecret([7; 32]), identity, keyring };
         let book = AnswerBook::with_keys(keys, dir.path(), 0, Duration::MAX);
         let listed = async || {
-            let lines = book.index.scan(Reader::List, (1, 0), 9, |_| true).await.unwrap();
+            let answers =
+                book.with(|it, _| it.taints().map(|(run, all)| (run, all.clone())).collect());
+            let taints = Taints { answers, flags: Vec::new() };
+            let lines = book.index.scan(Reader::List, (1, 0), 9, taints).await.unwrap();
             Vec::from_iter(lines.into_iter().map(|it| it.receipt))
         };
         let [withdrawn, given] = [(); 2].map(|()| book.open(UserId(1), &[]));

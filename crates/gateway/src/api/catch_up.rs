@@ -8,7 +8,6 @@
 //! until the ledger is heard. From then on it takes from peers only what the verifiers have signed.
 
 use std::{
-    path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -51,8 +50,8 @@ pub async fn hold_back(api: Shared, request: Request, next: Next) -> Response {
 }
 
 impl Peers {
-    /// Catches up, and keeps the copies of users' usage and of receipts, for ever.
-    pub async fn keep(self: Arc<Self>, data_dir: PathBuf) {
+    /// Catches up, and keeps the copied tables, for ever.
+    pub async fn keep(self: Arc<Self>) {
         let catch_up = async {
             let from_ledger = async {
                 self.feed.witness.testified().await;
@@ -72,18 +71,8 @@ impl Peers {
             }
             self.with_each_other(|peer| self.follow_updates(peer)).await;
         };
-        let (this, usage) = (&self, &self.admission.usage);
-        let follow_usage =
-            |peer| usage.follow(peer, move |after| this.ask(peer, Question::Usage(after)));
-        let follow_index = |peer| {
-            this.book.follow_index(peer, move |keeper, after| {
-                this.ask(peer, Question::Lines(keeper, after))
-            })
-        };
         tokio::join!(
-            self.with_each_other(follow_usage),
-            self.with_each_other(follow_index),
-            usage.keep(&data_dir, usize::from(self.gateways()) - 1),
+            self.keep_copies(),
             catch_up,
             self.feed.witness.keep(|path| async { self.core.ledger.read(path).await.ok() })
         );

@@ -1,224 +1,296 @@
-//! Recent responses, for requests that refer to them by id.
+//! Stored responses, for requests that refer to them by id. They are sealed rows of a
+//! [copied table](hearthmesh_host::copies).
 //!
-//! This is a cache in one gateway's memory and [on its disk](files), which the others can ask. Clients that keep their own history
-//! send references all the same: Vercel's AI SDK does for every earlier answer, unless it is told not to.
+//! Clients that keep their own history send references all the same: Vercel's AI SDK does for every earlier answer,
+//! unless it is told not to.
 //!
 //! Invariants:
+//! - A response is called stored only once it is synced here and at the next gateway, if there is one.
+//! - It is then kept for [`KEPT_FOR`], or until its user deletes it, and never dropped for room. Whoever has no room gets nothing more stored.
 //! - Nobody recalls what was another user's.
-//! - It holds at most [`BYTES_MAX`]. Whoever holds the most gives way, with their least used.
+//! - A row shows nothing without the gateways' secret. Once the ledger has saved a new one, each is sealed anew.
 
-mod files;
+mod format3;
+mod sealing;
 
-use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
-    sync::{
-        Arc, OnceLock,
-        mpsc::{Receiver, SyncSender, sync_channel},
-    },
-    thread,
-    time::Duration,
+use std::{collections::HashMap, path::PathBuf, sync::Arc, thread, time::Duration};
+
+use anyhow::Result;
+use hearthmesh_host::{
+    Trusted,
+    copies::{Key, Kind, Row, Table},
+    keyring::RoleSecrets,
+    operator::UserId,
 };
-
-use hearthmesh_host::operator::UserId;
+use hearthmesh_trust::Receipt;
 use parking_lot::Mutex;
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::watch;
+use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
-pub use self::files::Files;
+use self::sealing::{Dates, Sealed};
+use crate::answers::{AnswerBook, KEPT_FOR};
 
-const BYTES_MAX: usize = 256 << 20;
-/// What an entry takes beside its JSON, at most.
-const ENTRY_BYTES: usize = 1024;
-
-/// So many changes may wait for the disk. Any further one is not saved.
-const UNSAVED_MAX: usize = 1 << 14;
+/// A response's end waits no longer for disks.
+const STORE_WAIT_MAX: Duration = Duration::from_secs(2);
+const READ_WAIT_MAX: Duration = Duration::from_secs(4);
+/// A user may hold this fraction of the room that is free, so some is always left for the next.
+const SHARE_OF_FREE_ROOM: u64 = 4;
 /// How soon it notices that the gateways have a new secret.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LOOKS_BETWEEN_DROPS: u64 = 600;
+const SEALED_ANEW_AT_ONCE: usize = 64;
+/// The rank of an empty row that stands for a deleted one. Any other's is the number of its secret.
+const DELETED: u64 = u64::MAX;
 
 /// All users' responses.
-#[derive(Default)]
 pub struct Store {
-    state: Mutex<State>,
-    files: OnceLock<Arc<Files>>,
-    /// It has all of its disk that so many of the gateways' secrets open.
+    pub table: Arc<Table>,
+    book: Arc<AnswerBook>,
+    secrets: RoleSecrets,
+    bytes_max: u64,
+    old_folder: PathBuf,
+    /// The table has all of that folder that so many of the gateways' secrets open.
     secrets_tried: watch::Sender<usize>,
 }
 
-/// One user's view of the store.
+/// One request's view of its user's responses.
 #[derive(Clone)]
 pub struct Shelf {
     store: Arc<Store>,
     pub user: UserId,
+    /// What the request refers to.
+    fetched: Arc<Mutex<HashMap<String, Arc<str>>>>,
 }
 
-#[derive(Default)]
-struct State {
-    users: HashMap<UserId, Holding>,
-    bytes: usize,
-    /// How many times anything was kept or recalled.
-    uses: u64,
-    /// Told of each entry that has come or gone.
-    saver: Option<SyncSender<(UserId, String)>>,
+/// The id of the response that `id` names, or names an item of. That is a receipt's.
+pub fn response_in<'a>(book: &AnswerBook, id: &'a str) -> &'a str {
+    // An item's id is its kind, its index and its response's.
+    let is_items = |index: &str| index.parse::<usize>().is_ok() && book.key.decrypt(id).is_none();
+    match Vec::from_iter(id.splitn(3, '_'))[..] {
+        [_, index, response] if is_items(index) => response,
+        _ => id,
+    }
 }
 
-#[derive(Default)]
-struct Holding {
-    /// By the number of their last use.
-    entries: BTreeMap<u64, Entry>,
-    last_uses: HashMap<String, u64>,
-    bytes: usize,
-}
-
-struct Entry {
-    id: String,
-    json: Arc<str>,
+/// For the response that has this `receipt`, or an item of it.
+fn key_of(receipt: &Receipt, id: &str) -> Key {
+    let hash = blake3::hash(id.as_bytes());
+    let [first, second] = [0, 1].map(|at| u64::from_le_bytes(hash.as_bytes().as_chunks().0[at]));
+    (receipt.time_ms / 1_000, receipt.user, first, second)
 }
 
 impl Store {
-    /// Starts the thread that takes in what `files` have, and then keeps them up to date.
-    pub fn keep_in(self: &Arc<Self>, files: Files) {
-        let (store, (saver, changes)) = (self.clone(), sync_channel(UNSAVED_MAX));
-        self.state.lock().saver = Some(saver);
-        let files = self.files.get_or_init(|| files.into()).clone();
-        thread::spawn(move || store.keep_saved(&files, &changes));
+    /// Its rows take at most `bytes_max`.
+    pub fn new(node: &Trusted, book: Arc<AnswerBook>, bytes_max: u64) -> Arc<Self> {
+        Self::in_folder(&node.data_dir, node.secrets(), book, bytes_max).into()
     }
 
-    fn keep_saved(&self, files: &Files, changes: &Receiver<(UserId, String)>) -> ! {
-        let (mut last_secrets, mut outdated) = (None, VecDeque::new());
-        loop {
-            let may_seal_anew = files.secrets.is_present_saved();
-            let secrets = (files.secrets.all().len(), files.present_secret());
-            if last_secrets.replace(secrets) != Some(secrets) {
-                outdated = self.load(files);
-                self.secrets_tried.send_modify(|tried| *tried = secrets.0.max(*tried));
-                continue;
-            }
-            let has_work = may_seal_anew && !outdated.is_empty();
-            let wait = if has_work { Duration::ZERO } else { LOOK_EVERY };
-            // What cannot be written is still in memory, and the answer book tells of a failing disk.
-            if let Ok((user, id)) = changes.recv_timeout(wait) {
-                let json = self.state.lock().peek(user, &id);
-                _ = files.write(user, &id, json.as_deref());
-            } else if has_work && let Some((user, id)) = outdated.pop_front() {
-                let json = self.state.lock().peek(user, &id);
-                _ = json.map(|json| files.seal_anew(user, &id, &json));
-            }
-        }
-    }
-
-    /// Takes in what it lacks of `files`. Gives those that have to be sealed anew, the oldest first.
-    fn load(&self, files: &Files) -> VecDeque<(UserId, String)> {
-        let take = |((user, id, json), is_outdated): ((_, String, String), bool)| {
-            let mut state = self.state.lock();
-            if state.peek(user, &id).is_none() {
-                state.put(user, id.clone(), json.into());
-                state.make_room();
-            }
-            is_outdated.then_some((user, id))
-        };
-        files.read_all().filter_map(take).collect()
+    fn in_folder(
+        data_dir: &std::path::Path,
+        secrets: RoleSecrets,
+        book: Arc<AnswerBook>,
+        bytes_max: u64,
+    ) -> Self {
+        let table = Table::new(Kind::Responses, data_dir, None);
+        let (old_folder, secrets_tried) = (data_dir.join("responses"), watch::Sender::default());
+        Self { table, book, secrets, bytes_max, old_folder, secrets_tried }
     }
 
     pub fn shelf(self: &Arc<Self>, user: UserId) -> Shelf {
-        Shelf { store: self.clone(), user }
+        Shelf { store: self.clone(), user, fetched: Arc::default() }
+    }
+
+    /// Begins to save, to seal anew, and to drop what is old.
+    pub fn start(self: &Arc<Self>) {
+        let store = self.clone();
+        self.table.start();
+        thread::spawn(move || {
+            let mut sealed_under = None;
+            for look in 0.. {
+                _ = store.take_in_old_files();
+                _ = store.follow_secret(&mut sealed_under);
+                if look % LOOKS_BETWEEN_DROPS == 0
+                    && let Some(times) = store.book.times_before(KEPT_FOR)
+                {
+                    _ = store.drop_before(times);
+                }
+                thread::sleep(LOOK_EVERY);
+            }
+        });
+    }
+
+    /// The JSON list of items that a `user`'s `id` stands for, if this gateway has it. None if it cannot say.
+    pub async fn read(self: &Arc<Self>, user: UserId, id: &str) -> Option<Option<String>> {
+        let receipt = self.book.key.decrypt(response_in(&self.book, id))?;
+        if receipt.user != user.0 {
+            return Some(None);
+        }
+        let (mut tried, known) = (self.secrets_tried.subscribe(), self.secrets.all().len());
+        let has_old_files = timeout(READ_WAIT_MAX, tried.wait_for(|it| *it >= known));
+        let key = key_of(&receipt, id);
+        let row = match self.table.get(key, READ_WAIT_MAX).await? {
+            Some(row) => row,
+            None => {
+                has_old_files.await.ok()?.ok()?;
+                let Some(row) = self.table.get(key, READ_WAIT_MAX).await? else {
+                    return Some(None);
+                };
+                row
+            }
+        };
+        if row.rank == DELETED {
+            return Some(None);
+        }
+        let secret = self.secrets.all().get(row.rank as usize)?.clone();
+        spawn_blocking(move || Sealed::of(&row)?.open(row.key, &secret)).await.ok()
+    }
+
+    /// Deletes a `user`'s response and its items, here and at the next gateway. Says whether it was there. None unless
+    /// both have synced that.
+    pub async fn delete(self: &Arc<Self>, user: UserId, id: &str) -> Option<bool> {
+        #[derive(Deserialize)]
+        struct Item {
+            #[serde(default)]
+            id: Value,
+        }
+        let receipt = self.book.key.decrypt(id).filter(|it| it.user == user.0)?;
+        let json = self.read(user, id).await?;
+        let items: Vec<Item> = json.as_deref().map_or(Ok(Vec::new()), serde_json::from_str).ok()?;
+        let ids = items.iter().filter_map(|it| it.id.as_str()).filter(|it| it.ends_with(id));
+        let (giver, rank) = (receipt.gateway, DELETED);
+        let row = |id| Row { key: key_of(&receipt, id), giver, rank, value: Default::default() };
+        let rows = Vec::from_iter(ids.chain([id]).map(row));
+        let deleting = self.table.put_durably(&rows, self.book.ring().next());
+        (timeout(STORE_WAIT_MAX, deleting).await == Ok(true)).then_some(json.is_some())
+    }
+
+    /// The row for the `json` that an `id` of the response with this `receipt` stands for.
+    fn row(&self, receipt: &Receipt, id: &str, json: &str) -> Row {
+        let dates = Dates { stored_ms: self.book.date_ms(), expires_ms: receipt.id.expires_ms };
+        self.seal((key_of(receipt, id), receipt.gateway), dates, json)
+    }
+
+    fn seal(&self, (key, giver): (Key, u16), dates: Dates, json: &str) -> Row {
+        let (present, all) = (self.secrets.present(), self.secrets.all());
+        let number = present.min(all.len() - 1);
+        Row { key, giver, rank: number as u64, value: Sealed::make(key, dates, json, &all[number]) }
+    }
+
+    fn has_room(&self, user: UserId, rows: &[Row]) -> bool {
+        let (all, own) = self.table.bytes(user.0);
+        let more: u64 = rows.iter().map(|it| it.value.len() as u64).sum();
+        own + more <= self.bytes_max.saturating_sub(all) / SHARE_OF_FREE_ROOM
+    }
+}
+
+// Everything here blocks.
+impl Store {
+    fn take_in_old_files(&self) -> Result<()> {
+        let secrets = self.secrets.all();
+        if *self.secrets_tried.borrow() < secrets.len() {
+            format3::take_each(&self.old_folder, &secrets, |number, id, json| {
+                let Some(receipt) = self.book.key.decrypt(response_in(&self.book, id)) else {
+                    return Ok(false);
+                };
+                let (key, stored_ms) = (key_of(&receipt, id), self.book.date_ms());
+                let dates = Dates { stored_ms, expires_ms: receipt.id.expires_ms };
+                let value = Sealed::make(key, dates, json, &secrets[number]);
+                self.table.import(&[Row {
+                    key,
+                    giver: receipt.gateway,
+                    rank: number as u64,
+                    value,
+                }])?;
+                Ok(true)
+            })?;
+            self.secrets_tried.send_replace(secrets.len());
+        }
+        Ok(())
+    }
+
+    /// Seals anew what an earlier secret has, unless all is known to be `sealed_under` the present one.
+    fn follow_secret(&self, sealed_under: &mut Option<usize>) -> Result<()> {
+        let (is_saved, present) = (self.secrets.is_present_saved(), self.secrets.present());
+        if !is_saved || *sealed_under == Some(present) {
+            return Ok(());
+        }
+        // The keeper's rows may have replaced this gateway's first.
+        let (mut from, mut has_stale_pages) = (Some(Key::default()), sealed_under.is_some());
+        while let Some(first) = from.filter(|_| present > 0) {
+            let mut rows: Vec<Row> =
+                self.table.look(|it| it.rows(first..)?.take(SEALED_ANEW_AT_ONCE + 1).collect())?;
+            from = rows.get(SEALED_ANEW_AT_ONCE).map(|it| it.key);
+            rows.retain(|it| it.rank < present as u64);
+            let secrets = self.secrets.all();
+            let anew = Vec::from_iter(rows.iter().filter_map(|row| {
+                let sealed = Sealed::of(row)?;
+                let json = sealed.open(row.key, secrets.get(row.rank as usize)?)?;
+                Some(self.seal((row.key, row.giver), sealed.dates, &json))
+            }));
+            has_stale_pages |= !anew.is_empty();
+            self.table.import(&anew)?;
+        }
+        if has_stale_pages {
+            self.table.save();
+            self.table.rewrite()?;
+        }
+        *sealed_under = Some(present);
+        Ok(())
+    }
+
+    /// Drops what is old by both the date and the ledger's time, so that one clock which is wrong drops nothing.
+    fn drop_before(&self, (date_ms, horizon_ms): (u64, u64)) -> Result<()> {
+        let is_old = |it: Sealed| it.dates.stored_ms < date_ms && it.dates.expires_ms < horizon_ms;
+        let keys = self.table.look(|view| {
+            let mut keys = Vec::new();
+            for row in view.rows(..(date_ms / 1_000, 0, 0, 0))? {
+                let row = row?;
+                if Sealed::of(&row).is_some_and(|it| !is_old(it)) {
+                    break;
+                }
+                keys.push(row.key);
+            }
+            Ok(keys)
+        })?;
+        self.table.remove(&keys)
     }
 }
 
 impl Shelf {
-    /// Keeps a response under its `id`, with its `input` as a JSON list, and each item of its `output`.
-    pub fn keep_response(&self, id: &str, input: &str, output: &[Value]) {
-        let mut all = input.strip_suffix(']').expect("it is a list").to_owned();
-        for item in output {
-            all += if all == "[" { "" } else { "," };
-            all += &item.to_string();
-            self.keep(item["id"].as_str().unwrap_or_default(), json!([item]).to_string());
-        }
-        self.keep(id, all + "]");
+    /// Keeps a response under its `id`, with its `input` as a JSON list, and each item of its `output`. Says whether
+    /// it may be called stored. If only a disk or a gateway was lacking, it is kept all the same.
+    pub async fn store(self, id: String, input: String, output: Vec<Value>) -> bool {
+        let store = self.store.clone();
+        let seal = move || {
+            let (receipt, mut rows) = (store.book.key.decrypt(&id)?, Vec::new());
+            let mut all = input.strip_suffix(']').expect("it is a list").to_owned();
+            for item in &output {
+                all += if all == "[" { "" } else { "," };
+                all += &item.to_string();
+                rows.push(store.row(&receipt, item["id"].as_str()?, &json!([item]).to_string()));
+            }
+            rows.push(store.row(&receipt, &id, &(all + "]")));
+            Some(rows)
+        };
+        let Self { store, user, .. } = self;
+        let storing = async {
+            let rows = spawn_blocking(seal).await.ok()?.filter(|it| store.has_room(user, it))?;
+            Some(store.table.put_durably(&rows, store.book.ring().next()).await)
+        };
+        timeout(STORE_WAIT_MAX, storing).await == Ok(Some(true))
     }
 
-    /// Keeps the JSON list of items that this `id` stands for.
-    pub fn keep(&self, id: &str, json: String) {
-        let state = &mut *self.store.state.lock();
-        state.put(self.user, id.into(), json.into());
-        state.note_change(self.user, id);
-        state.make_room();
+    /// Has the request [recall](Self::recall) this JSON list of items for an `id`.
+    pub fn put(&self, id: String, json: String) {
+        self.fetched.lock().insert(id, json.into());
     }
 
-    /// Waits until it has what was kept before a restart, under any secret that it knows.
-    pub async fn loaded(&self) {
-        let Store { files, secrets_tried, .. } = &*self.store;
-        let known = files.get().map_or(0, |it| it.secrets.all().len());
-        _ = secrets_tried.subscribe().wait_for(|tried| *tried >= known).await;
-    }
-
-    /// The JSON list of items that this `id` stands for.
+    /// The JSON list of items that this `id` stands for, if that has been fetched.
     pub fn recall(&self, id: &str) -> Option<Arc<str>> {
-        let state = &mut *self.store.state.lock();
-        let entry = state.take(self.user, id)?;
-        state.put(self.user, entry.id, entry.json.clone());
-        Some(entry.json)
-    }
-}
-
-impl State {
-    fn make_room(&mut self) {
-        while self.bytes > BYTES_MAX {
-            let (&user, _) = self.users.iter().max_by_key(|it| it.1.bytes).expect("one holds it");
-            let (_, oldest) = self.users[&user].entries.first_key_value().expect("it holds some");
-            let id = oldest.id.clone();
-            self.take(user, &id);
-            self.note_change(user, &id);
-        }
-    }
-
-    fn note_change(&self, user: UserId, id: &str) {
-        self.saver.iter().for_each(|it| _ = it.try_send((user, id.into())));
-    }
-
-    fn peek(&self, user: UserId, id: &str) -> Option<Arc<str>> {
-        let holding = self.users.get(&user)?;
-        Some(holding.entries.get(holding.last_uses.get(id)?)?.json.clone())
-    }
-
-    fn put(&mut self, user: UserId, id: String, json: Arc<str>) {
-        self.take(user, &id);
-        let (holding, bytes) = (self.users.entry(user).or_default(), json.len() + ENTRY_BYTES);
-        self.uses += 1;
-        self.bytes += bytes;
-        holding.bytes += bytes;
-        holding.last_uses.insert(id.clone(), self.uses);
-        holding.entries.insert(self.uses, Entry { id, json });
-    }
-
-    fn take(&mut self, user: UserId, id: &str) -> Option<Entry> {
-        let holding = self.users.get_mut(&user)?;
-        let entry = holding.entries.remove(&holding.last_uses.remove(id)?)?;
-        let bytes = entry.json.len() + ENTRY_BYTES;
-        self.bytes -= bytes;
-        holding.bytes -= bytes;
-        if holding.entries.is_empty() {
-            self.users.remove(&user);
-        }
-        Some(entry)
+        self.fetched.lock().get(id).cloned()
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_response_is_its_own_users_and_a_flood_pushes_out_only_the_flooders_unused() {
-        let store = Arc::new(Store::default());
-        let [ada, flooder] = [1, 2].map(|user| store.shelf(UserId(user)));
-        ada.keep_response("first", "[1]", &[json!({ "id": "item" })]);
-        assert_eq!(flooder.recall("first"), None);
-        for at in 0..300 {
-            flooder.keep(&at.to_string(), "x".repeat(1 << 20));
-            assert!(flooder.recall("0").is_some() && store.state.lock().bytes <= BYTES_MAX);
-        }
-        assert!(flooder.recall("1").is_none() && flooder.recall("299").is_some());
-        assert_eq!(ada.recall("first").as_deref(), Some(r#"[1,{"id":"item"}]"#));
-        assert_eq!(ada.recall("item").as_deref(), Some(r#"[{"id":"item"}]"#));
-    }
-}
+mod tests;

@@ -17,9 +17,7 @@ use std::{
 use futures::future::join_all;
 use hearthmesh_host::{http::SharedReads, operator::UserId};
 use hearthmesh_protocol::{decode, encode};
-use hearthmesh_trust::{
-    AnswerId, BegunIn, Label, Next, Reading, Receipt, RunId, flagged_among, label,
-};
+use hearthmesh_trust::{AnswerId, BegunIn, Label, Next, Reading, Receipt, RunId, label};
 use hearthmesh_verifier::Taints;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -30,7 +28,7 @@ use tokio::{
 
 use super::{feed::Feed, peers::question::Question};
 use crate::{
-    answers::{AnswerBook, Reader},
+    answers::{self, AnswerBook, Reader},
     core::Gateway,
 };
 
@@ -218,19 +216,14 @@ impl LookUps {
         let (book, is_imported) = (self.book.clone(), *self.book.is_imported.borrow());
         let taints = self.ask_ledger::<Taints>("/v1/taints".into()).await;
         let is_current = taints.is_some() && is_imported;
-        let Taints { flags, answers, horizon_ms, founded_ms, seats } = taints.unwrap_or_default();
+        let Taints { flags, answers, founded_ms, seats, .. } = taints.unwrap_or_default();
         book.add_flags(&flags);
         let (flags, mut answers) = (book.flags(), BTreeMap::from_iter(answers));
         book.with(|book, _| {
             book.taints().for_each(|(run, it)| *answers.entry(run).or_default() |= it)
         });
-        let proposed = book.index.scan(reader, (user.0, from_ms), limit, move |line| {
-            let id = line.receipt.id;
-            id.expires_ms >= horizon_ms
-                && (answers.get(&id.run).is_some_and(|it| it.contains(id.number))
-                    || !flagged_among(&line.receipt.route(&line.later), &flags).is_empty())
-        });
-        let proposed = proposed.await?;
+        let taints = answers::Taints { answers, flags };
+        let proposed = book.index.scan(reader, (user.0, from_ms), limit, taints).await?;
         proposed.get(limit - 1).is_none_or(|it| it.receipt.time_ms > from_ms).then_some(())?;
         let listed = proposed.into_iter().map(async |line| {
             let receipt = line.receipt;

@@ -6,6 +6,7 @@
 mod admission;
 mod body;
 mod catch_up;
+mod copying;
 mod dashboard;
 mod draining;
 mod feed;
@@ -47,7 +48,7 @@ pub use self::{
     language::Endpoint,
     look_up::List,
     peers::{Briefing, CheckRefusal, Question},
-    usage::{Page as UsagePage, Report as UsageReport, UserUsage},
+    usage::{Report as UsageReport, UserUsage},
 };
 use super::language::Completions;
 

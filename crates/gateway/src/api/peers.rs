@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_host::{Keyring, operator::UserId};
+use hearthmesh_host::{Keyring, copies, operator::UserId};
 use hearthmesh_protocol::{Flag, LedgerTime, Roster, Serial, Signature, decode, encode};
 use hearthmesh_trust::{Answers, Receipt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -32,8 +32,6 @@ use crate::{
 pub const BEHIND: &str = "this gateway is catching up after a start, and needs a majority of verifiers \
                           or a running gateway for that; try another, or again shortly";
 pub const ANSWERS_PER_LIST: usize = 500;
-/// For the responses that a gateway kept before it restarted.
-const LOADING_WAIT: Duration = Duration::from_secs(4);
 const CHECK_COMMIT_WAIT: Duration = Duration::from_secs(2);
 
 /// Why a gateway will not check its answer in full.
@@ -73,6 +71,7 @@ pub(crate) struct Peers {
     pub keyring: Arc<Keyring>,
     pub feed: Arc<Feed>,
     pub admission: Arc<Admission>,
+    pub(super) usage_table: Arc<copies::Table>,
     pub(super) responses: Arc<Store>,
     pub(super) look_ups: Arc<LookUps>,
     /// Tells this process from the gateway's earlier and later ones.
@@ -96,19 +95,13 @@ impl Peers {
                 Question::TaintCount => encode(&self.taint_count()),
                 Question::Vouch(run, answer) => encode(&self.core.vouches_for(run, answer)),
                 Question::Check(receipt) => encode(&self.check_own(&receipt).await),
-                Question::Usage(after) => encode(&self.admission.usage.page(after)),
                 Question::Response(user, id) => {
-                    let shelf = self.responses.shelf(user);
-                    if shelf.recall(&id).is_none() {
-                        // Until it has caught up, it may lack the secret of that file.
-                        (!self.is_behind()).then_some(())?;
-                        timeout(LOADING_WAIT, shelf.loaded()).await.ok()?;
-                    }
-                    encode(&shelf.recall(&id).as_deref())
+                    let json = self.responses.read(user, &id).await?;
+                    // Until it has caught up, it may lack the secret of an old file.
+                    (json.is_some() || !self.is_behind()).then(|| encode(&json))?
                 }
-                Question::Lines(keeper, after) => {
-                    encode(&self.book.index.page(keeper, after).await)
-                }
+                Question::Delete(user, id) => encode(&self.responses.delete(user, &id).await?),
+                Question::Copies(kind, call) => encode(&self.answer_copies(kind, call).await?),
                 Question::Roster(version) => encode(&self.brief(version)),
                 Question::Updates(version) => {
                     encode(&self.core.ledger.updates.lock().after(version))

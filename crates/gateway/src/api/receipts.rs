@@ -30,7 +30,7 @@ use super::{
     state::{Api, Shared},
     taint_stream,
 };
-use crate::editions;
+use crate::{answers::KEPT_FOR, editions};
 
 const CHECK_POLL: Duration = Duration::from_millis(25);
 
@@ -167,7 +167,7 @@ async fn tainted(
     }
     let mut accepted = headers.get_all(ACCEPT).iter().filter_map(|it| it.to_str().ok());
     if accepted.any(|it| it.to_ascii_lowercase().contains("text/event-stream")) {
-        return taint_stream::open(api.0.clone(), headers, user, from_ms);
+        return Ok(taint_stream::open(api.0.clone(), headers, user, from_ms));
     }
     let Page { answers, next_from_ms, complete_from_ms, .. } =
         Page::read(&api, user, from_ms).await;
@@ -181,7 +181,7 @@ async fn tainted(
         "next_from_ms": next_from_ms,
         "complete": complete_from_ms.is_some_and(|whole_ms| whole_ms <= from_ms),
         "complete_from_ms": complete_from_ms,
-        "retention_s": api.book.retention.as_secs(),
+        "retention_s": api.book.retention.max(KEPT_FOR).as_secs(),
     }))
     .into_response())
 }

@@ -23,6 +23,7 @@ use super::{
     admission::{Admission, Resource, Room, Slot},
     body,
     feed::Feed,
+    kept_responses::Store,
     look_up::LookUps,
     metrics::{self, Tally},
     offers::Offers,
@@ -67,7 +68,13 @@ fn machine_bytes() -> usize {
 }
 
 impl Api {
-    pub fn new(node: &Trusted, core: Arc<Gateway>, book: Arc<AnswerBook>) -> Arc<Self> {
+    /// Stored responses are given `responses_bytes`.
+    pub fn new(
+        node: &Trusted,
+        core: Arc<Gateway>,
+        book: Arc<AnswerBook>,
+        responses_bytes: u64,
+    ) -> Arc<Self> {
         let (has_sessions, gateway) = (node.model.language().is_some(), core.clone());
         let (input_bytes, machine_bytes) =
             (node.pool.max_rows * node.pool.width * size_of::<f32>(), machine_bytes());
@@ -93,7 +100,8 @@ impl Api {
             keyring: node.keyring.clone(),
             feed: feed.clone(),
             admission: admission.clone(),
-            responses: Arc::default(),
+            usage_table: admission.usage.keep_in(&node.data_dir),
+            responses: Store::new(node, book.clone(), responses_bytes),
             look_ups: LookUps::new(core.clone(), book.clone(), feed.clone()),
             run: rand::random(),
         });

@@ -8,7 +8,7 @@
 //! - An index is scanned only after its gateway has had a new taint or flag, or a scan has fallen short.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{HashMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -24,26 +24,25 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
-use hearthmesh_host::{http::Problem, operator::UserId};
-use hearthmesh_trust::AnswerId;
+use hearthmesh_host::operator::UserId;
+use hearthmesh_trust::{Numbers, RunId};
 use parking_lot::Mutex;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 
 use super::{
     look_up::{List, Listed},
     peers::Question,
-    places::Place,
     shown::{Page, signed},
     state::Api,
 };
 
-/// More than one, since a stream that broke off may take a while to end.
+/// A further one ends the oldest, since nothing shows for many minutes that a reader has vanished.
 const STREAMS_MAX: usize = 8;
 /// As often as a user may ask for the list.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
 /// Shared by a stream's sources, since two gateways have each answer.
-type Told = Arc<Mutex<HashSet<AnswerId>>>;
+type Told = Arc<Mutex<HashMap<RunId, Numbers>>>;
 
 struct Follower {
     api: Arc<Api>,
@@ -54,7 +53,6 @@ struct Follower {
     /// One for each gateway.
     sources: SelectAll<BoxStream<'static, Listed>>,
     told: Told,
-    _place: Place,
 }
 
 /// The user's tainted answers in one gateway's index.
@@ -73,30 +71,15 @@ struct Source {
 }
 
 /// For the answers that `user` began to get from `from_ms` on.
-pub fn open(
-    api: Arc<Api>,
-    headers: HeaderMap,
-    user: UserId,
-    from_ms: u64,
-) -> Result<Response, Problem> {
-    let place = api.taint_streams.take(user, STREAMS_MAX).ok_or_else(|| {
-        Problem::too_many(format_args!(
-            "you may follow your taints in {STREAMS_MAX} streams at a time"
-        ))
-    })?;
-    let follower = Follower {
-        api,
-        headers,
-        user,
-        from_ms,
-        sources: SelectAll::new(),
-        told: Told::default(),
-        _place: place,
-    };
+pub fn open(api: Arc<Api>, headers: HeaderMap, user: UserId, from_ms: u64) -> Response {
+    let place = api.taint_streams.take(user, STREAMS_MAX);
+    let follower =
+        Follower { api, headers, user, from_ms, sources: SelectAll::new(), told: Told::default() };
     let events = stream::unfold(follower, async |mut it| Some((it.next().await?, it)));
+    let events = events.take_until(place);
     let events = Sse::new(events).keep_alive(KeepAlive::default());
     // Without this header, nginx holds the events back.
-    Ok(([("x-accel-buffering", "no")], events).into_response())
+    ([("x-accel-buffering", "no")], events).into_response()
 }
 
 impl Follower {
@@ -165,11 +148,11 @@ impl Source {
             self.count = None;
         }
         let page = Page::of(vec![list], from_ms);
-        let horizon_ms = page.answers.iter().map(|it| it.reading.horizon_ms).min().unwrap_or(0);
         let mut told = self.told.lock();
-        told.retain(|it| it.expires_ms >= horizon_ms);
         self.next_from_ms = page.next_from_ms;
-        let is_new = |it: &Listed| it.is_committed && told.insert(it.receipt.id);
+        let is_new = |Listed { receipt, is_committed, .. }: &Listed| {
+            *is_committed && told.entry(receipt.id.run).or_default().insert(receipt.id.number)
+        };
         self.waiting.extend(page.answers.into_iter().filter(is_new));
     }
 }

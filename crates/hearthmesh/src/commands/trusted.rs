@@ -26,6 +26,9 @@ pub struct GatewayArgs {
     #[arg(long, env = "HEARTHMESH_RETENTION_S", default_value_t = 3600)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     retention_s: u64,
+    /// The disk for lists of answers and stored responses, in GiB. Each has half
+    #[arg(long, env = "HEARTHMESH_HISTORY_GIB", default_value_t = 16.0)]
+    history_gib: f64,
     /// The share of requests whose place a canary takes. With 0, sessions keep no pace
     #[arg(long, env = "HEARTHMESH_CANARY_SHARE", default_value_t = hearthmesh_gateway::CANARY_SHARE)]
     canary_share: f64,
@@ -106,7 +109,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         EditionWatch { role: Role::Gateway, node: node.clone(), args: args.node },
         hearthmesh_gateway::run(
             (node, port),
-            Duration::from_secs(args.retention_s),
+            (Duration::from_secs(args.retention_s), (args.history_gib * f64::from(1 << 30)) as u64),
             (args.canary_share, bursts, corpus),
             (args.guess_above_ms.map(Duration::from_millis), draft),
             shared_prefixes,

@@ -29,7 +29,7 @@ use tokio::{
 
 pub use self::format_1::set_aside;
 use self::{table::Table, writing::DiskState};
-use crate::{Client, Trusted, operator::Role};
+use crate::{Client, Trusted, copies::Spare, operator::Role};
 
 /// Above any call from one outbox to another, or to the leader.
 pub const CALL_BYTES_MAX: usize = 4 << 20;
@@ -61,6 +61,8 @@ pub struct Courier {
     write_due: mpsc::SyncSender<()>,
     disk: Mutex<DiskState>,
     calls: Arc<Semaphore>,
+    /// A verifier has one.
+    spare: Option<Spare>,
 }
 
 impl Courier {
@@ -90,6 +92,7 @@ impl Courier {
             write_due,
             disk: DiskState::Idle.into(),
             calls: Semaphore::new(CALLS_MAX).into(),
+            spare: (role == Role::Verifier).then(|| Spare::new(node.data_dir.join("copies"))),
         });
         let (weak, table) = (Arc::downgrade(&courier), Table::new(node.data_dir.join(FILE)));
         thread::Builder::new().name("outbox".into()).spawn(move || {
@@ -169,6 +172,10 @@ impl Courier {
                     this.outbox.lock().handle_piece(Bytes::copy_from_slice(&piece));
                     told(Some(()))
                 }
+                ToOutbox::Copies(call) => match (&this.spare, gateway) {
+                    (Some(spare), Some(_)) => told(spare.answer(call).await),
+                    _ => told(None::<()>),
+                },
                 ToOutbox::Format1Piece(number) => {
                     let read = move || format_1::read_piece(&dir, gateway?, number).ok();
                     told(spawn_blocking(read).await.ok().flatten())

@@ -42,7 +42,7 @@ use axum::{
     extract::{Request, State},
     http::HeaderMap,
     response::{IntoResponse, Response},
-    routing::{any, get, post},
+    routing::{any, delete, get, post},
 };
 use hearthmesh_host::http::{Path, Problem};
 use serde_json::{Value, json};
@@ -56,7 +56,6 @@ use self::{
 };
 use super::{
     admission::{Slot, Turn},
-    kept_responses::Files,
     state::{Api, MODEL},
 };
 use crate::{
@@ -81,6 +80,7 @@ const COUNTS: [(&str, Endpoint); 2] = [
     ("/v1/responses/input_tokens", Endpoint::Responses),
 ];
 const MODELS: &str = "/v1/models";
+const ONE_RESPONSE: &str = "/v1/responses/{*id}";
 const ONE_MODEL: &str = "/v1/models/{*id}";
 
 #[derive(Clone)]
@@ -103,9 +103,6 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         let paths = paths.chain([MODELS, ONE_MODEL]);
         return paths.fold(Router::new(), |routes, path| routes.route(path, absent(why)));
     };
-    api.peers
-        .responses
-        .keep_in(Files::new(api.node.data_dir.join("responses"), api.node.secrets()));
     let mut routes = Router::new();
     for (path, endpoint) in ANSWERS {
         let answer = async move |this: State<Service>, request| {
@@ -133,11 +130,19 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
     let one = async |this: State<Service>, Path(id): Path<String>, headers: HeaderMap| {
         reply(MODELS, this.describe(&headers, &id).map(Json))
     };
+    let forget = async |this: State<Service>, Path(id): Path<String>, headers: HeaderMap| {
+        reply(ONE_RESPONSE, responses::delete(&this.api, &headers, &id).await)
+    };
     let why = "this call is not supported; /v1/chat/completions and /v1/responses give text";
     let not_kept = "a response cannot be fetched again, changed or compacted; GET /v1/receipts/{id} gives its label";
     routes
         .route(MODELS, get(list))
         .route(ONE_MODEL, get(one))
+        .route(
+            ONE_RESPONSE,
+            delete(forget)
+                .fallback(async move || refuse(ONE_RESPONSE, Problem::not_found(not_kept))),
+        )
         .with_state(Service {
             store: api.peers.responses.clone(),
             api,
@@ -147,7 +152,6 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
             started_s: request::now_s(),
         })
         .route("/v1/embeddings", absent(why))
-        .route("/v1/responses/{*rest}", absent(not_kept))
 }
 
 /// A refusal in the form that clients of this `path` read.

@@ -2,14 +2,9 @@
 
 use std::time::Duration;
 
-use hearthmesh_host::operator::UserId;
+use hearthmesh_host::{copies, operator::UserId};
 use hearthmesh_trust::{AnswerId, Receipt, RunId};
 use serde::{Deserialize, Serialize};
-
-use crate::{
-    answers::{self, Keeper},
-    api::usage::Cursor,
-};
 
 /// What one gateway asks another.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,12 +21,12 @@ pub enum Question {
     /// The same from one that has lost the ledger. The reply is a list of
     /// [`SignedUpdate`](hearthmesh_protocol::SignedUpdate)s.
     Updates(u64),
-    /// The reply is a [`UsagePage`](crate::api::UsagePage) of what has changed since this cursor.
-    Usage(Cursor),
     /// The reply is the JSON list of items that this id of the user's stands for, as an `Option<String>`.
     Response(UserId, String),
-    /// The reply is a [`Page`](answers::Page) of the index's lines that this keeper should have.
-    Lines(Keeper, answers::Cursor),
+    /// For the first keeper of this response of the user's. The reply says whether it was there, as a `bool`.
+    Delete(UserId, String),
+    /// For its table of this kind. The reply is a [`copies::Reply`].
+    Copies(copies::Kind, copies::Call),
     /// As [`Tainted`](Self::Tainted), for a stream of taints.
     Followed(UserId, u64),
     /// For the gateway of a run that may still taint this answer. The reply is whether it may be called `audited`.
@@ -47,9 +42,9 @@ impl Question {
             | Self::Followed(..)
             | Self::Check(_)
             | Self::Roster(_)
-            | Self::Usage(_)
             | Self::Response(..)
-            | Self::Lines(..)
+            | Self::Delete(..)
+            | Self::Copies(..)
             | Self::Updates(_) => Duration::from_secs(8),
         }
     }

@@ -1,7 +1,7 @@
 //! Users' usage, and their tokens' total budgets.
 //!
 //! No request waits for a disk, a peer or the ledger to be charged, so budgets hold in an outage too.
-//! The price is that gateways hear of each other's charges about a second late.
+//! The price is that gateways hear of each other's charges a moment late.
 //!
 //! Invariant: a request is let in only while its token's budget exceeds all charges that this gateway
 //! knows of, and all that the token's open requests here have paid ahead.
@@ -10,31 +10,23 @@ mod copies;
 mod report;
 mod table;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hearthmesh_host::{date_ms, http::Problem, operator::Grant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
+pub use self::report::{Report, UserUsage};
 use self::table::{Count, Table, Token, TokenId};
-pub use self::{
-    report::{Report, UserUsage},
-    table::{Cursor, Page},
-};
 
 /// One gateway's.
 pub struct Usage {
     state: Mutex<State>,
     /// Whether the disk and the peers have had their time to tell of earlier charges.
     is_loaded: watch::Sender<bool>,
-    /// How many rounds of writing have ended well.
-    rounds: watch::Sender<u64>,
-    peers: watch::Sender<PeerStates>,
+    copies: OnceLock<Arc<hearthmesh_host::copies::Table>>,
 }
-
-/// For each peer, whether it answered when it was last asked. None until it has been.
-type PeerStates = FxHashMap<u16, Option<bool>>;
 
 struct State {
     table: Table,
@@ -45,12 +37,7 @@ struct State {
 impl Default for Usage {
     fn default() -> Self {
         let state = State { table: Table::new(rand::random()), reserved: FxHashMap::default() };
-        Self {
-            state: Mutex::new(state),
-            is_loaded: watch::Sender::new(false),
-            rounds: watch::Sender::new(0),
-            peers: watch::Sender::default(),
-        }
+        Self { state: state.into(), is_loaded: watch::Sender::new(false), copies: OnceLock::new() }
     }
 }
 
@@ -66,13 +53,9 @@ impl Usage {
         grant.budget.map(|it| it.saturating_sub(self.state.lock().table.total(id).tokens))
     }
 
-    /// For a peer, or the disk.
-    pub fn page(&self, after: Cursor) -> Page {
-        self.state.lock().table.page(after)
-    }
-
     pub fn report(&self) -> Report {
-        let complete = self.is_loaded() && self.peers.borrow().values().all(|it| *it == Some(true));
+        let complete = self.is_loaded()
+            && self.copies.get().is_some_and(|it| it.are_peers_level(0) == Some(true));
         let totals = self.state.lock().table.totals();
         Report::of(totals, complete)
     }
@@ -122,10 +105,11 @@ impl Tab {
         let state = &mut *self.usage.state.lock();
         if tokens > 0 {
             let requests = u64::from(!std::mem::replace(&mut self.is_counted, true));
-            state.table.add(
+            let row = state.table.add(
                 &self.token,
                 Count { requests, tokens: tokens as u64, last_used_ms: date_ms() },
             );
+            self.usage.copy(row.as_slice());
         }
         if self.reserved > 0 {
             let reserved = state.reserved.get_mut(&self.token.id()).expect("it set some aside");

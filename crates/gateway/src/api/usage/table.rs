@@ -2,19 +2,15 @@
 //!
 //! Each gateway process, or *run*, counts only its own work, and the rest are copies of other runs' counts.
 //!
-//! Invariants:
-//! - A count only grows, and copies merge by their maximum. So rows may come in any order, any number
-//!   of times, and an old disk takes nothing back.
-//! - Whoever reads pages until the last has every row as it was then, or later.
+//! Invariant: a count only grows, and copies merge by their maximum. So rows may come in any order, any number
+//! of times, and an old disk takes nothing back.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::collections::BTreeMap;
 
 use hearthmesh_host::operator::{Grant, UserId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// Some 100 kB, which a slow link carries in time.
-const ROWS_PER_PAGE: usize = 1_024;
 /// Beyond this no new row is copied, so a thief of a gateway's key cannot fill the others' memory.
 const ROWS_MAX: usize = 1 << 20;
 
@@ -75,76 +71,53 @@ pub struct Row {
     pub count: Count,
 }
 
-/// How far a reader has come in one run's changes. In any other run it is the beginning.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Cursor {
-    run: u64,
-    change: u64,
-}
-
-/// Rows that have changed since a cursor.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Page {
-    pub(super) rows: Vec<Row>,
-    pub(super) next: Cursor,
-}
-
-impl Page {
-    pub(super) fn is_last(&self) -> bool {
-        self.rows.len() < ROWS_PER_PAGE
-    }
-}
-
 struct Account {
     token: Token,
-    /// Each with the number of its last change.
-    by_run: BTreeMap<u64, (Count, u64)>,
+    by_run: BTreeMap<u64, Count>,
 }
 
 impl Account {
     fn total(&self) -> Count {
-        self.by_run.values().fold(Count::default(), |sum, (count, _)| sum.plus(*count))
+        self.by_run.values().fold(Count::default(), |sum, count| sum.plus(*count))
     }
 }
 
 pub struct Table {
     run: u64,
     accounts: FxHashMap<TokenId, Account>,
-    /// Every row, by the number of its last change.
-    changes: BTreeMap<u64, (TokenId, u64)>,
+    row_count: usize,
 }
 
 impl Table {
     pub fn new(run: u64) -> Self {
-        Self { run, accounts: FxHashMap::default(), changes: BTreeMap::new() }
+        Self { run, accounts: FxHashMap::default(), row_count: 0 }
     }
 
-    /// Counts `more` as this run's own.
-    pub fn add(&mut self, token: &Token, more: Count) {
-        self.change(token, self.run, |count| count.plus(more));
+    /// Counts `more` as this run's own. Gives the row, if that has changed it.
+    pub fn add(&mut self, token: &Token, more: Count) -> Option<Row> {
+        self.change(token, self.run, |count| count.plus(more))
     }
 
-    /// Takes a copy, from a disk or a peer.
-    pub fn merge(&mut self, Row { token, run, count }: &Row) {
+    /// The same for a copy, from a disk or a peer.
+    pub fn merge(&mut self, Row { token, run, count }: &Row) -> Option<Row> {
         let is_known =
             || self.accounts.get(&token.id()).is_some_and(|it| it.by_run.contains_key(run));
-        if Grant::is_name(&token.user) && (self.changes.len() < ROWS_MAX || is_known()) {
-            self.change(token, *run, |own| own.or_later(*count));
-        }
+        (Grant::is_name(&token.user) && (self.row_count < ROWS_MAX || is_known())).then_some(())?;
+        self.change(token, *run, |own| own.or_later(*count))
     }
 
-    fn change(&mut self, token: &Token, run: u64, change: impl FnOnce(Count) -> Count) {
-        let (id, blank) =
-            (token.id(), || Account { token: token.clone(), by_run: BTreeMap::new() });
-        let account = self.accounts.entry(id).or_insert_with(blank);
-        let (count, number) = account.by_run.entry(run).or_default();
-        let changed = change(*count);
-        if changed != *count || *number == 0 {
-            let next = self.changes.last_key_value().map_or(1, |(last, _)| last + 1);
-            self.changes.remove(number);
-            self.changes.insert(next, (id, run));
-            (*count, *number) = (changed, next);
-        }
+    fn change(
+        &mut self,
+        token: &Token,
+        run: u64,
+        change: impl FnOnce(Count) -> Count,
+    ) -> Option<Row> {
+        let blank = || Account { token: token.clone(), by_run: BTreeMap::new() };
+        let Account { token, by_run } = self.accounts.entry(token.id()).or_insert_with(blank);
+        let count = change(by_run.get(&run).copied().unwrap_or_default());
+        let before = by_run.insert(run, count);
+        self.row_count += usize::from(before.is_none());
+        (before != Some(count)).then(|| Row { token: token.clone(), run, count })
     }
 
     pub fn total(&self, id: TokenId) -> Count {
@@ -155,16 +128,11 @@ impl Table {
         self.accounts.values().map(|it| (it.token.clone(), it.total())).collect()
     }
 
-    pub fn page(&self, after: Cursor) -> Page {
-        let mut change = if after.run == self.run { after.change } else { 0 };
-        let mut rows = Vec::new();
-        let later = self.changes.range((Bound::Excluded(change), Bound::Unbounded));
-        for (number, (id, run)) in later.take(ROWS_PER_PAGE) {
-            let Account { token, by_run } = &self.accounts[id];
-            rows.push(Row { token: token.clone(), run: *run, count: by_run[run].0 });
-            change = *number;
-        }
-        Page { rows, next: Cursor { run: self.run, change } }
+    pub fn rows(&self) -> Vec<Row> {
+        let rows = self.accounts.values().flat_map(|Account { token, by_run }| {
+            by_run.iter().map(|(run, count)| Row { token: token.clone(), run: *run, count: *count })
+        });
+        rows.collect()
     }
 }
 
@@ -182,15 +150,9 @@ mod tests {
         Count { requests: 1, tokens, last_used_ms: 1 }
     }
 
-    fn copy(from: &Table, to: &mut Table, cursor: &mut Cursor) {
-        loop {
-            let page = from.page(*cursor);
-            page.rows.iter().for_each(|row| to.merge(row));
-            *cursor = page.next;
-            if page.is_last() {
-                return;
-            }
-        }
+    /// Gives how many rows were news.
+    fn copy(from: &Table, to: &mut Table) -> usize {
+        from.rows().iter().filter_map(|row| to.merge(row)).count()
     }
 
     #[test]
@@ -198,7 +160,7 @@ mod tests {
         for seed in 0..200 {
             let mut rng = StdRng::seed_from_u64(seed);
             let mut gateways = [1, 2, 3].map(Table::new);
-            let (mut cursors, mut charged) = ([[Cursor::default(); 3]; 3], [0; 4]);
+            let mut charged = [0; 4];
             for step in 0..200 {
                 let (at, serial) = (rng.random_range(0..3), rng.random_range(0..4));
                 let other = (at + rng.random_range(1..3)) % 3;
@@ -207,15 +169,15 @@ mod tests {
                 here.add(&token(serial as u64), tokens(more));
                 charged[serial] += more;
                 if fate < 4 {
-                    copy(here, there, &mut cursors[other][at]);
+                    copy(here, there);
                 }
                 if fate == 0 {
-                    (*here, cursors[at]) = (Table::new(10 + step), Default::default());
+                    *here = Table::new(10 + step);
                 }
             }
             for (from, to) in [(1, 0), (2, 0), (0, 1), (0, 2)] {
                 let [source, sink] = gateways.get_disjoint_mut([from, to]).unwrap();
-                copy(source, sink, &mut cursors[to][from]);
+                copy(source, sink);
             }
             for gateway in &gateways {
                 let counted = [0, 1, 2, 3].map(|it| gateway.total(token(it).id()).tokens);
@@ -225,13 +187,10 @@ mod tests {
     }
 
     #[test]
-    fn many_rows_come_in_pages_and_copies_stop_once_nothing_changes() {
-        let ([mut first, mut second], [mut there, mut back]) =
-            ([1, 2].map(Table::new), [Cursor::default(); 2]);
-        (0..3 * ROWS_PER_PAGE as u64).for_each(|it| first.add(&token(it), tokens(it)));
-        copy(&first, &mut second, &mut there);
-        copy(&second, &mut first, &mut back);
-        assert_eq!(second.totals().len(), 3 * ROWS_PER_PAGE);
-        assert!(first.page(there).rows.is_empty() && second.page(back).rows.is_empty());
+    fn copies_stop_once_nothing_changes() {
+        let [mut first, mut second] = [1, 2].map(Table::new);
+        (0..3_000).for_each(|it| _ = first.add(&token(it), tokens(it)));
+        assert_eq!((copy(&first, &mut second), second.totals().len()), (3_000, 3_000));
+        assert_eq!([copy(&second, &mut first), copy(&first, &mut second)], [0, 0]);
     }
 }

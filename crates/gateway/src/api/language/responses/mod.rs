@@ -8,7 +8,11 @@ use std::{collections::HashMap, sync::Arc};
 
 use serde_json::{Map, Value};
 
-pub(super) use self::{elsewhere::fetch, read::read, write::Items};
+pub(super) use self::{
+    elsewhere::{delete, fetch},
+    read::read,
+    write::Items,
+};
 pub(super) use crate::api::kept_responses::{Shelf, Store};
 
 /// Gives the JSON list of items that an id stands for, if the user's is still kept: one item, or a

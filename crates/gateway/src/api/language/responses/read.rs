@@ -71,7 +71,6 @@ fn repeated(fields: &Fields) -> String {
         "parallel_tool_calls": true,
         "previous_response_id": null,
         "reasoning": null,
-        "store": true,
         "temperature": 1.0,
         "text": { "format": { "type": "text" } },
         "tool_choice": "auto",
@@ -97,7 +96,7 @@ impl Memory<'_> {
     fn items(&mut self, id: &str) -> Result<Vec<Value>, String> {
         let json = (self.recall)(id).ok_or_else(|| {
             format!(
-                "the gateway that gave `{id:.40}` has it no more; set `store` to false, \
+                "`{id:.40}` was not stored, has been deleted, or is over 30 days old; set `store` to false, \
                  and send the conversation's items in full"
             )
         })?;

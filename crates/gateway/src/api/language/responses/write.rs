@@ -1,5 +1,11 @@
 //! From an answer to a response, whole or in events.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_host::http::{LazyJson, Problem};
 use serde_json::{Value, json};
 
@@ -14,6 +20,8 @@ use crate::api::language::{
 pub struct Items {
     form: Form,
     shelf: Shelf,
+    /// Until it is, every event says that it is not.
+    is_stored: Arc<AtomicBool>,
     /// All so far, since the last event repeats them. Only the last is still open.
     items: Vec<Said>,
     sequence_number: usize,
@@ -31,7 +39,7 @@ struct Channel {
 
 impl Items {
     pub fn new(form: Form, shelf: Shelf) -> Self {
-        Self { form, shelf, items: Vec::new(), sequence_number: 0 }
+        Self { form, shelf, is_stored: Arc::default(), items: Vec::new(), sequence_number: 0 }
     }
 
     fn channel(&self, kind: &Kind) -> Channel {
@@ -101,20 +109,32 @@ impl Items {
             "error": null,
             "incomplete_details": null,
             "usage": null,
+            "store": self.is_stored.load(SeqCst),
             "metadata": self.form.metadata,
         })
     }
 
-    /// The whole response. From now on, later requests can refer to it and to its items.
-    fn finish(&mut self, answer: &Answer, about: &Value) -> Value {
-        let (status, usage) = (last_status(answer), answer.usage(about));
+    /// All of its items, of which there is at least one.
+    fn output(&mut self, answer: &Answer) -> Vec<Value> {
+        let (status, is_empty) = (last_status(answer), self.items.is_empty());
+        self.items.extend(is_empty.then_some(Said::NOTHING));
         let count = self.items.len();
-        let output: Vec<_> = (0..count)
-            .map(|at| self.item(answer, at, if at + 1 < count { "completed" } else { status }))
-            .collect();
-        if let Some(input) = self.form.input.take() {
-            self.shelf.keep_response(&answer.receipt, &input, &output);
-        }
+        let item = |at| self.item(answer, at, if at + 1 < count { "completed" } else { status });
+        let output = (0..count).map(item).collect();
+        // A stream has yet to tell of that one.
+        self.items.truncate(count - usize::from(is_empty));
+        output
+    }
+
+    /// Adds what a response that is not streamed says.
+    fn take_items(&mut self, choices: &mut [Stretch]) {
+        self.items.extend(choices.iter_mut().flat_map(|it| std::mem::take(&mut it.said)));
+    }
+
+    /// The whole response.
+    fn finish(&mut self, answer: &Answer, about: &Value) -> Value {
+        let (status, usage, output) =
+            (last_status(answer), answer.usage(about), self.output(answer));
         let mut response = self.response(answer, status);
         response["output"] = output.into();
         if status == "incomplete" {
@@ -213,6 +233,17 @@ impl Writer for Items {
         events
     }
 
+    fn store(
+        &mut self,
+        answer: &Answer,
+        choices: &mut [Stretch],
+    ) -> Option<BoxFuture<'static, ()>> {
+        let (input, is_stored) = (self.form.input.take()?, self.is_stored.clone());
+        self.take_items(choices);
+        let storing = self.shelf.clone().store(answer.receipt.clone(), input, self.output(answer));
+        Some(storing.map(move |is_so| is_stored.store(is_so, SeqCst)).boxed())
+    }
+
     fn end(&mut self, answer: &Answer, about: &Value) -> Vec<Event> {
         let (mut events, status) = (Vec::new(), last_status(answer));
         if self.items.is_empty() {
@@ -233,11 +264,8 @@ impl Writer for Items {
         vec![error, self.response_event("failed", &response, json!({}))]
     }
 
-    fn whole(&mut self, answer: &Answer, choices: Vec<Stretch>, about: &Value) -> LazyJson {
-        self.items.extend(choices.into_iter().flat_map(|it| it.said));
-        if self.items.is_empty() {
-            self.items.push(Said::NOTHING);
-        }
+    fn whole(&mut self, answer: &Answer, mut choices: Vec<Stretch>, about: &Value) -> LazyJson {
+        self.take_items(&mut choices);
         LazyJson::written(with_fields(self.finish(answer, about).to_string(), &self.form.repeated))
     }
 }
