@@ -1,9 +1,14 @@
-//! The memory that a stage takes in a volunteer.
+//! The memory that a stage takes in a volunteer: the machine's own, and its card's.
 //!
 //! Gateways place machines by it, and volunteers share out `--memory-mib` by it. So a stage that is given fits.
+//!
+//! Invariant: nothing here grows with the model's context, but only with the sessions that the caches hold.
 
 use hearthmesh_exact::PAGE_ROWS;
-use hearthmesh_model::{Class, Model, language::Architecture};
+use hearthmesh_model::{
+    Class, Model,
+    language::{Architecture, Compute},
+};
 
 use crate::{PLANNED_ROWS, room::Room};
 
@@ -12,6 +17,12 @@ use crate::{PLANNED_ROWS, room::Room};
 pub const CACHE_PARTS: usize = 3;
 /// What the program takes beside weights, caches and tensors on their way.
 const BASE_BYTES: usize = 64 << 20;
+/// A session's input and output are read, joined and encoded, when it is opened or its next turn takes it over.
+const COPIES_OF_A_ROW: usize = 2 * 3;
+/// The rows for which a device keeps room between its kernels.
+const BATCH_ROWS: usize = 512;
+/// A usual session holds so many rows of cache for each token that it makes in a second.
+const ROWS_PER_TOKEN_A_SECOND: f64 = 100.0;
 
 /// How a volunteer computes.
 #[derive(Clone, Copy, Debug)]
@@ -20,92 +31,162 @@ pub struct Setup {
     pub class: Class,
     /// Whether its device holds the weights and the caches twice.
     pub is_guarded: bool,
+    /// Whether those are in a card's memory, and not in the machine's.
+    pub is_on_card: bool,
+    /// How many stages share the process. They load one after another.
+    pub stages: usize,
 }
 
 impl Setup {
-    /// The one that takes least.
-    pub const PLAIN: Self = Self { class: Class::Exact, is_guarded: false };
+    /// One stage, unguarded on the processor.
+    pub const PLAIN: Self =
+        Self { class: Class::Exact, is_guarded: false, is_on_card: false, stages: 1 };
+}
+
+/// What one copy of a converted stage takes of a card.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CardNeed {
+    /// Its weights, and the room between its kernels.
+    pub fixed_bytes: usize,
+    /// For each page of its cache.
+    pub page_bytes: usize,
+}
+
+impl CardNeed {
+    /// For weights of so many bytes, whose rows are `width` wide, and `hidden` inside a layer.
+    pub(crate) fn new(
+        weights_bytes: usize,
+        width: usize,
+        hidden: usize,
+        page_bytes: usize,
+    ) -> Self {
+        Self { fixed_bytes: weights_bytes + 2 * scratch_bytes(width, hidden), page_bytes }
+    }
+
+    /// With a cache of so many `pages`.
+    pub fn bytes(self, pages: usize, is_guarded: bool) -> usize {
+        let one = self.fixed_bytes.saturating_add(pages.saturating_mul(self.page_bytes));
+        one.saturating_mul(1 + usize::from(is_guarded))
+    }
+
+    /// The most pages with which it fits into so many `bytes`.
+    pub fn pages(self, bytes: usize, is_guarded: bool) -> usize {
+        let one = bytes / (1 + usize::from(is_guarded));
+        one.saturating_sub(self.fixed_bytes) / self.page_bytes.max(1)
+    }
+}
+
+/// A batch's intermediate values on the processor. A card keeps its sums apart too, which doubles that.
+fn scratch_bytes(width: usize, hidden: usize) -> usize {
+    BATCH_ROWS * (12 * hidden.max(width) + 6 * width)
 }
 
 /// The sizes of one stage.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Footprint {
     is_converted: bool,
-    /// All but its layers and its sessions.
-    other_bytes: usize,
     file_bytes: usize,
+    /// A first stage reads the embedding out of the ends' file, and keeps that half of it.
+    ends_bytes: usize,
+    scratch_bytes: usize,
+    card: CardNeed,
     weights: usize,
-    /// The keys and values that it keeps of each row.
+    /// What its cache takes for a row in integers, or else the values that it keeps of one.
+    cached_row_bytes: usize,
     cached_values: usize,
-    /// In integers, each head of those has a scale.
-    cached_heads: usize,
-    /// Beside its cache a session in integers holds each row's output, and at the first stage its input too.
-    beside_bytes: usize,
+    /// A row between stages, in `exact` and in any class.
+    row_bytes: [usize; 2],
     /// No engine starts with room for fewer.
     least_rows: usize,
+    max_rows: usize,
 }
 
 impl Footprint {
-    /// That of the stage at `position`, whose longest opening takes `opening_bytes`. A language model's `shape`
+    /// That of the stage at `position`, in a pool whose sessions have up to `max_rows`. A language model's `shape`
     /// may be read from any of its files.
     pub fn new(
         model: &Model,
         shape: Option<&Architecture>,
         position: usize,
-        opening_bytes: usize,
+        max_rows: usize,
     ) -> Self {
-        // An opening is read, joined and encoded.
-        let other_bytes = BASE_BYTES + 3 * opening_bytes;
+        let width = model.width();
+        let row_bytes = [model.exact_element().row_bytes(width), width * size_of::<f32>()];
         let Some((language, shape)) = model.language().zip(shape) else {
-            return Self { other_bytes, ..Self::default() };
+            return Self { row_bytes, least_rows: max_rows, max_rows, ..Self::default() };
         };
         let (manifest, is_converted) = (language.manifest(), model.is_converted());
-        let (part, is_first) = (&manifest.stages[position], position == 0);
-        // A first stage reads the embedding out of the ends' file.
-        let ends_bytes = if is_first && is_converted { 3 * manifest.ends.bytes / 2 } else { 0 };
+        let part = &manifest.stages[position];
         let attention_rows = 2 * (shape.heads + shape.kv_heads) * shape.head_size;
         let cached_heads = part.layers.len() * 2 * shape.kv_heads;
-        let tensors_held = if is_converted { 1 + usize::from(is_first) } else { 0 };
+        let cached_values = cached_heads * shape.head_size;
+        let scales_bytes = if is_converted { cached_heads * size_of::<f32>() } else { 0 };
+        let (file_bytes, cached_row_bytes) = (part.bytes as usize, cached_values + scales_bytes);
         Self {
             is_converted,
-            other_bytes: other_bytes + ends_bytes as usize,
-            file_bytes: part.bytes as usize,
-            weights: part.layers.len() * shape.width * (attention_rows + 3 * shape.hidden),
-            cached_values: cached_heads * shape.head_size,
-            cached_heads,
-            beside_bytes: tensors_held * model.exact_element().row_bytes(shape.width),
+            file_bytes,
+            ends_bytes: usize::from(position == 0 && is_converted) * manifest.ends.bytes as usize,
+            scratch_bytes: usize::from(is_converted) * scratch_bytes(width, shape.hidden),
+            card: CardNeed::new(file_bytes, width, shape.hidden, PAGE_ROWS * cached_row_bytes),
+            weights: part.layers.len() * width * (attention_rows + 3 * shape.hidden),
+            cached_row_bytes,
+            cached_values,
+            row_bytes,
             least_rows: PLANNED_ROWS.min(shape.context_length),
+            max_rows,
         }
     }
 
-    /// What it takes with no session open.
+    /// What it takes of a card. None unless the model was converted.
+    pub fn on_card(&self) -> Option<CardNeed> {
+        self.is_converted.then_some(self.card)
+    }
+
+    /// The pages with which a converted stage starts.
+    pub fn least_pages(&self) -> usize {
+        self.least_rows.div_ceil(PAGE_ROWS)
+    }
+
+    /// The cache of a converted stage whose owner has named none.
+    pub fn usual_cache_bytes(&self) -> usize {
+        Compute::CACHE_BYTES.max(self.max_rows * self.cached_row_bytes)
+    }
+
+    /// The cache that a device can keep busy, if it does so many multiply-adds a second.
+    pub fn useful_cache_bytes(&self, speed: f64) -> u64 {
+        let tokens_per_s = speed / self.weights.max(1) as f64;
+        (tokens_per_s * ROWS_PER_TOKEN_A_SECOND * self.cached_row_bytes.max(1) as f64) as u64
+    }
+
+    /// The most that it takes with no session open, which is while it loads.
     pub fn fixed_mib(&self, setup: Setup) -> usize {
-        let unpacked_bytes = match setup.class {
-            Class::Exact => 0,
-            Class::Q8 => self.file_bytes + self.weights / 2,
-            class => self.weights * class.element().size(),
+        // A converted file is unpacked before the device takes its copies, and then both go.
+        let unpacking_bytes = match self.is_converted {
+            true => self.file_bytes * if self.own_copies(setup) == 0 { 2 } else { 1 },
+            false => 0,
         };
-        // While a converted stage loads, the device's copies are beside the weights that were read. A coarse class
-        // has one more.
-        let further = self.copies(setup) + usize::from(setup.class != Class::Exact);
-        let files = 1 + if self.is_converted { further } else { 0 };
-        (self.other_bytes + files * self.file_bytes + unpacked_bytes) >> 20
+        let passing_bytes = unpacking_bytes.max(self.ends_bytes + self.ends_bytes / 2);
+        let kept_bytes = self.kept_bytes(setup) - self.ends_bytes / 2;
+        (kept_bytes + passing_bytes / setup.stages).max(self.kept_bytes(setup)) >> 20
     }
 
     /// The `--cache-mib` with which it takes `memory_mib` in all.
     pub fn cache_mib(&self, setup: Setup, memory_mib: usize) -> usize {
-        let spare_mib = memory_mib.saturating_sub(self.fixed_mib(setup));
-        spare_mib.saturating_mul(self.cached_values) / self.session_row_bytes(setup).max(1)
+        let spare = memory_mib.saturating_mul(1 << 20).saturating_sub(self.serving_bytes(setup));
+        let (cached, copied) = (self.own_row_bytes(setup), self.copied_row_bytes(setup));
+        let rows = match spare.checked_sub(self.max_rows.saturating_mul(cached + copied)) {
+            Some(rest) => self.max_rows.saturating_add(rest.checked_div(cached).unwrap_or(rest)),
+            None => spare / (cached + copied),
+        };
+        rows.saturating_mul(self.booked_row_bytes(setup)) >> 20
     }
 
     /// The least `--cache-mib` with which its engines start.
     pub fn least_cache_mib(&self, setup: Setup) -> usize {
         let floats = |value_bytes| Room::needed(self.least_rows) * self.cached_values * value_bytes;
-        let integer_row_bytes = self.cached_values + self.cached_heads * size_of::<f32>();
-        let integers = self.least_rows.next_multiple_of(PAGE_ROWS) * integer_row_bytes;
         let coarse_parts = CACHE_PARTS + usize::from(self.is_converted);
         let (parts, part_bytes): (_, usize) = match setup.class {
-            Class::Exact if self.is_converted => (1, integers),
+            Class::Exact if self.is_converted => (1, self.least_pages() * self.card.page_bytes),
             Class::Exact => (1, floats(size_of::<f32>())),
             Class::Q8 => (coarse_parts, floats(Class::Fp16.element().size())),
             class => (coarse_parts, floats(class.element().size())),
@@ -113,18 +194,54 @@ impl Footprint {
         parts * part_bytes.div_ceil(1 << 20)
     }
 
-    /// The least `--memory-mib` that leaves that.
+    /// The least `--memory-mib` that leaves that, and lets it load.
     pub fn least_memory_mib(&self, setup: Setup) -> usize {
-        let sessions_mib = (self.least_cache_mib(setup) * self.session_row_bytes(setup))
-            .div_ceil(self.cached_values.max(1));
-        self.fixed_mib(setup) + sessions_mib.max(1)
+        let booked = (self.least_cache_mib(setup) << 20).div_ceil(self.booked_row_bytes(setup));
+        let rows = booked.max(self.least_rows);
+        let sessions_bytes = rows * self.own_row_bytes(setup)
+            + rows.min(self.max_rows) * self.copied_row_bytes(setup);
+        let serving_mib = (self.serving_bytes(setup) + sessions_bytes).div_ceil(1 << 20);
+        serving_mib.max(self.fixed_mib(setup) + 1)
     }
 
-    fn session_row_bytes(&self, setup: Setup) -> usize {
-        self.copies(setup) * self.cached_values + self.beside_bytes
+    /// What stays once it has loaded.
+    fn kept_bytes(&self, setup: Setup) -> usize {
+        let unpacked_bytes = match setup.class {
+            Class::Exact => 0,
+            Class::Q8 => self.file_bytes + self.weights / 2,
+            class => self.weights * class.element().size(),
+        };
+        // A coarse class has the weights as floats too.
+        let floats = usize::from(setup.class != Class::Exact || !self.is_converted);
+        let files = self.own_copies(setup) + floats;
+        BASE_BYTES / setup.stages + files * self.file_bytes + unpacked_bytes + self.ends_bytes / 2
     }
 
-    fn copies(&self, setup: Setup) -> usize {
-        1 + usize::from(setup.is_guarded && self.is_converted)
+    fn serving_bytes(&self, setup: Setup) -> usize {
+        self.kept_bytes(setup) + self.own_copies(setup) * self.scratch_bytes
+    }
+
+    /// What a row of the longest session that it can hold takes of `--cache-mib`.
+    fn booked_row_bytes(&self, setup: Setup) -> usize {
+        let bytes = match setup.class {
+            Class::Exact if self.is_converted => self.cached_row_bytes,
+            _ => self.cached_values * size_of::<f32>(),
+        };
+        bytes.max(1)
+    }
+
+    /// What that takes of the machine's memory.
+    fn own_row_bytes(&self, setup: Setup) -> usize {
+        let has_floats = setup.class != Class::Exact || !self.is_converted;
+        self.booked_row_bytes(setup) * self.own_copies(setup).max(usize::from(has_floats))
+    }
+
+    fn copied_row_bytes(&self, setup: Setup) -> usize {
+        COPIES_OF_A_ROW * self.row_bytes[usize::from(setup.class != Class::Exact)]
+    }
+
+    /// How often the machine's memory holds the weights and the caches in integers.
+    fn own_copies(&self, setup: Setup) -> usize {
+        usize::from(self.is_converted && !setup.is_on_card) * (1 + usize::from(setup.is_guarded))
     }
 }

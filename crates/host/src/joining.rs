@@ -25,10 +25,34 @@ pub struct Means {
     pub memory_bytes: u64,
     /// The most of that which may go to KV caches, if its owner has said.
     pub cache_bytes: Option<u64>,
+    /// Whether its owner has named `memory_bytes`. Then the processor's caches get all that is left.
+    pub is_capped: bool,
     /// The class that it is to declare.
     pub class: Class,
+    /// None if its owner allows only cards.
+    pub processor: Option<Unit>,
+    /// Those that are faster than its processor.
+    pub cards: Option<Cards>,
+}
+
+/// What would compute a converted stage.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unit {
     /// Whether it holds the weights and the caches twice.
     pub is_guarded: bool,
+    /// The multiply-adds a second that it has measured, for one stage.
+    pub speed: u64,
+}
+
+/// A machine's GPUs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cards {
+    /// All together.
+    pub unit: Unit,
+    /// What they have free for one stage.
+    pub bytes: u64,
+    /// Whether that is the machine's own memory.
+    pub are_shared: bool,
 }
 
 /// What a machine sends: its offer, and its latest binding, for a ledger that has lost it in a restore.
@@ -58,6 +82,14 @@ pub enum Unplaced {
     #[error("the KV cache needs at least {mib} MiB; raise --cache-mib")]
     CacheTooSmall {
         /// For the smallest stage.
+        mib: u64,
+    },
+    /// No stage fits on its cards, and its owner allows nothing else.
+    #[error(
+        "the pool's smallest stage needs {mib} MiB on a card; free some, or leave out --device"
+    )]
+    CardTooSmall {
+        /// With the smallest caches.
         mib: u64,
     },
 }

@@ -69,7 +69,7 @@ fn place(api: &Api, Offer { invitation, stages, means }: Offer) -> Placed {
     let applicant = Applicant {
         claim,
         last: (claim.number > 0).then_some(invitation.terms.stage),
-        size: api.offers.size_of(means),
+        size: api.offers.size_of(means, stages.get().into()),
         stages: stages.get().into(),
     };
     // The secret in a use's terms shows that it is this machine's.

@@ -1,9 +1,9 @@
 //! The options that say where a converted model is computed.
 
-use std::thread::available_parallelism;
+use std::{sync::Arc, thread::available_parallelism};
 
 use anyhow::{Result, ensure};
-use hearthmesh_engine::{DeviceChoice, DeviceKind, Guard, OpenDevice};
+use hearthmesh_engine::{Device, DeviceChoice, DeviceKind, Guard, Ranked};
 use hearthmesh_model::{Model, language::Compute};
 
 /// More seldom help: a step waits for memory, and for its slowest thread.
@@ -16,7 +16,7 @@ const LONGEST_SESSIONS_RESERVED: usize = 2;
 #[derive(clap::Args)]
 #[command(next_help_heading = "For a converted model")]
 pub struct DeviceArgs {
-    /// What computes it: cpu, cuda or vulkan [default: the fastest that passes the self-test]
+    /// What computes it: cpu, cuda or vulkan [default: each card that is faster than the processor, or else that]
     #[arg(long, env = "HEARTHMESH_DEVICE", value_name = "DEVICE")]
     device: Option<DeviceKind>,
     /// Compute each step twice, in twice the memory, so that no flipped bit gets out [default: on a GPU]
@@ -41,19 +41,11 @@ impl DeviceArgs {
         Ok(model.is_converted())
     }
 
-    /// Opens the device, tests it, and says which it is. It has the `usual` guard, unless one is asked for.
-    pub fn open(&self, threads: Option<usize>, usual: Guard) -> Result<OpenDevice> {
-        let opened = self.choice(threads, usual)?.choose()?;
-        tracing::info!("Computing on {}, which has passed the self-test.", opened.device.name());
+    /// Opens the devices, tests them, and says which they are. They have the `usual` guard, unless one is asked for.
+    pub fn open(&self, threads: Option<usize>, usual: Guard) -> Result<Arc<Ranked>> {
+        let opened = self.choice(threads, usual)?.open()?;
+        tracing::info!("Computing on {}, which has passed the self-test.", opened.name());
         Ok(opened)
-    }
-
-    /// Whether a volunteer's device would have the guard. Unless the options say, that takes opening it.
-    pub fn would_be_guarded(&self, threads: Option<usize>) -> Result<bool> {
-        match self.guard.or(self.device.map(|it| it.is_gpu)) {
-            Some(is_guarded) => Ok(is_guarded),
-            None => Ok(self.choice(threads, Guard::OnGpus)?.choose()?.is_guarded),
-        }
     }
 
     fn choice(&self, threads: Option<usize>, usual: Guard) -> Result<DeviceChoice> {
@@ -65,7 +57,7 @@ impl DeviceArgs {
     /// Has a gateway or an auditor compute `model` there, for sessions of up to `max_rows`.
     pub fn set_up_trusted(&self, model: &Model, max_rows: usize, usual: Guard) -> Result<()> {
         if self.apply_to(model)? {
-            let device = self.open(None, usual)?.device;
+            let device = self.open(None, usual)?;
             let sessions =
                 if device.has_lazy_caches() { LONGEST_SESSIONS } else { LONGEST_SESSIONS_RESERVED };
             model.compute_on(Compute {

@@ -5,7 +5,7 @@ use std::{num::NonZero, sync::Arc, thread};
 use anyhow::{Context, Result, ensure};
 use hearthmesh_audit::Calibrated;
 use hearthmesh_engine::{
-    Backend, BackendError, CACHE_PARTS, Finding, Guard, Guarded, OpenDevice, OpenError, Options,
+    Backend, BackendError, CACHE_PARTS, Finding, Guard, Guarded, OpenError, Options, Ranked,
     Remote, affordable_rows, default_class, test_stage,
 };
 use hearthmesh_model::{Class, Model};
@@ -40,15 +40,12 @@ pub struct ComputeArgs {
 }
 
 impl ComputeArgs {
-    /// The device for a converted model's `exact`. None for any other model.
-    pub fn open_device(&self, model: &Model) -> Result<Option<OpenDevice>> {
-        if !self.device.apply_to(model)? {
-            return Ok(None);
-        }
+    /// The devices for a converted model's `exact`.
+    pub fn open_devices(&self) -> Result<Arc<Ranked>> {
         // The device's threads take their priority from the one that starts them.
         let open = || {
             hearthmesh_system::give_way(NICENESS);
-            self.device.open(self.engine.options().threads, Guard::OnGpus).map(Some)
+            self.device.open(self.engine.options().threads, Guard::OnGpus)
         };
         thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process"))
     }
@@ -89,7 +86,7 @@ pub struct EngineArgs {
     /// The most threads for the built-in engine [default: half the idle processors, up to 8; for a converted model all, up to 16]
     #[arg(long, env = "HEARTHMESH_THREADS", value_name = "N")]
     threads: Option<NonZero<usize>>,
-    /// The most memory for KV caches, taken only as needed [default: 1024 in exact and 3072 in other classes, or one whole context]
+    /// The most memory for KV caches. A card gives it at once, as far as it has room [default: 1024 in exact and 3072 in other classes, or one whole context]
     #[arg(long, env = "HEARTHMESH_CACHE_MIB", value_name = "MIB")]
     pub cache_mib: Option<usize>,
     /// How many of the stage's layers a coarse class puts on a GPU [default: all, if it finds one]

@@ -44,10 +44,10 @@ pub fn run(Args { model, stage, stages, json, mut compute }: Args) -> Result<Out
     })?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
     if !compute.asks_for_coarse()
-        && let Some((device, language)) =
-            compute.open_device(&model)?.map(|it| it.device).zip(model.language())
+        && compute.device.apply_to(&model)?
+        && let Some(language) = model.language()
     {
-        return test_converted(&*device, language, stage, json);
+        return test_converted(&*compute.open_devices()?, language, stage, json);
     }
     ensure!(!json, "--json is for the class exact of a converted model");
     let layers = model.layers(stage.position())?;

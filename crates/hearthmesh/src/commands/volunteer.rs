@@ -1,6 +1,7 @@
 //! `hearthmesh volunteer`: tests this machine, joins a pool, and serves until it is stopped.
 
 mod joining;
+mod memory;
 
 use std::{
     fs,
@@ -14,17 +15,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use hearthmesh_audit::Calibrated;
-use hearthmesh_engine::{
-    Backend, Checked, Footprint, OpenDevice, References, Setup, default_class, open_exact,
-};
+use hearthmesh_engine::{Backend, Checked, Ranked, References, open_exact};
 use hearthmesh_host::{
     disk,
     operator::{read_secret, write_secret},
 };
-use hearthmesh_model::{
-    Class, Model, Tensor,
-    language::{Architecture, Compute},
-};
+use hearthmesh_model::{Class, Model, Tensor};
 use hearthmesh_protocol::{
     Address, Identity, Invitation, Pool, Stage, message::Refusal, placed::JoinLink,
 };
@@ -100,10 +96,10 @@ pub struct Args {
     // you trust them with it. See journal/bugs/bug-374-probes-to-any-address.md.
     #[arg(long, env = "HEARTHMESH_PRIVATE_NETWORK")]
     private_network: bool,
-    /// The most memory to take. Caches get what the weights leave, so less means fewer sessions
+    /// The most to take of the machine's memory, a card's aside. Caches get what the weights leave, so less means fewer sessions
     // A cap of 220 kept the peak at 124 MiB, against 379. Off, since it costs sessions. Turn it on
     // if memory is short. See journal/a-volunteer-s-say.md.
-    #[arg(long, env = "HEARTHMESH_MEMORY_MIB", value_name = "MIB", conflicts_with_all = ["cache_mib", "backend"])]
+    #[arg(long, env = "HEARTHMESH_MEMORY_MIB", value_name = "MIB", conflicts_with = "backend")]
     memory_mib: Option<usize>,
     /// The most kilobits a second to send; less means fewer and slower sessions [default: what the line is measured to carry]
     // Leaves the rest of the line to its owner. Off, since it costs sessions. Turn it on for a shared or
@@ -123,6 +119,13 @@ pub struct Args {
     hours: Hours,
     #[command(flatten)]
     compute: ComputeArgs,
+}
+
+impl Args {
+    /// How many it serves.
+    fn stages(&self) -> usize {
+        self.stages.get().into()
+    }
 }
 
 /// Why it stops serving. If its stages differ, the last of these holds.
@@ -162,18 +165,24 @@ pub fn run(mut args: Args) -> Result<Outcome> {
             "this invitation leaves the stage to the pool, so give its link to --join"
         ),
     }
-    args.memory_mib = args.memory_mib.map(|mib| mib / usize::from(stages));
     disk::claim(&home.0)?;
     rest(&args);
-    let places = match find_places(&args, load_seed(&args.key)?, link)? {
+    let seed = load_seed(&args.key)?;
+    // The pool places it by what they have free, and by their speed.
+    let mut devices = link.terms.link_use().map(|_| args.compute.open_devices()).transpose()?;
+    let places = match find_places(&args, (seed, link), devices.as_deref())? {
         Ok(places) => places,
         Err(refusal) => return end(turned_away(refusal)),
     };
-    let (mut all, mut device) = (Vec::new(), None);
+    let (mut all, cache_mib) = (Vec::new(), args.compute.engine.cache_mib);
     for place in places {
-        let Some(loaded) = load(&mut args, place, &mut device)? else { return Ok(Outcome::Failed) };
+        args.compute.engine.cache_mib = cache_mib;
+        let Some(loaded) = load(&mut args, (place, all.len()), &mut devices)? else {
+            return Ok(Outcome::Failed);
+        };
         all.push(loaded);
     }
+    drop(devices);
     end(serve_all(&args, &all)?)
 }
 
@@ -185,8 +194,12 @@ fn end(ending: Ending) -> Result<Outcome> {
     }
 }
 
-/// Loads and tests a stage. The first opens the `device` for all. None if the self-test finds no class.
-fn load(args: &mut Args, place: Place, device: &mut Option<OpenDevice>) -> Result<Option<Loaded>> {
+/// Loads and tests a stage, after so many `earlier` ones. All share the `devices`. None if the self-test finds no class.
+fn load(
+    args: &mut Args,
+    (place, earlier): (Place, usize),
+    devices: &mut Option<Arc<Ranked>>,
+) -> Result<Option<Loaded>> {
     let Place { home, files, invitation, identity, placing } = place;
     args.pool = files;
     let stage = invitation.terms.stage;
@@ -211,18 +224,12 @@ fn load(args: &mut Args, place: Place, device: &mut Option<OpenDevice>) -> Resul
     if invitation.terms.is_shared() || pool.exact {
         args.compute.class.get_or_insert(Class::Exact);
     }
-    if device.is_none() && !pool.has_left_integers(&model) {
-        *device = args.compute.open_device(&model)?;
+    if pool.has_left_integers(&model) || !args.compute.device.apply_to(&model)? {
+        *devices = None;
+    } else if devices.is_none() {
+        *devices = Some(args.compute.open_devices()?);
     }
-    let is_guarded = device.as_ref().is_some_and(|it| it.is_guarded);
-    args.compute.engine.cache_mib = cache_mib(args, &pool, &model, stage, is_guarded)?;
-    if let Some(OpenDevice { device, .. }) = device.clone() {
-        let (cache_bytes, cache_rows_min) = match args.compute.integer_cache_mib() {
-            Some(mib) => (mib.saturating_mul(1 << 20), model.known_input().rows()),
-            None => (Compute::CACHE_BYTES, pool.max_rows),
-        };
-        model.compute_on(Compute { device, cache_bytes, cache_rows_min });
-    }
+    memory::share_out(args, (&pool, &model, stage), devices.clone(), earlier)?;
     pool.reference.check(&model, stage.position()).context("this machine cannot serve the pool")?;
     let Some((class, backends)) = ready(args, &model, stage)? else { return Ok(None) };
     let is_timed = class != Class::Exact && !args.skip_self_test;
@@ -346,30 +353,6 @@ fn rest(args: &Args) {
 fn turned_away(refusal: Refusal) -> Ending {
     Output::Error.print(format!("The pool turned this volunteer away: {refusal}\n").as_bytes());
     Ending::Refused
-}
-
-/// For all KV caches: what `--memory-mib` leaves, if that is given.
-fn cache_mib(
-    args: &Args,
-    pool: &Pool,
-    model: &Model,
-    stage: Stage,
-    is_guarded: bool,
-) -> Result<Option<usize>> {
-    let (options, position) = (args.compute.engine.options(), stage.position());
-    let Some((memory_mib, language)) = args.memory_mib.zip(model.language()) else {
-        return Ok(options.cache_mib);
-    };
-    let shape = Architecture::of(&language.file(&language.manifest().stages[position])?)?;
-    let footprint = Footprint::new(model, Some(&shape), position, pool.max_message_bytes(2));
-    let class = args.compute.class.unwrap_or(default_class(model, &options));
-    let setup = Setup { class, is_guarded };
-    let (fixed_mib, least_mib) = (footprint.fixed_mib(setup), footprint.least_memory_mib(setup));
-    ensure!(
-        memory_mib >= least_mib,
-        "without caches it takes {fixed_mib} MiB, and with the smallest {least_mib}; raise --memory-mib"
-    );
-    Ok(Some(footprint.cache_mib(setup, memory_mib)))
 }
 
 type Backends = [Arc<dyn Backend>; 2];

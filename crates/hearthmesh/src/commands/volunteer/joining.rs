@@ -6,14 +6,13 @@
 use std::{fs, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result};
-use hearthmesh_host::joining::{Means, Offer, Unplaced};
-use hearthmesh_model::Class;
+use hearthmesh_engine::Ranked;
+use hearthmesh_host::joining::{Offer, Unplaced};
 use hearthmesh_protocol::{Identity, Invitation, Pass, message::Refusal};
-use hearthmesh_system::spare_memory_bytes;
 use hearthmesh_volunteer::{Home, Placing, Setback, identity};
 use tokio::runtime::Builder;
 
-use super::{Args, rest, route_to};
+use super::{Args, memory, rest, route_to};
 use crate::settings::PoolArgs;
 
 /// The pauses between tries double up to the longest.
@@ -41,7 +40,7 @@ struct Joiner<'a> {
     args: &'a Args,
     seed: [u8; 32],
     link: Invitation,
-    is_guarded: bool,
+    devices: Option<&'a Ranked>,
     /// What it was last given, for each of its stages.
     given: Vec<Option<Invitation>>,
     /// Whether it has been denied the files since any of those changed.
@@ -51,15 +50,11 @@ struct Joiner<'a> {
 /// One place for each of its stages, for the machine whose key file holds `seed`. Blocks for as long as that takes.
 pub fn find_places(
     args: &Args,
-    seed: [u8; 32],
-    link: Invitation,
+    (seed, link): ([u8; 32], Invitation),
+    devices: Option<&Ranked>,
 ) -> Result<Result<Vec<Place>, Refusal>> {
-    // Without a cap it offers its free memory, of which a GPU's guard takes none.
-    let is_guarded = args.memory_mib.is_some()
-        && link.terms.link_use().is_some()
-        && args.compute.device.would_be_guarded(args.compute.engine.options().threads)?;
     let given = vec![None; args.stages.get().into()];
-    let mut joiner = Joiner { args, seed, link, is_guarded, given, was_denied: false };
+    let mut joiner = Joiner { args, seed, link, devices, given, was_denied: false };
     let (mut pause, mut said) = (FIRST_PAUSE, String::new());
     loop {
         let why = match joiner.try_places() {
@@ -100,7 +95,8 @@ impl Joiner<'_> {
     fn ask(&mut self, offset: usize) -> Result<Result<Given, Refusal>, Setback> {
         let (args, home) = (self.args, self.args.home.home().at_offset(offset));
         fs::create_dir_all(&home.0).with_context(|| format!("cannot make {}", home.0.display()))?;
-        let offer = Offer { invitation: self.link, stages: args.stages, means: self.means() };
+        let means = memory::means(args, self.devices, args.stages());
+        let offer = Offer { invitation: self.link, stages: args.stages, means };
         let url = args.join.as_deref();
         let mut placing = url.and_then(|url| Placing::new(&home, url, (self.seed, offset), offer));
         let invitation = match placing.as_mut().map(Placing::settle).transpose()? {
@@ -115,6 +111,9 @@ impl Joiner<'_> {
             Some(Err(Unplaced::Refused(refusal))) => return Ok(Err(refusal)),
             // Other programs may give their memory back.
             Some(Err(lack @ Unplaced::TooSmall { .. })) if args.memory_mib.is_none() => {
+                return Err(Setback::Passing(lack.into()));
+            }
+            Some(Err(lack @ Unplaced::CardTooSmall { .. })) => {
                 return Err(Setback::Passing(lack.into()));
             }
             Some(Err(wrong_option)) => return Err(Setback::Final(wrong_option.into())),
@@ -134,19 +133,5 @@ impl Joiner<'_> {
         let runtime = Builder::new_current_thread().enable_all().build();
         runtime.context("cannot start")?.block_on(route_to(&pool))?;
         Ok(Place { home, files, invitation, identity, placing })
-    }
-
-    /// What it has for each stage now.
-    fn means(&self) -> Means {
-        let Args { memory_mib, stages, compute, .. } = self.args;
-        let bytes = |mib: usize| (mib as u64).saturating_mul(1 << 20);
-        let free_bytes = || Some(spare_memory_bytes()? as u64 / u64::from(stages.get()));
-        Means {
-            memory_bytes: memory_mib.map(bytes).or_else(free_bytes).unwrap_or(u64::MAX),
-            cache_bytes: compute.engine.cache_mib.map(bytes).or(memory_mib.map(|_| u64::MAX)),
-            // A backend has its weights and caches elsewhere.
-            class: compute.class.filter(|_| compute.backend.is_none()).unwrap_or(Class::Exact),
-            is_guarded: self.is_guarded,
-        }
     }
 }
