@@ -4,6 +4,9 @@
 # node.key. Then name those that this machine holds:
 #
 #   docker compose up --build --detach gateway auditor verifier
+#
+# Docker starts no container that asks for a card which the host lacks. So on a machine with cards, name auditor-nvidia or
+# auditor-vulkan in the place of auditor, and likewise for the gateway.
 
 x-node: &node
   build: { context: .., dockerfile: deploy/Dockerfile }
@@ -22,9 +25,21 @@ x-node: &node
     HEARTHMESH_KEY_FILE: /etc/hearthmesh/node.key
     HEARTHMESH_DATA_DIR: /var/lib/hearthmesh
 
+# Needs NVIDIA's container toolkit on the host.
+x-nvidia: &nvidia
+  profiles: [nvidia]
+  deploy: { resources: { reservations: { devices: [{ driver: nvidia, count: all, capabilities: [gpu] }] } } }
+
+# For AMD's and Intel's. Set RENDER_GID, as in a file .env here, to the number that `getent group render` gives.
+x-vulkan: &vulkan
+  profiles: [vulkan]
+  build: { context: .., dockerfile: deploy/Dockerfile, args: { DRIVERS: libvulkan1 mesa-vulkan-drivers } }
+  devices: ["/dev/dri:/dev/dri"]
+  group_add: ["${RENDER_GID:-render}"]
+
 # A node writes to its own folder too: later editions of the pool file, and a verifier's pin of the ledger.
 services:
-  gateway:
+  gateway: &gateway
     <<: *node
     command: [gateway]
     volumes: ["./gateway:/etc/hearthmesh", "gateway:/var/lib/hearthmesh"]
@@ -34,7 +49,7 @@ services:
       HEARTHMESH_TLS_CERT:
       HEARTHMESH_TLS_KEY:
       HEARTHMESH_HTTP:
-  auditor:
+  auditor: &auditor
     <<: *node
     command: [auditor]
     volumes: ["./auditor:/etc/hearthmesh", "auditor:/var/lib/hearthmesh"]
@@ -46,6 +61,10 @@ services:
     <<: *node
     command: [relay]
     volumes: ["./relay:/etc/hearthmesh"]
+  gateway-nvidia: { <<: [*nvidia, *gateway] }
+  gateway-vulkan: { <<: [*vulkan, *gateway] }
+  auditor-nvidia: { <<: [*nvidia, *auditor] }
+  auditor-vulkan: { <<: [*vulkan, *auditor] }
 
 volumes:
   gateway:
