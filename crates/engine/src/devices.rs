@@ -312,7 +312,7 @@ mod tests {
             machine.expect(1, 32);
             let held = Engine::new(&machine, &stage(), 10_000).unwrap().cache_rows() / PAGE_ROWS;
             let copies = 1 + usize::from(is_guarded);
-            assert!((150..=300).contains(&held), "{held}");
+            assert!((150..=320).contains(&held), "{held}");
             assert_eq!(
                 card.taken_bytes.load(Relaxed),
                 copies * held * Engine::page_bytes(&stage())
@@ -327,7 +327,7 @@ mod tests {
             Vec::from_iter(cards.iter().map(|it| it.taken_bytes.load(Relaxed) / page_bytes))
         };
         // An auditor's get all their pages, and the last fits on no card.
-        let cards = [40 << 20, 40 << 20, 1 << 20].map(|bytes| FastCard::opened(bytes, usize::MAX));
+        let cards = [36 << 20, 36 << 20, 1 << 20].map(|bytes| FastCard::opened(bytes, usize::MAX));
         let auditor = machine(&cards, false);
         for held in [[150, 0, 0], [150, 150, 0], [300, 150, 0], [300, 300, 0], [300, 300, 0]] {
             assert_eq!(auditor.load_stage(&stage(), 150).unwrap().fewer_pages(), None);
@@ -338,7 +338,7 @@ mod tests {
         volunteer.expect(3, 32);
         let pages =
             [(); 3].map(|()| volunteer.load_stage(&stage(), 1 << 20).unwrap().fewer_pages());
-        assert!(pages.iter().all(|it| (900..1300).contains(&it.unwrap())), "{pages:?}");
+        assert!(pages.iter().all(|it| (900..1400).contains(&it.unwrap())), "{pages:?}");
     }
 
     #[test]

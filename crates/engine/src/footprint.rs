@@ -16,11 +16,12 @@ use crate::{PLANNED_ROWS, room::Room};
 /// cache in `f32` too, of up to twice the size.
 pub const CACHE_PARTS: usize = 3;
 /// What the program takes beside weights, caches and tensors on their way.
-const BASE_BYTES: usize = 64 << 20;
+const BASE_BYTES: usize = 40 << 20;
 /// A session's input and output are read, joined and encoded, when it is opened or its next turn takes it over.
 const COPIES_OF_A_ROW: usize = 2 * 3;
-/// The rows for which a device keeps room between its kernels.
-const BATCH_ROWS: usize = 512;
+/// The rows for which the processor keeps room between its kernels, and a card.
+const BATCH_ROWS: usize = 320;
+const CARD_BATCH_ROWS: usize = 512;
 /// A usual session holds so many rows of cache for each token that it makes in a second.
 const ROWS_PER_TOKEN_A_SECOND: f64 = 100.0;
 
@@ -60,7 +61,9 @@ impl CardNeed {
         hidden: usize,
         page_bytes: usize,
     ) -> Self {
-        Self { fixed_bytes: weights_bytes + 2 * scratch_bytes(width, hidden), page_bytes }
+        // A card keeps its sums apart too.
+        let scratch_bytes = 2 * CARD_BATCH_ROWS * scratch_row_bytes(width, hidden);
+        Self { fixed_bytes: weights_bytes + scratch_bytes, page_bytes }
     }
 
     /// With a cache of so many `pages`.
@@ -76,9 +79,9 @@ impl CardNeed {
     }
 }
 
-/// A batch's intermediate values on the processor. A card keeps its sums apart too, which doubles that.
-fn scratch_bytes(width: usize, hidden: usize) -> usize {
-    BATCH_ROWS * (12 * hidden.max(width) + 6 * width)
+/// A row's intermediate values.
+fn scratch_row_bytes(width: usize, hidden: usize) -> usize {
+    12 * hidden.max(width) + 6 * width
 }
 
 /// The sizes of one stage.
@@ -126,7 +129,9 @@ impl Footprint {
             is_converted,
             file_bytes,
             ends_bytes: usize::from(position == 0 && is_converted) * manifest.ends.bytes as usize,
-            scratch_bytes: usize::from(is_converted) * scratch_bytes(width, shape.hidden),
+            scratch_bytes: usize::from(is_converted)
+                * BATCH_ROWS
+                * scratch_row_bytes(width, shape.hidden),
             card: CardNeed::new(file_bytes, width, shape.hidden, PAGE_ROWS * cached_row_bytes),
             weights: part.layers.len() * width * (attention_rows + 3 * shape.hidden),
             cached_row_bytes,
