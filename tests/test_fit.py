@@ -52,7 +52,7 @@ def test_under_a_large_cap_a_stage_stays_on_a_small_card(pool: Pool, tmp_path: P
 
 
 def test_a_card_that_is_too_full_is_told_so_before_any_download_and_joins_once_it_is_free(tmp_path: Path) -> None:
-    model = small.write(tmp_path / "deep.gguf", layers=16, heads=8, kv_heads=8, head_size=256)
+    model = small.write(tmp_path / "deep.gguf", layers=16, heads=8, kv_heads=8, head_size=256, follows={65: 66})
     with Pool.by_hand(tmp_path, options=["--model", model, "--stages", 2], coarse=False) as pool:
         cards = Cards(tmp_path, 300, others_mib=170)
         machine = on_cards(pool, "full", cards)

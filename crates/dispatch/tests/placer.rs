@@ -29,6 +29,8 @@ struct Pool {
     /// How many stages each machine serves. It is listed once for each.
     run: usize,
     has_majority: bool,
+    /// Whether those who ask say that their downloads get on.
+    are_arriving: bool,
     now_ms: u64,
 }
 
@@ -50,6 +52,7 @@ impl Pool {
             machines: (0..machines).map(machine).collect(),
             run,
             has_majority: true,
+            are_arriving: false,
             now_ms: 0,
         };
         for machine in 0..machines {
@@ -67,7 +70,13 @@ impl Pool {
             has_majority: self.has_majority,
             now_ms: self.now_ms,
         };
-        let applicant = Applicant { claim, last, size: Size::of(20 << 30), stages: self.run };
+        let applicant = Applicant {
+            claim,
+            last,
+            size: Size::of(20 << 30),
+            stages: self.run,
+            is_arriving: self.are_arriving,
+        };
         self.placer.handle_offer(view, applicant, |_, _| Ok(())).unwrap().unwrap()
     }
 
@@ -140,6 +149,38 @@ fn a_move_is_called_off_if_the_majority_is_lost_before_the_machine_has_left() {
     assert_eq!(pool.wait(12, &[0, 2]), [0, 1]);
     pool.has_majority = false;
     assert_eq!(pool.wait(1, &[0, 2]), [0, 0]);
+}
+
+#[test]
+fn nobody_is_moved_for_a_short_absence_but_a_long_one_is_evened_out() {
+    for end in [Pool::crash, Pool::leave] {
+        let mut pool = Pool::new(4, 10);
+        let others = [0, 1, 2, 4, 5, 6, 7, 8, 9];
+        for _ in 0..3 {
+            end(&mut pool, 3);
+            assert_eq!(pool.wait(300, &others), [0, 0, 0, 1, 1, 1, 2, 2, 3]);
+            assert_eq!(pool.join(3), 3);
+            pool.wait(5, &Vec::from_iter(0..10));
+        }
+        end(&mut pool, 3);
+        assert_eq!(pool.wait(620, &others).iter().filter(|it| **it == 3).count(), 2);
+    }
+}
+
+#[test]
+fn a_rescuer_whose_download_gets_on_is_the_only_one_until_it_stalls_or_takes_too_long() {
+    // Its stage would take some 430 s at 100 Mbit/s.
+    for (arriving_s, stalled_s) in [(600, 35), (780, 0)] {
+        let mut pool = Pool::new(2, 12);
+        (1..12).step_by(2).for_each(|machine| pool.crash(machine));
+        let left = [0, 2, 4, 6, 8, 10];
+        pool.are_arriving = true;
+        assert_eq!(pool.wait(590, &left), [0, 0, 0, 0, 0, 1]);
+        pool.wait(arriving_s - 590, &left);
+        pool.are_arriving = stalled_s == 0;
+        let sent = pool.wait(stalled_s + 1, &left).iter().filter(|it| **it == 1).count();
+        assert!(sent >= 2, "{sent}");
+    }
 }
 
 #[test]

@@ -16,6 +16,8 @@ pub struct Offer {
     pub stages: NonZero<u8>,
     /// What it has for this one.
     pub means: Means,
+    /// Whether it has just got further with fetching or loading the stage that it was given.
+    pub is_arriving: bool,
 }
 
 /// A machine's memory for one stage, and what bears on how much of that a stage takes.

@@ -31,6 +31,8 @@ struct Ticks {
     all: u64,
     /// Idle, or used by this process.
     spare: u64,
+    /// Whether any processor is not allowed.
+    is_pinned: bool,
 }
 
 impl IdleProcessors {
@@ -39,7 +41,7 @@ impl IdleProcessors {
         let mut latest = self.0.lock().expect("a panic ends the process");
         let before = latest.take_if(|it| it.at.elapsed() >= SAMPLE_EVERY).and_then(|it| it.ticks);
         let sample = latest.get_or_insert_with(|| {
-            let ticks = Ticks::read();
+            let ticks = Ticks::read().filter(|it| it.is_pinned);
             let spare_share = ticks.zip(before).map_or(1.0, |(now, then)| now.spare_share(then));
             Sample { at: Instant::now(), ticks, spare_share }
         });
@@ -50,13 +52,19 @@ impl IdleProcessors {
     }
 }
 
+/// The time of the processors that this process may use, and how much of that other programs took, in any one unit.
+#[cfg(unix)]
+pub fn processor_times() -> Option<[u64; 2]> {
+    Ticks::read().map(|it| [it.all, it.all.saturating_sub(it.spare)])
+}
+
 impl Ticks {
     fn read() -> Option<Self> {
         let read = |path| fs::read_to_string(path).ok();
         Self::parse(&read("/proc/stat")?, &read("/proc/self/status")?, &read("/proc/self/stat")?)
     }
 
-    /// From the text of those three files. None if every processor is allowed.
+    /// From the text of those three files.
     fn parse(machine: &str, status: &str, process: &str) -> Option<Self> {
         let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?;
         let allowed: Vec<_> = list.trim().split(',').map(parse_range).collect::<Option<_>>()?;
@@ -75,7 +83,7 @@ impl Ticks {
         }
         // Its time as a user and in the kernel. The program's name before them may hold anything.
         let own: u64 = parse_numbers(process.rsplit_once(')')?.1, 11, 2)?.iter().sum();
-        is_pinned.then_some(Self { all, spare: idle + own })
+        Some(Self { all, spare: idle + own, is_pinned })
     }
 
     fn spare_share(self, before: Self) -> f64 {
@@ -111,7 +119,9 @@ mod tests {
         let process = "9 (a) b) R 1 9 9 0 -1 0 0 0 0 0 45 5 0 0 20 0";
         let share = |list| {
             let ticks = Ticks::parse(machine, &format!("Cpus_allowed_list:\t{list}\n"), process);
-            ticks.map(|it| it.spare_share(Ticks { all: 0, spare: 0 }))
+            ticks
+                .filter(|it| it.is_pinned)
+                .map(|it| it.spare_share(Ticks { all: 0, spare: 0, ..it }))
         };
         assert_eq!([share("2-3"), share("0,2"), share("0-3")], [Some(1.0), Some(0.5), None]);
     }

@@ -2,6 +2,8 @@
 
 pub mod files;
 mod idle;
+#[cfg(unix)]
+mod input;
 mod threads;
 #[cfg(unix)]
 mod unix;
@@ -12,11 +14,11 @@ use std::{env, io, path::PathBuf};
 
 use socket2::SockRef;
 
-#[cfg(unix)]
-pub use self::unix::*;
 #[cfg(windows)]
 pub use self::windows::*;
 pub use self::{idle::IdleProcessors, threads::ThreadWatch};
+#[cfg(unix)]
+pub use self::{idle::processor_times, input::Input, unix::*};
 
 /// Where this user's downloads and conversions are kept. All of it may be deleted.
 pub fn cache_folder() -> Option<PathBuf> {

@@ -5,13 +5,21 @@
 use std::{
     env, io,
     process::{Command, exit},
+    time::Duration,
 };
 
 use tokio::signal::windows::{ctrl_break, ctrl_c};
-use windows_sys::Win32::System::{
-    Console::SetConsoleCtrlHandler,
-    SystemInformation::{GlobalMemoryStatusEx, MEMORYSTATUSEX},
-    Threading::{GetCurrentThread, SetThreadPriority, THREAD_PRIORITY_BELOW_NORMAL},
+use windows_sys::Win32::{
+    Foundation::FILETIME,
+    System::{
+        Console::SetConsoleCtrlHandler,
+        SystemInformation::{GetTickCount, GlobalMemoryStatusEx, MEMORYSTATUSEX},
+        Threading::{
+            GetCurrentProcess, GetCurrentThread, GetProcessTimes, GetSystemTimes,
+            SetThreadPriority, THREAD_PRIORITY_BELOW_NORMAL,
+        },
+    },
+    UI::Input::KeyboardAndMouse::{GetLastInputInfo, LASTINPUTINFO},
 };
 
 const IS_CHILD: &str = "HEARTHMESH_IS_CHILD";
@@ -67,4 +75,39 @@ pub fn spare_memory_bytes() -> Option<usize> {
         MEMORYSTATUSEX { dwLength: size_of::<MEMORYSTATUSEX>() as u32, ..Default::default() };
     // SAFETY: `status` outlives the call, and says how long it is.
     (unsafe { GlobalMemoryStatusEx(&mut status) } != 0).then_some(status.ullAvailPhys as usize)
+}
+
+/// The time of all processors, and how much of that other programs took, in any one unit.
+pub fn processor_times() -> Option<[u64; 2]> {
+    let mut times = [FILETIME { dwLowDateTime: 0, dwHighDateTime: 0 }; 7];
+    let [idle, kernel, user, begun, ended, own_kernel, own_user] = &mut times;
+    // SAFETY: each outlives the calls, and a process's handle on itself is always valid.
+    let is_known = unsafe {
+        GetSystemTimes(idle, kernel, user) != 0
+            && GetProcessTimes(GetCurrentProcess(), begun, ended, own_kernel, own_user) != 0
+    };
+    let [idle, kernel, user, _, _, own_kernel, own_user] =
+        times.map(|it| u64::from(it.dwHighDateTime) << 32 | u64::from(it.dwLowDateTime));
+    // The kernel's time includes the idle.
+    is_known
+        .then_some([kernel + user, (kernel + user).saturating_sub(idle + own_kernel + own_user)])
+}
+
+/// The keyboard and the mouse of this session.
+#[derive(Default)]
+pub struct Input(());
+
+impl Input {
+    /// For how long nobody has typed or pointed.
+    pub fn idle_time(&mut self) -> Option<Duration> {
+        let mut last = LASTINPUTINFO { cbSize: size_of::<LASTINPUTINFO>() as u32, dwTime: 0 };
+        // SAFETY: `last` outlives the call, and says how long it is.
+        let now_ms = unsafe { (GetLastInputInfo(&mut last) != 0).then(|| GetTickCount()) }?;
+        Some(Duration::from_millis(now_ms.wrapping_sub(last.dwTime).into()))
+    }
+
+    /// Its user need do nothing so that it notices the keyboard.
+    pub fn advice(&self) -> Option<&'static str> {
+        None
+    }
 }

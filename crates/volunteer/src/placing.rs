@@ -102,6 +102,11 @@ impl Placing {
         }
     }
 
+    /// Tells the pool that it is getting on, so that no other machine is sent to share the line. Blocks.
+    pub fn tell_arriving(&self) {
+        _ = Self { offer: Offer { is_arriving: true, ..self.offer }, ..self.clone() }.ask();
+    }
+
     fn ask_for_news(&self) -> Option<Placed> {
         self.ask().ok().filter(|placed| match placed {
             Ok(invitation) => *invitation != self.offer.invitation,

@@ -5,6 +5,7 @@
 //!
 //! Invariants:
 //! - Nobody is moved without a majority, since nobody could be enrolled in another stage.
+//! - Nobody is moved to even out an absence that has lasted under [`ABSENCE_MS`].
 //! - A machine counts for one stage only: from the moment that it is sent, for the new one.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -17,7 +18,7 @@ use super::{Demand, Help, Layout, Machine, Move, Size};
 
 const PLAN_EVERY_MS: u64 = 1_000;
 /// A stage with nobody online gets help after this long, which lets a volunteer restart. If that help does not
-/// arrive, more is sent at doubling intervals.
+/// arrive, and gets no further with its download, more is sent at doubling intervals.
 const RESCUE_AFTER_MS: u64 = 10_000;
 const RESCUE_WAIT_MS_MAX: u64 = 600_000;
 /// A move that empties a further stage first waits about as long as its download takes, since the gap's own machine
@@ -27,7 +28,13 @@ const DOWNLOAD_BYTES_PER_MS: u64 = 12_500;
 const IMPROVE_EVERY_MS: u64 = 5_000;
 /// A machine that has not asked for so long cannot be told to move. If it is offline too, it is gone.
 const SILENCE_MS: u64 = 15_000;
-/// So long a machine that is on its way to a stage counts for it. It does not ask while it downloads.
+/// A rescuer that says it is getting on has the gateway's line to itself. That is only its own word, so it holds for
+/// the first time at a stretch, and in all for the second and for what [`DOWNLOAD_BYTES_PER_MS`] gives.
+const STALL_MS: u64 = 30_000;
+const PATIENCE_MS: u64 = 300_000;
+/// Longer than a reboot, or a short game.
+const ABSENCE_MS: u64 = 600_000;
+/// So long a machine that is on its way to a stage counts for it.
 const ARRIVAL_MS: u64 = 600_000;
 const MACHINES_MAX: usize = 1 << 15;
 
@@ -36,6 +43,8 @@ pub struct Placer {
     demands: Vec<Demand>,
     /// By their uses, without the numbers.
     machines: BTreeMap<LinkUse, Known>,
+    /// The members that were online lately: when, and with what size if they said.
+    seen: BTreeMap<VolunteerId, (u64, Option<Size>)>,
     /// For each stage that has nobody online.
     rescues: Vec<Option<Rescue>>,
     plan_at_ms: u64,
@@ -53,6 +62,9 @@ struct Known {
     counts_until_ms: u64,
     /// For the first of several stages that have come back: when to see whether others need their machine more.
     review_ms: Option<u64>,
+    /// If it was sent to an empty stage: until when it may keep others from being sent, and until when it does.
+    patience_ms: u64,
+    holds_ms: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -97,13 +109,16 @@ pub struct Applicant {
     pub size: Size,
     /// How many adjacent stages it serves.
     pub stages: usize,
+    /// Whether it says that it has got further with fetching or loading its stage.
+    pub is_arriving: bool,
 }
 
 impl Placer {
     /// For a pool whose stages have these `demands`.
     pub fn new(demands: Vec<Demand>) -> Self {
         let rescues = vec![None; demands.len()];
-        Self { demands, machines: BTreeMap::new(), rescues, plan_at_ms: 0, improve_at_ms: 0 }
+        let (machines, seen) = Default::default();
+        Self { demands, machines, seen, rescues, plan_at_ms: 0, improve_at_ms: 0 }
     }
 
     /// The use and the stage for an `applicant`. None if it fits no stage.
@@ -150,11 +165,27 @@ impl Placer {
             false => before.and_then(|it| it.review_ms),
         };
         let (number, asked_ms) = (own.number, view.now_ms);
+        let (patience_ms, mut holds_ms) = before
+            .filter(|it| it.stage == stage)
+            .map_or((0, 0), |it| (it.patience_ms, it.holds_ms));
+        if applicant.is_arriving {
+            holds_ms = patience_ms.min(view.now_ms + STALL_MS);
+        }
         if before.is_none() {
             // So one link takes no more room here than it has uses.
             self.machines.retain(|other, it| (other.link, it.number) != (own.link, number));
         }
-        let known = Known { number, stage, size, stages, asked_ms, counts_until_ms, review_ms };
+        let known = Known {
+            number,
+            stage,
+            size,
+            stages,
+            asked_ms,
+            counts_until_ms: counts_until_ms.max(holds_ms),
+            review_ms,
+            patience_ms,
+            holds_ms,
+        };
         self.machines.insert(machine, known);
         self.plan(view);
         Ok(Some((own, self.machines[&machine].stage)))
@@ -249,7 +280,7 @@ impl Placer {
         if run.iter().any(|it| self.is_marked(view, it)) {
             return None;
         }
-        let (mut layout, listed) = self.layout(view, online);
+        let (mut layout, listed) = self.layout_with_absent(view, online);
         let mut listed = listed.iter();
         layout.machines.retain(|_| listed.next().is_none_or(|it| !run.contains(it)));
         let heads_from = |first: usize| {
@@ -316,10 +347,13 @@ impl Placer {
         }
         self.plan_at_ms = now_ms + PLAN_EVERY_MS;
         let online = (view.online)();
+        self.seen.retain(|_, (seen_ms, _)| now_ms < *seen_ms + ABSENCE_MS);
+        self.seen.extend(online.iter().map(|id| (*id, (now_ms, None))));
         self.machines.retain(|machine, it| {
             let id = member_id(view, machine.numbered(it.number), it.stage);
-            if id.is_some_and(|id| online.contains(&id)) {
-                it.counts_until_ms = now_ms + SILENCE_MS;
+            if let Some(id) = id.filter(|id| online.contains(id)) {
+                (it.counts_until_ms, it.patience_ms, it.holds_ms) = (now_ms + SILENCE_MS, 0, 0);
+                self.seen.insert(id, (now_ms, Some(it.size)));
             }
             now_ms < it.counts_until_ms.max(it.asked_ms + SILENCE_MS)
         });
@@ -335,7 +369,7 @@ impl Placer {
         }
         if now_ms >= self.improve_at_ms {
             self.improve_at_ms = now_ms + IMPROVE_EVERY_MS;
-            let (layout, listed) = self.layout(view, &online);
+            let (layout, listed) = self.layout_with_absent(view, &online);
             self.send(layout.improve(), &listed, now_ms);
         }
     }
@@ -345,6 +379,9 @@ impl Placer {
         let ((layout, listed), now_ms) = (self.layout(view, online), view.now_ms);
         if layout.is_manned(stage) {
             self.rescues[stage] = None;
+            return;
+        }
+        if self.machines.values().any(|it| it.stage.position() == stage && now_ms < it.holds_ms) {
             return;
         }
         let single = layout.rescue(stage).map(|it| Help { moves: vec![it], stopped_for_bytes: 0 });
@@ -366,10 +403,13 @@ impl Placer {
 
     /// Each stage that these `moves` fill waits for them before it gets more.
     fn send_help(&mut self, moves: Vec<Move>, listed: &[LinkUse], now_ms: u64) {
-        for Move { to, .. } in &moves {
-            self.rescues[*to].get_or_insert(Rescue::first(now_ms)).put_off(now_ms);
+        self.send(moves.iter().copied(), listed, now_ms);
+        let bytes: u64 = moves.iter().map(|it| self.demands[it.to].fixed_bytes).sum();
+        for Move { machine, to } in moves {
+            self.rescues[to].get_or_insert(Rescue::first(now_ms)).put_off(now_ms);
+            let known = self.machines.get_mut(&listed[machine]).expect("it was just sent");
+            known.patience_ms = now_ms + PATIENCE_MS + bytes / DOWNLOAD_BYTES_PER_MS;
         }
-        self.send(moves, listed, now_ms);
     }
 
     fn send(&mut self, moves: impl IntoIterator<Item = Move>, listed: &[LinkUse], now_ms: u64) {
@@ -378,6 +418,28 @@ impl Placer {
             known.stage = Stage::at(to).expect("each demand is a stage's");
             known.counts_until_ms = now_ms + ARRIVAL_MS;
         }
+    }
+
+    /// The same as [`Self::layout`], and behind those the members that may be back soon, as if on their way.
+    fn layout_with_absent(
+        &self,
+        view: View,
+        online: &HashSet<VolunteerId>,
+    ) -> (Layout<'_>, Vec<LinkUse>) {
+        let (mut layout, listed) = self.layout(view, online);
+        let names = |it: &LinkUse| self.names_of(view, it.numbered(self.machines[it].number));
+        let counted = BTreeSet::from_iter(listed.iter().flat_map(names));
+        let usual = median_size(&layout.machines);
+        let absent =
+            self.seen.iter().filter(|(id, _)| !online.contains(id) && !counted.contains(id));
+        layout.machines.extend(absent.filter_map(|(id, (_, size))| {
+            let member = view.roster.members.get(id)?;
+            let (stage, size) = (member.name.stage.position(), size.unwrap_or(usual));
+            let may_return = matches!(member.standing, Standing::Serving | Standing::Away);
+            let machine = Machine { stage, size, is_online: false, is_movable: false };
+            (may_return && stage < self.demands.len()).then_some(machine)
+        }));
+        (layout, listed)
     }
 
     /// Also gives whom its first machines stand for, in order. The others have said nothing of their size, and are taken
@@ -408,9 +470,7 @@ impl Placer {
                 });
             }
         }
-        let mut sizes = Vec::from_iter(machines.iter().map(|it| it.size));
-        sizes.sort_unstable();
-        let size = sizes.get(sizes.len() / 2).copied().unwrap_or(Size::of(u64::MAX));
+        let size = median_size(&machines);
         machines.extend(serving.values().map(|it| Machine {
             stage: it.name.stage.position(),
             size,
@@ -419,6 +479,12 @@ impl Placer {
         }));
         (Layout { demands: &self.demands, machines }, listed)
     }
+}
+
+fn median_size(machines: &[Machine]) -> Size {
+    let mut sizes = Vec::from_iter(machines.iter().map(|it| it.size));
+    sizes.sort_unstable();
+    sizes.get(sizes.len() / 2).copied().unwrap_or(Size::of(u64::MAX))
 }
 
 fn member_id(view: View, own: LinkUse, stage: Stage) -> Option<VolunteerId> {

@@ -44,7 +44,7 @@ pub fn routes() -> Router<Arc<Api>> {
         .route_layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }
 
-fn place(api: &Api, Offer { invitation, stages, means }: Offer) -> Placed {
+fn place(api: &Api, Offer { invitation, stages, means, is_arriving }: Offer) -> Placed {
     let (Offers { placer, started, .. }, keyring) = (&api.offers, &api.node.keyring);
     let (claim, roster) = (invitation.terms.link_use(), api.core.roster());
     let pool = keyring.pool();
@@ -71,6 +71,7 @@ fn place(api: &Api, Offer { invitation, stages, means }: Offer) -> Placed {
         last: (claim.number > 0).then_some(invitation.terms.stage),
         size: api.offers.size_of(means, stages.get().into()),
         stages: stages.get().into(),
+        is_arriving,
     };
     // The secret in a use's terms shows that it is this machine's.
     let admit = |own: LinkUse, stage| {

@@ -17,7 +17,7 @@ pub fn pause(args: HomeArgs) -> Result<Outcome> {
         sleep(Duration::from_millis(100));
     }
     say!(
-        "Paused, even across restarts; its memory and GPU are free. `hearthmesh resume` ends that."
+        "Paused, even across restarts; it fetches nothing, and its memory and GPU are free. `hearthmesh resume` ends that."
     );
     Ok(Outcome::Fine)
 }

@@ -1,7 +1,10 @@
 //! `hearthmesh volunteer`: tests this machine, joins a pool, and serves until it is stopped.
 
+mod arriving;
+mod in_use;
 mod joining;
 mod memory;
+mod owner;
 
 use std::{
     fs,
@@ -29,7 +32,10 @@ use hearthmesh_transport::{Listen, Scope, local_ip_towards};
 use hearthmesh_volunteer::{Config, Giving, Home, Placing, RamFolder, Volunteer};
 use tokio::{runtime::Builder, sync::watch, time::timeout};
 
-use self::joining::{Place, find_places};
+use self::{
+    joining::{Place, find_places},
+    owner::Owner,
+};
 use super::{
     Outcome,
     engine::{self, ComputeArgs},
@@ -42,8 +48,6 @@ use crate::{
     settings::{HomeArgs, PoolArgs, is_whole},
 };
 
-/// How soon it notices `pause` and `resume`.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Before it tries again after a refusal, in case the gateway that it fetches from has yet to change too.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 const SAVE_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -117,6 +121,12 @@ pub struct Args {
     // loses it meanwhile. Turn it on if its owner needs it. See journal/a-volunteer-s-say.md.
     #[arg(long, env = "HEARTHMESH_HOURS", default_value = "00:00-00:00")]
     hours: Hours,
+    /// Leave, and free the memory and the cards, while a person or another program uses this machine and for so many seconds after [default: 60]
+    // Gives a game the whole machine within some 10 s. Off, since each return costs a new load of the weights. Turn it
+    // on for a machine that somebody works or plays on. See journal/the-owner-comes-first.md.
+    #[arg(long, env = "HEARTHMESH_WHEN_IDLE", value_name = "SECONDS", conflicts_with = "backend")]
+    #[arg(num_args = 0..=1, default_missing_value = "60", value_parser = clap::value_parser!(u32).range(5..))]
+    when_idle: Option<u32>,
     #[command(flatten)]
     compute: ComputeArgs,
 }
@@ -166,11 +176,11 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         ),
     }
     disk::claim(&home.0)?;
-    rest(&args);
+    let owner = Owner::await_leave(&args)?;
     let seed = load_seed(&args.key)?;
     // The pool places it by what they have free, and by their speed.
     let mut devices = link.terms.link_use().map(|_| args.compute.open_devices()).transpose()?;
-    let places = match find_places(&args, (seed, link), devices.as_deref())? {
+    let (places, arriving) = match find_places(&args, (seed, link), devices.as_deref())? {
         Ok(places) => places,
         Err(refusal) => return end(turned_away(refusal)),
     };
@@ -182,8 +192,9 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         };
         all.push(loaded);
     }
-    drop(devices);
-    end(serve_all(&args, &all)?)
+    drop((devices, arriving));
+    owner.begin_serving();
+    end(serve_all((&args, &owner), &all)?)
 }
 
 fn end(ending: Ending) -> Result<Outcome> {
@@ -208,12 +219,6 @@ fn load(
     let placing = placing.map(|it| it.with_gateways_in(&home));
     if let Some(language) = model.language().filter(|_| placing.is_some()) {
         home.keep_only(&language.manifest().stages[stage.position()]);
-    }
-    if let Err(error) = args.home.home().begin_work() {
-        tracing::warn!("`hearthmesh pause` will not wait for this volunteer: {error}");
-    }
-    if args.home.home().is_paused() {
-        return Err(start_afresh().into());
     }
     let giving = Giving::open(&home);
     // Nobody may be there to change the options of a member that starts afresh on such an edition.
@@ -283,7 +288,7 @@ fn has_stage(model: &Model, stage: Stage) -> bool {
 }
 
 /// Serves each stage under a name of its own, until any of them ends.
-fn serve_all(args: &Args, all: &[Loaded]) -> Result<Ending> {
+fn serve_all((args, owner): (&Args, &Owner), all: &[Loaded]) -> Result<Ending> {
     let (runtime, mut ram) = (Builder::new_current_thread().enable_all().build()?, Vec::new());
     let ending = runtime.block_on(async {
         let (mut serving, has_ended) = (Vec::new(), &watch::Sender::new(false));
@@ -304,7 +309,7 @@ fn serve_all(args: &Args, all: &[Loaded]) -> Result<Ending> {
             }
             let volunteer = started.context("cannot listen")?;
             serving.push(async move {
-                let ending = serve((&volunteer, bound), args, loaded, has_ended).await;
+                let ending = serve((&volunteer, bound), (args, owner), loaded, has_ended).await;
                 // A runtime that shuts down drops a task that has yet to start.
                 _ = timeout(SAVE_WAIT_MAX, loaded.giving.save(&volunteer)).await;
                 _ = timeout(CLOSE_WAIT_MAX, volunteer.close()).await;
@@ -332,22 +337,6 @@ fn take_invitation(args: &mut Args) -> Result<Invitation> {
     let JoinLink { url, invitation } = link;
     *join = url;
     Ok(invitation)
-}
-
-/// Waits until its hours are on and it is not paused.
-fn rest(args: &Args) {
-    let (home, mut said) = (args.home.home(), "");
-    loop {
-        let why = match (home.is_paused(), args.hours.are_on()) {
-            (true, _) => "Paused. `hearthmesh resume` has it serve again.",
-            (false, false) => "Resting until its hours begin.",
-            (false, true) => return,
-        };
-        if std::mem::replace(&mut said, why) != why {
-            say!("{why}");
-        }
-        std::thread::sleep(LOOK_EVERY);
-    }
 }
 
 fn turned_away(refusal: Refusal) -> Ending {
@@ -436,7 +425,7 @@ fn network(args: &Args, pool: &Pool, Route { local, scope }: Route) -> Result<(L
 /// Serves, and then leaves.
 async fn serve(
     (volunteer, bound): (&Volunteer, Option<IpAddr>),
-    args: &Args,
+    (args, owner): (&Args, &Owner),
     Loaded { home, placing, giving, config }: &Loaded,
     has_ended: &watch::Sender<bool>,
 ) -> Result<Ending> {
@@ -460,7 +449,7 @@ async fn serve(
         stopped = stop_signal() => stopped.map(|()| Ending::Stopped)?,
         () = async { _ = has_ended.subscribe().wait_for(|it| *it).await } => Ending::StartAfresh,
         () = args.hours.until(false) => Ending::StartAfresh,
-        () = until_paused(&args.home) => Ending::StartAfresh,
+        () = owner.wants_it_back() => Ending::StartAfresh,
         Some(next) = async { Some(placing.as_ref()?.moved().await) } => {
             if let Ok(next) = next {
                 say!("The pool now needs this machine more in stage {}.", next.terms.stage);
@@ -531,17 +520,6 @@ async fn until_cut_off(volunteer: &Volunteer, pool: &Pool, bound: Option<IpAddr>
             return;
         }
         tokio::time::sleep(network_watch::LOOK_EVERY).await;
-    }
-}
-
-/// Looks on another thread, since a disk may hang.
-async fn until_paused(args: &HomeArgs) {
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let home = args.home();
-        if tokio::task::spawn_blocking(move || home.is_paused()).await.is_ok_and(|it| it) {
-            return;
-        }
     }
 }
 

@@ -7,12 +7,15 @@ use std::{fs, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result};
 use hearthmesh_engine::Ranked;
-use hearthmesh_host::joining::{Offer, Unplaced};
+use hearthmesh_host::{
+    joining::{Offer, Unplaced},
+    operator::PoolDir,
+};
 use hearthmesh_protocol::{Identity, Invitation, Pass, message::Refusal};
 use hearthmesh_volunteer::{Home, Placing, Setback, identity};
 use tokio::runtime::Builder;
 
-use super::{Args, memory, rest, route_to};
+use super::{Args, arriving::Arriving, memory, route_to};
 use crate::settings::PoolArgs;
 
 /// The pauses between tries double up to the longest.
@@ -29,7 +32,10 @@ pub struct Place {
     pub placing: Option<Placing>,
 }
 
-/// The same, before its files are there.
+/// All of a machine's, with their files.
+pub type Found = (Vec<Place>, Arriving);
+
+/// A place before its files are there.
 struct Given {
     home: Home,
     invitation: Invitation,
@@ -52,7 +58,7 @@ pub fn find_places(
     args: &Args,
     (seed, link): ([u8; 32], Invitation),
     devices: Option<&Ranked>,
-) -> Result<Result<Vec<Place>, Refusal>> {
+) -> Result<Result<Found, Refusal>> {
     let given = vec![None; args.stages.get().into()];
     let mut joiner = Joiner { args, seed, link, devices, given, was_denied: false };
     let (mut pause, mut said) = (FIRST_PAUSE, String::new());
@@ -76,19 +82,23 @@ pub fn find_places(
         }
         sleep(pause);
         pause = LONGEST_PAUSE.min(2 * pause);
-        rest(args);
     }
 }
 
 impl Joiner<'_> {
     /// Takes each step once. It asks for all its stages first: during a long download the gateway would forget where
     /// its first one is, and give it others that are not beside that.
-    fn try_places(&mut self) -> Result<Result<Vec<Place>, Refusal>, Setback> {
+    fn try_places(&mut self) -> Result<Result<Found, Refusal>, Setback> {
         let asked = (0..self.given.len()).map(|offset| self.ask(offset));
-        match asked.collect::<Result<Result<Vec<_>, _>, _>>()? {
-            Ok(all) => all.into_iter().map(|it| self.fetch(it)).collect::<Result<_, _>>().map(Ok),
-            Err(refusal) => Ok(Err(refusal)),
-        }
+        let all = match asked.collect::<Result<Result<Vec<_>, _>, _>>()? {
+            Ok(all) => all,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let placed =
+            |it: &Given| Some((it.placing.clone()?, PoolDir(it.home.0.clone()).model_folder()));
+        let arriving = Arriving::start(all.iter().filter_map(placed).collect());
+        let places = all.into_iter().map(|it| self.fetch(it)).collect::<Result<_, _>>()?;
+        Ok(Ok((places, arriving)))
     }
 
     /// For the stage at this `offset` among its own.
@@ -96,7 +106,7 @@ impl Joiner<'_> {
         let (args, home) = (self.args, self.args.home.home().at_offset(offset));
         fs::create_dir_all(&home.0).with_context(|| format!("cannot make {}", home.0.display()))?;
         let means = memory::means(args, self.devices, args.stages());
-        let offer = Offer { invitation: self.link, stages: args.stages, means };
+        let offer = Offer { invitation: self.link, stages: args.stages, means, is_arriving: false };
         let url = args.join.as_deref();
         let mut placing = url.and_then(|url| Placing::new(&home, url, (self.seed, offset), offer));
         let invitation = match placing.as_mut().map(Placing::settle).transpose()? {
