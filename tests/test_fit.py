@@ -9,7 +9,7 @@ from common import BINARY, Process
 from models import small
 from pool import Pool
 from pool.cards import Cards
-from pool.machines import JOINED, by_link, by_word, complete, tiny_pool
+from pool.machines import JOINED, by_link, by_word, tiny_pool
 from test_exact import checked_answer
 
 
@@ -37,7 +37,8 @@ def test_a_long_context_asks_for_no_more_than_half_again_of_what_is_used(tmp_pat
         machine = by_link(pool, "enough", link, "--memory-mib", mib)
         machine.says(JOINED)
         # A second turn takes over the first one's rows, which is when a session takes most.
-        assert complete(pool, [65] * 1900).ok and complete(pool, [65] * 1900 + [66] * 100).ok
+        for prompt in ([65] * 1900, [65] * 1900 + [66] * 100):
+            assert pool.gateways[0].call("POST", "/v1/completions", json={"prompt": prompt, "max_tokens": 2, "user": "ada"}).ok
         assert mib / 1.5 < peak_mib(machine) < mib
 
 

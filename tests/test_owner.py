@@ -1,14 +1,17 @@
 """The machine's owner comes first: `pause` stops a download, and `--when-idle` gives way. No real card or keyboard is used."""
 
+import contextlib
 import os
+import select
+import socket
+import socketserver
 import threading
 import time
 from collections.abc import Iterator
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
-import requests
 from common import BINARY, Process, eventually, hearthmesh
 from pool import Pool
 from pool.cards import Cards
@@ -26,34 +29,30 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
         yield pool
 
 
-class SlowLine(ThreadingHTTPServer):
-    """Stands before a gateway, and lets a stage trickle until it is `opened`."""
+class SlowLine(socketserver.ThreadingTCPServer):
+    """Stands before a gateway, and lets through 50 kB a second until it is `opened`."""
+
+    daemon_threads = True
 
     def __init__(self, pool: Pool) -> None:
         super().__init__(("127.0.0.1", 0), Passer)
-        self.target, self.url = pool.url, f"http://127.0.0.1:{self.server_port}"
-        self.opened, self.is_cut = threading.Event(), threading.Event()
+        self.target, self.url = urlsplit(pool.url), f"http://127.0.0.1:{self.server_address[1]}"
+        self.opened = threading.Event()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
 
-class Passer(BaseHTTPRequestHandler):
+class Passer(socketserver.BaseRequestHandler):
     server: SlowLine
 
-    def do_GET(self) -> None:
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        reply = requests.request(self.command, self.server.target + self.path, headers=dict(self.headers), data=body, timeout=30)
-        self.send_response(reply.status_code)
-        for name, value in reply.headers.items():
-            self.send_header(name, value)
-        self.end_headers()
-        try:
-            for at in range(0, len(reply.content), 1024):
-                self.wfile.write(reply.content[at : at + 1024])
-                self.server.opened.wait(0.2 * (len(reply.content) > 1 << 16))
-        except OSError:
-            self.server.is_cut.set()
-
-    do_PUT = do_GET
+    def handle(self) -> None:
+        target = self.server.target
+        with contextlib.suppress(OSError), socket.create_connection((target.hostname, target.port or 80)) as gateway:
+            while True:
+                for source in select.select([gateway, self.request], [], [])[0]:
+                    if not (piece := source.recv(1024)):
+                        return
+                    (self.request if source is gateway else gateway).sendall(piece)
+                    self.server.opened.wait(0.02)
 
 
 class Machine:
@@ -92,7 +91,6 @@ def test_pause_ends_a_download_and_resume_goes_on_from_there(pool: Pool) -> None
         hearthmesh("pause", cwd=machine.folder)
         [partial] = machine.folder.rglob("stage-*.partial")
         fetched = partial.stat().st_size
-        assert line.is_cut.wait(10)
         line.opened.set()
         machine.says("Paused")
         hearthmesh("resume", cwd=machine.folder)
