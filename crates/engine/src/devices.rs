@@ -2,20 +2,12 @@
 //!
 //! Invariant: no device is used before it has given the definition's bits on this machine.
 
-use std::{
-    fmt,
-    ops::Range,
-    path::Path,
-    str::FromStr,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fmt, ops::Range, path::Path, str::FromStr, sync::Arc};
 
 use hearthmesh_exact::{
-    Activation, Chunk, Device, DeviceError, PAGE_ROWS, Shape,
+    Device, DeviceError,
     conformance::{self, Mismatch},
     cpu::{Cpu, CpuOptions},
-    samples::{Samples, Storage},
 };
 use hearthmesh_exact_cuda::Cuda;
 use hearthmesh_exact_vulkan::Vulkan;
@@ -150,33 +142,6 @@ fn open_cpu(threads: usize) -> Result<Arc<dyn Device>, DeviceError> {
     Ok(Arc::new(Cpu::new(CpuOptions { threads, ..CpuOptions::default() })?))
 }
 
-/// Multiply-adds a second, in the best of some passes of a page of rows through one layer of a small model.
-pub(crate) fn measure_speed(device: &dyn Device) -> Result<f64, DeviceError> {
-    const PASSES: usize = 3;
-    let shape = Shape {
-        width: 1024,
-        hidden: 4096,
-        heads: 16,
-        kv_heads: 4,
-        head_size: 64,
-        epsilon: 1e-5,
-        score_scale: Shape::score_scale_for(0.125, 64),
-        activation: Activation::Silu,
-    };
-    let mut samples = Samples::new(0);
-    let input = samples.plain_rows(shape.width, PAGE_ROWS);
-    let stage = samples.plain_stage(shape, 1, Storage::W8);
-    let products = stage.layers[0].projections();
-    let weights: usize = products.map(|it| it.matrix.rows() * it.matrix.columns).sum();
-    let mut kernel = device.load_stage(&stage, 1)?;
-    let least = (0..PASSES).try_fold(Duration::MAX, |least, _| {
-        let began = Instant::now();
-        kernel.run(&[Chunk { pages: &[0], position: 0, rows: PAGE_ROWS }], &input)?;
-        Ok::<_, DeviceError>(least.min(began.elapsed()))
-    })?;
-    Ok((PAGE_ROWS * weights) as f64 / least.as_secs_f64().max(1e-9))
-}
-
 impl FromStr for DeviceKind {
     type Err = String;
 
@@ -199,7 +164,10 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use hearthmesh_batching::Engine;
-    use hearthmesh_exact::{CardMemory, Head, HeadKernel, Rows, Stage, StageKernel};
+    use hearthmesh_exact::{
+        CardMemory, Chunk, Head, HeadKernel, PAGE_ROWS, Rows, Shape, Stage, StageKernel,
+        samples::{Samples, Storage},
+    };
 
     use super::*;
 

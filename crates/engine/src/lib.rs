@@ -21,6 +21,7 @@ mod remote;
 mod room;
 mod self_test;
 mod sessions;
+mod speed;
 mod unseen;
 
 pub use backend::{Backend, BackendError, Computed, Step};

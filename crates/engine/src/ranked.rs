@@ -12,7 +12,7 @@ use hearthmesh_exact::{
 };
 use parking_lot::Mutex;
 
-use crate::{CardNeed, devices::measure_speed};
+use crate::{CardNeed, speed::measure_speed};
 
 /// A card's owner keeps one part in so many of what is free, up to so many bytes.
 const SPARED_PART: usize = 8;
