@@ -24,7 +24,9 @@ def peak_mib(machine: Process) -> float:
 
 
 def on_cards(pool: Pool, name: str, cards: Cards, *options: object) -> Process:
-    return pool.run(name, *cards.prefix, BINARY, "volunteer", "--join", pool.command("invite"), "--device", "vulkan", *options)
+    return pool.run(
+        name, *cards.prefix, BINARY, "volunteer", "--join", pool.command("invite"), "--device", "vulkan", *options
+    )
 
 
 @pytest.mark.no_canaries("one would take the place of the turn that is measured")
@@ -38,7 +40,8 @@ def test_a_long_context_asks_for_no_more_than_half_again_of_what_is_used(tmp_pat
         machine.says(JOINED)
         # A second turn takes over the first one's rows, which is when a session takes most.
         for prompt in ([65] * 1900, [65] * 1900 + [66] * 100):
-            assert pool.gateways[0].call("POST", "/v1/completions", json={"prompt": prompt, "max_tokens": 2, "user": "ada"}).ok
+            asked = {"prompt": prompt, "max_tokens": 2, "user": "ada"}
+            assert pool.gateways[0].call("POST", "/v1/completions", json=asked).ok
         assert mib / 1.5 < peak_mib(machine) < mib
 
 

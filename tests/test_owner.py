@@ -64,7 +64,9 @@ class Machine:
         self.stat = os.open(self.folder / "stat", os.O_CREAT | os.O_WRONLY)
         self.tick()
         options = ["--join", pool.command("invite"), "--device", "cpu", "--threads", 1, "--when-idle", QUIET_S]
-        self.volunteer: Process = pool.run(name, "unshare", "--mount", "sh", "-c", ALONE, "sh", *prefix, BINARY, "volunteer", *options)
+        self.volunteer: Process = pool.run(
+            name, "unshare", "--mount", "sh", "-c", ALONE, "sh", *prefix, BINARY, "volunteer", *options
+        )
         threading.Thread(target=self.keep_time, daemon=True).start()
 
     def tick(self) -> None:

@@ -34,5 +34,7 @@ class Cards:
 
 def nvidia_stub(folder: Path, source: str) -> list[str]:
     """What goes before a command, so that its driver is this C `source`."""
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "libcuda.so", "-xc", "-"], input=source, text=True, check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", folder / "libcuda.so", "-xc", "-"], input=source, text=True, check=True
+    )
     return ["env", f"LD_LIBRARY_PATH={folder}"]
