@@ -34,7 +34,33 @@ After a theft the rows are sealed anew and the file is rewritten, since redb's f
 
 ## Thirty days of receipts
 
-FIGURES
+A verdict can blame anybody, so every answer's route has to be kept, and a receipt's id has to be made again bit for bit.
+
+As single rows, a receipt of eight stages takes 170 bytes, and 400 of the file. At 1,200 a second that is 3.1 billion receipts and 1.2 TB in 30 days. A list would also have stepped through 2.6 million seconds.
+
+So receipts that are 10 to 20 minutes old move to an archive. A batch is one run's ten minutes. Its head names each volunteer once, and each user's blocks have only differences and places in that head. A list reads the heads, and opens its user's blocks only where a flag or a hit touches the batch. Two gateways pack the same lines into the same rows, so nothing is kept twice.
+
+| weighed on paper | why not |
+| --- | --- |
+| One chunk for all users, by time. | A rare user's list would unpack the whole month once a cheater had served through it. |
+| A dictionary in each user's block. | With 10,000 users a block has a few answers, and would be no smaller than rows. |
+| A table of tainted answers, filled at each verdict. | It is further state that every copy and restart has to bring up to date. |
+
+`bytes_and_times_of_large_lists`, an ignored test in `crates/gateway/src/answers/index/tests.rs`, measured these once, on a busy machine with the files in its page cache. Users are drawn unevenly, and the times are the index's alone, without the ledger's look-ups.
+
+| | an hour at 1,200 a second; 8 stages of 64; 10,000 users | 30 days at 2 a second; 4 stages of 8; 100 users |
+| --- | --- | --- |
+| answers | 4.3 million | 5.2 million |
+| bytes each, in rows and in the file | 23 and 33 | 17 and 28 |
+| packing, for each answer | 5.4 µs | 5.8 µs |
+| opening the file | 0.54 s | 0.51 s |
+| a list with no taint | 10 to 21 ms | 78 to 94 ms |
+| a first page after a flag | 6 to 9 ms | 2 to 29 ms |
+| 5,000 scattered hits, for a rare and the busiest user | 14 and 70 ms | 112 and 206 ms |
+
+So 30 days at 1,200 a second are 67 GiB of rows, and about 96 GiB of file. redb doubles its file as it grows, so rows get only half of the archive's 8 GiB: 185 million receipts, which is 43 hours at that rate. Beyond that the oldest ten minutes go, and `complete_from_ms` moves.
+
+By extrapolation a full archive takes 20 s to open, and the worst list above 3 s. With much more room that list would pass its limit of 5 s, and say that it cannot tell.
 
 ## What is left
 

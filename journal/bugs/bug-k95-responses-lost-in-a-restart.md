@@ -13,3 +13,5 @@ While that gateway is down, or still reads its files, the refusal is a 503, whic
 **Test.** `tests/test_kept_responses.py`.
 
 **Cost.** Conversations lie on a gateway's disk, sealed by the gateways' secret: 256 MiB, or up to 1 GiB in whole blocks if all are tiny. The files are not synced, so a power cut can lose the latest.
+
+**The rest.** That fix still lost 12 of 30 responses to a kill right after the reply. Its test could not see that, since it waited for the files. Two gateways now sync a response before it says `"store": true`: see [copied tables](../copied-tables.md).
