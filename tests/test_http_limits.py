@@ -9,6 +9,7 @@ import re
 import resource
 import signal
 import socket
+import time
 import zlib
 from pathlib import Path
 from urllib.parse import urlparse
@@ -112,6 +113,23 @@ def test_log_probabilities_are_the_same_streamed_or_whole(pool, path, asked):
     events = pool.gateways[0].call("POST", path, json=asked | {"stream": True}).content.decode().split("\n\n")[:-3]
     parts = [json.loads(event.removeprefix("data: "))["choices"][0]["logprobs"] for event in events]
     assert whole["logprobs"] == {name: [item for part in parts for item in part[name]] for name in parts[0]}
+
+
+def test_a_steady_slow_reader_gets_its_whole_answer(pool):
+    """It is more than the kernels hold, and for longer than a stranger would be waited for, too little is read for them to show it."""
+    asked = {"messages": HELLO, "n": 8, "max_tokens": 500, "logprobs": True, "top_logprobs": 20, "stream": True} | ENDLESS
+    with pool.gateways[0].session.post(pool.url + CHAT, json=asked, headers={"Authorization": f"Bearer {pool.token}"}, stream=True, timeout=60) as stream:
+        url, lines = urlparse(pool.url), stream.iter_lines()
+        # The gateway's end, whose queue stops growing once its writes block.
+        queued = lambda: [it.split()[4] for it in Path("/proc/net/tcp").read_text().splitlines() if ends(it) == (url.port, own_port)]
+        ends = lambda line: tuple(int(it.split(":")[1], 16) for it in line.split()[1:3] if ":" in it)
+        own_port, seen, since = stream.raw.connection.sock.getsockname()[1], None, time.monotonic()
+        while time.monotonic() < since + 25:
+            next(lines)
+            time.sleep(1)
+            if (now := queued()) > (seen or []):
+                seen, since = now, time.monotonic()
+        assert [it for it in lines if it][-1] == b"data: [DONE]"
 
 
 def test_a_body_of_empty_blocks_is_refused(pool):

@@ -73,3 +73,14 @@ pub fn spare_memory_bytes() -> Option<usize> {
     let in_machine = number("/proc/meminfo", "MemAvailable:")? << 10;
     Some(in_machine.min(in_group().unwrap_or(usize::MAX)))
 }
+
+/// How much of what was written to a TCP `socket` its peer has yet to acknowledge.
+#[cfg(target_os = "linux")]
+pub fn unacknowledged_bytes(socket: &impl std::os::fd::AsRawFd) -> std::io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one `int`, and `bytes` outlives the call.
+    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
+        0 => Ok(bytes as usize),
+        _ => Err(std::io::Error::last_os_error()),
+    }
+}

@@ -7,6 +7,7 @@
 //! too long for its turn, in an [`Overload`], is marked as [`Excess`].
 
 mod overload;
+mod patience;
 mod plain;
 
 use std::{
@@ -41,10 +42,9 @@ use tokio::{
     net::{TcpListener, TcpStream},
     time::{Instant, timeout},
 };
-use tokio_io_timeout::TimeoutWriter;
 use tower_service::Service;
 
-use self::overload::Overload;
+use self::{overload::Overload, patience::Patient};
 use super::{
     Certificate, Problem, bearer,
     capacity::connections_max,
@@ -57,8 +57,6 @@ const MAX_HEAD_WAIT: Duration = Duration::from_secs(30);
 /// Some proxies add long heads. Anybody can make every connection hold this much, so no more is read
 /// or queued at once either.
 const MAX_HEAD_BYTES: usize = 32 << 10;
-/// A client that reads nothing for so long is dropped, or it would pin its answer in memory.
-const MAX_STALL: Duration = Duration::from_secs(20);
 const MAX_LINGER: Duration = Duration::from_secs(2);
 /// The first byte of TLS, with which no request of HTTP begins.
 const TLS_HANDSHAKE: u8 = 22;
@@ -96,6 +94,8 @@ struct Connection {
     seat: Seat,
     address: Party,
     is_streaming: Arc<AtomicBool>,
+    /// The pool has worked for its present request.
+    is_answer: Arc<AtomicBool>,
 }
 
 pub(super) fn bind(address: SocketAddr) -> Result<TcpListener> {
@@ -144,6 +144,7 @@ pub(super) async fn serve_site(
             seat,
             address: party_at(from.ip()),
             is_streaming: Arc::default(),
+            is_answer: Arc::default(),
         };
         CONNECTION.scope(connection.clone(), connection.greet(stream))
     })
@@ -169,6 +170,7 @@ tokio::task_local! {
 pub async fn keep_open<T>(work: impl Future<Output = T>) -> T {
     let note = |waits| {
         _ = CONNECTION.try_with(|it| {
+            it.is_answer.store(true, Relaxed);
             let Site { answers, streams, .. } = &*it.site;
             it.seat
                 .set_served(waits, if it.is_streaming.load(Relaxed) { streams } else { answers });
@@ -197,19 +199,18 @@ impl Connection {
                 () = wait_until(deadline) => return,
             };
         }
-        let mut stream = TimeoutWriter::new(stream);
-        stream.set_timeout(Some(MAX_STALL));
-        let stream = Box::pin(stream);
-        let Some(Certificate { acceptor, .. }) = certificate else {
-            return self.converse(stream, true).await;
-        };
-        let greeted = tokio::select! {
-            greeted = acceptor.accept(stream) => greeted,
-            () = wait_until(deadline) => return,
-        };
-        if let Ok(stream) = greeted {
-            self.converse(stream, false).await;
+        let mut stream = Patient::new(stream, self.is_answer.clone());
+        if let Some(Certificate { acceptor, .. }) = certificate {
+            let greeted = tokio::select! {
+                greeted = acceptor.accept(&mut stream) => greeted,
+                () = wait_until(deadline) => return,
+            };
+            let Ok(encrypted) = greeted else { return };
+            self.converse(encrypted, false).await;
+        } else {
+            self.converse(&mut stream, true).await;
         }
+        stream.close().await;
     }
 
     async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, is_plain: bool) {
@@ -241,6 +242,7 @@ impl Connection {
     ) -> Result<Response, Infallible> {
         let Site { router, keyring, public, requests, overload, .. } = &*self.site;
         self.is_streaming.store(false, Relaxed);
+        self.is_answer.store(false, Relaxed);
         // A bad token is its handler's to refuse. Here it only says whom to charge.
         let user = bearer(request.headers(), keyring).ok().map(|it| it.user_id().0);
         let (lane, at) = (if user.is_some() { requests } else { public }, Instant::now());
