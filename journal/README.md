@@ -263,3 +263,6 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md) | Their causes, two of them the product's. |
 | [reopening-settled-answers](reopening-settled-answers.md) | A check or a look-back waits until the ledger knows of it, so no answer that was warned of reads `audited`. |
 | [checking-displaced-answers](checking-displaced-answers.md) | A check computes a displaced answer again, and takes no longer for that. |
+| [calls-under-a-check](calls-under-a-check.md) | An answer with tools is held whole, and made again if it fails. Codex CLI through a cheater. |
+| [a-clients-text-stays-text](a-clients-text-stays-text.md) | A client's marks are veiled on their way through the template. |
+| [shared-tokens](shared-tokens.md) | A request that names nobody shows an answer to reuse a conversation. |

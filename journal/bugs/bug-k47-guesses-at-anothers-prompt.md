@@ -12,4 +12,4 @@
 
 **Cost.** A prefix that is declared by `cache_control` is computed once for each such user. A `prompt_cache_key` still shares it among all.
 
-**Still open.** Requests that name no user, or that share a key, look like one user's second try, whose reuse is promised. `test_whoever_shares_a_token_learns_nothing_of_its_prompts` is expected to fail.
+**Later.** Requests that name nobody now [have to repeat an answer](../shared-tokens.md). `test_nor_does_one_who_can_work_out_the_answer_to_a_guess` is expected to fail.

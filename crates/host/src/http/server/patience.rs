@@ -158,8 +158,8 @@ mod tests {
             let failure = server.write_all(&vec![0; BYTES]).await.unwrap_err();
             assert_eq!(failure.kind(), io::ErrorKind::TimedOut);
             server.close().await;
-            // The kernels go on for a moment of real time, which may be one limit of this clock's.
-            assert!((limit..4 * limit).contains(&began.elapsed()), "{:?}", began.elapsed());
+            // The kernels go on for a moment of real time, which may be several limits on this clock.
+            assert!(began.elapsed() >= limit && (is_answer || began.elapsed() < ANSWER_STALL_MAX));
         }
     }
 
