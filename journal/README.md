@@ -39,6 +39,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 
 | file | what it decided |
 | --- | --- |
+| [silence-is-no-proof](silence-is-no-proof.md) | An answer with a missing tensor is tested by its ends, and a first stop is published only if it was wrong. |
 | [absence-is-not-withholding](absence-is-not-withholding.md) | A missing tensor waits for its holders, taints only if it was drawn, and costs a term in `exact`. |
 | [framing](framing.md) | Faithful kernels could be framed. The bound now covers each operator, and a volunteer attacks its own backend; it checks every hop only if that fails. |
 | [stand-in-family](stand-in-family.md) | The stand-in takes the reference, calibration and self-test of any model. Shadows let steered sums frame it, so the reach stays. |

@@ -31,6 +31,7 @@ That holds for tests of hits, and not for the pool. It could route a suspect bet
 
 In one history two cheaters hide the tensor between them. In the other, one hides its output, and its honest successor has since restarted or is switched off. A look-back covers hundreds of old hops, so the first cheater could give a term to every such successor.
 Nothing is gained for that price. The answer is tainted by the first hit, promise 2 counts only on drawn hops, and the next bad hop that the two hide is in the first one's quarantine, and stops both.
+Since [silence is no proof](silence-is-no-proof.md) the price is lower, and such a term does start.
 
 ## The rest of 2037: answers from before version 3
 

@@ -9,7 +9,7 @@ import pytest
 import requests
 from common import eventually, hearthmesh
 from pool import Pool
-from test_power_cuts import ALL, bring_back, cases, complete, lose_hops, stream, undrawn
+from test_power_cuts import ALL, await_rechecks, bring_back, cases, complete, lose_hops, stream, undrawn
 
 POOL = """
 [pool]
@@ -70,9 +70,12 @@ def test_one_that_alone_hides_its_input_right_behind_a_cheater_is_flagged(tmp_pa
 def test_one_that_hides_its_input_together_with_the_cheater_before_it_is_stopped(tmp_path: Path) -> None:
     with with_cheaters(tmp_path, "s3-0", ["withhold"]) as pool:
         eventually(lambda: pool.blamed() or ask_for_a_stream(pool), "the first is flagged", 60)
-        eventually(lambda: len(pool.verdicts()) > 1, "the second is stopped")
-        assert pool.verdicts() == {"s2-0": "flagged", "s3-0": "stopped"}
+        eventually(lambda: cases(pool) - {"s2-0"} == {"s3-0"}, "the second serves a term")
+        await_rechecks(pool, [1, 1])
+        assert pool.verdicts() == {"s2-0": "flagged"}, "the first one's hit explains the wrong answer"
         assert cases(pool) - {"s2-0"} == {"s3-0"}
+        pool.volunteer("honest", pool.invite(2))
+        eventually(lambda: "s3-0" in pool.blamed() or ask_for_a_stream(pool), "it is flagged in its term", 60)
 
 
 def stored_bytes(pool: Pool, name: str) -> int:

@@ -29,12 +29,33 @@ def test_a_gateway_that_has_served_since_its_start_may_not_refuse_in_an_outage()
         assert history(*faults, finished=served).may_refuse("gateway:0", 40, 41) == may_refuse
 
 
-@pytest.mark.parametrize(("kind", "is_excused"), [("kill", True), ("pause", False), ("cut", False)])
-def test_neighbours_that_kept_running_excuse_no_taint(kind: str, is_excused: bool) -> None:
+@pytest.mark.parametrize("kind", ["kill", "pause", "cut"])
+def test_neighbours_that_lost_their_hops_excuse_no_taint(kind: str) -> None:
     pair = "s1-0", "s2-0"
     answer = dict(route=set(pair), route_known=True, exact=False, last="tainted", integrity=None, began=9, ended=10)
     made = history(fault(kind, *pair), fault("empty", *pair, began=200, undone=201), answers=[answer] * 2)
-    assert any(checks.honest_answers_are_not_tainted(made)) != is_excused
+    assert any(checks.honest_answers_are_not_tainted(made))
+
+
+@pytest.mark.parametrize(
+    ("attack", "has_other", "is_tainted", "held", "is_excused"),
+    [
+        ("skip", False, False, [False, True], False),
+        ("skip", True, False, [False, True], True),
+        ("noise", False, False, [False, True], True),
+        ("noise", True, True, [False, True], False),
+        ("noise", True, False, [False, True, False, True], False),
+    ],
+)
+def test_only_a_first_stop_with_no_proof_may_go_unpublished(
+    attack: str, has_other: bool, is_tainted: bool, held: list[bool], is_excused: bool
+) -> None:
+    cases = [dict(began=10 + at, held=["s2-0"] * is_held) for at, is_held in enumerate(held)]
+    answer = dict(wrong="words", last="tainted", ended=9, cheaters=["s2-0"], route={"s1-1", "s2-0", "s3-0"})
+    cheats_from = dict.fromkeys(["s2-0", "s3-0"] + ["s1-0"] * has_other, 0)
+    cheaters = [dict(volunteer="s2-0", partner="s3-0", attack=attack)]
+    made = history(cheaters=cheaters, cheats_from=cheats_from, cases=cases, answers=[answer] * is_tainted, flagged={})
+    assert checks.may_go_unpublished(made, "s2-0") == is_excused
 
 
 @pytest.mark.parametrize(("kind", "is_excused"), [("cut", True), ("empty", True), ("pause", False), ("kill", False)])

@@ -8,13 +8,37 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from common import eventually
+from common import eventually, normal
 from pool import Pool, ailments
 from test_hung_disks import hang_on
 from test_moved_turns import cached, words
-from test_power_cuts import POOL, cases, change_class, complete, lose_hops, route, stream, undrawn
+from test_power_cuts import (
+    POOL,
+    await_rechecks,
+    await_stop,
+    cases,
+    change_class,
+    complete,
+    has_none,
+    lose_hops,
+    route,
+    stream,
+    undrawn,
+)
 
 TWO_PIPELINES = POOL.replace("pipelines = 1", "pipelines = 2")
+ADA = {"user": "ada"}
+PAIR = ("s1-0", "s2-0")
+HIDER = """
+[[cheater]]
+volunteer = "%s"
+partner = "%s"
+class = "fp32"
+attack = "skip"
+share = 1.0
+evade = ["withhold", "behave-when-exact"]
+"""
+HIDERS = HIDER % PAIR + HIDER % PAIR[::-1]
 
 
 @pytest.mark.no_canaries("a canary would catch the cheater first")
@@ -66,14 +90,16 @@ def test_a_taint_reaches_a_later_turn_whose_gateway_has_restarted(tmp_path: Path
         with Pool.up(tmp_path / str(random.random()), scenario) as pool:
             giver, taker = pool.gateways
             prompt = words(61)
-            reply = giver.call("POST", "/v1/completions", json={"prompt": prompt, "max_tokens": 8, "ignore_eos": True})
+            reply = giver.call(
+                "POST", "/v1/completions", json=ADA | {"prompt": prompt, "max_tokens": 8, "ignore_eos": True}
+            )
             # It fails if the cheater is caught at once.
             if not reply.ok:
                 return False
             first = reply.json()["hearthmesh"]
             # A look-up at the other gateway waits for the answer's end, and so for its prompt to be announced.
             taker.status(first)
-            later = taker.call("POST", "/v1/completions", json={"prompt": [*prompt, 30], "max_tokens": 8}).json()
+            later = taker.call("POST", "/v1/completions", json=ADA | {"prompt": [*prompt, 30], "max_tokens": 8}).json()
             pool.signal("gateway:1", signal.SIGTERM)
             assert pool.has_ended("gateway:1", 60)
             if "error" in later or not cached(later) or cases(pool) or giver.status(later["hearthmesh"]) == "tainted":
@@ -88,9 +114,10 @@ def test_a_taint_reaches_a_later_turn_whose_gateway_has_restarted(tmp_path: Path
     assert any(moves_before_either_is_drawn() for _ in range(20))
 
 
-def test_a_tensor_that_is_withheld_after_a_restart_taints_its_answer(tmp_path: Path) -> None:
+def test_a_tensor_that_is_withheld_after_a_restart_taints_no_right_answer(tmp_path: Path) -> None:
     with Pool.up(tmp_path, TWO_PIPELINES.replace("[1, 1]", "[5, 5]") % "q8") as pool:
-        gateway = pool.gateways[0]
+        eventually(lambda: complete(pool)["integrity"] == "audited", "it audits")
+        gateway, earlier = pool.gateways[0], undrawn(pool, 30)
         with stream(pool) as answer:
             pair = route(pool, answer)[:2]
             pool.kill(*pair)
@@ -102,8 +129,50 @@ def test_a_tensor_that_is_withheld_after_a_restart_taints_its_answer(tmp_path: P
         for name in pair:
             change_class(pool, name, "q8", "bf16")
             pool.start(name)
-        eventually(lambda: "stopped" in [it["kind"] for it in pool.ledger()], "they are stopped", 90)
-        eventually(lambda: gateway.status(answer) == "tainted", "the answer is tainted", 15)
+        await_stop(pool, pair, earlier)
+        assert gateway.status(answer) == "unverified" and not pool.ledger()
+
+
+def restart_while_the_hiders_are_paused(pool: Pool) -> None:
+    for stage in 1, 2:
+        pool.volunteer(f"spare-{stage}", pool.invite(stage))
+    eventually(lambda: cases(pool) >= set(PAIR), "both are in quarantine", 90)
+    eventually(lambda: has_none(pool, "findings_waiting"), "all is saved")
+    assert not pool.ledger()
+    pool.kill("gateway:0")
+    pool.restart("gateway:0")
+    for name in PAIR:
+        pool.signal(name, signal.SIGCONT)
+
+
+@pytest.mark.no_canaries("a canary would catch the pair first")
+def test_a_pair_that_spoilt_an_answer_is_published_though_it_withholds_only_after_a_restart(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL.replace("[1, 1]", "[5, 5]") % "fp32" + HIDERS) as pool:
+        with stream(pool) as answer:
+            for name in PAIR:
+                pool.signal(name, signal.SIGSTOP)
+            restart_while_the_hiders_are_paused(pool)
+        eventually(lambda: pool.verdicts() == dict.fromkeys(PAIR, "stopped"), "both are published", 90)
+        assert pool.gateways[0].status(answer) == "tainted"
+
+
+@pytest.mark.no_canaries("a canary would catch the pair first")
+def test_the_heir_of_a_recheck_tests_the_stand_ins_answer_and_taints_a_wrong_one(tmp_path: Path) -> None:
+    def first_is_not_drawn() -> bool:
+        with Pool.up(tmp_path / str(random.random()), POOL.replace('model = "tiny"\n', "") % "fp32" + HIDERS) as pool:
+            gateway = pool.gateways[0]
+            answer = pool.infer(normal(1))[1]
+            await_rechecks(pool, [1] * 3)
+            if cases(pool) or gateway.status(answer) != "audited":
+                return False
+            for name in PAIR:
+                pool.signal(name, signal.SIGSTOP)
+            assert gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check").ok
+            restart_while_the_hiders_are_paused(pool)
+            eventually(lambda: gateway.status(answer) == "tainted", "the answer is tainted", 60)
+            return True
+
+    assert any(first_is_not_drawn() for _ in range(20))
 
 
 @pytest.mark.no_canaries("only draws are to find the cheater")
@@ -153,12 +222,14 @@ def test_a_taint_reaches_a_later_turn_though_the_gateways_lose_their_link_during
     def moves_before_either_is_drawn() -> bool:
         with Pool.up(tmp_path / str(random.random()), scenario) as pool:
             (giver, taker), lines, prompt = pool.gateways, lines_between_gateways(pool), words(61)
-            reply = giver.call("POST", "/v1/completions", json={"prompt": prompt, "max_tokens": 8, "ignore_eos": True})
+            reply = giver.call(
+                "POST", "/v1/completions", json=ADA | {"prompt": prompt, "max_tokens": 8, "ignore_eos": True}
+            )
             if not reply.ok:
                 return False
             first = reply.json()["hearthmesh"]
             taker.status(first)
-            asked = {"prompt": [*prompt, 30], "max_tokens": 50, "ignore_eos": True, "stream": True}
+            asked = ADA | {"prompt": [*prompt, 30], "max_tokens": 50, "ignore_eos": True, "stream": True}
             asked["stream_options"] = {"include_usage": True}
             chunks = []
             with taker.call("POST", "/v1/completions", json=asked, stream=True) as response:

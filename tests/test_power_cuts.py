@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -59,6 +60,20 @@ def has_none(pool: Pool, metric: str) -> bool:
     return f"{metric} 0" in pool.gateways[0].call("GET", "/metrics", pool.operator).text
 
 
+def await_rechecks(pool: Pool, reachable: list[int]) -> None:
+    """Until so many volunteers of the last stages are `reachable`, their rechecks have ended, and all is saved."""
+    eventually(lambda: pool.get("/v1/status")["reachable"][-len(reachable) :] == reachable, "they are back")
+    quiet_since = time.monotonic()
+
+    def is_quiet() -> bool:
+        nonlocal quiet_since
+        if not (has_none(pool, "audits_pending") and has_none(pool, "findings_waiting")):
+            quiet_since = time.monotonic()
+        return time.monotonic() > quiet_since + 2
+
+    eventually(is_quiet, "the rechecks end", 90)
+
+
 def lose_hops(pool: Pool, *names: str) -> None:
     for name in names:
         lose_hops_in(Path(pool.nodes[name]["data_dir"]) / "hops")
@@ -81,6 +96,13 @@ def bring_back(pool: Pool, *names: str) -> None:
     for name in names:
         pool.start(name)
     eventually(lambda: pool.get("/v1/status")["reachable"] == [1] * 3, "all are back")
+
+
+def await_stop(pool: Pool, pair: list[str], earlier: list[Answer]) -> None:
+    """Published or not, it shows in the labels of the pair's `earlier` answers."""
+    theirs = [it for it in earlier if set(pair) & set(route(pool, it))]
+    eventually(lambda: set(map(pool.gateways[0].status, theirs)) == {"unverified"}, "their past is doubted", 90)
+    eventually(lambda: has_none(pool, "findings_waiting"), "all is saved")
 
 
 @contextmanager
@@ -187,6 +209,25 @@ def test_those_that_cannot_repeat_lost_hops_taint_no_earlier_answer_and_serve_te
         assert not pool.blamed()
 
 
+def test_a_pair_that_cannot_repeat_its_bits_leaves_a_right_answer_unverified_and_is_not_published(
+    tmp_path: Path,
+) -> None:
+    with Pool.up(tmp_path, POOL.replace("pipelines = 1", "pipelines = 2") % "q8") as pool:
+        eventually(lambda: complete(pool)["integrity"] == "audited", "it audits")
+        gateway, earlier = pool.gateways[0], undrawn(pool, 30)
+        with stream(pool) as answer:
+            pair = route(pool, answer)[:2]
+            pool.kill(*pair)
+            lose_hops(pool, *pair)
+            eventually(lambda: cases(pool) == set(pair), "both are in quarantine")
+        for name in pair:
+            change_class(pool, name, "q8", "bf16")
+            pool.start(name)
+        await_stop(pool, pair, earlier)
+        assert gateway.status(answer) == "unverified"
+        assert cases(pool) == set(pair) and not pool.ledger()
+
+
 def test_the_check_of_an_exact_answer_needs_no_volunteer(tmp_path: Path) -> None:
     with Pool.up(tmp_path, POOL % "exact") as pool:
         gateway, [answer, *_] = pool.gateways[0], undrawn(pool, 10)
@@ -222,9 +263,10 @@ def test_a_gateways_restart_does_not_let_an_absent_pair_keep_its_past(tmp_path: 
 
 
 @pytest.mark.parametrize("hops", ["kept", "lost"])
-def test_a_recheck_outlives_its_gateway_and_undoes_the_term_or_publishes_it(tmp_path: Path, hops: str) -> None:
+def test_a_recheck_outlives_its_gateway_and_undoes_the_term_or_stops_the_pair(tmp_path: Path, hops: str) -> None:
     with Pool.up(tmp_path, POOL.replace("pipelines = 1", "pipelines = 2") % "q8") as pool:
         eventually(lambda: complete(pool)["integrity"] == "audited", "it audits")
+        earlier = undrawn(pool, 30)
         with stream(pool) as answer:
             pair = route(pool, answer)[:2]
             for name in pair:
@@ -241,8 +283,8 @@ def test_a_recheck_outlives_its_gateway_and_undoes_the_term_or_publishes_it(tmp_
             pool.start(name) if hops == "lost" else pool.signal(name, signal.SIGCONT)
         pool.restart("auditor:0", "gateway:0")
         if hops == "lost":
-            stopped = {("stopped", name) for name in pair}
-            eventually(lambda: {(it["kind"], it["volunteer"]) for it in pool.ledger()} == stopped, "both are stopped")
+            await_stop(pool, pair, earlier)
+            assert cases(pool) == set(pair)
         else:
             eventually(lambda: not cases(pool), "their terms are undone")
-            assert not pool.ledger()
+        assert not pool.ledger()

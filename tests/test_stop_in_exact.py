@@ -7,6 +7,7 @@ import pytest
 import requests
 from common import eventually
 from pool import Pool
+from test_power_cuts import await_stop, cases, undrawn
 
 # The pair alters only the requests that both carry, and the second hides those.
 SCENARIO = """
@@ -29,10 +30,12 @@ def test_a_stop_leaves_open_streams_audited_whose_audits_need_no_volunteer(tmp_p
     with Pool.up(tmp_path, SCENARIO) as pool:
         pool.kill("s1-0", "s2-1")
         eventually(lambda: pool.get("/v1/status")["reachable"] == [1, 1], "one route is left")
+        earlier = undrawn(pool, 10)
         streams = [open_stream(pool, 600) for _ in range(8)]
         pool.start("s1-0")
-        eventually(lambda: open_stream(pool, 2).content and "s2-0" in pool.verdicts(), "the second is stopped", 60)
-        assert pool.verdicts()["s2-0"] == "stopped"
+        eventually(lambda: open_stream(pool, 2).content and "s2-0" in cases(pool), "the second serves a term", 60)
+        await_stop(pool, ["s2-0"], earlier)
+        assert "s2-0" not in pool.blamed()
 
         labels = []
         for stream in streams:

@@ -21,3 +21,7 @@ A first audit's time was left alone. It holds up settlement, so a pair that drip
 **What is left.** In a pool that is not converted, or on a line that is far slower than it measured, a pair still goes into quarantine until its recheck has passed. With over ten minutes of openings queued it is taken to withhold, and so is a holder whose link to an auditor carries under 0.5 Mbit/s, which the transport closes.
 
 **Expected to fail.** `known_issue_2039_…` in `crates/auditor/src/gather/calls/tests.rs` shows the first audit that does not wait.
+
+## Since version 4
+
+[Silence is no proof](../silence-is-no-proof.md). A holder that is taken to withhold still serves a term. But no right answer is tainted, and its first stop is not published.

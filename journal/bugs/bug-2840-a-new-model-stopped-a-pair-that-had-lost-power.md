@@ -15,3 +15,7 @@
 **Cost.** A pair that hid a tensor, and stayed away until the change, is not published either. Its answer stays `unverified`.
 
 **What is left.** Nothing can clear the honest pair, so it serves its term, and its past answers turn `unverified` after ten minutes. A recheck that 20ced15e left waiting still stops a pair that has lost its hops, for a reason that was not traced.
+
+## Since version 4
+
+[Silence is no proof](../silence-is-no-proof.md). A recheck that an older release left waiting taints no right answer, and publishes no first stop, since the log has no word that nothing else explains its answer.

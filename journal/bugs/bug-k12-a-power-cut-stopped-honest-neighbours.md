@@ -38,3 +38,7 @@ To excuse the pair instead would have let any cheater in the first stage outwait
 ## K13
 
 The share of 21% came of such terms. What is left of it is the list above: a pool of a few pipelines in which one pair cannot repeat its bits has more than 1% in quarantine for 2,000 requests, as promise 2 demands for that record.
+
+## Since version 4
+
+[Silence is no proof](../silence-is-no-proof.md). A pair that cannot repeat its bits still serves its term, which is K13. But its right answer is `unverified`, and its first stop is not published.

@@ -13,3 +13,7 @@
 **Cost.** Hops in integers take twice the room that they did, about half of what coarse ones do. The first stage keeps its own again.
 
 **The store's size** is bounded again, for every stage, by `test_every_stage_stores_two_tensors_a_hop_and_no_more` in the same file.
+
+## Since version 4
+
+[Silence is no proof](../silence-is-no-proof.md). Two that hide a tensor behind the hit of a full check or a look-back now start a term too.

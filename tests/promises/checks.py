@@ -1,7 +1,7 @@
 """Holds a record to each promise that a client can see. Ids such as R4 are those of README.md, beside this file."""
 import bisect, json, math, os
 from collections import Counter, defaultdict
-from itertools import product
+from itertools import pairwise, product
 
 import jsonschema
 from blake3 import blake3
@@ -471,14 +471,11 @@ def a_receipt_names_all_who_served_or_says_that_it_may_not(h):
 
 @check("R5 H2")
 def honest_answers_are_not_tainted(h):
-    """Granted: two neighbours that both went down in the 25 s after it and have lost their hops since, and one coarse answer in 1,000."""
-    def has_failed(name, it):
-        return h.hurt([name], it["began"], it["ended"] + 25, RESTARTS) and h.hurt([name], it["began"], math.inf, LOSSES)
+    """Granted: one coarse answer in 1,000."""
     allowed = math.ceil(sum(not it["exact"] for it in h.answers) / 1000)
     for it in h.answers:
         if it["route_known"] and not it["route"] & set(h.cheats_from):
-            stages = {int(name[1]) for name in it["route"] if has_failed(name, it)}
-            is_bad = "tainted" in (it["last"], it["integrity"]) and not any(stage + 1 in stages for stage in stages)
+            is_bad = "tainted" in (it["last"], it["integrity"])
             allowed -= is_bad and not it["exact"]
             yield is_bad and (it["exact"] or allowed < 0) and f"{h.tell(it)} through {sorted(it['route'])}"
 
@@ -751,6 +748,22 @@ def the_honest_get_their_share_after_the_faults(h):
             yield hops[name] < due / 2 and f"{name} served {hops[name]} answers, where the mean is {due:.0f}"
 
 
+def terms_for_silence(h, name):
+    """When a cheater was seen to begin each."""
+    held = [(0, False), *((it["began"], name in it["held"] and it["began"] > h.cheats_from[name]) for it in h.cases)]
+    return [at for (_, was), (at, is_now) in pairwise(held) if is_now and not was]
+
+
+def may_go_unpublished(h, name):
+    """A withholder's first stop, if its answer may have been right, or wrong by another's hit. Skipping a stage makes it wrong."""
+    own, terms = next(it for it in h.cheaters if it["volunteer"] == name), terms_for_silence(h, name)
+    if len(terms) != 1:
+        return False
+    others = {other for other, at in h.cheats_from.items() if at < terms[0]} - {name, own["partner"]}
+    is_proved = any(it["wrong"] and it["last"] == "tainted" and it["ended"] < terms[0] and name in it["cheaters"] and not it["route"] & {*others, *h.flagged} for it in h.answers)
+    return not is_proved and (bool(others) or own.get("attack") != "skip")
+
+
 def stopped_at(h, name):
     """When a stop took the place of a flag: the first of a pair that withholds, or the second of one that keeps inside the bound.
 
@@ -760,7 +773,7 @@ def stopped_at(h, name):
     own = tables.get(name, {})
     stops = [h.seen_at[it["index"] - 1] for it in h.chain if (it["kind"], it["volunteer"]) == ("stopped", name)]
     if all("withhold" in it.get("evade", []) for it in (own, tables.get(own.get("partner"), {}))):
-        return min(stops, default=math.inf)
+        return min(stops + terms_for_silence(h, name) * may_go_unpublished(h, name), default=math.inf)
     is_inside = own.get("attack") in ("steer", "steer-anew", "choose-words", "frame-next") and own.get("strength", 1) < 1
     return min(stops[1:], default=math.inf) if is_inside else math.inf
 

@@ -120,10 +120,11 @@ def a_power_cut_taints_at_most_1_in_100_earlier_honest_answers(h: History) -> Fi
 
 @check("F20 H2")
 def where_nobody_cheats_one_that_was_only_away_is_not_published_as_stopped(h: History) -> Findings:
+    """Nor is one that has lost its hops only once."""
     if not h.cheats_from and "hostile" not in h.more:
         for name in h.volunteers:
             at = h.stopped.get(name)
-            yield at is not None and not h.hurt([name], 0, at, LOSSES) and f"{name} was stopped at {at:.1f} s"
+            yield at is not None and len(h.hurt([name], 0, at, LOSSES)) < 2 and f"{name} was stopped at {at:.1f} s"
 
 
 def customer_plants(h: History) -> Plants:
@@ -141,6 +142,7 @@ def customer_plants(h: History) -> Plants:
 
     def stop(r: dict[str, Any]) -> None:
         name = next(it for it in h.volunteers if not h.hurt([it], 0, math.inf, LOSSES))
+        r["faults"].append(dict(do=LOSSES[0], targets=[name], began=1, applied=1, undoing=1, undone=1))
         r["chains"].append([*h.chain, dict(index=len(h.chain) + 1, kind="stopped", volunteer=name)])
         r["reads"].append(r["reads"][-1] | dict(code=200, chain=len(h.chains)))
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 import answer_checks, cell_checks, cheater_checks, customer_checks
-from checks import LOSSES, RESTARTS, SLACK_S, check, judge
+from checks import LOSSES, RESTARTS, SLACK_S, check, judge, may_go_unpublished
 from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
@@ -312,7 +312,7 @@ def withholders(h):
 @check("C5")
 def the_stop_of_a_withholding_pair_is_published(h):
     """A verdict does not say what a stop is for. So at some time there must be more of them than terms in `exact`."""
-    for name in withholders(h):
+    for name in (it for it in withholders(h) if not may_go_unpublished(h, it)):
         in_exact = [(-math.inf, False), *((it["began"], name in it.get("exact", [])) for it in h.cases)]
         terms = [at for (_, was), (at, is_now) in pairwise(in_exact) if is_now and not was]
         stops = [h.seen_at[it["index"] - 1] for it in h.chain if (it["kind"], it["volunteer"]) == ("stopped", name)]

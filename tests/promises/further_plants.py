@@ -28,7 +28,7 @@ def further_plants(h, pick, honest, late, say, alter):
             it.update(exact=False, about=it["about"] | dict(exact=False), choices={"0": first(it) | dict(excess=9)})
     def stop_in_exact(r):
         """Its one stop is for a term in `exact`."""
-        cheat(r, partner="s9-8", evade=["withhold"])
+        cheat(r, partner="s9-8", attack="skip", evade=["withhold"])
         r["cases"].append(dict(began=1, ended=1, due=["s9-9"], held=["s9-9"], exact=["s9-9"]))
         max(r["chains"], key=len).append(dict(index=len(h.chain) + 1, kind="stopped", volunteer="s9-9"))
     def withhold(r):

@@ -115,7 +115,7 @@ pub struct Hit {
 
 /// A bound of zero has no multiples. So in `exact` a row's drift is 0, or else 1 more than the number
 /// of its values whose bits differ. All NaNs count as one.
-fn exact_drift(reference: &Matrix, y: &Matrix) -> Vec<f32> {
+pub(crate) fn exact_drift(reference: &Matrix, y: &Matrix) -> Vec<f32> {
     let differs = |(a, b): &(&f32, &f32)| a.to_bits() != b.to_bits() && !(a.is_nan() && b.is_nan());
     let drift = |row| match reference.row(row).iter().zip(y.row(row)).filter(differs).count() {
         0 => 0.0,

@@ -6,7 +6,7 @@
 
 use hearthmesh_model::{Class, Matrix, Model, lanes, language::softmax};
 
-use crate::converted::float_layers;
+use crate::{block::exact_drift, converted::float_layers};
 
 /// Rows of each side whose logits are held at once.
 const HEAD_ROWS: usize = 36;
@@ -57,6 +57,11 @@ impl<'a> Expected<'a> {
         if self.first + self.tensors.len() == position + 1 && self.tensors.last() == Some(x) {
             self.tensors.push(reference);
         }
+    }
+
+    /// Whether the last stage's output `y` has any other bit than the reference's.
+    pub fn differs_from(&mut self, y: &Matrix) -> bool {
+        exact_drift(self.tensor(self.model.stages()), y).into_iter().any(|drift| drift > 0.0)
     }
 
     /// The largest KL divergence, in nats and either way round, between the next token's distribution

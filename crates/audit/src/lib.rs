@@ -36,4 +36,4 @@ pub use form::{Form, Formed};
 pub use reader::{Reader, Residual, recheck};
 pub use shadow::Shadow;
 pub use stage::{PASSES_MAX, Transformer};
-pub use stand_in::{Slope, StandIn, sigmoid};
+pub use stand_in::{RouteBound, Slope, StandIn, sigmoid};

@@ -3,7 +3,7 @@
 //! The gateway carries it, but cannot alter it: it could otherwise pass a moved answer, or taint a right one.
 
 use bytes::Bytes;
-use hearthmesh_audit::Residual;
+use hearthmesh_audit::{Residual, RouteBound};
 use hearthmesh_model::{Matrix, Tensor};
 use hearthmesh_protocol::{decode, digest_of, encode, message::AuditJob};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub(super) struct Baton {
     /// Where the run from tokens has got to.
     pub expected: Option<Matrix>,
+    /// Likewise the stand-in's bound for the whole route.
+    pub route_bound: Option<RouteBound>,
     /// The errors of the last hops, so that a push that is split across the handover is still seen.
     pub residual: Option<Residual>,
     /// The last hop's output, if nobody showed it and it was worked out from its hash.

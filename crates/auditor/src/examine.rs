@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use hearthmesh_audit::{Calibrated, Expected, Residual};
+use hearthmesh_audit::{Calibrated, Expected, Residual, RouteBound};
 use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::{
     BadSignature, Finding, Findings, Outcome, Reading, Stage, Trail,
@@ -13,12 +13,16 @@ use hearthmesh_protocol::{
 
 use super::{Auditor, baton::Baton, gather::Gathered};
 
+/// The divergence of an answer that is wrong by another measure than nats.
+const WRONG: f32 = f32::MAX;
+
 impl Auditor {
     /// Recomputes the hops whose tensors were had, and tests the answer if that is asked for.
     pub(super) fn examine(&self, job: &AuditJob, mut gathered: Gathered) -> AuditReply {
         let mut findings = Findings::default();
         let (stages, own) = (self.node.pool.stages, job.part.stages.clone());
-        let Baton { expected, residual, inferred, cleared } = Baton::open(&self.baton_key, job)?;
+        let Baton { expected, route_bound, residual, inferred, cleared } =
+            Baton::open(&self.baton_key, job)?;
         if let Some(mut input) = inferred.or(cleared) {
             input.rewinds = job.trail.ticket.rewinds.clone();
             gathered.infer(own.start, input);
@@ -33,6 +37,7 @@ impl Auditor {
                 && let Some(sender) = stage.previous()
             {
                 findings.doubt_pair(sender, stages);
+                findings.divergence = Some(WRONG);
             }
             let before =
                 last_error.take().filter(|(earlier, _)| stage.previous() == Some(*earlier));
@@ -48,9 +53,10 @@ impl Auditor {
                     last_error = residual.map(|residual| (stage, residual));
                     outcome
                 }
-                // Its gateway has checked it, so one of the two trusted machines errs.
+                // Its gateway has checked it, so one of the two trusted machines errs. The hop is bad all the same.
                 Some(Err(BadSignature)) => {
                     findings.doubt_pair(stage, stages);
+                    findings.divergence = Some(WRONG);
                     Outcome::Unseen
                 }
                 None => self
@@ -62,15 +68,20 @@ impl Auditor {
         findings.unopened = findings.unopened.union(gathered.unopened);
         findings.withheld = findings.withheld.union(gathered.withheld);
         findings.late = gathered.late;
+        let route_bound = self.route_bound(job, gathered.tensor(0), route_bound);
         // After a hit the answer is tainted anyway, and its moving would be held against the honest.
-        if job.scope.answer && findings.hits().is_empty() && own.end == stages {
+        if job.scope.answer && !findings.taints() && own.end == stages {
             let ends = expected.as_mut().zip(gathered.tensor(stages));
             findings.divergence = ends
-                .map(|(expected, y)| expected.divergence(&y.unpack(), job.answer_from as usize));
+                .map(|(expected, y)| test_answer(job, expected, route_bound.as_ref(), &y.unpack()));
         }
         let residual = last_error.filter(|it| it.0.position() + 1 == own.end).map(|it| it.1);
         let inferred = gathered.tensor(own.end).filter(|_| !has_last_output).cloned();
-        let baton = self.hand_on(job, expected, Baton { residual, inferred, ..Baton::default() });
+        let baton = self.hand_on(
+            job,
+            expected,
+            Baton { route_bound, residual, inferred, ..Baton::default() },
+        );
         Some((findings, PartEnd { baton, cached_rows: 0, lost: gathered.lost }))
     }
 
@@ -120,6 +131,24 @@ impl Auditor {
         Some(Expected::resume(self.model_of(job)?, start, first).for_classes(classes))
     }
 
+    /// The stand-in's bound, from the session's `input` or else what was `handed_on`, to the end of this part. Only a
+    /// recheck needs it: the stand-in has no words to choose, so an answer whose hops all pass is right.
+    fn route_bound(
+        &self,
+        job: &AuditJob,
+        input: Option<&Tensor>,
+        handed_on: Option<RouteBound>,
+    ) -> Option<RouteBound> {
+        let is_needed = job.scope.answer && job.scope.is_recheck();
+        let model = self.model_of(job).filter(|it| is_needed && it.language().is_none())?;
+        let own = job.part.stages.clone();
+        let mut bound = if own.start == 0 { RouteBound::new(&input?.unpack()) } else { handed_on? };
+        for position in own {
+            bound.pass(model, position, job.trail.ticket.route.get(position)?.class);
+        }
+        Some(bound)
+    }
+
     /// Takes the run from tokens to the end of this part, if a later one needs it, and seals `baton`.
     fn hand_on(&self, job: &AuditJob, expected: Option<Expected>, mut baton: Baton) -> Bytes {
         if job.part.is_last || job.part.stages.end == self.node.pool.stages {
@@ -153,4 +182,21 @@ impl Auditor {
             before,
         ))
     }
+}
+
+/// The test of an answer by its ends: the [divergence](Findings::divergence) of the last stage's output `y`.
+fn test_answer(
+    job: &AuditJob,
+    expected: &mut Expected,
+    route_bound: Option<&RouteBound>,
+    y: &Matrix,
+) -> f32 {
+    let is_wrong = match route_bound {
+        _ if job.trail.ticket.route.iter().all(|it| it.class == Class::Exact) => {
+            expected.differs_from(y)
+        }
+        Some(bound) => bound.drift(y) > 1.0,
+        None => return expected.divergence(y, job.answer_from as usize),
+    };
+    if is_wrong { WRONG } else { 0.0 }
 }

@@ -267,6 +267,8 @@ pub(crate) struct Audits {
     pub(crate) hits: StageSet,
     /// Its effect on the answer was tested, and passed.
     pub(crate) answer_passed: bool,
+    /// It was tested, and failed.
+    pub(crate) answer_is_wrong: bool,
     pub(crate) is_tainted: bool,
     /// The volunteers that were reported for not opening it.
     pub(crate) unopened: StageSet,

@@ -51,7 +51,7 @@ pub use self::turns::{HAND_ON_WITHIN_MS, MovedTurn, Unmoved};
 use self::{caches::CacheLine, turns::Turns};
 use crate::{
     attempts::{Departure, Ended},
-    audits::{Durations, OpenDraws, Postponed, Queue, draw::Draw},
+    audits::{Durations, Ends, OpenDraws, Postponed, Queue, draw::Draw},
     crowding::Crowding,
     holdings::Holdings,
     log::Log,
@@ -136,8 +136,9 @@ pub struct Dispatcher {
     /// The hops that a stop has cast doubt on, and that have yet to pass, by attempt.
     doubted: BTreeMap<u64, StageSet>,
     postponed: Postponed,
-    /// The hops of the recheck that the latest findings have called for, and whether it can stop anybody.
-    new_recheck: Option<(StageSet, bool)>,
+    /// The hops of the recheck that the latest findings have called for, whether it can stop anybody, and what
+    /// is known of its answer.
+    new_recheck: Option<(StageSet, bool, Ends)>,
     lost_rechecks: lost_rechecks::LostRechecks,
     turns: Turns,
 }

@@ -25,7 +25,7 @@ mod uplink;
 mod volunteers;
 
 pub use attempts::{CheckError, Departure, Ending, Payload};
-pub use audits::{Ask, AuditOrder, Conclusion, Gathering, Passes};
+pub use audits::{Ask, AuditOrder, Conclusion, Ends, Gathering, Passes};
 pub use backlog::Backlog;
 pub use cache::{CLAIMS_EVERY_MS, CacheClaim, CacheSizes};
 pub use clock::{ABSENCES_EVERY_MS, Clock, GIVE_UP_MS};

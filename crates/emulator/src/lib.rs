@@ -15,7 +15,7 @@ use std::{
 
 pub use arithmetic::{Arithmetic, Fusion, Order};
 pub use cheap::with_weight_bits;
-use hearthmesh_audit::{Block, Dither, RowBound, Shadow, StandIn, Transformer};
+use hearthmesh_audit::{Block, Dither, Shadow, StandIn, Transformer};
 use hearthmesh_engine::Backend;
 use hearthmesh_model::{Class, Matrix, Tensor, language::Cache};
 use rand::Rng;
@@ -67,13 +67,7 @@ pub trait Emulate: Block {
                 output,
             };
         };
-        // A row that overflows the class has no forecast.
-        let mut stored = x.clone();
-        class.round(stored.values_mut());
-        let bounds = StandIn::new(weights.clone()).usual_bounds(&stored, class.or_fp32());
-        let output = bounds.iter().flat_map(RowBound::reference).map(|y| *y as f32).collect();
-        let [output, limits] = [output, bounds.iter().flat_map(RowBound::limits).collect()]
-            .map(|values| Matrix::new(x.width(), values).expect("the input's shape"));
+        let (output, limits) = StandIn::new(weights.clone()).forecast(x, class);
         Forecast { output, limits }
     }
 

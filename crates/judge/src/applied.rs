@@ -83,8 +83,10 @@ impl Applied {
         let later = own.sequels.iter().filter(|it| it.0 > id.sequence);
         let sequels = later.map(|it| it.1.clone()).collect();
         let arrival = Arrival { heard_ms: own.heard_ms, is_early: is_early(id.sequence), sequels };
-        let told =
-            batch.reports.iter().filter(|it| matches!(it, Report::Shown(..) | Report::Withheld(_)));
+        let told = batch
+            .reports
+            .iter()
+            .filter(|it| matches!(it, Report::Shown(..)) || it.withholder().is_some());
         own.sequels.extend(told.take(SEQUELS_KEPT).map(|it| (id.sequence, it.clone())));
         own.sequels.retain(|it| is_early(it.0));
         all.push_front(own);

@@ -157,6 +157,7 @@ impl Judge {
                 Report::Erased(volunteer) => self.note_erased(*volunteer),
                 Report::Shown(..)
                 | Report::Withheld(_)
+                | Report::Spoilt(_)
                 | Report::Absent(_)
                 | Report::AnswerUpdates(..)
                 | Report::Edition(_)
@@ -182,8 +183,11 @@ impl Judge {
             {
                 record.quarantine.handle_shown(request);
             }
-            if let Report::Withheld(volunteer) = *report
-                && self.records.get_mut(volunteer).is_some_and(|it| it.quarantine.handle_withheld())
+            // Up to version 3, silence was proof enough.
+            let is_spoilt = matches!(report, Report::Spoilt(_)) || self.rules() < Rules::V4;
+            if let Some(volunteer) = report.withholder()
+                && let Some(record) = self.records.get_mut(volunteer)
+                && record.quarantine.handle_withheld(is_spoilt)
             {
                 self.membership.stop(volunteer, self.clock.date_ms);
             }
@@ -381,6 +385,7 @@ impl Judge {
 
     /// Failing to open is never blame: honest disks die too.
     fn weigh_silence(&mut self, audit: &Audit) {
+        let rules = self.rules();
         let mut silent = audit.findings.unopened.union(audit.findings.withheld);
         for stage in audit.findings.withheld.iter() {
             if let Some(next) = stage.next(audit.route.len()) {
@@ -392,7 +397,7 @@ impl Judge {
             if let Some(record) = self.records.get_mut(audit.route[stage.position()]) {
                 let is_witnessed = audit.findings.is_witnessed(stage)
                     && !audit.findings.recomputed().contains(stage);
-                record.quarantine.handle_unopened(audit.request, is_witnessed);
+                record.quarantine.handle_unopened(audit.request, is_witnessed, rules);
             }
         }
     }
@@ -479,7 +484,11 @@ fn audits(batch: &Batch) -> impl Iterator<Item = &Audit> {
 
 /// Whether `report` may tell what came of a silence in `batch`.
 fn is_sequel(report: &Report, batch: &Batch) -> bool {
-    let (Report::Shown(volunteer, _) | Report::Withheld(volunteer)) = report else { return false };
+    let (Report::Shown(volunteer, _) | Report::Withheld(volunteer) | Report::Spoilt(volunteer)) =
+        report
+    else {
+        return false;
+    };
     audits(batch).any(|Audit { route, findings, .. }| {
         route.contains(volunteer) && !findings.unopened.union(findings.withheld).is_empty()
     })

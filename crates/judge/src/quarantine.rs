@@ -7,14 +7,10 @@
 //! - While a term waits for a place, it is in `exact` for the users whose requests led to it, and for all if those are
 //!   several. So filling the places shelters no push, and one user sends nobody's requests there but its own.
 
-use hearthmesh_protocol::{Audit, Cause, Orders, RequestId, Whose};
+use hearthmesh_protocol::{Audit, Cause, Orders, RequestId, Rules, Whose};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    UNSETTLED_MAX,
-    coverage::PROMISED_REQUESTS,
-    stops::{Stop, Stops},
-};
+use crate::{UNSETTLED_MAX, coverage::PROMISED_REQUESTS, stops::Stops};
 
 /// A first term, and a case after its last hit. Audits reach the ledger out of order, so it allows
 /// for as many as can be unsettled on top of what promise 2 asks.
@@ -89,10 +85,10 @@ pub(crate) struct Claim {
 impl Quarantine {
     /// Starts a term for failing to open, or starts the running one over. One lost disk fails many
     /// openings, and is one offence.
-    pub fn handle_unopened(&mut self, request: RequestId, is_witnessed: bool) {
+    pub fn handle_unopened(&mut self, request: RequestId, is_witnessed: bool, rules: Rules) {
         if self.unopened_left == 0 {
+            self.stops.begin_term_for_silence(self.silence == Silence::Withheld, rules);
             (self.unshown, self.silence) = (Some(Vec::new()), Silence::Open);
-            self.stops.silence = Stop::default();
         }
         self.stops.silence.is_witnessed |= is_witnessed;
         self.unshown.take_if(|unshown| unshown.len() == UNSHOWN_MAX);
@@ -119,11 +115,14 @@ impl Quarantine {
             && self.unshown.as_ref().is_none_or(|unshown| unshown.contains(&request))
     }
 
-    /// One of them never will. Returns whether it is the term's first: the later hops are all checked.
-    pub fn handle_withheld(&mut self) -> bool {
+    /// One of them never will, and maybe its answer `is_spoilt`. Returns whether it is the term's first: the later
+    /// hops are all checked.
+    pub fn handle_withheld(&mut self, is_spoilt: bool) -> bool {
         let is_first = std::mem::replace(&mut self.silence, Silence::Withheld) != Silence::Withheld;
         self.look_backs += u32::from(is_first);
-        self.stops.silence.is_due |= is_first && self.unopened_left > 0;
+        if self.unopened_left > 0 {
+            self.stops.handle_withheld(is_first, is_spoilt);
+        }
         is_first
     }
 
@@ -166,7 +165,7 @@ impl Quarantine {
         };
         self.look_backs += u32::from(is_new);
         if is_new {
-            self.stops.exact = Stop { is_due: true, is_witnessed: false };
+            self.stops.begin_term_in_exact();
         }
         is_new
     }
@@ -272,6 +271,6 @@ impl Quarantine {
 
     /// Whether there is anything to remember.
     pub fn has_past(&self) -> bool {
-        self.doublings > 0 || self.case.is_some()
+        self.doublings > 0 || self.case.is_some() || self.stops.has_past()
     }
 }

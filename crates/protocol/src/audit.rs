@@ -68,7 +68,8 @@ pub struct Findings {
     pub withheld: StageSet,
     /// Those that kept the audit waiting. For the gateway's routing alone.
     pub late: StageSet,
-    /// The largest KL divergence of a token's distribution from the reference's, if that was tested.
+    /// The largest KL divergence of a token's distribution from the reference's, if that was tested. It is
+    /// `f32::MAX` for an answer that is wrong otherwise: in `exact` by a bit, or on the stand-in beyond its route's bound.
     pub divergence: Option<f32>,
     /// The ledger counts no hit without these.
     pub attestations: Vec<Attestation>,
@@ -230,7 +231,9 @@ impl Findings {
         self.unopened = self.unopened.union(unopened);
         self.withheld = self.withheld.union(withheld);
         self.late = self.late.union(late);
-        self.divergence = divergence;
+        if !self.moved_answer() {
+            self.divergence = divergence;
+        }
     }
 
     /// The stages with a hit.
@@ -253,9 +256,9 @@ impl Findings {
         self.stages_where(|outcome| outcome.reading().is_some())
     }
 
-    /// Whether the answer that came of these hops is to be distrusted.
+    /// Whether the answer that came of these hops is to be distrusted. Silence is no proof of that.
     pub fn taints(&self) -> bool {
-        !self.hits().union(self.withheld).is_empty() || self.moved_answer()
+        !self.hits().is_empty() || self.moved_answer()
     }
 
     /// Whether `hop` was asked for and not shown, or else is clean and in `exact`, as a pusher's in its term.

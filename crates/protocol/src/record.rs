@@ -107,6 +107,8 @@ pub enum Observation {
     Erased,
     /// The hops of a silence are to be asked for again. It has a subject for each stage, as an audit has.
     Recheck(Recheck),
+    /// A hop of a wrong answer will never be shown.
+    Spoilt,
 }
 
 /// A run's totals of hops begun, at some volunteers.

@@ -71,7 +71,7 @@ pub enum Report {
     Audit(Audit),
     /// A volunteer has shown, late, a hop that it was reported for withholding. It had only been down.
     Shown(VolunteerId, RequestId),
-    /// It has not, though it was asked again and given time.
+    /// It has not, though it was asked again and given time. That stops it, and is published only if it was stopped so before.
     Withheld(VolunteerId),
     /// Only format 1 has these. Something happened to these answers after their receipts' ids were made. Those with serials
     /// below the number are past the retention window.
@@ -102,6 +102,8 @@ pub enum Report {
     Epoch(Option<Epoch>),
     /// Some hops of this route are to be asked for again.
     Recheck(Route, Recheck),
+    /// As [`Withheld`](Self::Withheld), but the answer was wrong, and nothing else explains that. So the stop is published.
+    Spoilt(VolunteerId),
 }
 
 /// Counts of one volunteer's hops.
@@ -228,6 +230,7 @@ impl Report {
             Self::Leave(id)
             | Self::Shown(id, _)
             | Self::Withheld(id)
+            | Self::Spoilt(id)
             | Self::Erased(id)
             | Self::Absent(id) => _ = ids.insert(*id),
             Self::Enrol(_)
@@ -259,6 +262,7 @@ impl Report {
             Self::Leave(id)
             | Self::Shown(id, _)
             | Self::Withheld(id)
+            | Self::Spoilt(id)
             | Self::Erased(id)
             | Self::Absent(id) => *id = new(*id),
             Self::Enrol(_)
@@ -275,12 +279,20 @@ impl Report {
         }
     }
 
+    /// The volunteer that it stops for a hop that never will be shown.
+    pub fn withholder(&self) -> Option<VolunteerId> {
+        match *self {
+            Self::Withheld(id) | Self::Spoilt(id) => Some(id),
+            _ => None,
+        }
+    }
+
     /// Whether it can lead to a verdict or change who gets work. Such a report is sent at once, and
     /// is the last to be dropped from a full disk.
     pub fn is_urgent(&self) -> bool {
         match self {
             Self::Audit(Audit { findings, .. }) => {
-                findings.taints() || !findings.unopened.is_empty()
+                findings.taints() || !findings.unopened.union(findings.withheld).is_empty()
             }
             Self::Begun(_) | Self::Follows(..) | Self::EndedAfter(_) => false,
             _ => true,

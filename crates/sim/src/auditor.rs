@@ -83,22 +83,23 @@ pub async fn examine(world: &World, auditor: &Node, trail: Trail, scope: Scope) 
         let outcome = match work {
             Work::Right => Outcome::Within(Reading::default()),
             Work::Wrong => Outcome::Beyond { drift: 2.0, row_proof: trail.row_proof(stage).into() },
-            Work::Withheld => Outcome::Unseen,
+            Work::Withheld | Work::Spoilt => Outcome::Unseen,
         };
         let finding = Finding { stage, outcome };
         let sign = || Attestation::new(&auditor.identity, &finding, trail.request, volunteer.key);
         match work {
             Work::Right => world.log(Event::Passed(trail.hop(stage))),
             Work::Wrong => findings.attestations.push(sign()),
-            Work::Withheld => {
+            Work::Withheld | Work::Spoilt => {
                 findings.witnessed.push(sign());
                 findings.doubt_pair(stage, STAGES);
             }
         }
         findings.hops.push(finding);
     }
-    let is_sound = trail.hops.iter().all(|(_, work)| *work == Work::Right);
-    findings.divergence = (scope.answer && is_sound).then_some(0.0);
+    let has = |work| trail.hops.iter().any(|hop| hop.1 == work);
+    let nats = if has(Work::Spoilt) { f32::MAX } else { 0.0 };
+    findings.divergence = (scope.answer && !has(Work::Wrong)).then_some(nats);
     if scope.due {
         auditor.passes.borrow_mut().note(trail.request, findings.cleared());
     }

@@ -127,7 +127,7 @@ pub enum Event {
         volunteer: PublicKey,
         news: News,
     },
-    /// The hop's output went into the answer. It `is_sound` if it is right, and would be shown to an auditor.
+    /// The hop's output went into the answer. It `is_sound` if it is right, whether or not an auditor would be shown it.
     Served {
         answer: Answer,
         hop: Hop,

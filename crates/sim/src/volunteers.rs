@@ -39,7 +39,7 @@ pub enum Conduct {
     Cheats(f64),
     /// It alters every hop of a gateway that has no majority, so that all of its hits have to wait.
     CheatsInOutages,
-    /// It does not show some of its hops.
+    /// It does not show some of its hops, and has spoilt half of those.
     Withholds,
 }
 
@@ -58,8 +58,10 @@ pub enum Arrival {
 pub enum Work {
     Right,
     Wrong,
-    /// No auditor will be shown it.
+    /// It is right, and no auditor will be shown it.
     Withheld,
+    /// Nor this one, which makes its answer wrong.
+    Spoilt,
 }
 
 impl Volunteer {
@@ -116,7 +118,9 @@ impl Volunteer {
             }
             Conduct::Cheats(share) if rng.random_bool(share) => Work::Wrong,
             Conduct::CheatsInOutages if !has_majority => Work::Wrong,
-            Conduct::Withholds if rng.random_bool(0.2) => Work::Withheld,
+            Conduct::Withholds if rng.random_bool(0.2) => {
+                one_of(&[Work::Withheld, Work::Spoilt], rng)
+            }
             _ => Work::Right,
         }
     }

@@ -4,6 +4,7 @@
 //! rows stand alone, and a row that the usual error does not clear meets the [`Reach`], not shadows.
 
 mod reach;
+mod route;
 mod slope;
 mod usual;
 
@@ -18,8 +19,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::reach::Reach;
-pub use self::slope::{Slope, sigmoid};
 use self::usual::{SINGLE_VALUE_SHARE, Trace, joined, scales, stored, usual_drift};
+pub use self::{
+    route::RouteBound,
+    slope::{Slope, sigmoid},
+};
 use crate::{Block, Bound, Hit, Measurement, RowBound, calibration};
 
 /// The calibration's rows are so small that the usual error is the branch's, and not the residual's.
@@ -89,6 +93,18 @@ impl StandIn {
         let bounds = bounds.collect();
         assert_intact(self.calibrated());
         bounds
+    }
+
+    /// The reference, to within a small part of the noise bound, and the [limits](RowBound::limits) of its values.
+    pub fn forecast(&self, x: &Matrix, class: Class) -> (Matrix, Matrix) {
+        // A row that overflows the class has no forecast.
+        let mut stored = x.clone();
+        class.round(stored.values_mut());
+        let bounds = self.usual_bounds(&stored, class.or_fp32());
+        let output = bounds.iter().flat_map(RowBound::reference).map(|y| *y as f32).collect();
+        [output, bounds.iter().flat_map(RowBound::limits).collect()]
+            .map(|values| Matrix::new(x.width(), values).expect("the input's shape"))
+            .into()
     }
 }
 

@@ -1,5 +1,6 @@
 //! A real auditor on loopback, with the test in the place of the gateway and the volunteers.
 
+mod ends;
 mod from_tokens;
 mod redo;
 
@@ -264,7 +265,7 @@ async fn a_silent_route_cannot_pass_for_an_auditor_that_is_cut_off() {
 
     rig.join(Identity::generate(), Opening::default()).await;
     let findings = rig.audit(&tensors).await.expect("it reaches a bystander");
-    assert!(findings.taints() && findings.unopened == StageSet::first(STAGES_DEFAULT));
+    assert!(!findings.withheld.is_empty() && findings.unopened == StageSet::first(STAGES_DEFAULT));
 }
 
 #[tokio::test]
@@ -276,7 +277,7 @@ async fn what_another_auditor_has_fetched_counts_only_if_it_is_what_was_signed()
     let mut job = rig.job(&tensors);
     job.part.shown = Shown(right.into_iter().map(Some).collect());
     let (findings, _) = rig.call(job.clone()).await.unwrap();
-    assert!(findings.taints() && findings.recomputed() == StageSet::first(3));
+    assert!(!findings.withheld.is_empty() && findings.recomputed() == StageSet::first(3));
 
     job.part.shown = Shown(tensors.into_iter().map(Some).collect());
     assert_eq!(rig.call(job).await.unwrap().0.hits(), StageSet::at(3..4));
@@ -470,7 +471,7 @@ async fn signed_hashes_alone_show_who_altered_an_exact_route() {
             let blamed = cheater.filter(|_| class == Class::Exact).and_then(Stage::at);
             assert_eq!(findings.hits(), blamed.into_iter().collect(), "{class}, {cheater:?}");
             assert_eq!(findings.attestations.len(), blamed.iter().count());
-            assert_eq!(findings.taints(), cheater.is_some());
+            assert_eq!(findings.taints() || !findings.withheld.is_empty(), cheater.is_some());
             assert_eq!(findings.cleared() == StageSet::first(STAGES_DEFAULT), cheater.is_none());
             for hop in &findings.hops {
                 let Outcome::Beyond { drift, row_proof } = &hop.outcome else { continue };

@@ -2,6 +2,7 @@
 
 pub(crate) mod draw;
 mod durations;
+mod ends;
 mod gathering;
 mod open_draws;
 mod order;
@@ -11,6 +12,7 @@ mod recheck;
 mod sequel;
 
 pub(crate) use durations::Durations;
+pub use ends::Ends;
 pub use gathering::{Ask, Gathering};
 pub(crate) use open_draws::OpenDraws;
 pub use open_draws::Passes;

@@ -2,15 +2,15 @@
 //!
 //! Invariants:
 //! - No hop is reported twice, so none counts twice.
-//! - A taint is final, so silence alone never taints here: it leads to a [recheck](super::rechecks).
-//!   Only the label waits for that. The holders are reported at once, and the attempt settles.
+//! - Silence never taints an answer that is out: it leads to a [recheck](super::postponed), which tests the answer's
+//!   [ends](super::ends). Only the label waits for that. The holders are reported at once, and the attempt settles.
 //! - No volunteer can make a full check end with nothing said. If it does not show a tensor that it must
 //!   still hold, it is reported and the answer is unverified. For an older one the check only fails, and
 //!   says so; as it does if the holders were gone before it began, and so cannot have gone because of it.
 
 use hearthmesh_protocol::{Cause, Findings, Outcome, Stage, StageSet, message::Scope};
 
-use super::recheck::Recheck;
+use super::{ends::Ends, recheck::Recheck};
 use crate::attempts::{CheckError, Ended, FullCheck};
 
 /// The audit of an open draw is made again so often. The job itself may be what auditors fail on.
@@ -35,6 +35,8 @@ pub struct AuditOrder {
     pub(crate) failures: u8,
     /// If it is a sequel: the hop at which the audit from tokens stopped.
     pub(crate) behind: Option<Stage>,
+    /// Its scope is due only so that silence behind a hit is noted. Its attempt does not wait for it.
+    pub(crate) is_after_settling: bool,
 }
 
 /// The kinds of audit, in the order in which they are started.
@@ -72,6 +74,7 @@ impl AuditOrder {
             draw: None,
             failures: 0,
             behind: None,
+            is_after_settling: false,
         }
     }
 
@@ -89,16 +92,16 @@ impl AuditOrder {
         self.recheck.map_or(StageSet::NONE, |it| it.reported)
     }
 
-    /// Whether its answer is tainted if the recheck that it calls for finds a tensor withheld.
-    pub fn silence_taints(&self) -> bool {
-        Recheck::new(StageSet::NONE, self.cause).taints()
+    /// Whether promise 2 relies on it.
+    pub fn is_due(&self) -> bool {
+        self.scope.due && !self.is_after_settling
     }
 
     pub(crate) fn kind(&self) -> Kind {
         match self.scope {
             _ if self.cause == Cause::Asked => Kind::FullCheck,
             _ if self.failures > 0 => Kind::Again,
-            Scope { due: true, .. } => Kind::Due,
+            _ if self.is_due() => Kind::Due,
             Scope { patient: true, .. } => Kind::Recheck,
             _ => Kind::Older,
         }
@@ -106,13 +109,16 @@ impl AuditOrder {
 
     /// The recheck of the hops that its `findings` lack. After a hit it can only clear their volunteers,
     /// against whom a moved answer must not be held.
-    pub(crate) fn next_recheck(&self, findings: &Findings) -> Option<Self> {
+    pub(crate) fn next_recheck(&self, attempt: &Ended, findings: &Findings) -> Option<Self> {
         let is_wanted = match self.kind() {
-            Kind::Again | Kind::Due => !findings.withheld.is_empty(),
+            Kind::Again | Kind::Due | Kind::Older => {
+                self.scope.due && !findings.withheld.is_empty()
+            }
             Kind::FullCheck => !findings.unopened.is_empty(),
-            Kind::Recheck | Kind::Older => false,
+            Kind::Recheck => false,
         };
-        let (hops, answer) = (unseen(findings), self.scope.answer && findings.hits().is_empty());
+        let (hops, answer) =
+            (unseen(findings), Ends::of(attempt, findings.unopened).is_to_be_tested());
         let recheck = Recheck::new(findings.unopened, self.cause);
         (is_wanted && !hops.is_empty())
             .then(|| Self::recheck_of(self.serial, hops, answer, recheck))
@@ -134,6 +140,7 @@ impl AuditOrder {
             audits.hits = audits.hits.union(findings.hits());
             audits.unopened = audits.unopened.union(findings.unopened);
             audits.answer_passed |= findings.divergence.is_some() && !findings.moved_answer();
+            audits.answer_is_wrong |= findings.moved_answer();
         }
         if kind == Kind::FullCheck {
             let why = findings.map_or(CheckError::Unable, |_| why_unchecked(attempt));
@@ -141,10 +148,9 @@ impl AuditOrder {
         }
         let Some(findings) = findings else { return Conclusion::default() };
         // An answer that is still held can be dropped, and need not wait for a recheck.
-        let tainted = match self.scope.due && self.gate.is_empty() {
-            true => !findings.hits().is_empty() || findings.moved_answer(),
-            false => findings.taints() || !self.gate.without(attempt.audits.cleared).is_empty(),
-        };
+        let is_dropped = !self.gate.is_empty()
+            && !self.gate.without(attempt.audits.cleared).union(findings.withheld).is_empty();
+        let tainted = findings.taints() || is_dropped;
         attempt.audits.is_tainted |= tainted;
         Conclusion { tainted, checked: attempt.is_checked() }
     }

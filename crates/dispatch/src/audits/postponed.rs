@@ -5,7 +5,7 @@
 //!   were silent too, are there to be asked. While one is away the recheck waits, however long that takes.
 //! - Holders that are there wait for one that is away, whose output they need to compute theirs again. That ends after
 //!   [`ABSENCE_MAX_MS`], or one accomplice could leave and save any number of pairs from their stops.
-//! - Only a withheld hop of a drawn attempt taints. Any other that stays missing leaves its answer unverified.
+//! - A hop that stays missing leaves its answer unverified, unless the test of its [ends](super::ends) finds it wrong.
 //! - Playing dead gains nothing. The holders' term began with their first silence, their past is doubted
 //!   after [`ABSENCE_MAX_MS`], and they can come back and go again only [`RETURNS_MAX`] times.
 
@@ -87,7 +87,7 @@ impl Postponed {
             let mut recheck = *recheck;
             recheck.returns = recheck.returns.saturating_add(has_returned.into());
             (recheck.repeated_ms, recheck.paused_until_ms) = (Some(now_ms), None);
-            let answer = scope.answer && !audits.answer_passed && !audits.is_tainted;
+            let answer = scope.answer && audits.hits.is_empty();
             let hops = scope.hops.without(audits.cleared);
             !queue.push(AuditOrder::recheck_of(*serial, hops, answer, recheck), attempts)
         });

@@ -139,11 +139,6 @@ impl Recheck {
         })
     }
 
-    /// Whether a withheld hop taints the answer. Promise 2 asks for that only where the draw fell.
-    pub(crate) fn taints(&self) -> bool {
-        !matches!(self.origin, Cause::Asked | Cause::LookBack)
-    }
-
     /// Whether it stops its volunteer. No user can have that done by asking for a check.
     pub(crate) fn stops(&self) -> bool {
         self.origin != Cause::Asked

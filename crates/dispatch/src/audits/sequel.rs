@@ -6,6 +6,7 @@
 //! - A hit that turns out to be false has its sequel too, so that an auditor that errs hides no later hop.
 //! - A sequel covers every hop from the hit on, since a cheater may withhold its output. So
 //!   whoever shows its input is judged, and stands in for the next stage as the holder of its output.
+//! - Silence behind a hit starts a term while the hops must be held, whichever audit found that hit.
 
 use hearthmesh_protocol::{Cause, Findings, StageSet, message::Scope};
 
@@ -18,7 +19,7 @@ impl AuditOrder {
         let reached = findings.hops.iter().map(|hop| hop.stage).collect();
         let hops = self.scope.hops.without(reached);
         let cause = if self.kind() == Kind::FullCheck { Cause::LookBack } else { self.cause };
-        let scope = Scope::new(hops, hops, self.scope.due);
+        let scope = Scope::new(hops, hops, self.is_due());
         let behind = findings.hops.last().map(|hop| hop.stage);
         (self.scope.from_tokens && behind.is_some() && !hops.is_empty()).then_some(Self {
             scope,
@@ -44,6 +45,8 @@ impl AuditOrder {
         if !behind_hit.is_empty() {
             let hops = self.scope.hops.union(behind_hit).without(attempt.audits.hits);
             (self.scope.hops, self.scope.openers, self.scope.answer) = (hops, hops, false);
+            self.is_after_settling = self.kind() == Kind::Older;
+            self.scope.due |= self.is_after_settling;
         }
     }
 

@@ -5,7 +5,7 @@ use hearthmesh_protocol::{Audit, Cause, Findings, Outcome, Report, Stage, StageS
 use super::Dispatcher;
 use crate::{
     attempts::{CheckError, Departure, Ended, FullCheck, Payload, Retention},
-    audits::{AuditOrder, Conclusion, Kind, Missing, unseen},
+    audits::{AuditOrder, Conclusion, Ends, Kind, Missing, unseen},
 };
 
 impl Dispatcher {
@@ -18,7 +18,7 @@ impl Dispatcher {
     ) -> Conclusion {
         self.queue.end(order);
         self.new_recheck = None;
-        self.long_for_others.retain(|serial| *serial != order.serial || !order.scope.due);
+        self.long_for_others.retain(|serial| *serial != order.serial || !order.is_due());
         self.is_auditing(now_ms);
         let Some(attempt) = self.attempts.get_mut(order.serial) else {
             return Conclusion::default();
@@ -29,13 +29,15 @@ impl Dispatcher {
         if let FullCheck::UnderWay { was_held, .. } = &mut attempt.audits.full_check {
             *was_held &= attempt.departure.is_held(&self.volunteers);
         }
-        let is_extra = order.scope.due && self.draw.is_extra(order.serial);
+        let is_extra = order.is_due() && self.draw.is_extra(order.serial);
         if is_extra {
             attempt.audits.extra_ms = now_ms.saturating_sub(ended_ms);
         }
         if let Some(findings) = &mut findings {
             // Nobody was asked to keep it.
-            if is_extra && !attempt.departure.is_held(&self.volunteers) {
+            if (is_extra || !order.is_due() && order.scope.due)
+                && !attempt.departure.is_held(&self.volunteers)
+            {
                 (findings.unopened, findings.withheld) = (StageSet::NONE, StageSet::NONE);
             }
             order.weigh_silence(attempt, findings);
@@ -55,23 +57,31 @@ impl Dispatcher {
             let batch = self.outbox.push(now_ms, Report::Erased(id));
             self.volunteers.update(&[id], |_, it| it.reported_in = batch);
         }
-        let (ran, mut conclusion) = (attempt.ran(), order.conclude(attempt, findings.as_ref()));
-        if order.kind() == Kind::FullCheck
-            && self.full_check(order.serial) == Some(Err(CheckError::NotShown))
+        let (ran, conclusion) = (attempt.ran(), order.conclude(attempt, findings.as_ref()));
+        let next_recheck = findings.as_ref().and_then(|it| order.next_recheck(attempt, it));
+        let silent = next_recheck.unwrap_or(*order).reported();
+        let ends = Ends::of(attempt, silent);
+        // Nobody will ask again for a tensor that cannot be judged.
+        let is_undecided = !order.scope.due
+            && !attempt.audits.is_tainted
+            && findings.as_ref().is_some_and(|it| !it.withheld.is_empty());
+        if is_undecided
+            || order.kind() == Kind::FullCheck
+                && self.full_check(order.serial) == Some(Err(CheckError::NotShown))
         {
             self.write_off_one(order.serial);
         }
         if let Some(sequel) = sequel {
             self.queue.push(sequel, &mut self.attempts);
         }
-        if let Some(recheck) = findings.as_ref().and_then(|it| order.next_recheck(it)) {
-            self.new_recheck = recheck.recheck.map(|it| (recheck.scope.hops, it.stops()));
+        if let Some(recheck) = next_recheck {
+            self.new_recheck = recheck.recheck.map(|it| (recheck.scope.hops, it.stops(), ends));
             self.queue_recheck(now_ms, recheck);
         }
-        let withheld = self.end_recheck(now_ms, order, findings.as_ref(), &mut conclusion);
+        let withheld = self.end_recheck(now_ms, order, findings.as_ref());
 
         // A hit is price enough, and a route penalty would only delay the verdict.
-        let is_first = order.scope.due && order.cause != Cause::LookBack && !had_hit;
+        let is_first = order.is_due() && order.cause != Cause::LookBack && !had_hit;
         if is_first && findings.as_ref().is_none_or(|findings| findings.hits().is_empty()) {
             self.penalise_if_not_finite(now_ms, route, ending);
         }
@@ -90,7 +100,7 @@ impl Dispatcher {
                 }
                 self.report_findings(now_ms, order, findings);
             }
-            None if order.scope.due => {
+            None if order.is_due() => {
                 if audited {
                     self.write_off();
                 }
@@ -99,7 +109,7 @@ impl Dispatcher {
             None => {}
         }
         for stage in withheld.iter() {
-            self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
+            self.outbox.push(now_ms, ends.report(route[stage.position()]));
         }
         self.review_doubt(order.serial);
         conclusion
@@ -121,7 +131,6 @@ impl Dispatcher {
         now_ms: u64,
         order: &AuditOrder,
         findings: Option<&Findings>,
-        conclusion: &mut Conclusion,
     ) -> StageSet {
         let (Some(mut recheck), Some(attempt)) =
             (order.recheck, self.attempts.get_mut(order.serial))
@@ -135,16 +144,17 @@ impl Dispatcher {
         // With no auditor, nobody was asked.
         let awaited = recheck.reported.without(attempt.audits.cleared);
         let withheld = findings.filter(|it| !it.is_outdated).map_or(StageSet::NONE, |_| withheld);
-        conclusion.tainted |= recheck.taints() && !withheld.is_empty();
-        attempt.audits.is_tainted |= conclusion.tainted;
         if !unseen.is_empty() && !attempt.audits.is_tainted {
             self.write_off_one(order.serial);
         }
+        // The gateway may have dropped the answer by the next time.
+        let mut order = *order;
+        order.scope.answer &= findings.is_none_or(|it| it.divergence.is_none());
         if let Some(again) = recheck.after_failure(now_ms).filter(|_| findings.is_none()) {
-            self.postponed.push(now_ms, order, again, awaited);
+            self.postponed.push(now_ms, &order, again, awaited);
         } else if !away.is_empty() {
             recheck.input_wait = recheck.input_wait.after(now_ms, &missing);
-            self.postponed.push(now_ms, order, recheck, away);
+            self.postponed.push(now_ms, &order, recheck, away);
         }
         if recheck.stops() { withheld.intersection(recheck.reported) } else { StageSet::NONE }
     }

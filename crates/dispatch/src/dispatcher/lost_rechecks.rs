@@ -8,7 +8,7 @@ use hearthmesh_protocol::{
 use rustc_hash::FxHashMap;
 
 use super::Dispatcher;
-use crate::audits::{AuditOrder, InputWait, Lack, Missing, RETURNS_MAX, neighbours};
+use crate::audits::{AuditOrder, Ends, InputWait, Lack, Missing, RETURNS_MAX, neighbours};
 
 /// So many are under way at once: in all, and for one holder. That one may stall, and must leave room for others'.
 const UNDER_WAY_MAX: (usize, usize) = (64, 16);
@@ -42,16 +42,16 @@ struct Try {
 
 impl Dispatcher {
     /// If the findings of `order` have just called for a recheck, has the log keep that, with its [`job`](Recheck::job).
-    /// That is told whether the attempt is a canary's.
+    /// That is told whether the attempt is a canary's, and what is known of its answer.
     pub fn keep_recheck(
         &mut self,
         now_ms: u64,
         order: &AuditOrder,
-        job: impl FnOnce(bool) -> Option<AuditJob>,
+        job: impl FnOnce(bool, Ends) -> Option<AuditJob>,
     ) {
-        if let Some((hops, stops)) = self.new_recheck.take()
+        if let Some((hops, stops, ends)) = self.new_recheck.take()
             && let Some(attempt) = self.attempts.get(order.serial)
-            && let Some(job) = job(attempt.departure.payload.canary)
+            && let Some(job) = job(attempt.departure.payload.canary, ends)
         {
             let recheck =
                 Recheck { request: attempt.departure.request, hops, stops, job: encode(&job) };
@@ -100,21 +100,21 @@ impl Dispatcher {
         true
     }
 
-    /// Reports what has come of it, with no `findings` if no auditor could make it. Says whether both holders of some
-    /// tensor have withheld it.
+    /// Reports what has come of it, with no `findings` if no auditor could make it. The log has kept those `ends` with it.
     pub fn end_lost_recheck(
         &mut self,
         now_ms: u64,
         lost: &LostRecheck,
+        ends: Ends,
         findings: Option<Findings>,
-    ) -> bool {
+    ) {
         let LostRecheck { route, unshown, recheck } = lost;
         self.lost_rechecks.under_way.remove(&recheck.request);
         let Some((findings, this)) =
             findings.zip(self.lost_rechecks.tries.get_mut(&recheck.request))
         else {
             self.lost_rechecks.tries.remove(&recheck.request);
-            return false;
+            return;
         };
         let (cleared, hits) = (findings.cleared(), findings.hits());
         let shown = if recheck.hops.without(cleared).is_empty() { *unshown } else { cleared };
@@ -139,14 +139,13 @@ impl Dispatcher {
         this.input_wait = this.input_wait.after(this.began_ms, &missing);
         this.awaited = if is_deferred { away } else { StageSet::NONE };
         // The other holder of an end's outer tensor was the gateway that has gone.
-        let ends = StageSet::at(0..1).union(StageSet::at(route.len() - 1..route.len()));
-        let lack_only_that = ends.intersection(neighbours(findings.recomputed(), route.len()));
+        let outer = StageSet::at(0..1).union(StageSet::at(route.len() - 1..route.len()));
+        let lack_only_that = outer.intersection(neighbours(findings.recomputed(), route.len()));
         let withheld = withheld.without(lack_only_that);
         let stops = recheck.stops && !findings.is_outdated;
         let stopped = if stops { withheld.intersection(*unshown) } else { StageSet::NONE };
         for stage in stopped.iter() {
-            self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
+            self.outbox.push(now_ms, ends.after(&findings).report(route[stage.position()]));
         }
-        stopped.iter().filter_map(|it| it.previous()).any(|it| stopped.contains(it))
     }
 }

@@ -118,7 +118,7 @@ fn an_audit_that_nobody_could_make_is_made_once_an_auditor_is_back_and_blames_no
     assert!(!gateway.handle_findings(0, &again, Some(findings)).tainted);
     let blames = |report: &Report| match report {
         Report::Audit(it) => !it.findings.unopened.union(it.findings.withheld).is_empty(),
-        it => matches!(it, Report::Withheld(_)),
+        it => it.withholder().is_some(),
     };
     let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
     assert!(!reports.iter().any(blames), "its volunteers may have dropped the tensors since");

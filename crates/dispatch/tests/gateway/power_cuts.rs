@@ -1,8 +1,8 @@
-//! Honest volunteers go away together, and come back with their hops or without. Nobody cheats.
+//! Volunteers go away together, and come back with their hops or without. Unless a test says so, nobody cheats.
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::AuditOrder;
+use hearthmesh_dispatch::{AuditOrder, Ends};
 use hearthmesh_protocol::{
     ABSENCE_MAX_MS, Change, Finding, Findings, LostRecheck, Outcome, Recheck, Report, RequestId,
     Stage, StageSet, VolunteerId,
@@ -17,6 +17,8 @@ struct Street {
     away: StageSet,
     /// Those that have lost every hop so far.
     blank: StageSet,
+    /// They have spoilt every answer of which they hide a hop.
+    is_wrong: bool,
     tainted: BTreeSet<u64>,
     checked: BTreeSet<u64>,
     reports: Vec<Report>,
@@ -25,7 +27,28 @@ struct Street {
 impl Street {
     fn new(seed: u8) -> Self {
         let (away, blank, tainted, checked, reports) = Default::default();
-        Self { pool: Pool::new(1, 1, seed), away, blank, tainted, checked, reports }
+        Self {
+            pool: Pool::new(1, 1, seed),
+            away,
+            blank,
+            is_wrong: false,
+            tainted,
+            checked,
+            reports,
+        }
+    }
+
+    fn with(is_wrong: bool) -> Self {
+        Self { is_wrong, ..Self::new(1) }
+    }
+
+    /// The answer is tainted and the stops are to be published if it is wrong. Otherwise it is only unverified.
+    fn assert_outcome_of_silence(&mut self, serial: u64) {
+        assert_eq!(self.tainted, self.is_wrong.then_some(serial).into_iter().collect());
+        assert!(self.is_wrong || self.pool.gateways[0].poll_written_off().contains(&serial));
+        let spoilers = self.named(|it| if let Report::Spoilt(id) = it { Some(*id) } else { None });
+        assert!(!self.withheld().is_empty());
+        assert_eq!(spoilers, if self.is_wrong { self.withheld() } else { Vec::new() });
     }
 
     fn set_away(&mut self, away: StageSet) {
@@ -55,6 +78,9 @@ impl Street {
         }
         if order.scope.is_recheck() {
             findings.lost = Stage::all(8).filter(|it| is_lost(*it)).collect();
+        }
+        if self.is_wrong && order.scope.answer && findings.recomputed() != order.scope.hops {
+            findings.divergence = Some(0.4);
         }
         findings
     }
@@ -94,7 +120,7 @@ impl Street {
     }
 
     fn withheld(&self) -> Vec<VolunteerId> {
-        self.named(|it| if let Report::Withheld(id) = it { Some(*id) } else { None })
+        self.named(Report::withholder)
     }
 
     fn absent(&self) -> Vec<VolunteerId> {
@@ -124,7 +150,10 @@ fn pair() -> StageSet {
 
 /// The pair goes just before it is asked to open a drawn attempt, whose serial is given.
 fn cut_off_pair() -> (Street, u64) {
-    let mut street = Street::new(1);
+    cut_off_pair_of(Street::new(1))
+}
+
+fn cut_off_pair_of(mut street: Street) -> (Street, u64) {
     let serial = street.pool.attempt(0, CANARY).unwrap().serial;
     street.set_away(pair());
     street.audit();
@@ -153,16 +182,18 @@ fn one_that_is_back_need_not_wait_for_its_neighbour() {
 }
 
 #[test]
-fn a_pair_that_is_back_and_shows_nothing_is_stopped_and_its_drawn_answer_is_tainted() {
-    let (mut street, serial) = cut_off_pair();
-    street.blank = pair();
-    street.set_away(StageSet::only(stage(4)));
-    street.audit();
-    assert!(street.tainted.is_empty() && street.withheld().is_empty(), "the other may have it");
-    street.set_away(StageSet::NONE);
-    street.audit();
-    assert_eq!(street.tainted, [serial].into());
-    assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
+fn a_pair_that_is_back_and_shows_nothing_is_stopped_and_its_drawn_answer_is_tainted_if_wrong() {
+    for is_wrong in [false, true] {
+        let (mut street, serial) = cut_off_pair_of(Street::with(is_wrong));
+        street.blank = pair();
+        street.set_away(StageSet::only(stage(4)));
+        street.audit();
+        assert!(street.withheld().is_empty(), "the other may have it");
+        street.set_away(StageSet::NONE);
+        street.audit();
+        street.assert_outcome_of_silence(serial);
+        assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
+    }
 }
 
 #[test]
@@ -178,16 +209,18 @@ fn a_pair_that_stays_away_has_its_past_doubted_once_and_can_still_show_its_hops(
 
 #[test]
 fn a_pair_that_goes_again_whenever_it_is_asked_is_stopped_at_its_third_return() {
-    let (mut street, serial) = cut_off_pair();
-    for returns in 1..=3 {
-        assert!(street.withheld().is_empty(), "after {returns}");
-        street.set_away(StageSet::NONE);
-        street.pool.sync_all();
-        street.set_away(pair());
-        street.audit();
+    for is_wrong in [false, true] {
+        let (mut street, serial) = cut_off_pair_of(Street::with(is_wrong));
+        for returns in 1..=3 {
+            assert!(street.withheld().is_empty(), "after {returns}");
+            street.set_away(StageSet::NONE);
+            street.pool.sync_all();
+            street.set_away(pair());
+            street.audit();
+        }
+        street.assert_outcome_of_silence(serial);
+        assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
     }
-    assert_eq!(street.tainted, [serial].into());
-    assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
 }
 
 #[test]
@@ -205,23 +238,25 @@ fn those_who_have_lost_their_hops_wait_for_the_one_before_them_to_compute_its_ow
 }
 
 /// Stage 2 goes, and the three behind it are there and show nothing.
-fn behind_an_absent_one() -> (Street, u64) {
-    let mut street = Street::new(1);
+fn behind_an_absent_one(is_wrong: bool) -> (Street, u64) {
+    let mut street = Street::with(is_wrong);
     let serial = street.pool.attempt(0, CANARY).unwrap().serial;
     street.blank = StageSet::at(2..5);
     street.set_away(StageSet::only(stage(2)));
     street.audit();
     street.wait(ABSENCE_MAX_MS - 1_000);
-    assert!(street.tainted.is_empty() && street.withheld().is_empty());
+    assert!(street.withheld().is_empty());
     (street, serial)
 }
 
 #[test]
 fn an_accomplice_that_stays_away_saves_no_pair_behind_it_from_its_stop() {
-    let (mut street, serial) = behind_an_absent_one();
-    (0..3).for_each(|_| street.wait(1_000));
-    assert_eq!(street.tainted, [serial].into());
-    assert_eq!(street.withheld(), [3, 4, 5].map(|it| seat(it, 0)));
+    for is_wrong in [false, true] {
+        let (mut street, serial) = behind_an_absent_one(is_wrong);
+        (0..3).for_each(|_| street.wait(1_000));
+        street.assert_outcome_of_silence(serial);
+        assert_eq!(street.withheld(), [3, 4, 5].map(|it| seat(it, 0)));
+    }
 }
 
 /// Three lose power for an hour, and the first of them is the last to be back.
@@ -255,30 +290,36 @@ fn an_heirs_wait_too_begins_only_then() {
 
 #[test]
 fn an_accomplice_that_the_pool_forgets_saves_no_pair_either() {
-    let (mut street, serial) = behind_an_absent_one();
-    street.pool.roster.apply(Change::Seat(stage(2), Default::default(), None));
-    street.pool.roster.apply(Change::Forget(seat(2, 0)));
-    (0..3).for_each(|_| street.wait(100));
-    assert_eq!(street.tainted, [serial].into());
+    for is_wrong in [false, true] {
+        let (mut street, serial) = behind_an_absent_one(is_wrong);
+        street.pool.roster.apply(Change::Seat(stage(2), Default::default(), None));
+        street.pool.roster.apply(Change::Forget(seat(2, 0)));
+        (0..3).for_each(|_| street.wait(100));
+        street.assert_outcome_of_silence(serial);
+    }
 }
 
 /// The tensor between stages 3 and 4 is shown, so the second pair lacks nothing to compute its own again.
 #[test]
 fn a_pair_that_has_its_input_waits_for_nobody() {
-    let mut street = Street::new(1);
-    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
-    street.blank = StageSet::at(2..5);
-    street.set_away(StageSet::only(stage(2)));
-    let order = street.pool.gateways[0].poll_audit().unwrap();
-    let findings = street.findings(&order);
-    street.pool.gateways[0].handle_findings(0, &order, Some(findings));
-    let recheck = street.pool.gateways[0].poll_audit().unwrap();
-    let lost = [stage(2), stage(4)].into_iter().collect();
-    let findings = Findings { lost, ..street.findings(&recheck) };
-    assert_eq!(recheck.serial, serial);
-    assert!(street.pool.gateways[0].handle_findings(0, &recheck, Some(findings)).tainted);
-    street.audit();
-    assert_eq!(street.withheld(), [seat(4, 0), seat(5, 0)]);
+    for is_wrong in [false, true] {
+        let mut street = Street::with(is_wrong);
+        let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+        street.blank = StageSet::at(2..5);
+        street.set_away(StageSet::only(stage(2)));
+        let order = street.pool.gateways[0].poll_audit().unwrap();
+        let findings = street.findings(&order);
+        let first = street.pool.gateways[0].handle_findings(0, &order, Some(findings));
+        street.tainted.extend(first.tainted.then_some(serial));
+        let recheck = street.pool.gateways[0].poll_audit().unwrap();
+        let lost = [stage(2), stage(4)].into_iter().collect();
+        let findings = Findings { lost, ..street.findings(&recheck) };
+        assert_eq!(recheck.serial, serial);
+        assert!(!street.pool.gateways[0].handle_findings(0, &recheck, Some(findings)).tainted);
+        street.audit();
+        street.assert_outcome_of_silence(serial);
+        assert_eq!(street.withheld(), [seat(4, 0), seat(5, 0)]);
+    }
 }
 
 /// Its own hop was judged, or was not asked for. The pair needs its output all the same.
@@ -301,13 +342,15 @@ fn an_honest_pair_waits_for_an_input_from_one_that_was_never_reported() {
 
 #[test]
 fn no_pair_that_is_there_hides_behind_another_that_is_away() {
-    let mut street = Street::new(1);
-    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
-    street.blank = pair();
-    street.set_away(StageSet::at(5..7));
-    street.audit();
-    assert_eq!(street.tainted, [serial].into());
-    assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
+    for is_wrong in [false, true] {
+        let mut street = Street::with(is_wrong);
+        let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+        street.blank = pair();
+        street.set_away(StageSet::at(5..7));
+        street.audit();
+        street.assert_outcome_of_silence(serial);
+        assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
+    }
 }
 
 #[test]
@@ -342,7 +385,7 @@ fn a_cut_under_more_draws_than_there_is_room_to_recheck_taints_none() {
 
 /// Any volunteers go, some lose their hops, and they come back in any order, amid look-backs and checks.
 #[test]
-fn whatever_the_order_only_a_drawn_answer_whose_tensor_is_lost_for_good_is_tainted() {
+fn whatever_the_order_no_right_answer_is_tainted_and_only_a_tensor_that_is_lost_for_good_stops() {
     for seed in 0..200 {
         let (mut street, mut rng) = (Street::new(seed), StdRng::seed_from_u64(seed.into()));
         let earlier = Vec::from_iter((0..30).map(|_| street.pool.smooth_attempt(REAL).0.serial));
@@ -363,7 +406,10 @@ fn whatever_the_order_only_a_drawn_answer_whose_tensor_is_lost_for_good_is_taint
         }
         let blank = street.blank;
         let is_lost = blank.iter().filter_map(Stage::previous).any(|it| blank.contains(it));
-        assert_eq!(street.tainted, if is_lost { drawn } else { BTreeSet::new() }, "seed {seed}");
+        assert!(street.tainted.is_empty(), "seed {seed}");
+        assert!(!street.reports.iter().any(|it| matches!(it, Report::Spoilt(_))), "seed {seed}");
+        let unverified = BTreeSet::from_iter(street.pool.gateways[0].poll_written_off());
+        assert!(!is_lost || unverified.is_superset(&drawn), "seed {seed}");
         let is_blank = |id: &VolunteerId| blank.contains(Stage::at(id.0 as usize).unwrap());
         assert!(street.withheld().iter().all(is_blank), "seed {seed}");
         assert!(street.in_a_term().iter().all(is_blank), "seed {seed}");
@@ -374,6 +420,10 @@ fn whatever_the_order_only_a_drawn_answer_whose_tensor_is_lost_for_good_is_taint
 impl Street {
     /// The leader offers the recheck of stages 3 and 4, whose gateway has gone. Gives what is reported, if it is made.
     fn inherit(&mut self) -> Option<Vec<Report>> {
+        self.inherit_with(Ends::Decisive)
+    }
+
+    fn inherit_with(&mut self, ends: Ends) -> Option<Vec<Report>> {
         self.pool.now_ms += 100;
         self.pool.sync_all();
         let (hops, route) = (StageSet::at(2..4), (1..=8).map(|it| seat(it, 0)).collect());
@@ -389,11 +439,26 @@ impl Street {
         let hops = hops.iter().map(|stage| Finding { stage, outcome: outcome.clone() }).collect();
         let silent = self.away.union(self.blank);
         let senders = silent.iter().filter(|it| it.next(8).is_some_and(|it| silent.contains(it)));
-        let findings = Findings { hops, lost: senders.collect(), ..Findings::default() };
-        let taints = gateway.end_lost_recheck(0, &lost, Some(findings));
-        let reports = gateway.poll_batch(u64::MAX, 0).map_or(Vec::new(), |it| it.reports);
-        assert_eq!(taints, matches!(reports[..], [Report::Withheld(_), Report::Withheld(_)]));
-        Some(reports)
+        let divergence = ends.is_to_be_tested().then_some(if self.is_wrong { 0.4 } else { 0.0 });
+        let findings =
+            Findings { hops, lost: senders.collect(), divergence, ..Findings::default() };
+        gateway.end_lost_recheck(0, &lost, ends, Some(findings));
+        Some(gateway.poll_batch(u64::MAX, 0).map_or(Vec::new(), |it| it.reports))
+    }
+}
+
+#[test]
+fn an_heir_says_that_a_pair_spoilt_an_answer_only_if_that_is_wrong_and_nothing_else_explains_it() {
+    for (ends, is_wrong, report) in [
+        (Ends::Spoilt, true, Report::Spoilt as fn(_) -> _),
+        (Ends::Decisive, true, Report::Spoilt),
+        (Ends::Decisive, false, Report::Withheld),
+        (Ends::Open, true, Report::Withheld),
+        (Ends::Moot, true, Report::Withheld),
+    ] {
+        let mut street = Street { blank: pair(), ..Street::with(is_wrong) };
+        street.set_away(StageSet::NONE);
+        assert_eq!(street.inherit_with(ends).unwrap(), [seat(3, 0), seat(4, 0)].map(report));
     }
 }
 
@@ -444,7 +509,7 @@ fn an_heir_stops_no_first_stage_for_a_tensor_whose_other_holder_was_the_gateway(
     let outcomes = [Outcome::Unseen, Outcome::Within(Default::default())];
     let hops =
         hops.iter().zip(outcomes).map(|(stage, outcome)| Finding { stage, outcome }).collect();
-    gateway.end_lost_recheck(0, &lost, Some(Findings { hops, ..Findings::default() }));
+    gateway.end_lost_recheck(0, &lost, Ends::Moot, Some(Findings { hops, ..Findings::default() }));
     assert_eq!(
         gateway.poll_batch(u64::MAX, 0).unwrap().reports,
         [Report::Shown(seat(2, 0), request)]
@@ -463,7 +528,7 @@ fn hops_that_can_no_longer_be_computed_stop_nobody_and_taint_nothing() {
         let findings = Findings { hops: hops.collect(), lost, is_outdated, ..Findings::default() };
         let conclusion = gateway.handle_findings(street.pool.now_ms, &order, Some(findings));
         street.wait(1_000);
-        assert_eq!([conclusion.tainted, !street.withheld().is_empty()], [!is_outdated; 2]);
+        assert_eq!([conclusion.tainted, street.withheld().is_empty()], [false, is_outdated]);
     }
 }
 
@@ -486,7 +551,7 @@ fn a_pair_that_stalls_in_many_inherited_rechecks_leaves_room_for_another_pairs()
     };
     assert_eq!([begun(gateway), begun(gateway)], [16, 0]);
     assert!(gateway.begin_lost_recheck(&lost(200, StageSet::at(5..7))));
-    gateway.end_lost_recheck(0, &stalled[0], None);
+    gateway.end_lost_recheck(0, &stalled[0], Ends::Moot, None);
     assert_eq!(begun(gateway), 1);
 }
 
@@ -524,7 +589,7 @@ fn a_recheck_that_no_auditor_could_end_is_made_again_and_stops_or_clears_its_pai
     for blank in [pair(), StageSet::NONE] {
         let mut street = Street::new(1);
         let serial = street.fail_rechecks(5);
-        street.blank = blank;
+        (street.blank, street.is_wrong) = (blank, true);
         street.audit();
         assert_eq!(street.tainted.contains(&serial), blank == pair());
         assert_eq!([street.withheld().len(), street.in_a_term().len()], [blank.iter().count(); 2]);

@@ -104,13 +104,14 @@ fn a_look_back_asks_nobody_until_it_meets_an_earlier_hit_and_reports_no_hop_twic
     assert_eq!(pool.gateways[0].poll_audit().unwrap().scope.hops, StageSet::at(2..8));
 }
 
-#[test]
-#[should_panic(expected = "no term")]
-fn known_issue_k35_silence_behind_the_hit_of_a_full_check_starts_no_term() {
+/// A full check of a settled attempt has found a hit at stage 3, and after so many `later` attempts its sequel lacks
+/// that hop's output. Gives what is reported of the sequel.
+fn hidden_behind_a_checks_hit(later: usize) -> (Pool, u64, Findings) {
     let mut pool = Pool::new(1, 1, 1);
     let mut attempts =
         std::iter::repeat_with(|| pool.smooth_attempt(Payload { exact: true, ..REAL }));
     let serial = attempts.find(|it| it.1.is_empty()).unwrap().0.serial;
+    (0..later).for_each(|_| _ = pool.smooth_attempt(REAL));
     (0..3).for_each(|_| pool.sync_all());
     pool.gateways[0].check_in_full(serial).unwrap();
     let check = pool.gateways[0].poll_audit().unwrap();
@@ -124,7 +125,37 @@ fn known_issue_k35_silence_behind_the_hit_of_a_full_check_starts_no_term() {
         findings.doubt_pair(stage(3), 8);
     }
     pool.gateways[0].handle_findings(0, &sequel, Some(findings));
-    assert!(save(&mut pool).iter().any(|it| it.unopened.contains(stage(4))), "no term");
+    let findings = save(&mut pool).pop().unwrap();
+    (pool, serial, findings)
+}
+
+#[test]
+fn silence_behind_the_hit_of_a_full_check_starts_a_term_which_a_recheck_decides() {
+    for is_shown in [true, false] {
+        let (mut pool, serial, findings) = hidden_behind_a_checks_hit(0);
+        assert_eq!(
+            (findings.unopened, findings.withheld),
+            (StageSet::at(2..4), StageSet::at(2..3))
+        );
+        let gateway = &mut pool.gateways[0];
+        assert!(gateway.finished_below() > serial);
+        let recheck = std::iter::from_fn(|| gateway.poll_audit()).find(|it| it.scope.patient);
+        let (recheck, mut findings) = recheck.map(|it| (it, clean(&it))).unwrap();
+        if !is_shown {
+            findings.hops[0].outcome = Outcome::Unseen;
+        }
+        gateway.handle_findings(0, &recheck, Some(findings));
+        let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
+        let is_cleared = |it: &Report| matches!(it, Report::Shown(id, _) if *id == seat(4, 0));
+        assert_eq!(reports.iter().any(is_cleared), is_shown);
+        assert_eq!(reports.contains(&Report::Withheld(seat(4, 0))), !is_shown);
+    }
+}
+
+#[test]
+fn it_starts_none_once_the_hop_need_no_longer_be_held() {
+    let (.., findings) = hidden_behind_a_checks_hit(600);
+    assert!(findings.unopened.union(findings.withheld).is_empty());
 }
 
 #[test]

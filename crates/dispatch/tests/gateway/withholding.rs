@@ -1,8 +1,8 @@
-//! Both holders of a tensor fail to show it: when that taints an answer, and when it does not.
+//! Both holders of a tensor fail to show it: what becomes of them, and of the answer.
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::{AuditOrder, Conclusion, Release};
+use hearthmesh_dispatch::{AuditOrder, Conclusion, Ends, Release};
 use hearthmesh_protocol::{Change, Findings, Outcome, Report, StageSet, VolunteerId};
 
 use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, hit, seat, stage};
@@ -30,6 +30,11 @@ fn withheld(order: &AuditOrder) -> Findings {
         findings.doubt_pair(stage(3), 8);
     }
     findings
+}
+
+/// The same, of an answer that the test of its ends finds wrong.
+fn spoilt(order: &AuditOrder) -> Findings {
+    Findings { divergence: order.scope.answer.then_some(0.4), ..withheld(order) }
 }
 
 fn reported(pool: &mut Pool) -> Findings {
@@ -84,8 +89,15 @@ fn an_open_recheck_is_written_off_with_the_last_auditor_though_its_attempt_has_s
 }
 
 #[test]
-fn an_answer_is_tainted_if_its_tensors_never_turn_up_or_show_a_hit() {
-    assert!(recheck(|order| Some(withheld(order))).1.tainted);
+fn an_answer_whose_tensors_never_turn_up_is_unverified_if_it_is_right() {
+    let (mut pool, conclusion) = recheck(|order| Some(withheld(order)));
+    assert_eq!(conclusion, Conclusion::default());
+    assert_eq!(pool.gateways[0].poll_written_off().len(), 1);
+}
+
+#[test]
+fn an_answer_is_tainted_if_it_is_wrong_or_its_tensors_show_a_hit() {
+    assert!(recheck(|order| Some(spoilt(order))).1.tainted);
     let (mut pool, conclusion) = recheck(|order| {
         let mut findings = clean(order);
         findings.hops[0].outcome = hit(stage(3));
@@ -149,8 +161,12 @@ fn a_pair_that_was_down_throughout_its_recheck_is_asked_once_more_when_it_is_bac
         let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
         let again = gateway.poll_audit().expect("it is asked again");
         let findings = if is_shown { clean(&again) } else { withheld(&again) };
-        assert_eq!(gateway.handle_findings(now_ms, &again, Some(findings)).tainted, !is_shown);
+        assert!(!gateway.handle_findings(now_ms, &again, Some(findings)).tainted);
         let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
+        assert_eq!(
+            reports.iter().filter_map(Report::withholder).count(),
+            if is_shown { 0 } else { 2 }
+        );
         let cleared = reports.iter().filter(|it| matches!(it, Report::Shown(..))).count();
         assert_eq!(cleared, if is_shown { 2 } else { 0 });
         pool.sync_all();
@@ -191,14 +207,71 @@ fn one_that_is_down_is_not_put_in_quarantine_if_its_neighbours_show_its_tensors(
 fn a_pair_is_reported_for_withholding_only_once_its_recheck_has_failed() {
     let named = |pool: &mut Pool| {
         let batch = pool.gateways[0].poll_batch(u64::MAX, 0);
-        let named = |report| if let Report::Withheld(id) = report { Some(id) } else { None };
-        batch.into_iter().flat_map(|it| it.reports).filter_map(named).collect::<Vec<VolunteerId>>()
+        Vec::from_iter(
+            batch.into_iter().flat_map(|it| it.reports).filter(|it| it.withholder().is_some()),
+        )
     };
     let (mut pool, order) = drawn();
     pool.gateways[0].handle_findings(0, &order, Some(withheld(&order)));
     assert_eq!(named(&mut pool), []);
     assert_eq!(named(&mut recheck(|order| Some(clean(order))).0), []);
-    assert_eq!(named(&mut recheck(|order| Some(withheld(order))).0), [seat(3, 0), seat(4, 0)]);
+    let pair = [seat(3, 0), seat(4, 0)];
+    assert_eq!(named(&mut recheck(|order| Some(withheld(order))).0), pair.map(Report::Withheld));
+    assert_eq!(named(&mut recheck(|order| Some(spoilt(order))).0), pair.map(Report::Spoilt));
+}
+
+/// What stops the pair once an `order` and its recheck have found so, and what the log keeps with that recheck.
+fn stops(
+    (mut pool, order): (Pool, AuditOrder),
+    [first, second]: [fn(&AuditOrder) -> Findings; 2],
+) -> (Vec<Report>, Option<Ends>) {
+    let (gateway, mut kept) = (&mut pool.gateways[0], None);
+    let mut is_tainted = gateway.handle_findings(0, &order, Some(first(&order))).tainted;
+    gateway.keep_recheck(0, &order, |_, ends| kept.replace(ends).and(None));
+    let recheck = gateway.poll_audit().filter(|it| it.scope.patient).unwrap();
+    is_tainted |= gateway.handle_findings(0, &recheck, Some(second(&recheck))).tainted;
+    assert!(is_tainted);
+    let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports.into_iter();
+    (reports.filter(|it| it.withholder().is_some()).collect(), kept)
+}
+
+#[test]
+fn a_pair_has_spoilt_a_wrong_answer_unless_an_earlier_hit_explains_it() {
+    let pair = [seat(3, 0), seat(4, 0)];
+    let [as_spoilt, as_silent] = [Report::Spoilt, Report::Withheld].map(|it| pair.map(it).to_vec());
+    let with_hit = |order: &AuditOrder| {
+        let mut findings = Findings { divergence: None, ..withheld(order) };
+        findings.hops[0].outcome = hit(stage(1));
+        findings
+    };
+    let with_late_pair = |order: &AuditOrder| {
+        let mut findings = spoilt(order);
+        findings.hops[..2].iter_mut().for_each(|hop| hop.outcome = Outcome::Unseen);
+        findings.doubt_pair(stage(1), 8);
+        findings
+    };
+    assert_eq!(stops(drawn(), [spoilt, withheld]), (as_spoilt.clone(), Some(Ends::Spoilt)));
+    assert_eq!(stops(drawn(), [withheld, spoilt]), (as_spoilt, Some(Ends::Decisive)));
+    assert_eq!(stops(drawn(), [with_hit, withheld]), (as_silent.clone(), Some(Ends::Moot)));
+    assert_eq!(stops(drawn(), [with_late_pair, with_hit]).0, as_silent);
+}
+
+#[test]
+fn nor_has_it_if_nobody_has_looked_at_the_earlier_hops() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.amend(seat(3, 0), |it| it.orders.drawn = true);
+    pool.sync_all();
+    let alone = loop {
+        pool.attempt(0, REAL).unwrap();
+        let order = pool.gateways[0].poll_audit().unwrap();
+        if order.scope.hops == StageSet::only(stage(3)) {
+            break order;
+        }
+        pool.gateways[0].handle_findings(0, &order, Some(clean(&order)));
+    };
+    assert!(!alone.scope.answer);
+    let expected = (vec![Report::Withheld(seat(3, 0))], Some(Ends::Open));
+    assert_eq!(stops((pool, alone), [spoilt, spoilt]), expected);
 }
 
 /// A pipeline whose pair is stopped after 1,000 attempts. Gives those that had no audit.
@@ -402,7 +475,7 @@ fn a_hit_elsewhere_on_its_route_taints_at_once_and_costs_a_late_pair_no_recheck(
     assert!(recheck.scope.hops == pair() && !recheck.scope.answer);
     assert!(!gateway.handle_findings(0, &recheck, Some(clean(&recheck))).checked);
     let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
-    assert!(!reports.iter().any(|it| matches!(it, Report::Withheld(_))));
+    assert!(reports.iter().all(|it| it.withholder().is_none()));
     assert_eq!(reports.iter().filter(|it| matches!(it, Report::Shown(..))).count(), 2);
 }
 
@@ -428,7 +501,7 @@ fn a_late_volunteer_whose_hop_passes_is_cleared_whatever_else_its_recheck_finds(
         findings.doubt_pair(stage(6), 8);
         gateway.handle_findings(0, &order, Some(findings));
         let recheck = gateway.poll_audit().unwrap();
-        let mut findings = if has_hit { clean(&recheck) } else { withheld(&recheck) };
+        let mut findings = if has_hit { clean(&recheck) } else { spoilt(&recheck) };
         findings.hops[0].outcome = if has_hit { hit(stage(3)) } else { Outcome::Unseen };
         assert!(gateway.handle_findings(0, &recheck, Some(findings)).tainted);
         let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports.into_iter();

@@ -52,8 +52,8 @@ impl Core {
                     findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
                 records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
                 let mut input = None;
-                dispatcher.keep_recheck(now_ms, &order, |is_canary| {
-                    let job = records.job_for_recheck(&order)?;
+                dispatcher.keep_recheck(now_ms, &order, |is_canary, ends| {
+                    let job = records.job_for_recheck(&order, ends)?;
                     input = job.input.clone().filter(|_| self.node.model.language().is_none());
                     Some(job_for_log(&self.node, job, is_canary))
                 });

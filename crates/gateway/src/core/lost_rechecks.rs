@@ -52,18 +52,16 @@ impl Ledger {
 
     async fn recheck(&self, lost: &LostRecheck, mut job: AuditJob) {
         let (core, hops) = (&self.core, lost.recheck.hops);
-        job.scope = Scope { patient: true, ..Scope::new(hops, hops, false) };
+        let stakes = Stakes::of(&job);
+        let answer = stakes.ends.is_to_be_tested();
+        job.scope = Scope { patient: true, answer, ..Scope::new(hops, hops, false) };
         liveness::ping(core, &lost.route, ABSENT_AFTER);
         job.input = first_input::of_logged(&core.node, &job).await;
-        let stakes = Stakes::of(&job);
         let turn = lost.recheck.request.0[0].into();
         let findings = confirm::audit(&core.node, &core.auditors, turn, job).await;
         findings.iter().for_each(|it| self.report_inherited_hits(it, &stakes));
-        core.decide(|state, now_ms| {
-            if state.dispatcher.end_lost_recheck(now_ms, lost, findings) && stakes.fall_with_silence
-            {
-                stakes.answers.iter().for_each(|answer| core.book.taint(*answer));
-            }
+        core.decide(|it, now_ms| {
+            it.dispatcher.end_lost_recheck(now_ms, lost, stakes.ends, findings)
         });
     }
 
@@ -88,8 +86,10 @@ impl Ledger {
 
     /// It has to come before the draw or the recheck is ended, by which the ledger knows that a hit's hops are counted.
     fn report_inherited_hits(&self, findings: &Findings, stakes: &Stakes) {
-        if !findings.hits().is_empty() {
+        if findings.taints() {
             stakes.answers.iter().for_each(|answer| self.core.book.taint(*answer));
+        }
+        if !findings.hits().is_empty() {
             let (mut reporter, pool) = (self.reporter.lock(), self.core.node.keyring.pool());
             self.courier.change(|outbox, _| {
                 reporter.handle_inherited_hits(date_ms(), findings, &pool, outbox)

@@ -17,7 +17,7 @@ use std::{
 };
 
 use hearthmesh_dispatch::{
-    AuditOrder, Conclusion, Departure, Dispatcher, Event, Log, Release, canary::TURNS_MAX,
+    AuditOrder, Conclusion, Departure, Dispatcher, Ends, Event, Log, Release, canary::TURNS_MAX,
 };
 use hearthmesh_host::operator::UserId;
 use hearthmesh_model::Model;
@@ -58,8 +58,8 @@ struct Record {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Stakes {
     pub(super) answers: Vec<AnswerId>,
-    /// Whether a tensor that both holders withhold taints them, as a hit does.
-    pub(super) fall_with_silence: bool,
+    /// What a recheck is to find out about them.
+    pub(super) ends: Ends,
 }
 
 impl Stakes {
@@ -151,17 +151,17 @@ impl Records {
     pub(super) fn job(&self, order: &AuditOrder) -> Option<Job> {
         let scope = Scope { witness: order.cause == Cause::Quarantine, ..order.scope };
         let Record { transcript, tokens, answer, .. } = self.log.get(order.serial)?;
-        let stakes = encode(&Stakes { answers: Vec::from_iter(*answer), fall_with_silence: false });
+        let stakes = encode(&Stakes { answers: Vec::from_iter(*answer), ends: Ends::Moot });
         Some(Job { job: AuditJob { stakes, ..transcript.job(scope)? }, tokens: tokens.clone() })
     }
 
     /// The same for the log to keep for a recheck. That may outlast the settlement of later turns, so it names those too.
-    pub(super) fn job_for_recheck(&self, order: &AuditOrder) -> Option<AuditJob> {
+    pub(super) fn job_for_recheck(&self, order: &AuditOrder, ends: Ends) -> Option<AuditJob> {
         let taint = &self.log.get(order.serial)?.transcript.taint;
         let turns =
             self.log.since(order.serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
         let answers = turns.filter_map(|(_, it)| it.answer).chain(taint.heirs()).collect();
-        let stakes = encode(&Stakes { answers, fall_with_silence: order.silence_taints() });
+        let stakes = encode(&Stakes { answers, ends });
         Some(AuditJob { stakes, ..self.job(order)?.job })
     }
 

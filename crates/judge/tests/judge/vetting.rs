@@ -198,7 +198,7 @@ fn a_withholders_stop_is_published_once_in_each_term_and_only_on_an_auditors_wor
             &mut bench,
             audit,
             signer,
-            &Vec::from_iter(is_for_good.then_some(Report::Withheld(volunteer))),
+            &Vec::from_iter(is_for_good.then_some(Report::Spoilt(volunteer))),
         )
     };
     assert_eq!(keep_silent(VolunteerId(THIRD.0 + 8), AUDITORS[0], true), 0, "it is of another key");
@@ -220,7 +220,7 @@ fn a_silence_whose_auditor_was_replaced_while_it_waited_still_publishes_its_stop
     let mut bench = founded(|_| {});
     let audit = silence(&mut bench, THIRD);
     publish(&mut bench, replace_first_auditor);
-    let stops = witness(&mut bench, audit, AUDITORS[0], &[Report::Withheld(THIRD)]);
+    let stops = witness(&mut bench, audit, AUDITORS[0], &[Report::Spoilt(THIRD)]);
     assert!(bench.orders(THIRD).quarantined);
     assert_eq!(stops, 1, "the stop is not published");
 }
@@ -228,7 +228,7 @@ fn a_silence_whose_auditor_was_replaced_while_it_waited_still_publishes_its_stop
 #[test]
 fn so_does_one_whose_auditor_came_and_went_in_an_edition_that_the_ledger_never_had() {
     let mut bench = founded(|_| {});
-    let (audit, withheld) = (silence(&mut bench, THIRD), [Report::Withheld(THIRD)]);
+    let (audit, withheld) = (silence(&mut bench, THIRD), [Report::Spoilt(THIRD)]);
     assert_eq!(witness(&mut bench, audit.clone(), 20, &withheld), 0);
     publish(&mut bench, |it| it.former_auditors.push(key(20).public_key()));
     assert_eq!(witness(&mut bench, audit, 20, &withheld), 1);
@@ -241,7 +241,7 @@ fn what_came_of_a_silence_counts_though_it_overtakes_its_audit() {
         let mut bench = founded(|_| {});
         let (audit, last) = (silence(&mut bench, THIRD), bench.batch.id.sequence);
         let sequel =
-            if is_shown { Report::Shown(THIRD, audit.request) } else { Report::Withheld(THIRD) };
+            if is_shown { Report::Shown(THIRD, audit.request) } else { Report::Spoilt(THIRD) };
         bench.batch.id.sequence = last + 1;
         bench.submit(vec![sequel, Report::Follows(last + 1, Default::default())]);
         bench.batch.id.sequence = last;
@@ -254,9 +254,61 @@ fn what_came_of_a_silence_counts_though_it_overtakes_its_audit() {
 fn one_signature_on_silence_cannot_fill_the_ledger() {
     let mut bench = founded(|_| {});
     let audit = silence(&mut bench, THIRD);
-    let undo = [Report::Withheld(THIRD), Report::Shown(THIRD, audit.request)];
+    let undo = [Report::Spoilt(THIRD), Report::Shown(THIRD, audit.request)];
     let stops = (0..100).map(|_| witness(&mut bench, audit.clone(), AUDITORS[0], &undo));
     assert_eq!(stops.last(), Some(16));
+}
+
+#[test]
+fn a_first_stop_for_silence_is_published_only_if_it_spoilt_an_answer_and_a_second_always() {
+    let stops_after = |rules, terms: &[&[Report]]| {
+        let mut bench = founded(|_| {});
+        bench.judge.follow(rules);
+        let mut stops = 0;
+        for reports in terms {
+            serve_term(&mut bench);
+            let audit = silence(&mut bench, THIRD);
+            let shown = [Report::Shown(THIRD, audit.request)];
+            let reports = if reports.is_empty() { &shown[..] } else { reports };
+            stops = witness(&mut bench, audit, AUDITORS[0], reports);
+        }
+        assert!(bench.orders(THIRD).is_held_in_exact() && bench.orders(THIRD).look_backs > 0);
+        assert!(!bench.judge.roster().stops.is_empty(), "its past is not doubted");
+        stops
+    };
+    let (withheld, spoilt) = (&[Report::Withheld(THIRD)][..], &[Report::Spoilt(THIRD)][..]);
+    let (shown, in_one_term) = (&[][..], &[withheld, withheld, spoilt, spoilt].concat()[..]);
+    for (terms, stops) in [
+        (vec![withheld], 0),
+        (vec![&in_one_term[..2]], 0),
+        (vec![shown, withheld], 0),
+        (vec![spoilt], 1),
+        (vec![in_one_term], 1),
+        (vec![withheld, withheld], 1),
+        (vec![withheld, shown, withheld], 1),
+        (vec![spoilt, shown, withheld], 2),
+        (vec![withheld, withheld, withheld], 2),
+    ] {
+        assert_eq!(stops_after(Rules::V4, &terms), stops, "{terms:?}");
+    }
+    assert_eq!(stops_after(Rules::V3, &[withheld]), 1);
+}
+
+fn serve_term(bench: &mut Bench) {
+    while bench.orders(THIRD).quarantined {
+        bench.report_clean(THIRD, Cause::Quarantine, 100);
+    }
+}
+
+#[test]
+fn a_stop_that_version_3_published_counts_as_a_first_one() {
+    let mut bench = founded(|_| {});
+    for (rules, stops) in [(Rules::V3, 1), (Rules::V4, 2)] {
+        bench.judge.follow(rules);
+        serve_term(&mut bench);
+        let audit = silence(&mut bench, THIRD);
+        assert_eq!(witness(&mut bench, audit, AUDITORS[0], &[Report::Withheld(THIRD)]), stops);
+    }
 }
 
 #[test]
@@ -351,7 +403,7 @@ fn no_batch_stops_the_judge_or_flags_anybody_without_signatures() {
             };
             audit.findings.witnessed = audit.findings.hops.iter().map(forge).collect();
             (bench.batch.time_ms, bench.batch.reports) =
-                (date_ms, vec![other, Report::Audit(audit), Report::Withheld(id)]);
+                (date_ms, vec![other, Report::Audit(audit), Report::Spoilt(id)]);
             vet(key(ROOT).public_key(), bench.judge.roster(), &mut bench.batch);
             assert_eq!(bench.judge.apply(&bench.batch), [], "seed {seed}");
         }

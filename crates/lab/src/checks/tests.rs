@@ -770,14 +770,14 @@ fn in_quarantine_a_share_of_work_is_scaled_by_speed() {
 }
 
 #[test]
-fn only_two_neighbours_that_are_hurt_excuse_a_taint() {
+fn not_even_two_neighbours_that_are_hurt_excuse_a_taint() {
     let broken = |hurt: [&str; 2]| {
         broken_by(|it| {
             apply(it, &hurt.map(|it| Node::Volunteer(name(it))), Harm::Wipe, 61.0, 1.0);
             change_answers(it, 60.0..60.001, |it| it.later = Some(ReceiptStatus::Tainted));
         })
     };
-    assert_eq!(broken(["s5-0", "s6-0"]), [""; 0]);
+    assert_eq!(broken(["s5-0", "s6-0"]), ["tainted_receipts"]);
     assert_eq!(broken(["s5-0", "s7-0"]), ["tainted_receipts"]);
 }
 
@@ -858,14 +858,14 @@ fn a_cell_without_an_auditor_excuses_no_other_cell() {
 }
 
 #[test]
-fn a_fault_excuses_only_the_taint_of_a_hop_that_it_could_have_lost() {
+fn a_fault_excuses_no_taint_whenever_it_comes() {
     let broken = |at_s| {
         broken_by(|it| {
             apply(it, &["s5-0", "s6-0"].map(|it| Node::Volunteer(name(it))), Harm::Wipe, at_s, 1.0);
             change_answers(it, 60.0..60.001, |it| it.later = Some(ReceiptStatus::Tainted));
         })
     };
-    assert_eq!([58.0, 59.5, 70.0, 71.0].map(|at_s| broken(at_s).len()), [1, 0, 0, 1]);
+    assert_eq!([58.0, 59.5, 70.0, 71.0].map(|at_s| broken(at_s).len()), [1; 4]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearthmesh_protocol::{HOPS_KEPT, Name, Stage, StageSet};
+use hearthmesh_protocol::Name;
 
 use super::history::History;
 use crate::{
@@ -55,8 +55,8 @@ pub fn no_work_after_verdict(history: &History) -> Ruling {
     ruling
 }
 
-/// Every answer through a flagged volunteer ends up tainted. One that only the honest served may be if
-/// both holders of a tensor lost it; or else, if it is a language model's and coarse, once in a thousand.
+/// Every answer through a flagged volunteer ends up tainted. One that only the honest served may be
+/// only if it is a language model's and coarse, once in a thousand.
 pub fn tainted_receipts(history: &History) -> Ruling {
     let (scenario, record, mut ruling) = (history.scenario, history.record, Ruling::default());
     let known = |name| history.flagged.get(name).is_some_and(|at_s| at_s + ACT_S < record.end_s);
@@ -80,7 +80,6 @@ pub fn tainted_receipts(history: &History) -> Ruling {
         if status == ReceiptStatus::Tainted {
             let has_cause = !scenario.is_honest(route, done_s)
                 || route.iter().any(|name| history.flagged.contains_key(name))
-                || neighbours_may_have_lost(history, exchange, route)
                 || (is_coarse_text(answer) && moved_by_chance.next().is_some());
             if !has_cause {
                 ruling
@@ -110,24 +109,6 @@ fn may_have_lost_moves(record: &Record, exchange: &Exchange) -> bool {
         .clone()
         .any(|it| it.fault.harm != Harm::CutOff && it.start_s() <= exchange.done_s + ACT_S);
     since.any(|it| it.fault.harm.loses_state() || it.fault.harm.kills() && was_hindered)
-}
-
-/// Whether two neighbours on `route` each met with something that can lose a hop, between the start of
-/// `exchange` and the moment from which no audit may ask for that hop any more. Merely to be away loses none.
-fn neighbours_may_have_lost(history: &History, exchange: &Exchange, route: &[Name]) -> bool {
-    let scenario = history.scenario;
-    let may_have_lost = |name: &&Name| {
-        // Each gateway has its own count of the hops that a volunteer keeps.
-        let kept = (HOPS_KEPT * scenario.pool.gateways) as f64;
-        losses(history, **name, |harm| !matches!(harm, Harm::Pause | Harm::CutOff)).into_iter().any(
-            |(from_s, until_s)| {
-                exchange.sent_s <= until_s
-                    && history.served(**name, (exchange.done_s, from_s)) <= kept
-            },
-        )
-    };
-    let stages: StageSet = route.iter().filter(may_have_lost).map(|it| it.stage).collect();
-    stages.iter().filter_map(Stage::previous).any(|before| stages.contains(before))
 }
 
 /// The times in which a volunteer met with something that can lose a hop. A fault is one if it `counts`.

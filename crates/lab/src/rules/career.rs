@@ -152,6 +152,10 @@ impl Career {
         self.by_chance &= !(is_all_out && hop.altered) || (hop.beyond && !hop.hidden_by_both);
         self.count_pairs(hop);
         if !hop.counts {
+            // A stop turns what its pair has hidden unverified, and that still counts against the stop.
+            if hop.hidden_by_both && hop.altered && hop.answered {
+                self.count_towards_stop(hop);
+            }
             return;
         }
         // What both holders withhold counts as stopped, unless a user is left trusting the answer.
@@ -166,7 +170,10 @@ impl Career {
         self.deadline.handle_request(beyond, at_risk);
         self.deadline_in_hops.handle_request(beyond, at_risk);
         self.since_first_altered += u64::from(self.report.altered > 0);
+        self.count_towards_stop(hop);
+    }
 
+    fn count_towards_stop(&mut self, hop: Passage) {
         let Some(stop) = &mut self.stop else { return };
         let altered = hop.altered && self.plan.is_at_full_strength(hop.at_s);
         stop.altered.slide(self.answers, altered && hop.answered, ANSWERS);

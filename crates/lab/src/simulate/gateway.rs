@@ -6,7 +6,7 @@ use hearthmesh_dispatch::{
     AuditOrder, Config, Dispatcher, Event as News, RecentInputs,
     canary::{self, Coin},
 };
-use hearthmesh_protocol::{Batch, Findings, Report, Roster, VolunteerId, digest_of};
+use hearthmesh_protocol::{Batch, Findings, Report, Roster, Route, VolunteerId, digest_of};
 
 use super::{
     attempt::{Attempt, Job},
@@ -41,6 +41,8 @@ pub struct Gateway {
     spool: VecDeque<Batch>,
     /// When it next looks for a batch.
     batch_at_ms: u64,
+    /// When the answers were due that count as unverified in a calm, and their routes, while a stop may yet explain that.
+    unexplained: Vec<(u64, Route)>,
     /// It has tried its links to all volunteers with lower ids.
     met_below: VolunteerId,
     recent: RecentInputs,
@@ -73,6 +75,7 @@ impl Gateway {
             deferred: Vec::new(),
             spool,
             batch_at_ms: u64::MAX,
+            unexplained: Vec::new(),
             met_below: VolunteerId(0),
             recent: RecentInputs::default(),
             coin: Coin::new(seed("coin"), canary::SHARE),
@@ -274,15 +277,20 @@ impl Gateway {
             let Some(attempt) = ended.get_mut(serial) else { continue };
             pool.cheaters.write_off(attempt);
             pool.scorecard.on_time -= u64::from(std::mem::take(&mut attempt.is_on_time));
-            let Roster { members, stops, .. } = &**dispatcher.roster();
-            let stopped_ms = |id| stops.get(&members.get(id)?.holder()).copied();
-            if *calm_from_us <= attempt.job.due_us
-                && std::mem::take(&mut attempt.is_vouched_for)
-                && !is_past(attempt.job.due_us, attempt.route.iter().filter_map(stopped_ms))
-            {
+            if *calm_from_us <= attempt.job.due_us && std::mem::take(&mut attempt.is_vouched_for) {
                 pool.scorecard.calm_unverified.some += 1;
+                self.unexplained.push((attempt.job.due_us, attempt.route));
             }
         }
+        // The answer of a withheld hop turns unverified just before its stop is saved.
+        let Roster { members, stops, .. } = &**dispatcher.roster();
+        let stopped_ms = |id: &VolunteerId| stops.get(&members.get(id)?.holder()).copied();
+        self.unexplained.retain(|(due_us, route)| {
+            let is_explained = is_past(*due_us, route.iter().filter_map(stopped_ms));
+            pool.scorecard.calm_unverified.some -= u64::from(is_explained);
+            let is_silent = |id| members.get(id).is_some_and(|it| it.orders.withheld);
+            !is_explained && route.iter().any(is_silent)
+        });
         ended.forget_below(dispatcher.forgotten_below(), |serial| dispatcher.remembers(serial));
         let unvouched = dispatcher.unvouched();
         if !unvouched.is_empty() && pool.has_auditor(*id) {

@@ -126,7 +126,7 @@ impl Gateway {
             world.log(Event::Served {
                 answer,
                 hop: trail.hop(stage),
-                is_sound: work == Work::Right,
+                is_sound: matches!(work, Work::Right | Work::Withheld),
             });
         }
         (answer, receipt)

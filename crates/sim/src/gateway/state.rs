@@ -137,7 +137,7 @@ impl Gateway {
                 || book.reopen(now_ms, &at_stake(book, links, [serial]))
         }) {
             let trail = trails[order.serial as usize];
-            if order.scope.due && dispatcher.is_audited(now_ms, order.serial) {
+            if order.is_due() && dispatcher.is_audited(now_ms, order.serial) {
                 order
                     .scope
                     .hops

@@ -38,7 +38,9 @@ impl Deadlines {
     pub fn follow(&mut self, report: &Report) {
         match report {
             Report::Shown(volunteer, request) => self.end((*volunteer, *request)),
-            Report::Withheld(volunteer) => self.due_ms.retain(|(own, _), _| own != volunteer),
+            Report::Withheld(volunteer) | Report::Spoilt(volunteer) => {
+                self.due_ms.retain(|(own, _), _| own != volunteer)
+            }
             Report::Audit(audit) => {
                 let hits = audit.findings.hits();
                 for volunteer in hits.iter().filter_map(|it| audit.route.get(it.position())) {

@@ -250,7 +250,9 @@ impl Intake {
                 Report::Recheck(route, it) => {
                     self.rechecks.add((author.gateway, author.run), route, it)
                 }
-                Report::Shown(id, _) | Report::Withheld(id) => self.rechecks.tidy(judge, id),
+                Report::Shown(id, _) | Report::Withheld(id) | Report::Spoilt(id) => {
+                    self.rechecks.tidy(judge, id)
+                }
                 _ => {}
             }
         }
@@ -334,6 +336,7 @@ impl Intake {
             }),
             Observation::Shown(request) => Report::Shown(id_at(0), *request),
             Observation::Withheld => Report::Withheld(id_at(0)),
+            Observation::Spoilt => Report::Spoilt(id_at(0)),
             Observation::Absent => Report::Absent(id_at(0)),
             Observation::Erased => Report::Erased(id_at(0)),
             Observation::Recheck(it) => Report::Recheck(ids.iter().copied().collect(), it.clone()),

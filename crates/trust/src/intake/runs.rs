@@ -115,7 +115,7 @@ impl Run {
         let overtaking = self.sequels.iter().filter(|(later, _)| *later > number);
         let sequels = overtaking.map(|(_, it)| it).filter(|it| is_sequel(it, report));
         let sequels = sequels.cloned().collect();
-        if matches!(report, Report::Shown(..) | Report::Withheld(_)) {
+        if matches!(report, Report::Shown(..) | Report::Withheld(_) | Report::Spoilt(_)) {
             self.sequels.drain(..self.sequels.len().saturating_sub(SEQUELS_MAX - 1));
             self.sequels.push_back((number, report.clone()));
         }
@@ -131,7 +131,9 @@ fn is_sequel(later: &Report, earlier: &Report) -> bool {
     let has_silence = !audit.findings.unopened.union(audit.findings.withheld).is_empty();
     match later {
         Report::Shown(_, request) => has_silence && *request == audit.request,
-        Report::Withheld(volunteer) => has_silence && audit.route.contains(volunteer),
+        Report::Withheld(volunteer) | Report::Spoilt(volunteer) => {
+            has_silence && audit.route.contains(volunteer)
+        }
         _ => false,
     }
 }

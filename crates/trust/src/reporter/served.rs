@@ -85,6 +85,7 @@ impl Served {
             }
             Report::Shown(id, request) => (id, Observation::Shown(request)),
             Report::Withheld(id) => (id, Observation::Withheld),
+            Report::Spoilt(id) => (id, Observation::Spoilt),
             Report::Absent(id) => (id, Observation::Absent),
             Report::Erased(id) => (id, Observation::Erased),
             _ => return None,
@@ -105,6 +106,7 @@ pub(super) fn is_finding(report: &Report) -> bool {
         Report::Audit(_) => report.is_urgent(),
         Report::Shown(..)
         | Report::Withheld(_)
+        | Report::Spoilt(_)
         | Report::Absent(_)
         | Report::Erased(_)
         | Report::Recheck(..) => true,

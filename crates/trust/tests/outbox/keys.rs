@@ -40,7 +40,7 @@ fn nothing_counts_that_a_replaced_gateway_has_signed_but_its_hits_once_another_h
 {
     let mut ledger = Ledger::new();
     let (mut thief, mut heir) = (Run::new(&ledger, 0, 7), Run::new(&ledger, 1, 8));
-    thief.gather(vec![begun(3), hit(1), hit(2), hit(3), silence(4), Report::Withheld(SECOND)]);
+    thief.gather(vec![begun(3), hit(1), hit(2), hit(3), silence(4), Report::Spoilt(SECOND)]);
     let mut counted = ledger.clone();
     thief.records().iter().for_each(|it| counted.take(it));
     let mut auditor =

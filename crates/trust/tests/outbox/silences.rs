@@ -39,8 +39,16 @@ fn a_term_is_undone_though_the_news_that_its_hop_was_shown_comes_first() {
 
 #[test]
 fn a_stop_is_published_once_though_the_news_that_its_hop_was_withheld_comes_first() {
-    in_any_order([FIRST, SECOND].map(Report::Withheld), |ledger| {
+    in_any_order([FIRST, SECOND].map(Report::Spoilt), |ledger| {
         assert!(ledger.verdicts.iter().map(|it| it.kind).eq([VerdictKind::Stopped; 2]));
+    });
+}
+
+#[test]
+fn a_first_stop_that_spoilt_no_answer_is_not_published_in_any_order() {
+    in_any_order([FIRST, SECOND].map(Report::Withheld), |ledger| {
+        assert!(ledger.verdicts.is_empty() && !ledger.judge.roster().stops.is_empty());
+        assert!(PAIR.iter().all(|it| ledger.member(*it).unwrap().orders.withheld));
     });
 }
 

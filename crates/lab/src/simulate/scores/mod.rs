@@ -184,6 +184,7 @@ impl<'a> Meter<'a> {
         findings.divergence = tests_answer.then(|| match &tensors {
             _ if self.is_framed(attempt) => f32::MAX,
             Some(tensors) if model.language().is_some() => tensors.divergence(),
+            Some(tensors) if scope.is_recheck() && tensors.is_wrong() => f32::MAX,
             _ => attempt.alterations.iter().map(|it| it.divergence).fold(0.0, f32::max),
         });
         let is_sampled = model.language().is_none()
