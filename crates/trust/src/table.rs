@@ -31,6 +31,9 @@ pub struct Table {
     taint_count: u64,
     /// By the run that looks at them.
     reopened: BTreeMap<RunId, Reopened>,
+    /// Only format 3 stores it, whose log has to replay to the same bytes. No label rests on it.
+    #[serde(skip)]
+    remembers_from_ms: Option<u64>,
 }
 
 /// A [`Table`] as format 3 stores it.
@@ -41,19 +44,20 @@ pub struct TableV3 {
     runs: BTreeMap<RunId, Run>,
     stops: Stops,
     taint_count: u64,
-    /// No label rests on it any more.
     remembers_from_ms: Option<u64>,
 }
 
 impl From<TableV3> for Table {
-    fn from(TableV3 { epoch, horizon_ms, runs, stops, taint_count, .. }: TableV3) -> Self {
-        Self { epoch, horizon_ms, runs, stops, taint_count, reopened: BTreeMap::new() }
+    fn from(table: TableV3) -> Self {
+        let TableV3 { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms } = table;
+        Self { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms, ..Self::default() }
     }
 }
 
 impl From<Table> for TableV3 {
-    fn from(Table { epoch, horizon_ms, runs, stops, taint_count, .. }: Table) -> Self {
-        Self { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms: Some(0) }
+    fn from(table: Table) -> Self {
+        let Table { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms, .. } = table;
+        Self { epoch, horizon_ms, runs, stops, taint_count, remembers_from_ms }
     }
 }
 
@@ -70,7 +74,7 @@ pub struct TableV2 {
 impl From<TableV2> for Table {
     fn from(TableV2 { epoch, horizon_ms, runs, stops, taint_count }: TableV2) -> Self {
         let runs = runs.into_iter().map(|(id, run)| (id, run.into())).collect();
-        Self { epoch, horizon_ms, runs, stops, taint_count, reopened: BTreeMap::new() }
+        Self { epoch, horizon_ms, runs, stops, taint_count, ..Self::default() }
     }
 }
 
@@ -203,7 +207,13 @@ impl Table {
         self.follow_runs(tick);
     }
 
-    /// The same in a log of format 2.
+    /// The same in a log of format 3.
+    pub fn handle_v3_tick(&mut self, tick: &Tick, flags: &[Flag]) {
+        self.handle_tick(tick, flags);
+        self.remembers_from_ms.get_or_insert(self.horizon_ms);
+    }
+
+    /// And of format 2.
     pub fn handle_v2_tick(&mut self, tick: &Tick) {
         self.horizon_ms = self.horizon_ms.max(tick.horizon_ms);
         self.runs.values_mut().for_each(|run| run.window.drop_expired(self.horizon_ms));

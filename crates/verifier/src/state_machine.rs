@@ -172,7 +172,8 @@ impl Machine for StateMachine {
         for tick in &ticks {
             match self.version {
                 ..=2 => self.answers.handle_v2_tick(tick),
-                3.. => self.answers.handle_tick(tick, &self.judge.roster().flags),
+                3 => self.answers.handle_v3_tick(tick, &self.judge.roster().flags),
+                4.. => self.answers.handle_tick(tick, &self.judge.roster().flags),
             }
         }
         let saved = self.judge.roster().register.pool.as_ref();
