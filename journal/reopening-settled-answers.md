@@ -37,6 +37,8 @@ The simulation's `warnings_stand` takes every taint as a warning from the moment
 | the question to the run (`RunNotAsked`) | 20 |
 | nothing | 0 |
 
+Seed 2235 then found a mistake of ours. A gateway forgot that an answer was settled once it had expired there, but the ledger's time lags by up to 5 s, so a look-back in those seconds did not wait.
+
 ## Cost
 
 - A check of a settled answer begins one commit later, and in an outage not at all. Look-backs on settled answers wait too, so their coarse hops may age out. Their attempts are kept one by one, so the wait does not pin the whole log.

@@ -82,7 +82,7 @@ pub struct Book {
     committed_checks: RoaringTreemap,
     /// Its answers on caches that another gateway gave, each with those, until that gateway knows of it.
     unknown_to_givers: BTreeSet<(u64, RunId)>,
-    /// Those that the ledger may hold as settled, and not doubted.
+    /// Those that the ledger may hold as settled, and not doubted. They stay, since they expire later there than here.
     vouched_for: RoaringTreemap,
     /// The others that are being looked at again. They do not settle meanwhile.
     looked_at: RoaringTreemap,
@@ -290,7 +290,6 @@ impl Book {
         expire_all(self.heard.values_mut().chain([&mut self.own]), time.horizon_ms, &self.flags);
         self.heard.retain(|_, window| window.rows.first().is_some());
         self.committed_checks.remove_range(..self.own.start());
-        self.vouched_for.remove_range(..self.own.start());
         self.unknown_to_givers = self.unknown_to_givers.split_off(&(self.own.start(), RunId(0)));
     }
 

@@ -3,7 +3,7 @@
 use hearthmesh_protocol::{SignedAnswers, digest_of, encode};
 use hearthmesh_trust::{Answers, Fact, Label, Receipt, RunId};
 
-use crate::rig::{GIVE_UP_MS, Ledger, Run};
+use crate::rig::{GIVE_UP_MS, Ledger, RETENTION_MS, Run};
 
 fn settled_answer(ledger: &mut Ledger, run: &mut Run) -> Receipt {
     let receipt = ledger.answer(run);
@@ -98,6 +98,17 @@ fn another_runs_turn_on_the_same_caches_is_reopened_too_and_stays_so_while_its_t
     ledger.renew(&mut taker);
     ledger.pass(0);
     assert_eq!([first, later].map(|it| ledger.label(&it)), [Label::Audited, Label::Unverified]);
+}
+
+#[test]
+fn an_answer_that_has_expired_at_its_gateway_and_not_yet_in_the_ledger_is_reopened_too() {
+    let mut ledger = Ledger::new();
+    let mut run = ledger.start(0, 1);
+    let receipt = settled_answer(&mut ledger, &mut run);
+    ledger.now_ms += 2 * RETENTION_MS;
+    ledger.renew(&mut run);
+    assert_eq!(ledger.label(&receipt), Label::Audited);
+    assert!(!run.book.reopen(0, &[receipt.id]));
 }
 
 #[test]
