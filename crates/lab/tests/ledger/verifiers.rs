@@ -76,8 +76,10 @@ impl Verifiers {
 
     /// The evidence file of the verdict with this `index`, as an operator gets it.
     pub fn evidence(&self, seat: usize, index: impl Display) -> Option<Vec<u8>> {
-        let token = self.site.issuer.token_for("evidence").unwrap();
-        let verifier = Channel::to(&self.site.pool.verifiers[seat]).showing(token);
+        // Its key may have been replaced since the start.
+        let (pool, issuer) = self.site.dir.open().unwrap();
+        let token = issuer.token_for("evidence").unwrap();
+        let verifier = Channel::to(&pool.verifiers[seat]).showing(token);
         let file = verifier.at(&format!("v1/verdicts/{index}/evidence")).get().ok()?;
         file.into_with_config().read_to_vec().ok()
     }
