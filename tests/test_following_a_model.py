@@ -159,5 +159,7 @@ def test_a_newcomer_joins_before_a_restored_ledger_has_the_new_model_again(tmp_p
         restore_verifiers(pool, backup)
         pool.start("gateway:0")
         eventually(lambda: get(pool.url + "/v1/status").get("majority"), "it has heard the ledger", 60)
+        passed_on = pool.url + "/v1/pool.toml?for_node=true"
+        eventually(lambda: requests.get(passed_on, timeout=30).text == Path(old).read_text(), "and its pool file", 60)
         newcomer = pool.volunteer("newcomer", pool.invite(1))
         assert newcomer.says("Fetching|has yet to take") == "Fetching"
