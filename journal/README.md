@@ -254,6 +254,7 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | --- | --- |
 | [bad-news-for-good](bad-news-for-good.md) | Whatever lowers a label is kept and offered until the ledger shows it. |
 | [blame-follows-keys](blame-follows-keys.md) | Flags, stops and revocations go by keys, and names are only shown. |
+| [copied-tables](copied-tables.md) | One way to copy receipts, usage and stored responses, and 30 days of receipts in 23 bytes each. |
 | [editions](editions.md) | Each field of the pool file is fixed, read live, or restarts its node. |
 | [booking-caches](booking-caches.md) | Caches are booked at each volunteer, and a stream waits for room. |
 | [json-spellings](json-spellings.md) | Which spellings of JSON a grammar allows, and what allowing more cost. |
