@@ -9,7 +9,7 @@ import pytest
 import requests
 from common import eventually, hearthmesh
 from pool import Pool
-from test_power_cuts import ALL, await_rechecks, bring_back, cases, complete, lose_hops, stream, undrawn
+from test_power_cuts import ALL, await_rechecks, bring_back, cases, complete, lose_hops, route, stream, undrawn
 
 POOL = """
 [pool]
@@ -76,6 +76,26 @@ def test_one_that_hides_its_input_together_with_the_cheater_before_it_is_stopped
         assert cases(pool) - {"s2-0"} == {"s3-0"}
         pool.volunteer("honest", pool.invite(2))
         eventually(lambda: "s3-0" in pool.blamed() or ask_for_a_stream(pool), "it is flagged in its term", 60)
+
+
+@pytest.mark.no_canaries("the stream is to be the cheater's first request")
+def test_a_power_cut_behind_a_cheater_gets_no_honest_volunteer_published(tmp_path: Path) -> None:
+    scenario = (POOL % 4).replace("pipelines = 1", "pipelines = 2").replace("[1, 1]", "[10, 10]")
+    with Pool.up(tmp_path, scenario + CHEATER % ("s2-0", ["withhold"])) as pool:
+        pool.kill("s2-0")
+        # Beside these the stream is long, and so it is always drawn.
+        undrawn(pool, 10)
+        pool.start("s2-0")
+        eventually(lambda: pool.get("/v1/status")["reachable"] == [2] * 4, "the cheater is back")
+        pool.kill("s2-1")
+        with stream(pool, prompt=[5] * 200) as answer:
+            [honest] = [it for it in route(pool, answer) if it.startswith("s3-")]
+            pool.kill(honest)
+            lose_hops(pool, honest)
+        eventually(lambda: honest in cases(pool), "nobody shows its input", 60)
+        pool.start(honest)
+        await_rechecks(pool, [2, 2])
+        assert honest not in pool.verdicts()
 
 
 def stored_bytes(pool: Pool, name: str) -> int:

@@ -106,10 +106,10 @@ def await_stop(pool: Pool, pair: list[str], earlier: list[Answer]) -> None:
 
 
 @contextmanager
-def stream(pool: Pool) -> Iterator[Answer]:
+def stream(pool: Pool, **more: Any) -> Iterator[Answer]:
     """An answer that volunteers have begun, and that goes on for long."""
     while True:
-        body = request(400, stream=True)
+        body = request(400, stream=True, **more)
         with pool.gateways[0].call("POST", "/v1/completions", json=body, stream=True) as response:
             chunks = (line for line in response.iter_lines(chunk_size=None) if line)
             answer = {"receipt": json.loads(next(chunks).removeprefix(b"data: "))["id"]}
