@@ -30,8 +30,12 @@ impl Gateway {
             hops().for_each(|hop| self.world.log(Event::AuditEnded(hop)));
         }
         self.decide(|State { dispatcher, book, links, .. }, now_ms| {
+            // A real gateway drops a held attempt whose hop is not shown, and makes its answer again. This one holds none.
+            let is_only_held = !order.gate.is_empty() && !findings.iter().any(Findings::taints);
             let conclusion = dispatcher.handle_findings(now_ms, &order, findings);
-            if conclusion.tainted {
+            if conclusion.tainted && is_only_held {
+                links.mark(now_ms, book, order.serial, Fact::Doubted);
+            } else if conclusion.tainted {
                 links.mark(now_ms, book, order.serial, Fact::Tainted);
             } else if conclusion.checked {
                 links.mark(now_ms, book, order.serial, Fact::Checked);
