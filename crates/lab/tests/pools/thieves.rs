@@ -689,7 +689,7 @@ fn a_replaced_gateway_key_quarantines_nobody_through_a_carrier() {
     let mut silence = Findings::default();
     silence.doubt_pair(Stage::FIRST, 2);
     let audit = Audit::new(RequestId(rand::random()), route, Cause::Drawn, silence);
-    let reports = vec![Report::Audit(audit), Report::Withheld(route[0]), Report::Erased(route[1])];
+    let reports = vec![Report::Audit(audit), Report::Spoilt(route[0]), Report::Erased(route[1])];
     drop(replace_after_leaving_a_copy(&mut thief, reports));
 
     // Only a present gateway may read the roster.
@@ -713,7 +713,7 @@ fn replace_after_leaving_a_copy(thief: &mut Thief, reports: Vec<Report>) -> Runn
     let sign = |(number, report)| {
         let (ids, observation) = match report {
             Report::Audit(audit) => (audit.route.to_vec(), Observation::Audit(audit.into())),
-            Report::Withheld(id) => (vec![id], Observation::Withheld),
+            Report::Spoilt(id) => (vec![id], Observation::Spoilt),
             Report::Erased(id) => (vec![id], Observation::Erased),
             _ => panic!("it is no finding"),
         };
