@@ -1,5 +1,7 @@
 # Every spelling of an answer in JSON
 
+Superseded by [schemas and values](schemas-and-values.md). The grammar that this describes was last in f0800d93.
+
 **The problem.** llguidance's grammar for a schema allows one spelling of each document. A model that began another was pushed to another value, which was valid and `checked`:
 bugs [2016](bugs/bug-2016-escapes-garbled.md), [2017](bugs/bug-2017-fields-out-of-order-dropped.md), [2018](bugs/bug-2018-exponent-cut-off.md), [2201](bugs/bug-2201-indented-json-emptied.md) and [2202](bugs/bug-2202-numbers-within-bounds-changed.md).
 

@@ -50,7 +50,7 @@ def test_ctrl_c_lets_an_answer_in_json_end(tmp_path: Path) -> None:
                 stream = requests.post(
                     pool.url + "/v1/chat/completions",
                     headers={"Authorization": f"Bearer {pool.token}"},
-                    json={"messages": HELLO, "response_format": form, "stream": True},
+                    json={"messages": HELLO, "response_format": form, "stream": True, "hearthmesh": {"coerce": True}},
                     stream=True,
                     timeout=60,
                 )

@@ -71,7 +71,10 @@ def test_each_api_gives_the_same_answer_with_a_receipt_and_waits_for_its_check(p
 
 def test_a_responses_events_are_those_of_openais_own_types(pool: Pool) -> None:
     tool = {"type": "function", "name": "rest", "parameters": {}, "strict": False}
-    for more in ({}, {"tools": [tool], "tool_choice": {"type": "function", "name": "rest"}}):
+    for more in (
+        {},
+        {"tools": [tool], "tool_choice": {"type": "function", "name": "rest"}, "hearthmesh": {"coerce": True}},
+    ):
         seen = events(open_stream(pool, "/v1/responses", {"input": "Hello", "seed": 1} | more))
         typed = TypeAdapter(list[ResponseStreamEvent]).validate_python(seen)
         assert [it.sequence_number for it in typed] == list(range(len(seen)))

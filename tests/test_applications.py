@@ -1,6 +1,6 @@
 """What applications ask of a gateway, through `openai`, LangChain and a browser. The faults come last.
 
-The model's weights are random, so whatever is well formed here was made so by the gateway.
+The model's weights are random, so whatever is well formed here was made so by the gateway, which is asked to `coerce`.
 """
 
 import concurrent.futures
@@ -62,6 +62,7 @@ TOOLS = [function("add", a={"type": "integer", "minimum": 0, "maximum": 99}), fu
 TRIP = Trip.model_json_schema() | {"additionalProperties": False}
 TRIPS = {"type": "array", "items": TRIP, "minItems": 24, "maxItems": 24}
 END = "2"
+COERCE = {"hearthmesh": {"coerce": True}}
 
 
 @pytest.fixture(scope="module")
@@ -77,7 +78,7 @@ def connect(pool):
 
 
 def chat(pool, through=None, **changes):
-    return (through or pool.client).chat.completions.create(**{"model": "tiny", "messages": HELLO, "max_tokens": 2000, "seed": 1} | changes)
+    return (through or pool.client).chat.completions.create(**{"model": "tiny", "messages": HELLO, "max_tokens": 2000, "seed": 1, "extra_body": COERCE} | changes)
 
 
 def ids(pool, extra={}, **changes):
@@ -100,7 +101,7 @@ def calls(choice):
 
 def langchain(pool, **options):
     return ChatOpenAI(model="tiny", base_url=pool.gateway.url + "/v1", api_key=pool.gateway.token, seed=1, max_retries=0,
-                      http_client=openai.DefaultHttpxClient(trust_env=False), **options)
+                      http_client=openai.DefaultHttpxClient(trust_env=False), **{"extra_body": COERCE} | options)
 
 
 def test_a_request_can_wait_for_its_check_and_many_at_once_all_get_theirs(pool):
@@ -136,7 +137,7 @@ def test_an_answer_keeps_its_schema_streamed_or_not_whatever_the_stops(pool):
         choice = chat(pool, seed=seed, temperature=2, response_format=in_format(TRIP), stop=["a", '"']).choices[0]
         jsonschema.validate(json.loads(choice.message.content), TRIP)
         assert choice.finish_reason == "stop"
-    asked = {"model": "tiny", "messages": HELLO, "seed": 1, "response_format": Trip}
+    asked = {"model": "tiny", "messages": HELLO, "seed": 1, "response_format": Trip, "extra_body": COERCE}
     with pool.client.chat.completions.stream(**asked) as stream:
         assert stream.get_final_completion().choices[0].message.parsed == pool.client.chat.completions.parse(**asked).choices[0].message.parsed
     soon = {token(pool, '"'): 9, token(pool, "}"): 9}
@@ -165,7 +166,7 @@ def test_tool_choice_says_whether_and_which_and_how_many(pool):
 
 
 def test_streamed_calls_add_up_to_the_same_calls(pool):
-    asked = {"model": "tiny", "messages": HELLO, "seed": 3, "tools": TOOLS, "tool_choice": "required", "n": 4, "logit_bias": {END: 1}}
+    asked = {"model": "tiny", "messages": HELLO, "seed": 3, "tools": TOOLS, "tool_choice": "required", "n": 4, "logit_bias": {END: 1}, "extra_body": COERCE}
     with pool.client.chat.completions.stream(**asked) as stream:
         streamed = [calls(it) for it in stream.get_final_completion().choices]
     assert streamed == [calls(it) for it in chat(pool, **asked).choices]
@@ -200,7 +201,7 @@ def test_the_label_and_the_receipt_survive_langchains_invoke_and_stream(pool):
 def test_the_messages_that_openai_makes_can_be_sent_back_as_they_are(pool):
     completions = pool.client.chat.completions
     for more in {"response_format": Trip}, {"tools": [openai.pydantic_function_tool(Trip)], "tool_choice": "required", "parallel_tool_calls": False}:
-        asked = {"model": "tiny", "messages": HELLO, "seed": 1} | more
+        asked = {"model": "tiny", "messages": HELLO, "seed": 1, "extra_body": COERCE} | more
         with completions.stream(**asked) as stream:
             made = [it.choices[0].message for it in (stream.get_final_completion(), completions.parse(**asked))]
         for said in made:
@@ -254,7 +255,7 @@ def compare(pool, asked, token=..., **answer):
 
 def test_an_answer_can_be_compared_with_the_reference_from_its_tokens_alone(pool):
     plain = {"model": "tiny", "messages": HELLO, "max_tokens": 40, "n": 2, "top_p": 0.8, "presence_penalty": 1, "logprobs": True}
-    for asked in (plain | ENDLESS, plain | {"response_format": in_format(TRIP), "return_token_ids": True}):
+    for asked in (plain | ENDLESS, plain | {"response_format": in_format(TRIP), "return_token_ids": True} | COERCE):
         answer = pool.gateway.call("POST", "/v1/chat/completions", json=asked).json()
         seeded, given = asked | {"seed": answer["hearthmesh"]["seed"]}, answer["choices"][1]["token_ids"]
         logprobs = [it["logprob"] for it in answer["choices"][1]["logprobs"]["content"]]
@@ -280,18 +281,13 @@ def test_an_exact_answer_is_compared_bit_for_bit(pool):
     assert compare(pool, asked, token_ids=choice["token_ids"], logprobs=logprobs).json()["first_difference"] == 30
 
 
-def chain(links, link):
-    return {"$defs": {f"d{at}": link({"$ref": f"#/$defs/d{at + 1}"}) for at in range(links)} | {f"d{links}": {"type": "integer"}}, "$ref": "#/$defs/d0"}
-
-
 HOSTILE = {
     "itself": {"$ref": "#"},
     "elsewhere": {"$ref": "http://127.0.0.1:9/schema"},
     "nothing": {"type": "integer", "minimum": 2, "maximum": 1},
     "unsupported": {"type": "array", "uniqueItems": True, "x-guidance": {"lenient": True}},
-    "deep": chain(20_000, lambda next: next),
     "overflow": {"allOf": [{"type": "integer", "multipleOf": prime} for prime in (4294967291, 4294967279)]},
-    "product": {"allOf": [{"anyOf": [{"properties": {f"p{a}_{b}": {"type": "integer"}}} for b in range(9)]} for a in range(12)]},
+    "product": {"allOf": [{"anyOf": [{"properties": {f"{a}_{b}": {"const": 1}}} for b in range(9)]} for a in range(12)]},
 }
 
 
@@ -301,14 +297,6 @@ def test_a_hostile_schema_fails_its_own_request_only(pool, name):
         hostile = threads.submit(chat, pool, client(pool, pool.new_token(name)), response_format=in_format(HOSTILE[name]), max_tokens=20)
         Trip.model_validate_json(chat(pool, response_format=in_format(TRIP)).choices[0].message.content)
         assert isinstance(hostile.exception(), openai.BadRequestError) and hostile.exception().code == "invalid_schema"
-
-
-def test_a_costly_schema_is_charged(pool):
-    limited = client(pool, pool.command("token", "costly", "--rate", 0, "--tokens-per-min", 5000))
-    with pytest.raises(openai.BadRequestError, match="too much time or memory"):
-        chat(pool, limited, response_format=in_format(HOSTILE["deep"]), max_tokens=1)
-    with pytest.raises(openai.RateLimitError):
-        chat(pool, limited, max_tokens=1)
 
 
 def test_schemas_leave_no_process_behind_and_their_parent_is_started_again(pool):
@@ -334,7 +322,7 @@ def test_schemas_leave_no_process_behind_and_their_parent_is_started_again(pool)
 def test_a_schema_is_kept_through_the_loss_of_a_volunteer(pool):
     def begin():
         # With the same key, it would follow a displaced try, and be displaced too.
-        stream = chat(pool, response_format=in_format(TRIPS), stream=True, extra_body={"prompt_cache_key": os.urandom(8).hex()})
+        stream = chat(pool, response_format=in_format(TRIPS), stream=True, extra_body=COERCE | {"prompt_cache_key": os.urandom(8).hex()})
         return stream, [first := next(stream)], pool.gateway.get(f"/v1/receipts/{first.id}")
 
     stream, chunks, receipt = from_volunteers(begin, lambda it: it[2])
@@ -350,7 +338,7 @@ def test_a_cheater_can_break_no_schema_and_taints_every_choice_and_the_check_say
         abouts = []
         while not any(it["kind"] == "flagged" for it in connect(pool).gateway.get("/v1/verdicts")["verdicts"]):
             assert len(abouts) < 200, "it should long have been flagged"
-            answer = chat(pool, n=8, seed=len(abouts), response_format=in_format(TRIP), extra_body={"hearthmesh": {"check": True, "exact": False}})
+            answer = chat(pool, n=8, seed=len(abouts), response_format=in_format(TRIP), extra_body={"hearthmesh": {"check": True, "exact": False, "coerce": True}})
             for choice in answer.choices:
                 jsonschema.validate(json.loads(choice.message.content), TRIP)
             abouts.append(answer.hearthmesh)

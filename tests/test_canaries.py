@@ -273,7 +273,7 @@ WISHES = {
     "streamed": {"stream": True, "top_p": 0.9, "frequency_penalty": 0.5},
     "a stop": FEW | {"stop": "DD", "max_tokens": 200},
     "choices": {"n": 8},
-    "a schema": {"path": "/v1/chat/completions", "messages": [{"role": "user", "content": "Which way?"}], "response_format": SCHEMA, "logprobs": True, "max_tokens": 200},
+    "a schema": {"path": "/v1/chat/completions", "messages": [{"role": "user", "content": "Which way?"}], "response_format": SCHEMA, "logprobs": True, "max_tokens": 200, "hearthmesh": {"exact": True, "coerce": True}},
 }
 
 

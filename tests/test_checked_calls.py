@@ -62,7 +62,7 @@ class Stage:
 
 
 def ask(pool: Pool, path: str, stream: bool, **more: Any) -> requests.Response:
-    body = {"model": "hearthmesh", "stream": stream, "hearthmesh": {"check": True, "exact": False}}
+    body = {"model": "hearthmesh", "stream": stream, "hearthmesh": {"check": True, "exact": False, "coerce": True}}
     return pool.gateways[0].call("POST", path, json=body | BODIES[path] | more)
 
 

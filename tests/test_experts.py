@@ -68,11 +68,12 @@ def test_only_the_cheater_is_flagged_and_its_evidence_holds(pool: Pool, tmp_path
 def test_json_and_calls_come_without_their_channels(pool: Pool, biases: dict[str, int]) -> None:
     schema = {"type": "object", "properties": {"yes": {"const": 1}}, "required": ["yes"], "additionalProperties": False}
     form = {"type": "json_schema", "json_schema": {"name": "answer", "schema": schema}}
-    message = chat(pool, response_format=form, logit_bias=favouring(biases)).choices[0].message
+    more = {"logit_bias": favouring(biases), "extra_body": {"hearthmesh": {"coerce": True}}}
+    message = chat(pool, response_format=form, **more).choices[0].message
     assert json.loads(message.content) == {"yes": 1}
 
     tools = [{"type": "function", "function": {"name": "report", "parameters": schema}}]
-    message = chat(pool, tools=tools, tool_choice="required", logit_bias=favouring(biases)).choices[0].message
+    message = chat(pool, tools=tools, tool_choice="required", **more).choices[0].message
     [call] = message.tool_calls
     assert not message.content and (call.function.name, json.loads(call.function.arguments)) == ("report", {"yes": 1})
 

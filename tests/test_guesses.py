@@ -102,7 +102,7 @@ def test_so_has_a_stream_that_follows_a_schema(pool, near):
     schema = {"type": "object", "properties": {"ways": schema}, "required": ["ways"], "additionalProperties": False}
     asked = {"model": "hearthmesh", "messages": [{"role": "user", "content": "Which way?"}], "seed": 3, "stream": True}
     asked |= {"response_format": {"type": "json_schema", "json_schema": {"name": "ways", "schema": schema}}}
-    streams = (it.client.chat.completions.create(**asked, extra_body={"hearthmesh": {"exact": True}}) for it in (pool, near))
+    streams = (it.client.chat.completions.create(**asked, extra_body={"hearthmesh": {"exact": True, "coerce": True}}) for it in (pool, near))
     guessed, plain = ("".join(it.choices[0].delta.content or "" for it in stream if it.choices) for stream in streams)
     assert guessed == plain and len(json.loads(guessed)["ways"]) == 9
 

@@ -165,7 +165,7 @@ def test_a_small_body_does_not_become_a_large_tree(pool, place):
 
 def test_a_grammar_s_process_is_held_to_what_was_booked_for_it(pool):
     children = lambda pid: [int(it) for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()]
-    asked = {"messages": HELLO, "response_format": in_format(TRIPS | {"minItems": 900, "maxItems": 900}), "n": 3, "stream": True}
+    asked = {"messages": HELLO, "response_format": in_format(TRIPS | {"minItems": 900, "maxItems": 900}), "n": 3, "stream": True, "hearthmesh": {"coerce": True}}
     headers = {"Authorization": f"Bearer {pool.token}"}
     with pool.gateways[0].session.post(pool.url + CHAT, json=asked, headers=headers, stream=True) as stream:
         assert stream.status_code == 200

@@ -69,8 +69,11 @@ def test_thinking_is_apart_from_the_content_whole_and_streamed(pool: Pool, opens
 
 def test_a_schema_holds_from_the_end_of_the_thinking(pool: Pool) -> None:
     form = {"type": "json_schema", "json_schema": {"name": "it", "schema": {"enum": [7]}}}
-    message = chat(pool, "1", response_format=form).choices[0].message
+    asked = {"extra_body": {"hearthmesh": {"coerce": True}}}
+    message = chat(pool, "1", response_format=form, **asked).choices[0].message
     assert (message.reasoning_content, json.loads(message.content)) == ("Hm.", 7)
+    with pytest.raises(openai.BadRequestError, match=r"`Paris\.` is no JSON"):
+        chat(pool, "1", response_format=form)
 
 
 def test_two_turns_of_the_user_are_joined_for_a_template_that_wants_turns_taken(pool: Pool) -> None:
@@ -98,6 +101,7 @@ def test_a_repetition_penalty_counts_the_prompt_and_a_comparison_agrees(pool: Po
 @pytest.mark.parametrize("name", COSTLY)
 def test_a_schema_that_ends_its_process_fails_only_a_strict_tool(pool: Pool, name: str) -> None:
     asked = {"tool_choice": "required", "parallel_tool_calls": False, "max_tokens": 80, "logit_bias": {ord("}"): 100}}
+    asked["extra_body"] = {"hearthmesh": {"coerce": True}}
     [call] = chat(pool, "x", tools=[tool(name, COSTLY[name])], **asked).choices[0].message.tool_calls
     assert (call.function.name, call.function.arguments) == (name, "{}")
     with pytest.raises(openai.BadRequestError, match=f"`{name}`"):

@@ -1,4 +1,4 @@
-"""A schema leaves alone what a model would write anyway, if that fits, and takes back a beginning that comes to nothing.
+"""A schema leaves a model's values alone: its user gets them, or an error that names one.
 
 The model goes on from its last token: the prompt's picks one of its scripts.
 """
@@ -49,6 +49,8 @@ TEMPLATE = """{% for t in tools or [] %}{{ t.function.name }} {% endfor %}{% for
 {%- for c in m.tool_calls or [] %}<tool_call>\n{{ c.function | tojson }}\n</tool_call>{% endfor %}{% endfor %}"""
 # What the model likes best once it is off its script.
 OTHERWISE = {ord("}"): 30, ord('"'): 25, ord("4"): 20, ord(":"): 20}
+COERCE = {"hearthmesh": {"coerce": True}}
+INTEGER = {"type": "integer"}
 
 
 def serving(
@@ -104,19 +106,42 @@ def chat(pool: Pool, asked: dict[str, Any]) -> Any:
     return reply
 
 
+def streamed(pool: Pool, asked: dict[str, Any]) -> tuple[str, Any]:
+    """A stream's text, and its last event."""
+    lines = chat(pool, asked | {"stream": True}).text.split("\n")
+    events = [json.loads(line[6:]) for line in lines if line.startswith("data: {")]
+    return "".join(it["delta"].get("content") or "" for event in events for it in event.get("choices", [])), events[-1]
+
+
+def refusal(pool: Pool, asked: dict[str, Any]) -> tuple[str, Any]:
+    """The path and the value that its error names, streamed or not."""
+    reply = pool.gateways[0].call("POST", "/v1/chat/completions", json=asked)
+    assert reply.status_code == 400, reply.text
+    whole, last = reply.json()["error"], streamed(pool, asked)[1]["error"]
+    assert [whole[it] for it in ("code", "path", "value")] == ["invalid_schema", last["path"], last["value"]]
+    return whole["path"], whole["value"]
+
+
+def compared(pool: Pool, asked: dict[str, Any], tokens: list[int]) -> Any:
+    given = asked | {"answer": {"token_ids": tokens, "exact": True}}
+    return pool.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"]
+
+
+def closed(asked: dict[str, Any]) -> dict[str, Any]:
+    asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
+    return asked
+
+
 @pytest.mark.parametrize(
     ("script", "required", "wanted"),
     [
-        ("A", {"a": {"type": "number", "maximum": 5}}, '{"a": 4}'),
+        ("A", {"a": {"type": "number", "maximum": 10}}, '{"a": 9.51 }'),
         ("B", {"b": {"type": "number", "maximum": 1}}, '{"b": 25e-08  }'),
         ("C", {"c": {"type": "array", "items": {"type": "integer"}}}, '{"c": [1550, 70]}'),
         ("D", {"age": {"type": "integer"}}, '{"id": 7, "age": 31}'),
-        ("E", {"age": {"type": "integer"}}, '{"age":4}'),
     ],
 )
-def test_what_fits_is_kept_and_what_does_not_leaves_no_trace(
-    pool: Pool, script: str, required: dict[str, Any], wanted: str
-) -> None:
+def test_what_fits_is_kept(pool: Pool, script: str, required: dict[str, Any], wanted: str) -> None:
     # Some of these sessions are canaries, and the longer ones leave their caches to the next.
     for padding in range(0, 240, 30):
         asked = asking(str(padding)[-2:] * padding + script, **required)
@@ -124,36 +149,99 @@ def test_what_fits_is_kept_and_what_does_not_leaves_no_trace(
         assert [(it["message"]["content"], it["finish_reason"]) for it in answer["choices"]] == [(wanted, "stop")] * 2
         tokens = answer["choices"][0]["token_ids"]
         assert (answer["hearthmesh"]["integrity"], answer["usage"]["completion_tokens"]) == ("checked", 2 * len(tokens))
-
-        lines = chat(pool, asked | {"stream": True}).text.split("\n")
-        chunks = [it for line in lines if line.startswith("data: {") for it in json.loads(line[6:])["choices"]]
-        assert "".join(it["delta"].get("content") or "" for it in chunks) == wanted
-
-    given = asked | {"answer": {"token_ids": tokens, "exact": True}}
-    assert pool.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"
+        assert streamed(pool, asked)[0] == wanted
+    assert compared(pool, asked, tokens) == "matches"
 
 
 @pytest.mark.parametrize(("script", "schema"), [("B", {"b": {"maximum": 1}}), ("D", {"age": {"type": "integer"}})])
-def test_an_answer_that_is_cut_short_on_trial_has_the_models_own_tokens(pool: Pool, script: str, schema: Any) -> None:
+def test_an_answer_that_is_cut_short_while_it_is_held_has_the_models_own_tokens(
+    pool: Pool, script: str, schema: Any
+) -> None:
     for count in range(1, len(SCRIPTS[script])):
         [answer] = chat(pool, asking(script, **schema) | {"max_tokens": count}).json()["choices"]
         assert (answer["message"]["content"], answer["finish_reason"]) == ("".join(SCRIPTS[script][:count]), "length")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2277: it is led to a value that fits")
-def test_a_value_that_breaks_its_schema_is_given_or_refused_and_never_changed(pool: Pool) -> None:
-    reply = pool.gateways[0].call("POST", "/v1/chat/completions", json=asking("A", a={"type": "number", "maximum": 5}))
-    assert not reply.ok or json.loads(reply.json()["choices"][0]["message"]["content"]) == {"a": 9.51}
+SMALL = {"type": "object", "properties": {"a": {"type": "number", "maximum": 5}}, "required": ["a"]}
+FORMAT = {"type": "json_schema", "schema": SMALL}
+APIS: dict[str, Any] = {
+    "chat/completions": asking("A", a=SMALL["properties"]["a"]),  # type: ignore[index]
+    "responses": {"input": "A", "text": {"format": FORMAT | {"name": "it"}}},
+    "messages": {"messages": [{"role": "user", "content": "A"}], "max_tokens": 80, "output_config": {"format": FORMAT}},
+}
 
 
-@pytest.mark.parametrize(("script", "arguments"), [("F", '{"to": 1}'), ("G", "{}")])
-def test_a_tool_that_lists_nothing_gets_arguments_only_from_a_model_that_meant_to_call(
-    pool: Pool, script: str, arguments: str
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("api", APIS)
+def test_a_value_that_breaks_its_schema_is_given_or_refused_and_never_changed(
+    pool: Pool, api: str, streams: bool
 ) -> None:
-    tools = [{"type": "function", "function": {"name": "go", "parameters": {"type": "object"}}}]
-    more = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord('"'): 30}}
-    [call] = chat(pool, asking(script) | more).json()["choices"][0]["message"]["tool_calls"]
-    assert json.loads(call["function"]["arguments"]) == json.loads(arguments)
+    gateway = pool.gateways[0]
+    # Some of these sessions are canaries.
+    for _ in range(8):
+        reply = gateway.call("POST", f"/v1/{api}", json=APIS[api] | {"temperature": 0, "stream": streams})
+        assert reply.status_code == (200 if streams else 400)
+        *before, last = [json.loads(it[6:]) for it in reply.text.split("\n") if it.startswith("data: {")] or [
+            reply.json()
+        ]
+        error = next(it["error"] for it in [*before, last] if "error" in it)
+        assert (error["path"], error["value"]) == ("/a", 9.51)
+        assert "`/a`, 9.51 is greater than the maximum of 5" in error["message"] and "coerce" in error["message"]
+        assert error["receipt"] == reply.headers["Hearthmesh-Receipt"] and error["receipt"] in error["message"]
+        assert gateway.status(error) in ("audited", "checked")
+        assert not any("9." in json.dumps(it.get("delta") or it.get("choices")) for it in before)
+
+
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("api", APIS)
+def test_a_coerced_answer_fits_and_says_where_a_mask_chose(pool: Pool, api: str, streams: bool) -> None:
+    for most, coerced in (5, ["/a"]), (10, []):
+        asked = json.loads(json.dumps(APIS[api]).replace('"maximum": 5', f'"maximum": {most}'))
+        asked |= {"temperature": 0, "stream": streams, "logit_bias": OTHERWISE} | COERCE
+        reply = pool.gateways[0].call("POST", f"/v1/{api}", json=asked)
+        assert reply.ok and f'"coerced":{json.dumps(coerced)}' in reply.text, reply.text
+
+
+def test_a_coerced_answer_is_the_same_as_a_canary_and_matches_the_reference(pool: Pool) -> None:
+    asked = APIS["chat/completions"] | {"hearthmesh": {"coerce": True, "check": True}, "logprobs": True}
+    for _ in range(12):
+        answer = chat(pool, asked).json()
+        [choice], about = answer["choices"], answer["hearthmesh"]
+        assert (choice["message"]["content"], about["coerced"], about["integrity"]) == ('{"a": 4}', ["/a"], "checked")
+    assert compared(pool, asked, choice["token_ids"]) == "matches"
+    assert compared(pool, asked | {"hearthmesh": {}}, choice["token_ids"]) == "differs"
+
+
+def test_a_key_that_is_missing_is_named(pool: Pool) -> None:
+    assert refusal(pool, asking("E", age=INTEGER)) == ("", {"years": 31})
+
+
+def test_the_model_is_shown_the_schema_on_each_api(pool: Pool) -> None:
+    asked = asking("B", b={"maximum": 1})
+    schema = json.dumps(asked["response_format"]["json_schema"]["schema"], separators=(",", ":"))
+    for before in [], [{"role": "system", "content": "Be brief."}]:
+        prompt = bytes(
+            it
+            for it in chat(pool, asked | {"messages": before + asked["messages"]}).json()["prompt_token_ids"]
+            if it < 256
+        )
+        assert prompt.startswith(b"Be brief.\n\nAnswer in JSON" if before else b"Answer in JSON")
+    counted = {"messages": "messages/count_tokens", "responses": "responses/input_tokens"}
+    counts = {
+        pool.gateways[0].call("POST", f"/v1/{path}", json=APIS[api]).json()["input_tokens"]
+        for api, path in counted.items()
+    }
+    assert len(counts) == 1 and counts.pop() > len(schema)
+
+
+@pytest.mark.parametrize("choice", ["auto", "required"])
+def test_a_call_that_does_not_fit_is_the_models_own_unless_its_tool_is_strict(pool: Pool, choice: str) -> None:
+    parameters = {"type": "object", "properties": {"to": {"type": "string"}, "cc": {}}, "required": ["to", "cc"]}
+    asked = asking("F") | {"tools": offering("go", parameters=parameters), "tool_choice": choice}
+    [call] = chat(pool, asked).json()["choices"][0]["message"]["tool_calls"]
+    assert call["function"]["arguments"] == '{"to": 1}'
+    del parameters["required"]
+    assert refusal(pool, asked | {"tools": offering("go", parameters=parameters, strict=True)}) == ("/to", 1)
 
 
 @pytest.mark.parametrize("choice", ["auto", "required"])
@@ -170,7 +258,6 @@ def test_words_after_a_call_are_not_turned_into_another(pool: Pool, script: str,
         ("J", {"type": "string", "maxLength": 9}, "read"),
         ("J", {"enum": ["read", "read-write"]}, "read"),
         ("K", {"type": "string", "format": "duration"}, "PT1H30S"),
-        ("L", {"type": "string", "format": "date-time"}, "2024-05-06T09:30:00Z"),
     ],
 )
 def test_a_string_keeps_the_value_that_the_model_gave_it(pool: Pool, script: str, schema: Any, wanted: str) -> None:
@@ -179,14 +266,13 @@ def test_a_string_keeps_the_value_that_the_model_gave_it(pool: Pool, script: str
     assert json.loads(chat(pool, asked).json()["choices"][0]["message"]["content"]) == {"to": wanted}
 
 
-def test_a_pattern_that_could_spell_a_time_zone_is_not_led_to_one(slipping: Pool) -> None:
-    answer = chat(slipping, asking("P", to={"type": "string", "pattern": "^[A-Za-z0-9 .,:+-]*$"})).json()
-    assert answer["choices"][0]["message"]["content"] == '{"to": "Hello"}'
+def test_a_time_is_given_no_zone(pool: Pool) -> None:
+    assert refusal(pool, asking("L", to={"type": "string", "format": "date-time"})) == ("/to", "2024-05-06T09:30:00")
 
 
-def test_a_number_in_a_string_counts_in_full_towards_its_length(slipping: Pool) -> None:
-    answer = chat(slipping, asking("Q", to={"type": "string", "maxLength": 11})).json()
-    assert answer["choices"][0]["message"]["content"] == '{"to": "Price 1.500"}'
+def test_a_string_is_not_cut_to_its_pattern_or_its_length(slipping: Pool) -> None:
+    assert refusal(slipping, asking("P", to={"type": "string", "pattern": "^[A-Za-z ]*$"})) == ("/to", "Hello!!")
+    assert refusal(slipping, asking("Q", to={"type": "string", "maxLength": 11})) == ("/to", "Price 1.500, or less")
 
 
 def test_a_forced_call_that_lacks_the_templates_blanks_has_the_models_own_tokens(slipping: Pool) -> None:
@@ -250,25 +336,19 @@ def test_a_later_call_keeps_its_name_though_a_value_of_the_first_was_led(slippin
     tools = offering("delete_folder") + offering("set", parameters={"properties": {"mode": {"enum": ["fast"]}}})
     among = {"type": choice, choice: {"mode": "required", "tools": tools}}
     more = {"tools": tools, "tool_choice": choice if choice == "required" else among}
-    asked = asking("T") | more | {"logit_bias": OTHERWISE | {SLIP_ID['fast"']: 35}}
+    asked = asking("T") | more | COERCE | {"logit_bias": OTHERWISE | {SLIP_ID['fast"']: 35}}
     reply = slipping.gateways[0].call("POST", "/v1/chat/completions", json=asked)
     assert reply.status_code == 400 and "`delete_file`" in reply.text
 
 
 def test_no_part_of_a_barred_call_is_given_out(slipping: Pool) -> None:
     more = {"tools": offering("delete_file", "delete_folder"), "tool_choice": only("delete_folder", "auto")}
-    [cut] = chat(slipping, asking("O") | more | {"max_tokens": len(SLIPS["O"])}).json()["choices"]
+    [cut] = chat(slipping, asking("O") | more | {"max_tokens": len(SLIPS["O"]) - 1}).json()["choices"]
     assert (cut["finish_reason"], cut["message"].get("tool_calls")) == ("length", None)
     assert "tool_calls" not in chat(slipping, asking("O") | more | {"stream": True}).text
 
 
-@pytest.mark.parametrize(
-    "opening",
-    [
-        SLIP_ID["<tool_call>"],
-        pytest.param(ord("<"), marks=pytest.mark.xfail(strict=True, reason="bug 2407: it is led through the frame")),
-    ],
-)
+@pytest.mark.parametrize("opening", [SLIP_ID["<tool_call>"], ord("<")])
 def test_a_model_that_is_led_from_words_to_a_call_keeps_its_arguments(slipping: Pool, opening: int) -> None:
     more = {"tools": offering("go"), "tool_choice": "required", "parallel_tool_calls": False}
     biases = {opening: 40, SLIP_ID['{"q"']: 35, ord("}"): 20}
@@ -278,18 +358,19 @@ def test_a_model_that_is_led_from_words_to_a_call_keeps_its_arguments(slipping: 
 
 def test_a_list_is_not_closed_because_the_model_would_quote_its_numbers(slipping: Pool) -> None:
     asked = asking("R", ids={"type": "array", "items": {"type": "integer"}}, to={"type": "integer"})
-    answer = chat(slipping, asked | {"logit_bias": {SLIP_ID["17"]: 30}}).json()
+    answer = chat(slipping, asked | {"logit_bias": {SLIP_ID["17"]: 30}} | COERCE).json()
     assert json.loads(answer["choices"][0]["message"]["content"]) == {"ids": [17], "to": 4}
 
 
-def test_a_tool_that_is_not_strict_is_read_as_its_author_meant_it(pool: Pool) -> None:
+@pytest.mark.parametrize("more", [{}, COERCE])
+def test_a_tool_that_is_not_strict_is_read_as_its_author_meant_it(pool: Pool, more: dict[str, Any]) -> None:
     fields = {
         "at": {"type": "string", "format": "date-time"},
         "cc": {"type": "string", "nullable": True},
         "only": {"type": "array", "items": {"type": "string"}, "enum": ["read", "write"]},
     }
     tools = [{"type": "function", "function": {"name": "go", "parameters": {"properties": fields}}}]
-    [call] = chat(pool, asking("M") | {"tools": tools}).json()["choices"][0]["message"]["tool_calls"]
+    [call] = chat(pool, asking("M") | {"tools": tools} | more).json()["choices"][0]["message"]["tool_calls"]
     assert json.loads(call["function"]["arguments"]) == {"at": "2024-05-06T09:30", "cc": None, "only": ["read"]}
 
 
@@ -316,8 +397,24 @@ def test_each_of_very_many_large_tools_keeps_its_schema(pool: Pool, is_strict: b
         return {"type": "function", "function": {"name": name, "parameters": schema, "strict": is_strict}}
 
     tools = [tool(f"t{number}", number) for number in range(127)] + [tool("go", 127)]
-    answer = chat(pool, asking("F") | {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False}).json()
+    asked = asking("F") | {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False}
+    if is_strict:
+        assert refusal(pool, asked) == ("/to", 1)
+    answer = chat(pool, asked | COERCE).json()
     assert json.loads(answer["choices"][0]["message"]["tool_calls"][0]["function"]["arguments"]) == {"to": 4}
+
+
+def test_a_schema_that_overflows_the_stack_is_charged_and_fails_only_its_own_request(pool: Pool) -> None:
+    links: dict[str, Any] = {f"d{at}": {"$ref": f"#/$defs/d{at + 1}"} for at in range(20_000)}
+    deep = {"$defs": links | {"d20000": INTEGER}, "properties": {"to": {"$ref": "#/$defs/d0"}}}
+    asked = asking("F") | {"tools": offering("go", parameters=deep, strict=True)}
+    # Its refusal alone costs a context of 2,048 tokens.
+    limited = pool.command("token", "costly", "--rate", 0, "--tokens-per-min", 2300)
+    error = pool.gateways[0].call("POST", "/v1/chat/completions", limited, json=asked).json()["error"]
+    assert pool.gateways[0].call("POST", "/v1/chat/completions", limited, json=asking("F")).status_code == 429
+    assert error["code"] == "invalid_schema" and "too much time or memory" in error["message"]
+    [answer] = chat(pool, asking("F") | {"tools": offering("go", parameters=deep)} | COERCE).json()["choices"]
+    assert answer["message"]["tool_calls"][0]["function"]["arguments"] == '{"to": 1}'
 
 
 @pytest.fixture(scope="module")
@@ -336,8 +433,8 @@ def bare(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
 def test_a_name_in_plain_json_is_no_call_to_a_tool_of_that_name(bare: Pool) -> None:
     more = {"tools": offering("Person", "Pet"), "tool_choice": "required", "parallel_tool_calls": False}
     asked = asking("W") | more | {"logit_bias": OTHERWISE | {ord("r"): 20}}
-    [call] = chat(bare, asked).json()["choices"][0]["message"]["tool_calls"]
-    assert call["function"]["name"] == "Person"
+    reply = bare.gateways[0].call("POST", "/v1/chat/completions", json=asked)
+    assert reply.status_code == 400 and "`Bob`" in reply.text
     assert "`Eve`" in bare.gateways[0].call("POST", "/v1/chat/completions", json=asking("X") | more).text
 
 
@@ -350,11 +447,7 @@ GROUPED = {
     "f": ['{"a": [100', ",200", ",300", "]}"],
     "g": ['{"a":6,', "01", " or so"],
     "h": [CALL + '{"a": 54,', "074", "}}\n</tool_call>"],
-    # It has to be led to its JSON.
-    "i": ["Everest"],
-    "j": ['{ "a": ', "8,", "849", "\n}"],
 }
-INTEGER = {"type": "integer"}
 
 
 def ids_of(scripts: dict[str, list[str]]) -> dict[str, int]:
@@ -369,68 +462,48 @@ def grouping(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
 
 
 @pytest.mark.parametrize(
-    ("script", "required", "wanted"),
+    ("script", "required", "written"),
     [
-        ("a", {"a": INTEGER}, '{"a": 85000}'),
-        ("a", {"a": INTEGER, "b": INTEGER}, '{"a": 85000,"b":4}'),
-        ("b", {"a": {"type": "number"}}, '{"a": 2450.75 }'),
-        ("b", {"a": INTEGER}, '{"a": 2450}'),
-        ("c", {"a": INTEGER, "b": INTEGER}, '{"a": 1250300,\n"b": 7}'),
-        ("c", {"a": INTEGER}, '{"a": 1250300}'),
-        # These may be two numbers.
-        ("d", {"a": {"type": "number"}}, '{"a":  19}'),
-        ("d", {"a": {"type": "number"}, "b": INTEGER}, '{"a":  19,"b":4}'),
-        ("e", {"a": INTEGER, "b": INTEGER}, '{"a":31, "b": 2}'),
-        ("e", {"a": INTEGER}, '{"a":31}'),
-        ("f", {"a": {"type": "array", "maxItems": 2}}, '{"a": [100,200]}'),
-        ("g", {"a": INTEGER, "b": INTEGER}, '{"a":6,"b":4}'),
+        ("a", {"a": INTEGER}, "85,000"),
+        ("a", {"a": INTEGER, "b": INTEGER}, "85,000"),
+        ("b", {"a": {"type": "number"}}, "2,450.75"),
+        ("b", {"a": {"type": "number"}, "b": INTEGER}, "2,450.75"),
+        ("c", {"a": INTEGER, "b": INTEGER}, "1_250,300"),
+        ("d", {"a": {"type": "number"}}, "19,99"),
+        ("d", {"a": {"type": "number"}, "b": INTEGER}, "19,99"),
+        ("g", {"a": INTEGER, "b": INTEGER}, "6,01 or so"),
     ],
 )
-def test_a_number_is_not_cut_at_a_separator(grouping: Pool, script: str, required: dict[str, Any], wanted: str) -> None:
-    # Once it is off its script, it ends what it has begun.
-    seconds = {ord("}"): 34, ord("]"): 32, ord(","): 30, ord('"'): 28, ord("b"): 26, ord(":"): 24, ord("4"): 22}
-    asked = asking(script, **required) | {"logit_bias": seconds}
-    asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
-    answer = chat(grouping, asked | {"hearthmesh": {"check": True}}).json()
-    [choice] = answer["choices"]
-    assert (choice["message"]["content"], choice["finish_reason"]) == (wanted, "stop")
-    assert answer["hearthmesh"]["integrity"] == "checked"
-
-    lines = chat(grouping, asked | {"stream": True}).text.split("\n")
-    chunks = [it for line in lines if line.startswith("data: {") for it in json.loads(line[6:])["choices"]]
-    assert "".join(it["delta"].get("content") or "" for it in chunks) == wanted
-
-    given = asked | {"answer": {"token_ids": choice["token_ids"], "exact": True}}
-    assert grouping.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"
+def test_a_number_is_not_cut_at_a_separator(
+    grouping: Pool, script: str, required: dict[str, Any], written: str
+) -> None:
+    asked = closed(asking(script, **required))
+    assert refusal(grouping, asked) == ("/a", written)
+    assert not any(it.isdigit() for it in streamed(grouping, asked)[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2800: the comma may part two numbers")
-def test_a_number_keeps_its_thousands_though_another_key_is_due(grouping: Pool) -> None:
-    answer = chat(grouping, asking("b", a={"type": "number"}, b=INTEGER) | {"max_tokens": 5}).json()
-    assert "2450" in answer["choices"][0]["message"]["content"]
+def test_a_list_is_not_cut_to_its_length(grouping: Pool) -> None:
+    assert refusal(grouping, asking("f", a={"type": "array", "maxItems": 2})) == ("/a", [100, 200, 300])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2806: after its comma it is led to a key")
 def test_a_model_is_led_to_no_optional_key(grouping: Pool) -> None:
-    asked = asking("e", a=INTEGER)
-    closed = {"properties": {"phone": {"const": 4}, "a": INTEGER}, "additionalProperties": False}
-    asked["response_format"]["json_schema"]["schema"] |= closed
-    assert json.loads(chat(grouping, asked).json()["choices"][0]["message"]["content"]) == {"a": 31}
+    asked = closed(asking("e", a=INTEGER))
+    assert chat(grouping, asked).json()["choices"][0]["message"]["content"] == '{"a":31}'
+    asked["response_format"]["json_schema"]["schema"]["properties"]["phone"] = {"const": 4}
+    assert refusal(grouping, asked) == ("", {"a": 31, "b": 2})
 
 
 def test_a_calls_number_keeps_its_thousands(grouping: Pool) -> None:
-    [answer] = chat(grouping, asking("h") | {"tools": offering("go", strict=True)}).json()["choices"]
-    assert [it["function"]["arguments"] for it in answer["message"]["tool_calls"]] == ['{"a": 54074}']
-
-
-def test_a_model_that_was_led_to_its_json_keeps_its_thousands(grouping: Pool) -> None:
-    asked = asking("i", a=INTEGER) | {"logit_bias": {ids_of(GROUPED)['{ "a": ']: 35}}
-    asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
-    assert json.loads(chat(grouping, asked).json()["choices"][0]["message"]["content"]) == {"a": 8849}
+    assert refusal(grouping, asking("h") | {"tools": offering("go", strict=True)}) == ("/a", "54,074")
+    [answer] = chat(grouping, asking("h") | {"tools": offering("go")}).json()["choices"]
+    assert [it["function"]["arguments"] for it in answer["message"]["tool_calls"]] == ['{"a": 54,074}']
+    asked = {"messages": asking("h")["messages"], "max_tokens": 20, "tools": [{"name": "go", "input_schema": {}}]}
+    [block] = grouping.gateways[0].call("POST", "/v1/messages", json=asked | {"temperature": 0}).json()["content"]
+    assert block["input"] == {"INVALID_JSON": '{"a": 54,074}'}
 
 
 def test_an_answer_that_is_cut_short_at_a_comma_has_that_comma(grouping: Pool) -> None:
-    for count, wanted in enumerate(['{"a": 8', '{"a": 85,', '{"a": 85,0', '{"a": 85000'], start=1):
+    for count, wanted in enumerate(['{"a": 8', '{"a": 85,', '{"a": 85,0', '{"a": 85,000'], start=1):
         [answer] = chat(grouping, asking("a", a=INTEGER) | {"max_tokens": count}).json()["choices"]
         assert (answer["message"]["content"], answer["finish_reason"]) == (wanted, "length")
 
@@ -448,36 +521,38 @@ def overshooting(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
     yield from serving(tmp_path_factory, OVERSHOOTING, list(ids_of(OVERSHOOTING))[:-2], ids_of(OVERSHOOTING))
 
 
-def test_a_call_keeps_its_arguments_after_any_number_of_values_were_taken_back(overshooting: Pool) -> None:
+def test_a_call_keeps_its_arguments_after_any_number_of_values_were_coerced(overshooting: Pool) -> None:
     values = {"type": "array", "items": {"type": "integer", "maximum": 5}, "minItems": 10, "maxItems": 10}
     tools = offering("go") + offering("set", parameters={"properties": {"v": values}})
     seconds = {ids_of(OVERSHOOTING)[OVERSHOOTING[it][0]]: 35 for it in "lm"}
-    [answer] = chat(overshooting, asking("k") | {"tools": tools, "logit_bias": OTHERWISE | seconds}).json()["choices"]
+    asked = asking("k") | {"tools": tools, "logit_bias": OTHERWISE | seconds} | COERCE
+    [answer] = chat(overshooting, asked).json()["choices"]
     arguments = [json.loads(it["function"]["arguments"]) for it in answer["message"]["tool_calls"]]
     assert arguments == [{"v": [3] * 10}, {"path": "/a"}]
 
 
-@pytest.mark.parametrize(
-    ("listed", "required", "wanted"),
-    [
-        ("min max", "max min", "min max"),
-        ("winner loser", "winner loser", "winner loser"),
-        ("mix more all max", "mix all max", "mix all max more"),
-    ],
-)
-def test_a_model_whose_own_key_is_banned_is_led_in_the_schemas_order(
-    pool: Pool, listed: str, required: str, wanted: str
-) -> None:
-    # Its own is always `~`. Of the others, it likes those of the later keys best.
-    likes = {ord(it): 45 - at for at, it in enumerate('~,}":4alm')}
-    asked = asking("Z", **{it: {"const": 4} for it in listed.split()}) | {"logit_bias": likes}
-    schema = asked["response_format"]["json_schema"]["schema"]
-    schema |= {"required": required.split(), "additionalProperties": False}
-    [answer] = chat(pool, asked).json()["choices"]
-    assert list(json.loads(answer["message"]["content"])) == wanted.split()
+LED = {
+    "r": ["Sure"],
+    "{": ["years"],
+    ":": [' "', "-3", '",', '\n"', "years"],
+}
 
-    given = asked | {"answer": {"token_ids": answer["token_ids"], "exact": True}}
-    assert pool.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"] == "matches"
+
+@pytest.fixture(scope="module")
+def led(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    """It begins with words, makes up its keys, and puts its numbers in quotation marks."""
+    yield from serving(tmp_path_factory, LED, list(ids_of(LED))[:-2], ids_of(LED))
+
+
+def test_a_model_whose_own_key_is_banned_is_led_in_the_schemas_order(led: Pool) -> None:
+    asked = closed(asking("r", min=INTEGER, max=INTEGER)) | {"logit_bias": {}, "logprobs": True}
+    asked["response_format"]["json_schema"]["schema"]["required"].reverse()
+    # Some of these sessions are canaries.
+    for _ in range(8):
+        [answer] = chat(led, asked).json()["choices"]
+        assert list(json.loads(answer["message"]["content"]).items()) == [("min", -3), ("max", -3)]
+        assert streamed(led, asked)[0] == answer["message"]["content"]
+    assert compared(led, asked, answer["token_ids"]) == "matches"
 
 
 INDENTING = {
@@ -501,5 +576,5 @@ def test_a_model_that_is_led_to_a_number_chooses_its_sign(
     indenting: Pool, script: str, space: int, wanted: int
 ) -> None:
     asked = asking(script, a={"type": "array", "items": INTEGER})
-    answer = chat(indenting, asked | {"logit_bias": {ord(" "): space, ids_of(INDENTING)[" -"]: 30}}).json()
+    answer = chat(indenting, asked | {"logit_bias": {ord(" "): space, ids_of(INDENTING)[" -"]: 30}} | COERCE).json()
     assert json.loads(answer["choices"][0]["message"]["content"]) == {"a": [wanted]}

@@ -18,7 +18,7 @@ def test_a_gateway_follows_schemas_after_its_program_was_replaced(tmp_path):
         pool.restart("gateway:0")
         eventually(lambda: pool.gateways[0].call("POST", "/v1/completions", json={"prompt": "Once"}).ok, "the pool answers")
         install()
-        asked = {"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 5, "response_format": {"type": "json_object"}}
+        asked = {"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 5, "response_format": {"type": "json_object"}, "hearthmesh": {"coerce": True}}
         answer = pool.gateways[0].call("POST", "/v1/chat/completions", json=asked)
         assert answer.ok, answer.text
     program.unlink()

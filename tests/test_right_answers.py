@@ -59,7 +59,7 @@ def test_a_stop_string_ends_the_words_of_an_answer_that_may_call(gateway):
 
 def test_no_stop_string_cuts_a_number(gateway):
     schema = {"type": "json_schema", "json_schema": {"name": "it", "schema": {"enum": [78, 789]}}}
-    got = ask(gateway, "1", response_format=schema, stop="9", logit_bias={ord("9"): 100}).json()
+    got = ask(gateway, "1", response_format=schema, stop="9", logit_bias={ord("9"): 100}, hearthmesh={"coerce": True}).json()
     assert json.loads(got["choices"][0]["message"]["content"]) == 789
 
 

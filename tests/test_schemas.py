@@ -1,6 +1,6 @@
 """No answer that ends well breaks its schema, as Python's `jsonschema` reads it.
 
-The model's weights are random, and `logit_bias` pushes it toward each schema's edges. For a long run, set SCHEMAS=5000.
+The model's weights are random, and `logit_bias` pushes it toward each schema's edges, with and without `coerce`. For a long run, set SCHEMAS=5000.
 """
 
 import collections
@@ -93,9 +93,9 @@ def wrap(value):
     return {"type": "object", "properties": {"value": value}, "required": ["value"], "additionalProperties": False}
 
 
-def finished(pool, schema, biases, as_call=False, **more):
+def finished(pool, schema, biases, as_call=False, coerce=True, **more):
     """The status, and the JSON of each answer or call that ended well, which has to fit."""
-    asked = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 100, "temperature": 2, "logit_bias": biases} | more
+    asked = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 100, "temperature": 2, "logit_bias": biases, "hearthmesh": {"coerce": coerce}} | more
     if as_call:
         asked |= {"tools": [{"type": "function", "function": {"name": "f", "parameters": schema, "strict": True}}], "tool_choice": "required", "max_tokens": 160}
     else:
@@ -193,7 +193,7 @@ def test_schemas_as_clients_write_them_are_still_kept(pool):
         {"type": "array", "items": [{"type": "null"}], "additionalItems": False},
         {"type": "integer", "minimum": 0, "exclusiveMinimum": True, "maximum": 3},
     ]:
-        asked = {"messages": [{"role": "user", "content": "Hi"}], "seed": 1, "response_format": {"type": "json_schema", "json_schema": {"name": "it", "schema": wrap(value)}}}
+        asked = {"messages": [{"role": "user", "content": "Hi"}], "seed": 1, "response_format": {"type": "json_schema", "json_schema": {"name": "it", "schema": wrap(value)}}, "hearthmesh": {"coerce": True}}
         assert pool.gateways[0].call("POST", "/v1/chat/completions", json=asked).json()["choices"][0]["finish_reason"] == "stop"
     assert finished(pool, KNOWN[4][0], {END: 100, ord("1"): 20}, seed=1)[1], "a number goes on until it fits"
 
@@ -203,7 +203,9 @@ def test_random_schemas_are_kept_or_refused(pool):
         rng = random.Random(seed)
         as_call, schema = rng.random() < 0.2, draw(rng)
         biases = {ord(it): 6 for it in '"]}'} | {ord(it): rng.choice([6, 9, 20]) for it in rng.choice(PUSHES)} | {END: rng.choice([6, 20])}
-        status, texts = finished(pool, wrap(schema) if as_call or rng.random() < 0.5 else schema, biases, as_call, n=2, seed=seed)
+        schema = wrap(schema) if as_call or rng.random() < 0.5 else schema
+        finished(pool, schema, biases, as_call, coerce=False, seed=seed)
+        status, texts = finished(pool, schema, biases, as_call, n=2, seed=seed)
         return collections.Counter({status: 1, "whole": len(texts)})
 
     count = int(os.environ.get("SCHEMAS", 200))
@@ -221,8 +223,10 @@ def test_no_schema_fails_a_tool_that_is_not_strict(pool):
         schema = json.loads(json.dumps(wrap(value)), parse_int=lambda it: min(int(it), 2**63 - 1))
         asked = {"messages": [{"role": "user", "content": "Hi"}], "tools": [{"type": "function", "function": {"name": "f", "parameters": schema}}], "tool_choice": "required"}
         biases = {ord(it): 6 for it in '"]}'} | favour(favoured)
-        reply = Gateway(pool.url, pool.token).call("POST", "/v1/chat/completions", json=asked | {"max_tokens": 120, "temperature": 2, "seed": seed, "logit_bias": biases})
-        assert reply.ok, f"{schema}: {reply.text}"
+        asked |= {"max_tokens": 120, "temperature": 2, "seed": seed, "logit_bias": biases}
+        for coerce in False, True:
+            reply = Gateway(pool.url, pool.token).call("POST", "/v1/chat/completions", json=asked | {"hearthmesh": {"coerce": coerce}})
+            assert reply.ok, f"{schema}: {reply.text}"
         [choice] = reply.json()["choices"]
         return [json.loads(it["function"]["arguments"]) for it in choice["message"]["tool_calls"]] if choice["finish_reason"] == "tool_calls" else []
 

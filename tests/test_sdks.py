@@ -1,7 +1,8 @@
 """Four SDKs as they are, each with text, tools, streams and typed output.
 
-The model's weights are random, so whatever is well formed here was made so by the gateway. Such a model never calls
-a tool of its own accord, so each test insists on the first call. All else is as the SDK has it by default.
+The model's weights are random, so whatever is well formed here was made so by the gateway, which is asked to `coerce`.
+Such a model never calls a tool of its own accord, so each test insists on the first call. All else is as the SDK has it
+by default.
 """
 
 import asyncio
@@ -22,6 +23,7 @@ from pydantic import BaseModel
 from test_openai import TINY
 
 Town = Literal["Oslo", "Lima"]
+COERCE = {"hearthmesh": {"coerce": True}}
 FORECASTS = {"Rain in Oslo", "Rain in Lima"}
 
 
@@ -77,13 +79,15 @@ def test_the_openai_agents_sdk(pool: Pool) -> None:
 
     async def ask_all() -> None:
         plain = agents.Agent("Guide", instructions="Be brief.", model="hearthmesh")
-        insistent = agents.ModelSettings(tool_choice="required")
+        insistent = agents.ModelSettings(tool_choice="required", extra_body=COERCE)
         caller = plain.clone(tools=[agents.function_tool(weather)], model_settings=insistent)
         for run in (agents.Runner.run, streamed):
             first = await run(plain, "Hello")
             second = await run(plain, [*first.to_input_list(), {"role": "user", "content": "Hello"}])
             called = await run(caller, "Will it rain?")
-            typed = await run(plain.clone(output_type=Trip), "Plan a trip.")
+            typed = await run(
+                plain.clone(output_type=Trip, model_settings=agents.ModelSettings(extra_body=COERCE)), "Plan a trip."
+            )
             results = {it.output for it in called.new_items if it.type == "tool_call_output_item"}
             assert isinstance(first.final_output, str) and isinstance(typed.final_output, Trip)
             assert results and results <= FORECASTS and len(called.raw_responses) == 2
@@ -95,7 +99,7 @@ def test_the_openai_agents_sdk(pool: Pool) -> None:
 
 def test_pydantic_ai(pool: Pool) -> None:
     def insist_at_first(context: pydantic_ai.RunContext) -> pydantic_ai.ModelSettings:
-        return {"tool_choice": ["weather"]} if context.run_step == 1 else {}
+        return {"tool_choice": ["weather"], "extra_body": COERCE} if context.run_step == 1 else {}
 
     async def whole(agent: pydantic_ai.Agent, question: str, **more: list) -> tuple[object, list]:
         result = await agent.run(question, **more)
@@ -115,7 +119,8 @@ def test_pydantic_ai(pool: Pool) -> None:
             results = {it.content for said in called for it in said.parts if it.part_kind == "tool-return"}
             assert isinstance(text, str) and results and results <= FORECASTS
             for output_type in (Trip, pydantic_ai.NativeOutput(Trip)):
-                trip, _ = await run(pydantic_ai.Agent(model, output_type=output_type), "Plan a trip.")
+                typed = pydantic_ai.Agent(model, output_type=output_type, model_settings={"extra_body": COERCE})
+                trip, _ = await run(typed, "Plan a trip.")
                 assert isinstance(trip, Trip)
             assert are_receipts(pool, (it.provider_response_id for it in history + called if it.kind == "response"))
 
@@ -123,7 +128,7 @@ def test_pydantic_ai(pool: Pool) -> None:
 
 
 def test_vercels_ai_sdk(pool: Pool, ai_sdk: Path) -> None:
-    whole, streamed = json.loads(subprocess.check_output(["node", ai_sdk], timeout=120))
+    whole, streamed = json.loads(subprocess.check_output(["node", ai_sdk, json.dumps(COERCE)], timeout=120))
     for seen in (whole, streamed):
         first, second, before_call, after_call, _ = seen["promptTokens"]
         # No token of this model has more than a few letters.
@@ -134,7 +139,7 @@ def test_vercels_ai_sdk(pool: Pool, ai_sdk: Path) -> None:
 
 def test_anthropics_sdk(pool: Pool) -> None:
     client = anthropic.Anthropic()
-    asked = {"model": "hearthmesh", "max_tokens": 4096, "system": "Be brief."}
+    asked = {"model": "hearthmesh", "max_tokens": 4096, "system": "Be brief.", "extra_body": COERCE}
     question = {"role": "user", "content": "Hello"}
     tools = [anthropic.beta_tool(weather).to_dict()]
 

@@ -86,6 +86,7 @@ def test_so_does_an_agent_that_repeats_a_call_under_another_id_or_only_its_id(po
     schema = {"type": "object", "properties": {"n": {"enum": [1, 2]}}, "required": ["n"], "additionalProperties": False}
     tools = [{"type": "function", "function": {"name": "count", "parameters": schema, "strict": True}}]
     asked = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "ignore_eos": False}
+    asked["hearthmesh"] = {"coerce": True}
     other = {"name": "count", "arguments": "{}"}
     for change, is_known in [({"id": "x"}, True), ({"function": other}, True), ({"id": "x", "function": other}, False)]:
         first = chat(pool, question := said("user", digits(60)), **asked, max_tokens=99)

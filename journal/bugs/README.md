@@ -13,6 +13,7 @@ K1 to K116 had been written down before, mostly as limits. 2001 to 2083 were fou
 | commands and pages | 2060 to 2083, K67, K96, 2206, 2217, 2224, 2232, 2238, 2241, 2247, 2270, 2273, 2360, 2440, 2683, 2686, 2274, 2843, 2860 to 2863, 3005, 3006, 3008 | K73 (x), K89 (x), 2246, 2442 (x), 2702 (x) | K88 (x), 2864 (x), 2865 |
 | the list itself | K97 | K85 | |
 
+The rests of 2017, K23, 2265, 2277, 2407, 2800, 2801, 2803, 2805 and 2806 have since gone with the grammar that had them: see [schemas and values](../schemas-and-values.md).
 Most of those that were tried are fixed as they were reported, and their files say which narrower cases are left. 2661 proved to be a case of 2251. K37 did not show in 18 runs of its drill, which does not rule it out.
 The case of K36 now proves nothing, since the twin is refused before it can begin; `tests/test_admission.py` has its port.
 The case of K11 proves nothing either, since its capped volunteer now serves in `exact`.

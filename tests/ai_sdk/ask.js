@@ -1,10 +1,12 @@
 // Asks a pool through Vercel's AI SDK, and prints what came back. The provider finds the pool by
-// OPENAI_BASE_URL and OPENAI_API_KEY.
-import { openai } from "@ai-sdk/openai";
+// OPENAI_BASE_URL and OPENAI_API_KEY. The argument, if any, is JSON to add to each request.
+import { createOpenAI } from "@ai-sdk/openai";
 import { Output, generateText, stepCountIs, streamText, tool } from "ai";
 import { z } from "zod";
 
-const model = openai("hearthmesh");
+const more = JSON.parse(process.argv[2] ?? "{}");
+const withMore = (url, init) => fetch(url, { ...init, body: JSON.stringify({ ...JSON.parse(init.body), ...more }) });
+const model = createOpenAI({ fetch: withMore })("hearthmesh");
 const town = z.enum(["Oslo", "Lima"]);
 const weather = tool({
   description: "The weather in a town.",

@@ -1,4 +1,4 @@
-"""Counts how SmolLM2-135M's answers end under small schemas that it is not shown.
+"""Counts how SmolLM2-135M's answers end under small schemas.
 
 cd tests && python -m manual.schema_endings
 """

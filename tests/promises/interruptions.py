@@ -24,7 +24,7 @@ from typing import Any
 
 import aiohttp
 from rig import AUDITORS, GATEWAYS, Rig, broken, command, eventually, held, isolate, run, unproved
-from workload import SHARED_PREFIX, WORDS, blank, path_of, take, with_prefix
+from workload import SHARED_PREFIX, WORDS, blank, coercing, path_of, take, with_prefix
 
 Json = dict[str, Any]
 LONG_SCHEMA = {"type": "array", "minItems": 25, "maxItems": 100, "items": {"enum": ["Oslo", "Lima", "Pune", "東京"]}}
@@ -77,7 +77,11 @@ def draw_conversations(quiet: Rig, rng: random.Random, is_long: bool) -> list[li
 
 async def ask(http: aiohttp.ClientSession, url: str, turn: Json, rng: random.Random) -> Json:
     check = rng.random() < 0.25
-    body = turn["body"] | {"stream": True, "stream_options": {"include_usage": True}, "hearthmesh": {"check": check}}
+    body = turn["body"] | {
+        "stream": True,
+        "stream_options": {"include_usage": True},
+        "hearthmesh": {"check": check} | coercing(turn["body"]),
+    }
     seen = blank() | {"turn": turn, "check": check, "error": None, "url": url, "began": time.monotonic()}
     try:
         async with http.post(url + path_of(body), json=body) as reply:

@@ -15,7 +15,7 @@ from mishaps import KEYS as MISHAP_KEYS, Mishaps
 from oddities import Oddities
 from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run, use_cells
 from rows import Rows
-from workload import CASTS, SHARED_PREFIX, ask_quiet_pool, blank, chat_prompts, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
+from workload import CASTS, SHARED_PREFIX, ask_quiet_pool, blank, coercing, chat_prompts, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
 
 LOST = (aiohttp.ClientError, OSError)
 # A process that only sleeps. When it is late, the machine has stalled, and not just the clients.
@@ -81,7 +81,7 @@ class Recorder:
     async def ask(self, entry, user, gateway, stream, exact, check, cancel_after, cancel_s, plain, unsaid):
         """With `unsaid`, a check does not say whether it is to be `exact`."""
         unsaid = unsaid and check and not exact and not self.rows
-        body = self.catalogue[entry]["body"] | {"stream": stream, "hearthmesh": {"exact": exact, "check": check}}
+        body = self.catalogue[entry]["body"] | {"stream": stream, "hearthmesh": {"exact": exact, "check": check} | coercing(self.catalogue[entry]["body"])}
         if plain and exact:
             body.pop("logprobs", None), body.pop("top_logprobs", None)
         if unsaid:

@@ -29,6 +29,21 @@ def is_hard(body):
     return body.get("response_format", {}).get("json_schema", {}).get("name") == "hard"
 
 
+def coercing(body):
+    """What its `hearthmesh` object needs beside the rest, since a model with random weights fits no schema by itself."""
+    return {"coerce": True} if "response_format" in body or "tools" in body else {}
+
+
+def as_shown(body):
+    """Its messages, with its schema where the manual says that the model is shown it."""
+    if "response_format" not in body:
+        return body["messages"]
+    schema = json.dumps(body["response_format"]["json_schema"]["schema"], separators=(",", ":"), ensure_ascii=False)
+    words = f"Answer in JSON that fits this JSON Schema:\n{schema}\nWrite dates as YYYY-MM-DD and numbers with no separators. If you were not given a value, write null."
+    first, *rest = body["messages"]
+    return [first | {"content": f"{first['content']}\n\n{words}"}, *rest] if first["role"] == "system" else [{"role": "system", "content": words}, first, *rest]
+
+
 def draw_body(rng, scale):
     def text(count): return " ".join(rng.choices(WORDS, k=max(2, int(count))))
     kind = rng.choices(["plain", "long answer", "long prompt", "choices", "many choices", "schema", "tools", "hard"], [62, 12, 3, 9, 1, 5, 5, 3])[0]
@@ -106,7 +121,7 @@ async def ask_quiet_pool(quiet, rng, count, scale, prefixes=False, rivals=False)
         for turn in range(turns):
             # With a key of its own, the right answer owes nothing to any cache.
             afresh = {key: it for key, it in body.items() if key != "cache_control"} | {"prompt_cache_key": str(body["seed"])}
-            async with room, http.post(quiet.url + path_of(body), json=afresh | {"hearthmesh": {"exact": True, "check": True}}) as reply:
+            async with room, http.post(quiet.url + path_of(body), json=afresh | {"hearthmesh": {"exact": True, "check": True} | coercing(body)}) as reply:
                 got = await reply.json()
             if reply.status != 200 and is_hard(body):
                 return
@@ -136,7 +151,7 @@ def chat_prompts(quiet, record):
     system = [{"role": "system", "content": "You are a helpful AI assistant named SmolLM, trained by Hugging Face"}] * (record["model"] == "smol")
     tokens, printable = fields["tokenizer.ggml.tokens"].contents(), [*range(33, 127), *range(161, 173), *range(174, 256)]
     byte_of = {chr(it): it for it in printable} | {chr(256 + at): it for at, it in enumerate(sorted(set(range(256)) - set(printable)))}
-    chats = {str(at): "".join(f"<|im_start|>{said['role']}\n{said['content']}<|im_end|>\n" for said in system * (body["messages"][0]["role"] != "system") + body["messages"]) + "<|im_start|>assistant\n"
+    chats = {str(at): "".join(f"<|im_start|>{said['role']}\n{said['content']}<|im_end|>\n" for said in system * (as_shown(body)[0]["role"] != "system") + as_shown(body)) + "<|im_start|>assistant\n"
              for at, it in enumerate(record["catalogue"]) if "messages" in (body := it["body"]) and "tools" not in body}
     used = {token for it in record["requests"] for token in it["prompt_ids"] or []}
     return dict(chats=chats, spellings={str(it): bytes(map(byte_of.get, tokens[it])).hex() for it in used})

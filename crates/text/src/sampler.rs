@@ -25,9 +25,6 @@ const TEMPERATURE_MIN: f32 = 1e-5;
 /// Sums of logits that are no larger stay finite.
 const LOGIT_MAX: f32 = 1e30;
 
-/// Clients ban a token with this bias.
-const BANNING_BIAS: f32 = -100.0;
-
 /// How to pick.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sampling {
@@ -82,19 +79,6 @@ pub struct Steering {
     pub biases: Vec<(u32, f32)>,
     /// A bit for each token, set if it may be picked.
     pub mask: Option<Vec<u8>>,
-    /// The same for some of those, which are picked only if they would be with no mask, or if there
-    /// is no other. It may be empty.
-    pub unusual: Vec<u8>,
-    /// The tokens that have a quotation mark, in groups that are alike up to it. A banned one gives way to
-    /// another of its group if it can, so that a string ends where the model ended it.
-    pub quoting: Arc<[Vec<u32>]>,
-}
-
-impl Steering {
-    /// Whether the mask lets `token` be picked.
-    pub fn allows(&self, token: u32) -> bool {
-        self.mask.as_ref().is_none_or(|mask| has(mask, token as usize))
-    }
 }
 
 fn has(bits: &[u8], token: usize) -> bool {
@@ -111,8 +95,6 @@ pub struct Pick {
     pub logprob: Option<f32>,
     /// The likeliest tokens, best first.
     pub likeliest: Vec<(u32, f32)>,
-    /// The model's own pick and its log-probability, if a mask banned that.
-    pub banned: Option<(u32, Option<f32>)>,
 }
 
 impl Sampling {
@@ -127,10 +109,9 @@ impl Sampling {
         logits.iter_mut().for_each(|it| *it = if it.abs() < LOGIT_MAX { *it } else { -LOGIT_MAX });
         let own = self.logprobs.map(|count| (logits.to_vec(), count));
         self.steer(logits, steering);
-        let (token, banned) = self.choose_allowed(logits, steering);
+        let token = self.choose(logits, steering.answer.len());
         let Some((own, count)) = own else {
-            let banned = banned.map(|it| (it as u32, None));
-            return Pick { token: token as u32, banned, ..Pick::default() };
+            return Pick { token: token as u32, ..Pick::default() };
         };
         let log_total = log_sum_exp(&own);
         let logprob = |logit: f32| (logit - log_total).min(0.0);
@@ -139,7 +120,6 @@ impl Sampling {
             token: token as u32,
             logprob: Some(logprob(own[token])),
             likeliest: likeliest.collect(),
-            banned: banned.map(|it| (it as u32, Some(logprob(own[it])))),
         }
     }
 
@@ -167,38 +147,10 @@ impl Sampling {
                     times as f32 * self.frequency_penalty + self.presence_penalty;
             }
         }
-    }
-
-    /// With the model's own pick, if that is banned. A mask that bans all leaves it.
-    fn choose_allowed(&self, logits: &mut [f32], steering: &Steering) -> (usize, Option<usize>) {
-        let place = steering.answer.len();
-        let Some(mask) = &steering.mask else { return (self.choose(logits, place), None) };
-        let own = self.choose(&mut logits.to_vec(), place);
-        if has(mask, own) {
-            return (own, None);
+        if let Some(mask) = &steering.mask {
+            let banned = logits.iter_mut().enumerate().filter(|(token, _)| !has(mask, *token));
+            banned.for_each(|(_, logit)| *logit = f32::NEG_INFINITY);
         }
-        if mask.iter().all(|it| *it == 0) {
-            return (own, Some(own));
-        }
-        let narrowed = |bits: Vec<u8>, by: &[u8], keep: fn(u8, u8) -> u8| {
-            let mut fewer = Vec::from_iter(bits.iter().zip(by).map(|(bits, by)| keep(*bits, *by)));
-            for (token, _) in steering.biases.iter().filter(|(_, bias)| *bias <= BANNING_BIAS) {
-                fewer
-                    .get_mut(*token as usize / 8)
-                    .into_iter()
-                    .for_each(|it| *it &= !(1 << (token % 8)));
-            }
-            if fewer.iter().any(|it| *it != 0) { fewer } else { bits }
-        };
-        let mut alike = vec![0; mask.len()];
-        for token in steering.quoting.iter().filter(|it| it.contains(&(own as u32))).flatten() {
-            alike[*token as usize / 8] |= 1 << (token % 8);
-        }
-        let open = narrowed(mask.clone(), &alike, |allowed, alike| allowed & alike);
-        let open = &narrowed(open, &steering.unusual, |allowed, unusual| allowed & !unusual);
-        let banned = logits.iter_mut().enumerate().filter(|(token, _)| !has(open, *token));
-        banned.for_each(|(_, logit)| *logit = f32::NEG_INFINITY);
-        (self.choose(logits, place), Some(own))
     }
 
     fn choose(&self, logits: &mut [f32], place: usize) -> usize {

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::{
     Decoder, Template, channels,
     decoder::Words,
-    spacing::{Found, ID, JOINT_RULE, Opening, loosely, pieces_of, plainly},
+    spacing::{Found, ID, JOINT_RULE, Opening, loosely, plainly},
     thinking::{BLANKS_RULE, Span, SpanKind, Splitter, Thinking},
 };
 
@@ -73,11 +73,6 @@ impl Allowed {
     fn takes_other_tools(&self) -> bool {
         !self.must_call && !self.are_picked && !self.tools.iter().any(|it| it.is_strict)
     }
-
-    /// Whether nothing stands before its words or its JSON, but for thinking.
-    pub fn has_no_header(&self) -> bool {
-        self.tools.is_empty() && !self.thinking.has_channels()
-    }
 }
 
 /// A function that a model may call.
@@ -87,8 +82,7 @@ pub struct Tool {
     pub name: String,
     /// That of its arguments, which are an object.
     pub schema: Value,
-    /// A call keeps to all of the schema, or its request fails. If not, it keeps to as much as can be
-    /// followed.
+    /// A call keeps to all of the schema, or its request fails. If not, it is the model's own.
     pub is_strict: bool,
 }
 
@@ -217,13 +211,9 @@ impl CallFormat {
         self.open.trim_start_matches('[').starts_with('{')
     }
 
-    /// False if `answer` surely has no call. Far cheaper than reading it.
-    pub fn may_call_in(&self, answer: &str) -> bool {
-        match self.open == channels::CALL[0] {
-            _ if self.unread_mark.as_ref().is_some_and(|it| answer.contains(it)) => true,
-            true => answer.contains(channels::FIRST_CALL_OPENING),
-            false => pieces_of(&self.open).first().is_none_or(|it| answer.contains(it)),
-        }
+    /// Whether the model was trained to write its calls in a way that cannot be read.
+    pub fn has_an_unread_way(&self) -> bool {
+        self.unread_mark.is_some()
     }
 
     /// Whether only a tool's name, and the key of its arguments, tell a call from an answer in JSON.
@@ -266,8 +256,8 @@ impl CallFormat {
     }
 
     /// The grammar of what is `allowed`, in llguidance's Lark. None if that is any text. It lacks the
-    /// rules of the schemas: `answer`, `arguments0` and so on for the tools, and `any_arguments`. It also lacks
-    /// `own_way`, which no text fits. That stands before a spelling or a name that no model is to be led into.
+    /// rules for the JSON, `answer` and `arguments`. It also lacks `own_way` and `own_name`, which stand before a
+    /// spelling and a name that no model is to be led into.
     pub fn grammar(&self, allowed: &Allowed) -> Option<String> {
         let Allowed { tools, must_call, schema, thinking, .. } = allowed;
         if tools.is_empty() && schema.is_none() {
@@ -296,7 +286,7 @@ impl CallFormat {
             rules.extend(self.call_rules(allowed));
             let heads = tools.iter().map(|it| Opening::any_of([self.head(it)]).rule(BLANKS_RULE));
             rules.extend(heads.enumerate().map(|(at, it)| format!("head{at}[lazy]: {it}")));
-            let calls = (0..tools.len()).map(|at| format!("head{at} {GAP_RULE}? arguments{at}"));
+            let calls = (0..tools.len()).map(|at| format!("head{at} {GAP_RULE}? arguments"));
             rules.push(format!("first_call: {}", calls.format(" | ")));
             first.push("first_call further_calls");
             later.push("first_call further_calls");
@@ -379,23 +369,13 @@ impl CallFormat {
             letters.fold(String::new(), |rest, it| format!("({} {rest})?", quote(&it.to_string())));
         let close = terminal("CLOSE", &self.close, &false_start);
         rules.push(format!("middle: {} | own_way {any_middle}", quote(&self.middle)));
-        let calls = allowed.tools.iter().enumerate();
-        let calls =
-            calls.map(|(index, it)| format!("{} {middle} arguments{index}", quote(&it.name)));
-        rules.push(format!("offered_call: {}", calls.format(" | ")));
         // With only the names on offer, `delete_file` would become `delete_folder`.
-        let names = allowed.tools.iter().map(|it| quote(&it.name)).format(" | ");
+        let names = allowed.tools.iter().map(|it| quote(&it.name)).join(" | ");
+        rules.push(format!("offered_call: ({names}) {middle} arguments"));
         let (names, any_name) = (format!("({names}) ({SLIP_RULE} TEXT)?"), self.any_name());
-        // A small model copies the words that stand for a name in our own instructions, and so chooses no tool.
-        let is_like_a_name = allowed.tools.iter().any(|it| it.name.starts_with("its"));
-        let or_copied = if allowed.must_call && !self.is_native && !is_like_a_name {
-            r#"| "its" TEXT"#
-        } else {
-            ""
-        };
-        rules.push(format!("OTHER_NAME: {any_name} & ~({names} {or_copied})"));
-        let own = if is_free { "" } else { "own_way" };
-        rules.push(format!("call: offered_call | {own} OTHER_NAME {any_middle} any_arguments"));
+        rules.push(format!("OTHER_NAME: {any_name} & ~({names})"));
+        let own = if is_free { "" } else { "own_name" };
+        rules.push(format!("call: offered_call | {own} OTHER_NAME {any_middle} arguments"));
         // A request that forces a call to the tools that it picks has asked for just that.
         let first = if allowed.must_call && allowed.are_picked { "offered_call" } else { "call" };
         rules.push(format!("calls: {lead} {first} further_calls"));
@@ -443,9 +423,14 @@ impl CallFormat {
         }
         if let Some((_, first)) = turns.first_mut().filter(|_| !tools.is_empty()) {
             let list: String = tools.iter().map(|it| format!("{}\n", it["function"])).collect();
+            // A small model copies whatever stands for a name, so each example has a real one.
+            let examples = tools.iter().map(|it| {
+                let name = it["function"]["name"].as_str().unwrap_or_default();
+                format!("{open}{name}{middle}its arguments as a JSON object{close}")
+            });
             *first = format!(
-                "You can call these functions:\n{list}\nTo call one, write:\n\
-                 {open}its name{middle}its arguments as a JSON object{close}\n\n{first}"
+                "You can call these functions:\n{list}\nTo call one, write:\n{}\n\n{first}",
+                examples.format("\nor\n")
             );
         }
         let turns = turns.into_iter().map(|(message, content)| {
@@ -547,11 +532,6 @@ impl CallReader {
     /// Whether the text so far is all thinking, or its marks.
     pub fn is_thinking(&self) -> bool {
         self.splitter.is_thinking()
-    }
-
-    /// Whether the text so far ends inside a call's arguments.
-    pub fn is_in_arguments(&self) -> bool {
-        matches!(self.state, State::Arguments { .. })
     }
 
     /// What can be told with so much more `text`, which may be the answer's last.

@@ -72,7 +72,7 @@ impl Gateway {
         stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
     }
 
-    /// Runs a choice's session, and another whenever that ends with tokens that are taken back.
+    /// Runs a choice's session.
     async fn make_choice(
         &self,
         caller: Caller,
@@ -80,26 +80,19 @@ impl Gateway {
         draft: &Draft<'_>,
         generator: &mut Completion,
     ) -> Result<(), SessionError> {
-        let (mut tokens, mut prompt) = (tokens.to_vec(), rows.clone());
-        let (user, own) = ((caller.user.0, caller.cache_key), tokens.len());
-        loop {
-            let prefixes =
-                self.prefixes.find(user, (&tokens[..own], &thread.reach), caller.declared);
-            self.moves.announce(user, &tokens[..own], prefixes.declared());
-            let (payload, turn) = (caller.into(), (user, &tokens[..]));
-            let request = Request {
-                payload,
-                prompt,
-                turn,
-                thread,
-                earlier: None,
-                prefixes,
-                draft,
-                is_hurried: true,
-            };
-            self.canaries.generate(request, generator).await?;
-            let Some(next) = generator.take_back() else { return Ok(()) };
-            (tokens, prompt) = next;
-        }
+        let user = (caller.user.0, caller.cache_key);
+        let prefixes = self.prefixes.find(user, (tokens, &thread.reach), caller.declared);
+        self.moves.announce(user, tokens, prefixes.declared());
+        let request = Request {
+            payload: caller.into(),
+            prompt: rows.clone(),
+            turn: (user, tokens),
+            thread,
+            earlier: None,
+            prefixes,
+            draft,
+            is_hurried: true,
+        };
+        self.canaries.generate(request, generator).await
     }
 }

@@ -8,11 +8,12 @@
 //!   and guessed right.
 //! - No token, bias, grammar or seed of a user's goes into a canary.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use async_trait::async_trait;
 use futures::FutureExt;
 use hearthmesh_dispatch::SessionError;
+use hearthmesh_grammar::Grammar;
 use hearthmesh_model::Tensor;
 use hearthmesh_text::{Sampling, Steering};
 use parking_lot::Mutex;
@@ -23,10 +24,10 @@ use tokio::{
         mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     },
     task::{JoinHandle, spawn_blocking},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
-use super::{Completion, Completions, Grammar, Piece, ShortPrompts};
+use super::{Completion, Completions, Piece, ShortPrompts, head::Picked};
 use crate::{
     answers::Entry,
     generator::{Generator, Trip},
@@ -248,12 +249,16 @@ impl Canary {
             self.written.push(written);
         }
         let (_, grammar_took, ready) = self.written[place];
-        let asked = answer.last_picked.filter(|_| !grammar_took.is_zero());
-        let allowed = asked.map_or(wanted, |it| wanted.max((it + grammar_took).into()));
+        let allowed = wanted + grammar_took;
         self.is_late = was_late || ready > allowed;
-        // A timer would round a time that has passed up to its next tick.
-        if allowed > Instant::now() {
-            sleep_until(allowed).await;
+        if !grammar_took.is_zero() {
+            // A timer would round that up to its next tick, which is far more than most tokens take.
+            let ticks = allowed.checked_sub(2 * TICK).filter(|it| *it > Instant::now());
+            if let Some(ticks) = ticks {
+                sleep_until(ticks).await;
+            }
+            let rest = allowed.saturating_duration_since(Instant::now());
+            spawn_blocking(move || thread::sleep(rest)).await.expect("a panic ends the process");
         }
         true
     }
@@ -303,7 +308,7 @@ impl Generator for Paced<'_> {
             ..Steering::default()
         };
         let sampling = Sampling { seed: canary.seed, ..answer.settings.sampling };
-        let (own, next) = answer.ask_head(output, sampling, steering).await;
+        let Picked { pick: own, next, .. } = answer.ask_head(output, sampling, steering).await;
         canary.tokens.push(own.token);
         let goes_on = piece.finish.is_none();
         answer.adopt(piece);
@@ -372,12 +377,11 @@ async fn write(
     mut seat: Seat,
     reader: UnboundedSender<Written>,
 ) -> Option<Grammar> {
-    let grammar_cpu = |it: &Completion| it.grammar.as_ref().map_or(Duration::ZERO, |it| it.cpu);
     let scores_prompt = answer.scores_prompt();
     // A first call to the auditor just now would hold up the canary's prompt, which volunteers can time.
     sleep(2 * TICK).await;
     loop {
-        let (asked, last) = (Instant::now(), answer.tokens().last().copied());
+        let last = answer.tokens().last().copied();
         let outputs = async {
             match last {
                 Some(token) => Some(vec![seat.go_on(token).await?]),
@@ -391,27 +395,18 @@ async fn write(
         };
         answer.hear_outputs(&outputs);
         let Some(output) = outputs.pop() else { break };
-        let (before, mut waited) = (grammar_cpu(&answer), Duration::ZERO);
-        let steering = {
-            let mut steering = pin!(answer.steering());
-            if let Ok(steering) = timeout(TICK, &mut steering).await {
-                steering
-            } else {
-                let steering = steering.await;
-                waited = asked.elapsed();
-                steering
-            }
-        };
-        let mut took = grammar_cpu(&answer).saturating_sub(before).max(waited);
-        let (model, sampling) = (answer.shared.model.clone(), answer.sampling());
+        let (model, has_grammar) = (answer.shared.model.clone(), answer.grammar.is_some());
+        let (sampling, steering) = (answer.sampling(), answer.steering());
         let picked = spawn_blocking(move || {
             let last = output.unpack().slice(output.rows() - 1..output.rows());
-            sampling.pick(model.language().logits(&last).row_mut(0), &steering)
+            let mut logits = model.language().logits(&last);
+            let kept = if has_grammar { logits.row(0).to_vec() } else { Vec::new() };
+            (sampling.pick(logits.row_mut(0), &steering), kept)
         });
-        let (pick, before) =
-            (picked.await.expect("a panic ends the process"), grammar_cpu(&answer));
-        let piece = answer.choose(pick).await;
-        took += grammar_cpu(&answer).saturating_sub(before);
+        let ((pick, logits), asked) =
+            (picked.await.expect("a panic ends the process"), Instant::now());
+        let piece = answer.choose(pick, logits).await;
+        let took = if has_grammar { asked.elapsed() } else { Duration::ZERO };
         let is_last = piece.finish.is_some();
         _ = reader.send((piece, took, Instant::now()));
         answer.release(answer.tokens().len(), None);

@@ -2,6 +2,9 @@
 //!
 //! The user's word is all there is for what the answer was, so nothing follows for any volunteer.
 
+use std::sync::Arc;
+
+use hearthmesh_grammar::{Choice, Verdict};
 use hearthmesh_model::{Class, Element, Matrix, Tensor};
 use hearthmesh_protocol::{Roster, StageSet};
 use hearthmesh_text::{Sampling, Steering};
@@ -62,63 +65,94 @@ impl Completion {
     /// For each token of `given`, the reference's log-probability and whether it agrees, in the first of
     /// its `runs` that does, or else in the first. The last rows of each are those from which the tokens were picked.
     pub async fn compare(&mut self, runs: Vec<Matrix>, given: &Given) -> Vec<(f32, bool)> {
-        let (&Given { can_replay, choice, .. }, tolerance) = (given, given.tolerance());
-        let (sampling, skipped) =
-            (self.settings.sampling.of_choice(choice), runs[0].rows() - given.token_ids.len());
+        let skipped = runs[0].rows() - given.token_ids.len();
         let mut found = Vec::new();
         for tokens in given.token_ids.chunks(BATCH) {
-            let (first, mut steps) = (skipped + self.tokens.len(), Vec::new());
+            let first = skipped + self.tokens.len();
             let batches =
                 Vec::from_iter(runs.iter().map(|it| it.slice(first..first + tokens.len())));
-            for token in tokens {
-                let logprob = given.logprobs.as_ref().map(|it| it[self.tokens.len()]);
-                steps.push((*token, logprob, self.steering_to(*token).await));
+            let logits = self.shared.aside(move |model| {
+                Arc::<[_]>::from_iter(batches.iter().map(|it| model.language().logits(it)))
+            });
+            let logits = logits.await;
+            for (row, token) in tokens.iter().enumerate() {
+                found.push(self.compare_token((logits.clone(), row), *token, given).await);
                 self.tokens.push(*token);
             }
-            let compared = self.shared.aside(move |model| {
-                let runs = Vec::from_iter(batches.iter().map(|it| model.language().logits(it)));
-                let compare = |(row, (token, given, steering)): (_, (_, Option<f32>, Steering))| {
-                    let in_run = |logits: &Matrix| {
-                        let own =
-                            score(logits.row(row), token, 0).logprob.expect("it was asked for");
-                        let is_close = given.is_none_or(|it| (it - own).abs() <= tolerance);
-                        let could_win = || {
-                            could_win(sampling, logits.row(row), steering.clone(), token, tolerance)
-                        };
-                        (own, is_close && (!can_replay || could_win()))
-                    };
-                    runs.iter()
-                        .map(in_run)
-                        .min_by_key(|(_, agrees)| !agrees)
-                        .expect("there is a run")
-                };
-                steps.into_iter().enumerate().map(compare).collect::<Vec<_>>()
-            });
-            found.extend(compared.await);
         }
         found
     }
+
+    /// The same for its next `token`, which was picked from this `row` of one of the `runs`.
+    async fn compare_token(
+        &mut self,
+        (runs, row): (Arc<[Matrix]>, usize),
+        token: u32,
+        given: &Given,
+    ) -> (f32, bool) {
+        let (place, tolerance) = (self.tokens.len(), given.tolerance());
+        let (sampling, steering) =
+            (self.settings.sampling.of_choice(given.choice), self.steering());
+        let (shared, mut first) = (self.shared.clone(), None);
+        for run in 0..runs.len() {
+            let race = |mask| {
+                let (runs, steering) = (runs.clone(), Steering { mask, ..steering.clone() });
+                shared.aside(move |_| {
+                    let logits = runs[run].row(row);
+                    let logprob = score(logits, token, 0).logprob.expect("it was asked for");
+                    (logprob, winners(sampling, logits, steering, token, tolerance))
+                })
+            };
+            let (logprob, own_picks) = race(None).await;
+            first.get_or_insert(logprob);
+            if given.logprobs.as_ref().is_some_and(|it| (it[place] - logprob).abs() > tolerance) {
+                continue;
+            }
+            let is_own = own_picks.contains(&token);
+            if !given.can_replay || (is_own && self.grammar.is_none()) {
+                return (logprob, true);
+            }
+            let Some(grammar) = &mut self.grammar else { continue };
+            // The token itself comes last, if it could have won.
+            for own in own_picks.into_iter().rev() {
+                let verdict = grammar.offer(place, Choice { own, instead: None }, false).await;
+                let Verdict::Banned(mask) = verdict else {
+                    if own == token {
+                        return (logprob, true);
+                    }
+                    continue;
+                };
+                if race(Some(mask)).await.1.contains(&token) {
+                    grammar.offer(place, Choice { own, instead: Some(token) }, false).await;
+                    return (logprob, true);
+                }
+            }
+        }
+        if let Some(grammar) = self.grammar.as_mut().filter(|_| given.can_replay) {
+            grammar.offer(place, Choice { own: token, instead: Some(token) }, false).await;
+        }
+        (first.expect("there is a run"), false)
+    }
 }
 
-/// Whether `token` is picked once it has gained half of `tolerance` and its rivals have lost as much.
-fn could_win(
+/// The tokens that are picked in turn, as `token` gains half of `tolerance` and each that beat it loses as much.
+/// If it comes to win, it is the last.
+fn winners(
     sampling: Sampling,
     logits: &[f32],
     mut steering: Steering,
     token: u32,
     tolerance: f32,
-) -> bool {
-    let (sampling, mut moved) = (Sampling { logprobs: None, ..sampling }, Vec::new());
-    for _ in 0..=RIVALS {
-        match sampling.pick(&mut logits.to_vec(), &steering).token {
-            picked if picked == token => return true,
-            rival if moved.contains(&rival) => return false,
-            rival => {
-                steering.biases.extend(moved.is_empty().then_some((token, tolerance / 2.0)));
-                steering.biases.push((rival, -tolerance / 2.0));
-                moved.push(rival);
-            }
+) -> Vec<u32> {
+    let (sampling, mut winners) = (Sampling { logprobs: None, ..sampling }, Vec::new());
+    while winners.len() <= RIVALS && winners.last() != Some(&token) {
+        let picked = sampling.pick(&mut logits.to_vec(), &steering).token;
+        if winners.contains(&picked) {
+            break;
         }
+        steering.biases.extend(winners.is_empty().then_some((token, tolerance / 2.0)));
+        steering.biases.push((picked, -tolerance / 2.0));
+        winners.push(picked);
     }
-    false
+    winners
 }

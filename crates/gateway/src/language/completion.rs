@@ -4,8 +4,6 @@
 //! - The reader gets released tokens only, each once and in order, unless the answer is made again.
 //! - The session never waits for the reader. What piles up for a slow one is at most `max_tokens`.
 
-mod trials;
-
 use std::{
     collections::VecDeque,
     sync::{Arc, OnceLock},
@@ -13,13 +11,19 @@ use std::{
 };
 
 use async_trait::async_trait;
+use hearthmesh_grammar::{Choice, Grammar, Step, Verdict};
 use hearthmesh_model::Tensor;
 use hearthmesh_text::{Allowed, Decoder, Pick, Sampling, Steering};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    task::spawn_blocking,
+};
 
-use self::trials::{Ban, Standing, Trials};
 use super::{
-    Completions, Grammar, drafts::Outlook, grammar::Masks, guessing::Guesser, head::Order,
+    Completions,
+    drafts::Outlook,
+    guessing::Guesser,
+    head::{Order, Picked},
 };
 use crate::{answers::Entry, generator::Generator, trips::Trip};
 
@@ -54,16 +58,6 @@ pub struct Settings {
     pub allowed: Allowed,
 }
 
-impl Settings {
-    /// Has `decoder` take the `bytes` of the token at `place`, as [`Decoder::push`] does.
-    fn decode(&self, decoder: &mut Decoder, place: usize, bytes: &[u8]) -> (String, bool) {
-        match place < self.min_tokens {
-            true => (decoder.push_without_stopping(bytes, &self.stops), false),
-            false => decoder.push(bytes, &self.stops),
-        }
-    }
-}
-
 /// Why an answer ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finish {
@@ -86,11 +80,11 @@ pub struct Piece {
     pub text: String,
     /// On the last one.
     pub finish: Option<Finish>,
-    /// The reader gets only those that stay.
-    pub standing: Standing,
     /// On the first one, if its prompt is to be scored. They come of the same attempt as the token,
     /// so the answer's label covers them.
     pub prompt_outputs: Vec<Tensor>,
+    /// What its grammar made of it, if its answer has one.
+    pub shaped: Option<Vec<u8>>,
 }
 
 /// The user's end. To drop it is to hang up.
@@ -110,15 +104,12 @@ pub struct Completion {
     choice: usize,
     /// For its first piece.
     prompt_outputs: Vec<Tensor>,
-    /// Only what this allows is picked.
+    /// It is offered each pick, and says what may be shown.
     pub grammar: Option<Grammar>,
     /// Every token picked, released or not.
     pub(super) tokens: Vec<u32>,
     /// How many of them earlier sessions picked. The present one has those in its prompt, and counts from there.
     had: usize,
-    trials: Trials,
-    /// The rows of the sessions that ended with tokens taken back.
-    pub rows_taken_back: usize,
     /// If the gateway guesses.
     guesser: Option<Guesser>,
     reader: UnboundedSender<Piece>,
@@ -162,7 +153,6 @@ impl Completion {
             tokens: self.tokens.clone(),
             had: self.had,
             released: self.had,
-            trials: self.trials.clone(),
             decoder: self.decoder.clone(),
             ..twin
         }
@@ -184,8 +174,6 @@ impl Completion {
             grammar: None,
             tokens: Vec::new(),
             had: 0,
-            trials: Trials::default(),
-            rows_taken_back: 0,
             guesser: None,
             reader,
             receipt: Arc::default(),
@@ -196,8 +184,8 @@ impl Completion {
         }
     }
 
-    /// What bears on the next pick, but for its grammar.
-    fn free_steering(&self) -> Steering {
+    /// What bears on the model's own next pick.
+    pub(super) fn steering(&self) -> Steering {
         let Settings { min_tokens, ignore_eos, ref biases, .. } = *self.settings;
         let (text, answer) = (&self.shared.model.text, self.tokens.clone());
         let prompt = self.settings.prompt.clone();
@@ -208,32 +196,6 @@ impl Completion {
             steering.biases.extend(text.ends().iter().map(|end| (*end, f32::NEG_INFINITY)));
         }
         steering
-    }
-
-    /// What bears on the next pick. A grammar that has failed allows only an end.
-    pub(super) async fn steering(&mut self) -> Steering {
-        let (mut steering, text) = (self.free_steering(), &self.shared.model.text);
-        if let Some(grammar) = &mut self.grammar {
-            // After a rewind, the question under way is the wrong one.
-            grammar.ask(&self.tokens).await;
-            if let Ok(Masks { allowed, unusual, quoting, .. }) = grammar.reply().await {
-                (steering.mask, steering.unusual) = (Some(allowed.into()), unusual.into());
-                steering.quoting = quoting;
-                return steering;
-            }
-            let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);
-            mask[end as usize / 8] = 1 << (end % 8);
-            steering.mask = Some(mask);
-        }
-        steering
-    }
-
-    /// The same for a given next `token`, where it is not known whether it was the model's own.
-    pub(super) async fn steering_to(&mut self, token: u32) -> Steering {
-        let steering = self.steering().await;
-        let grammar = self.grammar.as_mut().filter(|_| !steering.allows(token));
-        let Some(grammar) = grammar else { return steering };
-        if grammar.admission(token).await.is_some() { self.free_steering() } else { steering }
     }
 
     /// All its tokens, whichever session picked them.
@@ -264,33 +226,47 @@ impl Completion {
         }
     }
 
-    /// A token from the last row of `output`, and its row for the first stage.
+    /// A token from the last row of `output`.
     pub(super) async fn ask_head(
         &mut self,
         output: Tensor,
         sampling: Sampling,
         steering: Steering,
-    ) -> (Pick, Tensor) {
+    ) -> Picked {
         let away = self.last_picked.map_or(Duration::ZERO, |at| at.elapsed());
         let due = Instant::now() + away.mul_f32(LINGER_SHARE).min(LINGER_MAX);
-        let picked = self
-            .shared
-            .head
-            .pick(&self.shared.model, Order { output, sampling, steering, due })
-            .await;
+        let order = Order { output, sampling, steering, due, keeps_logits: self.grammar.is_some() };
+        let picked = self.shared.head.pick(&self.shared.model, order).await;
         self.last_picked = Some(Instant::now());
         picked
     }
 
-    /// Makes `pick` its next token.
-    async fn take(&mut self, pick: Pick, standing: Standing) -> Piece {
+    /// Makes the model's `own` pick its next token. If its grammar bans that, it picks again from the `logits`.
+    pub(super) async fn choose(&mut self, own: Pick, mut logits: Vec<f32>) -> Piece {
+        let (mut choice, mut pick) = (Choice { own: own.token, instead: None }, own);
+        let (place, is_last) = (self.picked(), self.picked() + 1 >= self.settings.max_tokens);
+        loop {
+            let Some(grammar) = &mut self.grammar else { return self.take(pick, None) };
+            let mask = match grammar.offer(place, choice, is_last).await {
+                Verdict::Taken(step) => return self.take(pick, Some(step)),
+                Verdict::Banned(mask) => Some(mask),
+            };
+            let (sampling, steering) = (self.sampling(), Steering { mask, ..self.steering() });
+            let again = spawn_blocking(move || (sampling.pick(&mut logits, &steering), logits));
+            (pick, logits) = again.await.expect("a panic ends the process");
+            choice.instead = Some(pick.token);
+        }
+    }
+
+    /// Makes `pick` its next token, which is that `step` of its grammar if it has one.
+    fn take(&mut self, pick: Pick, step: Option<Step>) -> Piece {
         let Settings { max_tokens, min_tokens, ignore_eos, ref stops, .. } = *self.settings;
         let (place, text) = (self.picked(), &self.shared.model.text);
-        let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
-        let (mut shown, stopped) =
-            self.settings.decode(&mut decoder, place, text.shown(pick.token));
+        let has_failed = step.as_ref().is_some_and(|it| it.failure.is_some());
+        let shaped = step.map(|it| it.text);
+        let (mut decoder, mut shown, stopped) = self.decode(pick.token, shaped.as_deref());
         let is_an_end = !ignore_eos && text.ends().contains(&pick.token);
-        let mut finish = if stopped || is_an_end || standing == Standing::Refuted {
+        let mut finish = if stopped || is_an_end || has_failed {
             Some(Finish::Stop)
         } else {
             (place + 1 >= max_tokens).then_some(Finish::Length)
@@ -306,19 +282,29 @@ impl Completion {
             pick,
             text: shown,
             finish,
-            standing,
             prompt_outputs: std::mem::take(&mut self.prompt_outputs),
+            shaped,
         };
         self.push(piece.clone(), decoder);
-        if let (Some(grammar), None) = (&mut self.grammar, finish) {
-            grammar.ask(&self.tokens).await;
-        }
         piece
+    }
+
+    /// The decoder after a next `token`, what may then be shown, and whether a stop string has come.
+    fn decode(&self, token: u32, shaped: Option<&[u8]>) -> (Decoder, String, bool) {
+        let Settings { min_tokens, ref stops, .. } = *self.settings;
+        let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
+        let bytes = shaped.unwrap_or(self.shared.model.text.shown(token));
+        let (shown, stopped) = match self.picked() < min_tokens {
+            true => (decoder.push_without_stopping(bytes, stops), false),
+            false => decoder.push(bytes, stops),
+        };
+        (decoder, shown, stopped)
     }
 
     /// The same for a token that its [twin](Self::twin) took.
     pub(super) fn adopt(&mut self, piece: Piece) {
-        self.push(piece, self.decoder.clone());
+        let (decoder, ..) = self.decode(piece.pick.token, piece.shaped.as_deref());
+        self.push(piece, decoder);
     }
 
     /// Readies it for another session, after the tokens that were released. Gives that session's prompt, in
@@ -327,22 +313,9 @@ impl Completion {
         self.guesser = None;
         self.forget_after(self.released);
         self.had = self.released;
-        // It has not seen what a twin took.
-        let text = &self.shared.model.text;
-        self.decoder = text.calls().decoder(&self.settings.allowed);
-        for (place, token) in self.tokens.iter().enumerate() {
-            self.settings.decode(&mut self.decoder, place, text.shown(*token));
-        }
         let prompt = [&self.settings.prompt[..], &self.tokens].concat();
         let rows = self.shared.model.embed(&prompt);
         (prompt, rows)
-    }
-
-    /// The same without the tokens of a [trial](trials), if its session has ended by losing one.
-    pub fn take_back(&mut self) -> Option<(Vec<u32>, Tensor)> {
-        self.released = self.trials.take_back(self.released)?;
-        self.rows_taken_back += self.settings.prompt.len() + self.tokens.len();
-        Some(self.resume())
     }
 
     /// Keeps only its first `count` tokens, which are all that were released, or more.
@@ -350,13 +323,9 @@ impl Completion {
         self.unreleased.truncate(count - self.released);
         self.guesser.iter_mut().for_each(|it| it.forget(self.tokens.len() - count));
         self.tokens.truncate(count);
-        self.trials.bans.retain(|it| it.place < count);
     }
 
     fn push(&mut self, piece: Piece, decoder: Decoder) {
-        if piece.pick.banned.is_some() {
-            self.trials.bans.push(Ban { place: self.tokens.len(), leads: self.leads(&piece.pick) });
-        }
         self.tokens.push(piece.pick.token);
         self.guesser.iter_mut().for_each(|it| it.push(piece.pick.token));
         self.unreleased.push_back((piece, decoder));
@@ -369,8 +338,7 @@ impl Completion {
         if rows_left == 0 || trip.on_links < self.shared.guessing.get()?.above {
             return None;
         }
-        let outlook =
-            Outlook { sampling: self.sampling(), steering: self.free_steering(), rows_left };
+        let outlook = Outlook { sampling: self.sampling(), steering: self.steering(), rows_left };
         let tokens = match self.guesser.as_mut()? {
             Guesser::Drafts(drafts) => drafts.guess(trip, outlook).await,
             Guesser::LookUp(look_up) => look_up.guess().into_iter().take(rows_left).collect(),
@@ -382,10 +350,10 @@ impl Completion {
 #[async_trait]
 impl Generator for Completion {
     async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
-        let steering = self.steering().await;
-        let (pick, next) = self.ask_head(output, self.sampling(), steering).await;
+        let Picked { pick, next, logits } =
+            self.ask_head(output, self.sampling(), self.steering()).await;
         let embedded = pick.token;
-        let Piece { pick: Pick { token, .. }, finish, .. } = self.choose(pick).await;
+        let Piece { pick: Pick { token, .. }, finish, .. } = self.choose(pick, logits).await;
         finish
             .is_none()
             .then(|| if token == embedded { next } else { self.shared.model.embed(&[token]) })
@@ -400,7 +368,7 @@ impl Generator for Completion {
         {
             self.decoder = decoder;
             self.released += 1;
-            self.trials.release(piece).into_iter().for_each(|it| _ = self.reader.send(it));
+            _ = self.reader.send(piece);
         }
     }
 
@@ -410,7 +378,7 @@ impl Generator for Completion {
 
     fn restart(&mut self) {
         self.decoder = self.shared.model.text.calls().decoder(&self.settings.allowed);
-        (self.had, self.released, self.trials, self.guesser) = Default::default();
+        (self.had, self.released, self.guesser) = Default::default();
         self.forget_after(0);
     }
 
@@ -447,10 +415,13 @@ impl Generator for Completion {
 mod tests {
     use futures::future::join_all;
     use hearthmesh_audit::Calibrated;
+    use hearthmesh_grammar::{Rules, Wishes};
     use hearthmesh_model::{
         Model,
         language::{Quantisation, Stored, tiny},
     };
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use serde_json::json;
 
     use super::*;
 
@@ -485,6 +456,49 @@ mod tests {
         assert_eq!(reader.pieces.len(), 198, "only what was released is shown");
         generator.release(200, None);
         std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect()
+    }
+
+    #[tokio::test]
+    async fn a_schema_is_kept_through_any_rows_and_any_rewinds() {
+        let word = json!({ "type": "string", "pattern": "^[a-z ]{3,9}$" });
+        let schema = json!({ "type": "array", "items": word, "minItems": 4, "maxItems": 4 });
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        let allowed = Allowed { schema: Some(schema), ..Allowed::default() };
+        let rules =
+            Rules::new(&shared.model.text, &allowed, Wishes { coerces: true, bans_ends: false })
+                .unwrap();
+        for seed in 0..30 {
+            let (mut rng, sampling) =
+                (StdRng::seed_from_u64(seed), Sampling { seed, ..Sampling::default() });
+            let settings = Settings {
+                sampling,
+                max_tokens: 200,
+                stops: vec!["e".into()],
+                allowed: allowed.clone(),
+                ..Settings::default()
+            };
+            let (mut answer, mut reader) = Completion::new(shared.clone(), settings);
+            answer.grammar = Some(Grammar::on_a_thread(&shared.model.text, rules.clone()).unwrap());
+            let mut released = 0;
+            loop {
+                let goes_on =
+                    answer.pick(shared.model.embed(&[rng.random_range(0..300)])).await.is_some();
+                let count = rng.random_range(released..=answer.picked());
+                if rng.random_ratio(1, 4) && count < answer.picked() {
+                    answer.rewind(count);
+                } else if !goes_on {
+                    break answer.release(answer.picked(), None);
+                } else if rng.random_ratio(1, 3) {
+                    released = count;
+                    answer.release(count, None);
+                }
+            }
+            let pieces: Vec<_> = std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect();
+            assert_eq!(pieces.last().unwrap().finish, Some(Finish::Stop));
+            let text: String = pieces.into_iter().map(|piece| piece.text).collect();
+            let words: [String; 4] = serde_json::from_str(&text).expect(&text);
+            assert!(words.iter().all(|word| (3..=9).contains(&word.len())), "{text}");
+        }
     }
 
     /// A product may take another way for each type of weights, and for few rows or many.

@@ -38,9 +38,20 @@ pub(super) struct Order {
     pub steering: Steering,
     /// It waits for company until then at most.
     pub due: Instant,
+    /// A grammar may ban the pick, and another is then made from the same logits.
+    pub keeps_logits: bool,
 }
 
-type Waiting = (Order, oneshot::Sender<(Pick, Tensor)>);
+/// What comes of an [`Order`].
+pub(super) struct Picked {
+    pub pick: Pick,
+    /// Its row for the first stage.
+    pub next: Tensor,
+    /// Empty unless they were to be kept.
+    pub logits: Vec<f32>,
+}
+
+type Waiting = (Order, oneshot::Sender<Picked>);
 
 #[derive(Default)]
 pub(super) struct Head {
@@ -80,12 +91,11 @@ impl Head {
         Ok(head)
     }
 
-    /// The token, and its row for the first stage.
-    pub(super) async fn pick(&self, model: &TextModel, order: Order) -> (Pick, Tensor) {
+    pub(super) async fn pick(&self, model: &TextModel, order: Order) -> Picked {
         self.begin(model, order).await.expect("the head's threads never end")
     }
 
-    fn begin(&self, model: &TextModel, mut order: Order) -> oneshot::Receiver<(Pick, Tensor)> {
+    fn begin(&self, model: &TextModel, mut order: Order) -> oneshot::Receiver<Picked> {
         let (reply, picked) = oneshot::channel();
         let mut queue = self.queue.lock();
         if queue.quickest_pass.is_some_and(|it| it < HAND_OVER) {
@@ -135,9 +145,9 @@ fn pick_all(model: &TextModel, batch: Vec<Waiting>) {
     }
     let mut logits = model.language().logits(&rows);
     let pick = |(row, (order, _)): (usize, &Waiting)| {
+        let kept = if order.keeps_logits { logits.row(row).to_vec() } else { Vec::new() };
         let pick = order.sampling.pick(logits.row_mut(row), &order.steering);
-        let next = model.embed(&[pick.token]);
-        (pick, next)
+        Picked { next: model.embed(&[pick.token]), pick, logits: kept }
     };
     // All are picked before any is told, so that they reach the first stage as one batch.
     let picked = Vec::from_iter(batch.iter().enumerate().map(pick));

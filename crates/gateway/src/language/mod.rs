@@ -7,21 +7,15 @@ mod canary;
 mod comparison;
 mod completion;
 mod drafts;
-mod grammar;
 mod guessing;
 mod head;
-mod json;
 mod look_up;
-mod loosening;
 mod openings;
-mod patterns;
 #[cfg(test)]
 pub(crate) mod published;
 mod scores;
 mod short_prompts;
 mod template;
-mod unusual;
-mod validation;
 
 use std::{
     sync::{Arc, OnceLock},
@@ -30,23 +24,24 @@ use std::{
 
 use anyhow::Result;
 use hearthmesh_dispatch::canary::Prompts;
+use hearthmesh_grammar::Grammars;
+pub use hearthmesh_grammar::serve_grammars;
 use hearthmesh_model::{Language, Model, Tensor};
 use hearthmesh_text::Text;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 pub(super) use self::canary::Displaced;
+use self::head::Head;
 pub use self::{
     canary::Paced,
     comparison::Given,
     completion::{Completion, Finish, Piece, Reader, Settings},
     drafts::Drafter,
-    grammar::{Grammar, serve_grammars},
     guessing::Guessing,
     openings::{common_start, openings},
     short_prompts::ShortPrompts,
     template::{run_template, serve_templates},
 };
-use self::{grammar::Grammars, head::Head};
 
 /// Prompts that are turned into rows at once. One takes far less time than its session's head.
 const PREPARING_MAX: usize = 2;
@@ -59,8 +54,9 @@ pub struct Completions {
     pub context: usize,
     /// Unless no rows are guessed.
     pub guessing: OnceLock<Guessing>,
+    /// Gives each answer that has a schema or tools its process.
+    pub grammars: Grammars,
     head: Arc<Head>,
-    grammars: Grammars,
     preparing: Arc<Semaphore>,
     prompts: Arc<Prompts>,
 }
@@ -83,11 +79,11 @@ impl Completions {
         let prompts = Prompts::new(corpus, &model.text)?.into();
         let preparing = Semaphore::new(PREPARING_MAX).into();
         Ok(Some(Arc::new(Self {
+            grammars: Grammars::new(model.clone()),
             model,
             context,
             guessing: OnceLock::new(),
             head,
-            grammars: Grammars::default(),
             preparing,
             prompts,
         })))
@@ -105,6 +101,12 @@ impl Completions {
             spawn_blocking(move || work(&model)).await
         });
         done.await.flatten().expect("a panic ends the process")
+    }
+}
+
+impl AsRef<Text> for TextModel {
+    fn as_ref(&self) -> &Text {
+        &self.text
     }
 }
 

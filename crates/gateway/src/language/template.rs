@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
+use hearthmesh_grammar::process::{data_bytes, frame, limit, read_frame, spawn};
 use hearthmesh_text::{TemplateJob, TextError};
 use parking_lot::Mutex;
 use rustix::{
@@ -16,10 +17,7 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-use super::{
-    PREPARING_MAX,
-    grammar::{data_bytes, frame, limit, read_frame, spawn},
-};
+use super::PREPARING_MAX;
 
 /// The program's command that runs [`serve_templates`].
 const COMMAND: &str = "templates";

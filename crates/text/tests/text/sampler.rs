@@ -164,24 +164,7 @@ fn no_logits_get_a_token_past_a_mask() {
             prompt: [1, 2, 3].into(),
             ..at(0)
         };
-        assert!(steering.allows(sampling.pick(&mut logits, &steering).token), "{sampling:?}");
-    }
-}
-
-#[test]
-fn an_unusual_token_is_picked_only_if_it_is_the_models_own_pick() {
-    let steering = Steering { mask: Some(vec![0b110]), unusual: vec![0b010], ..at(0) };
-    let greedy = Sampling { temperature: 0.0, ..plain() };
-    assert_eq!(greedy.pick(&mut [2.0, 3.0, 1.0], &steering).token, 1);
-    assert_eq!(greedy.pick(&mut [4.0, 3.0, 1.0], &steering).token, 2);
-}
-
-#[test]
-fn a_model_whose_own_picks_are_all_allowed_is_never_steered() {
-    let steering = Steering { mask: Some(vec![0b1110]), unusual: vec![0b0110], ..at(0) };
-    for seed in 0..200 {
-        let sampling = Sampling { top_k: 2, seed, ..plain() };
-        let pick = |steering: &Steering| sampling.pick(&mut [3.0, 3.0, 2.9, 0.0], steering).token;
-        assert!(pick(&at(0)) == 0 || pick(&steering) == 1, "{seed}");
+        let token = sampling.pick(&mut logits, &steering).token;
+        assert!(steering.mask.unwrap()[0] >> token & 1 == 1, "{sampling:?}");
     }
 }

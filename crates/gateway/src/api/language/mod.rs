@@ -17,7 +17,6 @@ mod conversation;
 mod delivery;
 mod dialects;
 mod endpoint;
-mod examples;
 mod extent;
 mod fields;
 mod form;
@@ -29,6 +28,7 @@ mod prepare;
 mod request;
 mod responses;
 mod running;
+mod shown_schema;
 mod signs;
 mod streams;
 #[cfg(test)]
@@ -241,7 +241,7 @@ impl Service {
             let mut completion = Completion::several(this.completions, fitted.settings).0.remove(0);
             completion.grammar = grammars.pop();
             let found = completion.compare(outputs, &given).await;
-            // A grammar that fails here allows no more tokens, so they differ.
+            // An answer that broke its schema may be compared like any other.
             let (grammar_cost, _) = finish(Vec::from_iter(completion.grammar)).await;
             slot.settle(prepaid, CHECK_PRICE * count + grammar_cost);
             let first_difference = found.iter().position(|(_, agrees)| !agrees);

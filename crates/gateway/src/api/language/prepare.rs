@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::{extract, http::StatusCode};
 use bytes::Bytes;
+use hearthmesh_grammar::{Failure, Grammar, Rules, Unfit, Wishes};
 use hearthmesh_host::http::{Problem, keep_open};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::STEP_ROWS_MAX;
@@ -21,7 +22,7 @@ use crate::{
         admission::{Growth, Needs, Resource, Slot, Turn},
         state::MODEL,
     },
-    language::{Grammar, Settings, TextModel},
+    language::{Settings, TextModel},
 };
 
 /// Each token of an answer that is checked costs so many more, since an auditor runs it again.
@@ -38,6 +39,8 @@ const TOKEN_BYTES: usize = 320;
 const NUMBER_BYTES: usize = 16;
 /// Schemas are kept as a tree, and in less than as much again as text.
 const SCHEMA_COPIES: usize = 2;
+/// Clients ban a token with this bias.
+const BANNING_BIAS: f32 = -100.0;
 
 /// Each API has this key in several places. Inside a text, its quotes would be escaped.
 const CACHE_CONTROL: &str = r#""cache_control""#;
@@ -131,7 +134,11 @@ impl Service {
                 streams.learn(request.manner.streams);
             }
             let fitted = request.fit(&model.text, context)?;
-            let rules = Grammar::rules(&model.text, &fitted.settings[0].allowed);
+            let Settings { allowed, biases, .. } = &fitted.settings[0];
+            let is_banned = |end: &u32| biases.contains(&(*end, BANNING_BIAS));
+            let bans_ends = model.text.ends().iter().all(is_banned);
+            let wishes = Wishes { coerces: fitted.manner.assurance.coerce, bans_ends };
+            let rules = Rules::new(&model.text, allowed, wishes);
             Ok((fitted, rules, tree_bytes))
         });
         let (fitted, rules, tree_bytes) = fitted.await.inspect_err(|_| slot.settle(0, fine))?;
@@ -154,9 +161,9 @@ impl Service {
         let rows = completions.aside(embed).await;
         let mut grammars = Vec::new();
         for rules in rules.iter().cycle().take(choices) {
-            let grammar = completions.clone().grammar(rules.clone()).await;
+            let grammar = completions.grammars.start(rules.clone()).await;
             let grammar = grammars.push_mut(grammar.map_err(Problem::unavailable)?);
-            let is_usable = grammar.reply().await.is_ok();
+            let is_usable = grammar.failure().await.is_none();
             let more = [(Resource::GrammarBytes, grammar.bytes - Grammar::USUAL_BYTES)];
             let booked = if is_usable { slot.wait_for(turn, &more).await } else { Ok(()) };
             if !is_usable || booked.is_err() {
@@ -235,15 +242,25 @@ pub(super) fn in_tokens(cpu: Duration) -> usize {
     cpu.div_duration_f32(CPU_A_TOKEN) as usize
 }
 
-/// What `grammars` have cost, in tokens, and whether each could be followed.
+/// What `grammars` have cost, in tokens, and whether their answers may be given.
 pub(super) async fn finish(grammars: Vec<Grammar>) -> (usize, Result<(), Problem>) {
     let (mut cpu, mut kept) = (Duration::ZERO, Ok(()));
     for mut grammar in grammars {
-        if let Err(why) = grammar.reply().await {
-            let why = format!("the answer cannot be held to its schema or its tools: {why:.400}");
-            kept = Err(Problem { code: Some("invalid_schema"), ..Problem::bad_request(why) });
+        if let Some(failure) = grammar.failure().await {
+            kept = Err(invalid_schema(failure));
         }
         cpu += grammar.cpu;
     }
     (in_tokens(cpu), kept)
+}
+
+fn invalid_schema(Failure { why, unfit }: &Failure) -> Problem {
+    let refuse = |why| Problem { code: Some("invalid_schema"), ..Problem::bad_request(why) };
+    let Some(Unfit { path, value }) = unfit else {
+        return refuse(format!("the answer cannot be held to its schema or its tools: {why:.400}"));
+    };
+    let advice = "To have a mask choose values that fit, set `hearthmesh.coerce`";
+    refuse(format!("the model's answer does not fit its schema: {why:.400}. {advice}"))
+        .with("path", &**path)
+        .with("value", serde_json::from_str::<serde_json::Value>(value).unwrap_or_default())
 }

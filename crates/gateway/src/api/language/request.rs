@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::{
-    Endpoint, conversation::Conversation, examples, fields::Fields, form::Form, plain::Plain,
+    Endpoint, conversation::Conversation, fields::Fields, form::Form, plain::Plain, shown_schema,
     signs::History, wishes::Wishes,
 };
 use crate::{
@@ -80,6 +80,10 @@ pub(super) struct Assurance {
     // gain. Off, since trusted machines then do all the volunteers' work again. Turn it on for an
     // answer that has to be right. See journal/full-checks.md.
     pub check: bool,
+    /// A mask may choose values.
+    // Gives JSON that fits from any model. Off, since it changes values without a word: 23 answers of 264.
+    // Turn it on where any answer that fits is better than an error. See journal/schemas-and-values.md.
+    pub coerce: bool,
 }
 
 impl Assurance {
@@ -147,8 +151,11 @@ impl Request {
     }
 
     /// How many tokens its prompt has, whether or not they fit in the `context`.
-    pub fn count(self, text: &Text, context: usize) -> Result<usize, Problem> {
+    pub fn count(mut self, text: &Text, context: usize) -> Result<usize, Problem> {
         let limit = context.max(COUNTED_TOKENS_MIN);
+        if let Prompts::Chat(chat) = &mut self.prompts {
+            shown_schema::show(chat);
+        }
         let is_chat = matches!(self.prompts, Prompts::Chat(_));
         let (prompts, _) = self.prompts.render(text, Some(self.manner.created), self.endpoint)?;
         let count =
@@ -186,6 +193,7 @@ impl Request {
             }
         }
         if let Prompts::Chat(chat) = &mut prompts {
+            shown_schema::show(chat);
             settings.allowed = std::mem::take(&mut chat.allowed);
         }
         let given = answer.as_ref().map_or(&[][..], |it| &it.token_ids);
@@ -202,10 +210,6 @@ impl Request {
         let (prompts, thinking) = prompts.render(text, time_s, endpoint)?;
         settings.allowed.thinking = thinking;
         settings.seeds = wishes.seeds(prompts.len(), settings.choices)?;
-        if let (Some(schema), [Plain::Text(prompt)]) = (&mut settings.allowed.schema, &prompts[..])
-        {
-            examples::invite_unlisted_keys(schema, prompt);
-        }
         let prompts = tokenize(text, (prompts, is_chat), endpoint, context)?;
         let opening = opening.and_then(|opening| {
             let (opening, _) = Prompts::Chat(opening.into()).render(text, time_s, endpoint).ok()?;

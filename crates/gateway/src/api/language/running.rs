@@ -4,7 +4,9 @@ use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use futures::FutureExt;
 use hearthmesh_dispatch::CheckError;
+use hearthmesh_grammar::Grammar;
 use hearthmesh_host::http::{Problem, keep_open};
+use itertools::Itertools;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
@@ -101,17 +103,17 @@ impl Running {
             };
             let was_cancelled = choices.iter().any(Completion::was_cancelled);
             let picked: usize = choices.iter().map(Completion::picked).sum();
-            let taken_back: usize = choices.iter().map(|it| it.rows_taken_back).sum();
-            let (grammars_cost, kept) =
-                finish(choices.into_iter().filter_map(|it| it.grammar).collect()).await;
-            let served = kept.and(served);
+            let grammars = Vec::from_iter(choices.into_iter().filter_map(|it| it.grammar));
+            let coerced =
+                Value::from_iter(grammars.iter().flat_map(Grammar::coerced).unique().cloned());
+            let (grammars_cost, kept) = finish(grammars).await;
 
             // A pool that gave no token charges for none, unless it was the user who broke off.
             let is_read = picked > 0 || was_cancelled;
             let read = if is_read { prompts.iter().map(|it| it.tokens.len()).sum() } else { 0 };
-            let checks = check && served.is_ok() && !was_cancelled;
+            let checks = check && served.is_ok() && kept.is_ok() && !was_cancelled;
             let price = if exact { EXACT_PRICE } else { 1 };
-            held.settle(prepaid, price * (read + picked + taken_back) + grammars_cost);
+            held.settle(prepaid, price * (read + picked) + grammars_cost);
             api.tally.prompt_tokens.inc_by(read as u64);
             api.tally.answer_tokens.inc_by(picked as u64);
             // A failed answer's routes are not known here, but each gave a token.
@@ -123,8 +125,17 @@ impl Running {
             };
             routes.settle(&api.admission, served.as_ref().map_or(picked, further));
             let (served, found) = served?;
+            if let Err(mut problem) = kept {
+                // It blames the model, and a cheater can bring it about.
+                let (id, label) = (&served.entry.id, api.core.hand_over(&served.entry));
+                problem.message += &format!(". Its receipt is {id}");
+                return Err(problem.with("receipt", &**id).with("integrity", json!(label)));
+            }
             api.tally.answered(api.book.peek(&served.entry.receipt), started.elapsed());
             let mut more = json!({ "seed": seed, CACHED: served.cached_tokens });
+            if manner.assurance.coerce {
+                more["coerced"] = coerced;
+            }
             if checks {
                 more["check"] = match found {
                     Some(found) => found,

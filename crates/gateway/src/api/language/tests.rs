@@ -107,7 +107,7 @@ fn write(endpoint: Endpoint, body: &Value, text: &str, finish: Finish) -> (Value
                 pick: Pick::default(),
                 text: letter.into(),
                 finish: (at + 1 == text.len()).then_some(finish),
-                standing: Default::default(),
+                shaped: None,
                 prompt_outputs: Vec::new(),
             };
             Token { piece, scores: Vec::new() }
@@ -353,16 +353,4 @@ fn thinking_has_a_signature_whole_and_streamed() {
     let (whole, events) = write(Messages, &body, &text, Finish::Stop);
     assert_ne!(whole["content"][0]["signature"], "");
     assert_eq!(whole["content"][0]["signature"], joined(&events, "/delta/signature"));
-}
-
-#[test]
-fn unlisted_keys_may_come_first_where_the_model_has_seen_the_required_ones() {
-    let format =
-        json!({ "type": "json_schema", "json_schema": { "schema": { "required": ["age"] } } });
-    for (said, is_invited) in [(r#"Repeat {"id": 7, "age": 31}"#, true), ("Give an age.", false)] {
-        let body =
-            json!({ "messages": [{ "role": "user", "content": said }], "response_format": format });
-        let schema = fit(Chat, &body).unwrap().settings.remove(0).allowed.schema.unwrap();
-        assert_eq!(schema["additionalProperties"] == true, is_invited, "{said}");
-    }
 }

@@ -94,11 +94,16 @@ impl Writer for Blocks {
 
     fn whole(&mut self, answer: &Answer, choices: Vec<Stretch>, about: &Value) -> LazyJson {
         let mut said = Vec::from_iter(choices.into_iter().flat_map(|it| it.said));
+        let is_no_json = |it: &Said| {
+            matches!(it.kind, Kind::Call { .. })
+                && serde_json::from_str::<&RawValue>(&it.text).is_err()
+        };
         // A call that was cut short has no `input` that could be written, and clients would run it with none.
-        said.retain(|it| {
-            !matches!(it.kind, Kind::Call { .. })
-                || serde_json::from_str::<&RawValue>(&it.text).is_ok()
-        });
+        said.pop_if(|it| answer.choices[0].ending == Some(Ending::Length) && is_no_json(it));
+        // A tool that is not strict gets whatever the model wrote, and an `input` has to be an object.
+        for call in said.iter_mut().filter(|it| is_no_json(it)) {
+            call.text = json!({ "INVALID_JSON": call.text }).to_string();
+        }
         if said.is_empty() {
             said.push(Said::NOTHING);
         }

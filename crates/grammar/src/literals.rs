@@ -25,7 +25,7 @@ fn literals(json: &[u8]) -> impl Iterator<Item = Range<usize>> {
 }
 
 /// Refuses that key, however it is spelt.
-pub(super) fn check_keys(json: &[u8]) -> Result<(), &'static str> {
+pub fn check_keys(json: &[u8]) -> Result<(), &'static str> {
     let keys = literals(json).filter(|it| json[it.end..].trim_ascii_start().starts_with(b":"));
     let mut keys = keys.filter(|it| it.len() > RESERVED_KEY.len());
     let is_reserved = |key| serde_json::from_slice(key).is_ok_and(|it: String| it == RESERVED_KEY);
@@ -37,7 +37,7 @@ pub(super) fn check_keys(json: &[u8]) -> Result<(), &'static str> {
 
 /// `json`, with a replacement character for each escape that is half of a character. JavaScript writes
 /// one where it has cut a text inside an emoji.
-pub(super) fn replace_half_characters(json: &[u8]) -> Cow<'_, [u8]> {
+pub fn replace_half_characters(json: &[u8]) -> Cow<'_, [u8]> {
     const ESCAPE_BYTES: usize = 6;
     let unit_at = |at: usize| {
         let digits = json.get(at..at + ESCAPE_BYTES)?.strip_prefix(br"\u")?;
@@ -59,7 +59,7 @@ pub(super) fn replace_half_characters(json: &[u8]) -> Cow<'_, [u8]> {
 }
 
 /// `json`, written so that none of its integers is read as a float.
-pub(super) fn keep_integers(json: &str) -> Result<String, &'static str> {
+pub fn keep_integers(json: &str) -> Result<String, &'static str> {
     if long_integers(json).next().is_some() {
         return Err("it has an integer of more than 64 bits; use a string");
     }
@@ -71,7 +71,7 @@ pub(super) fn keep_integers(json: &str) -> Result<String, &'static str> {
 }
 
 /// Where the integers of more than 64 bits are.
-pub(super) fn long_integers(json: &str) -> impl Iterator<Item = Range<usize>> {
+pub fn long_integers(json: &str) -> impl Iterator<Item = Range<usize>> {
     literals(json.as_bytes()).filter(|place| {
         let literal = &json[place.clone()];
         let is_integer = literal.bytes().all(|it| it == b'-' || it.is_ascii_digit());

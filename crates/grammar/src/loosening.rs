@@ -1,19 +1,19 @@
-//! Looser schemas for a tool that is not strict. No I/O.
+//! Looser schemas for a tool that is not strict, in an answer that is coerced. No I/O.
 
 use serde_json::{Map, Value, json};
 
-use super::{patterns::has_names, validation::is_held};
+use crate::{patterns::has_names, validation::is_held};
 
 const TYPES: [&str; 7] = ["null", "boolean", "integer", "number", "string", "array", "object"];
 
 /// The loosest: any arguments at all.
-pub(super) fn any_object() -> Value {
+pub(crate) fn any_object() -> Value {
     json!({ "type": "object", "additionalProperties": true })
 }
 
 /// Rewrites what authors of tools commonly mean otherwise than JSON Schema does, or a model that
 /// understood them would be led to another value.
-pub(super) fn read_as_meant(schema: &mut Value) {
+pub(crate) fn read_as_meant(schema: &mut Value) {
     let keywords = match schema {
         Value::Object(keywords) => keywords,
         Value::Array(schemas) => return schemas.iter_mut().for_each(read_as_meant),
@@ -33,8 +33,9 @@ pub(super) fn read_as_meant(schema: &mut Value) {
             }
         }
     }
-    if let Some(format @ ("time" | "date-time")) = schema["format"].as_str() {
-        schema["format"] = format!("local-{format}").into();
+    // Few of them want a zone.
+    if matches!(schema["format"].as_str(), Some("time" | "date-time")) {
+        schema.as_object_mut().map(|it| it.remove("format"));
     }
     let lists_items = schema["enum"].as_array().is_some_and(|it| it.iter().all(Value::is_string));
     if schema["type"] == "array" && lists_items {
@@ -56,7 +57,7 @@ fn admit_null(schema: &mut Value) {
 
 /// What `schema` says of types, names and choices, as far as it says that in a valid way. Patterns,
 /// formats and bounds are left out. Whatever fits `schema` fits this too.
-pub(super) fn outline(schema: &Value) -> Value {
+pub(crate) fn outline(schema: &Value) -> Value {
     let Value::Object(keywords) = schema else { return json!({}) };
     let is_type = |it: &Value| it.as_str().is_some_and(|it| TYPES.contains(&it));
     let has = |keyword| keywords.contains_key(keyword);

@@ -17,7 +17,7 @@ static IGNORES_CASE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\(\?[a-z]*i").expect("it is valid"));
 
 /// A schema that says of `answer` what Python makes of `schema`. None if `schema` itself does.
-pub(super) fn as_python_reads(schema: &Value, answer: &Value) -> Option<Value> {
+pub(crate) fn as_python_reads(schema: &Value, answer: &Value) -> Option<Value> {
     // With these two, no class is empty.
     let mut letters = BTreeSet::from(['0', ' ']);
     collect(answer, &mut letters);
@@ -25,7 +25,7 @@ pub(super) fn as_python_reads(schema: &Value, answer: &Value) -> Option<Value> {
 }
 
 /// Whether the keys under `keyword` are a user's names, which may look like keywords.
-pub(super) fn has_names(keyword: &str) -> bool {
+pub(crate) fn has_names(keyword: &str) -> bool {
     matches!(keyword, "properties" | "patternProperties" | "$defs" | "definitions")
         || matches!(keyword, "dependencies" | "dependentRequired" | "dependentSchemas")
 }

@@ -2,15 +2,15 @@
 
 use hearthmesh_text::{Allowed, CallReader, Part, Text, Tool};
 use itertools::Itertools;
-use llguidance::Matcher;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 
 use super::{
-    compile,
-    spellings::{Maker, TEXT, TOKENS, follows},
+    TEXT, given,
+    maker::{Maker, as_doubles},
+    plan, published, with_template,
 };
-use crate::language::published::{published, with_template};
+use crate::plan::Plan;
 
 /// How each family writes its calls: what comes before them, each one, what parts two, and what ends them.
 /// Any blanks may stand for a `~`. Those that make one call at a time have nothing that parts two.
@@ -42,7 +42,7 @@ impl Maker {
                     .unwrap();
             let validator = jsonschema::options().should_validate_formats(true).build(&tool.schema);
             let alone = Allowed { tools: vec![tool.clone()], ..Allowed::default() };
-            if validator.unwrap().is_valid(&arguments) && matcher(&TEXT, &alone).is_ok() {
+            if validator.unwrap().is_valid(&arguments) && plan_for(&TEXT, &alone).is_ok() {
                 return (tool, arguments);
             }
         }
@@ -63,8 +63,13 @@ impl Maker {
     }
 }
 
-fn matcher(text: &Text, allowed: &Allowed) -> anyhow::Result<Matcher> {
-    Ok(Matcher::new(Ok(compile(&TOKENS, text.calls(), &mut allowed.clone())?)))
+fn plan_for(text: &Text, allowed: &Allowed) -> anyhow::Result<Plan<'static>> {
+    plan(text, allowed, false)
+}
+
+/// Whether all that is `said` stays, and ends well.
+fn follows(plan: &Plan, said: &str) -> bool {
+    given(plan, said).is_ok()
 }
 
 /// The calls that a user gets of what is `said`, which has to have no words.
@@ -101,9 +106,14 @@ fn each_familys_calls_pass_and_are_read_whole_in_any_spelling_forced_or_not() {
                 (tool.name, maker.spell(&arguments))
             }));
             let said = maker.say(frame, &calls);
-            let matcher = matcher(&text, &allowed).unwrap();
-            assert!(follows(&matcher, &said, true), "{family}, seed {seed}: {said}");
-            assert_eq!(calls_in(&text, &allowed, &said), calls, "{family}, seed {seed}: {said}");
+            let plan = plan_for(&text, &allowed).unwrap();
+            let case = format!("{family}, seed {seed}: {said}");
+            let got = calls_in(&text, &allowed, &given(&plan, &said).expect(&case));
+            // An integer may have been respelt.
+            let read =
+                |all: &[Call]| all.iter().map(|it| (it.0.clone(), as_doubles(&it.1))).collect_vec();
+            assert_eq!(read(&got), read(&calls), "{case}");
+            assert_eq!(calls_in(&text, &allowed, &said), calls, "{case}");
         }
     }
 }
@@ -145,10 +155,11 @@ fn a_name_that_is_not_on_offer_is_the_models_own_to_write_unless_the_request_for
         let forced = Allowed { must_call: true, ..free.clone() };
         let picked = Allowed { are_picked: true, ..forced.clone() };
         let [may, must, must_these] =
-            [&free, &forced, &picked].map(|it| matcher(&text, it).unwrap());
-        assert!(follows(&may, &said, true) && follows(&must, &said, true), "{family}: {said}");
-        assert!(!follows(&must, &said, false), "no model is led to it. {family}: {said}");
-        assert_eq!(follows(&must_these, &said, true), calls[0].0 == "go", "{family}: {said}");
+            [&free, &forced, &picked].map(|it| plan_for(&text, it).unwrap());
+        assert!(follows(&may, &said), "{family}: {said}");
+        let names_it = |plan| given(plan, &said).unwrap_err().map(|it| it.why.contains(other));
+        assert_eq!(names_it(&must), Some(true), "{family}: {said}");
+        assert_eq!(names_it(&must_these), (calls[0].0 == "go").then_some(true), "{family}: {said}");
         // A user who relies on the names gets nothing from there on, however the answer ends.
         let before = calls.iter().take_while(|it| it.0 == "go").cloned().collect_vec();
         assert_eq!(calls_in(&text, &forced, &said), before, "{family}: {said}");
@@ -165,36 +176,12 @@ fn a_name_that_is_not_on_offer_is_the_models_own_to_write_unless_the_request_for
 #[test]
 fn punctuation_after_a_name_that_is_on_offer_makes_no_other_name() {
     let (text, tools) = (published("qwen2_5"), vec![Tool::new("go", &Value::Null, false).unwrap()]);
-    let matcher = matcher(&text, &Allowed { tools, ..Allowed::default() }).unwrap();
+    let plan = plan_for(&text, &Allowed { tools, ..Allowed::default() }).unwrap();
     let said = |name| format!(r#"<tool_call>{{"name": "{name}", "arguments": {{}}}}</tool_call>"#);
-    assert!(follows(&matcher, &said("go"), true) && follows(&matcher, &said("stay()"), true));
+    assert!(follows(&plan, &said("go")) && follows(&plan, &said("stay()")));
     for name in ["go()", "go, ", "go', ", "go}"] {
-        assert!(!follows(&matcher, &said(name), true), "{name}");
+        assert!(!follows(&plan, &said(name)), "{name}");
     }
-}
-
-#[test]
-fn a_forced_model_that_copies_our_own_example_has_named_no_tool() {
-    let (text, tools) = (published("smollm2"), vec![Tool::new("go", &Value::Null, false).unwrap()]);
-    let matcher =
-        matcher(&text, &Allowed { tools, must_call: true, ..Allowed::default() }).unwrap();
-    let said = |name| format!(r#"<tool_call>{{"name": "{name}", "arguments": {{}}}}</tool_call>"#);
-    assert!(
-        follows(&matcher, &said("my name"), true) && !follows(&matcher, &said("its name"), true)
-    );
-    let tools = vec![Tool::new("itsm_close", &Value::Null, false).unwrap()];
-    let alike = self::matcher(&text, &Allowed { tools, must_call: true, ..Allowed::default() });
-    assert!(follows(&alike.unwrap(), &said("itsm_delete"), true));
-}
-
-#[test]
-#[should_panic(expected = "it calls our placeholder")]
-fn known_issue_a_model_that_is_not_forced_can_call_our_own_example() {
-    let (text, tools) = (published("smollm2"), vec![Tool::new("go", &Value::Null, false).unwrap()]);
-    let allowed = Allowed { tools, ..Allowed::default() };
-    let said = r#"<tool_call>{"name": "its name", "arguments": {}}</tool_call>"#;
-    let passes = follows(&matcher(&text, &allowed).unwrap(), said, true);
-    assert!(!passes || calls_in(&text, &allowed, said).is_empty(), "it calls our placeholder");
 }
 
 #[test]
@@ -207,7 +194,7 @@ fn an_id_between_a_name_and_its_arguments_may_be_any_or_none() {
     let tools = vec![Tool::new("go", &Value::Null, true).unwrap()];
     let allowed = Allowed { tools, parallel: true, ..Allowed::default() };
     let said = "[TOOL_CALLS]go[ARGS]{}[TOOL_CALLS]go[CALL_ID]Zx81kQ07p[ARGS]{}";
-    assert!(follows(&matcher(&text, &allowed).unwrap(), said, true));
+    assert!(follows(&plan_for(&text, &allowed).unwrap(), said));
     assert_eq!(calls_in(&text, &allowed, said), vec![("go".into(), "{}".into()); 2]);
 }
 
@@ -219,6 +206,6 @@ fn the_most_tools_that_a_request_may_have_are_within_the_parsers_limits_in_each_
         let tools = (0..128).map(|at| Tool::new(&name(at), &Value::Null, false).unwrap()).collect();
         let allowed = Allowed { tools, thinking: text.thinking(""), ..Allowed::default() };
         let said = maker.say(frame, &[(name(127), "{}".into())]);
-        assert!(follows(&matcher(&text, &allowed).unwrap(), &said, true), "{family}");
+        assert!(follows(&plan_for(&text, &allowed).unwrap(), &said), "{family}");
     }
 }

@@ -1,0 +1,66 @@
+# A schema shapes an answer, and never changes a value
+
+**The problem.** A mask that bans a token makes the model say something else. Under an ordinary schema `30 June 2026` came back as `3006-06-26`, -42 as 42, and the model's `null` as an invented coupon, all labelled `checked`.
+Four rounds of [a grammar of our own](json-spellings.md), with trials and tokens that were taken back, had 66 and 92 of 120 tasks right on SmolLM2-360M and -1.7B, where llguidance's stock grammar had 67 and 90. The faults are those of any masked decoder.
+
+**The options,** from a prototype outside the product. Cells are right / loud / silently wrong, of 120. *Changed* counts wrong answers whose unmasked twin was right.
+
+| rule | 360M | 1.7B | changed |
+| --- | --- | --- | --- |
+| stock masks, with the schema shown | 68 / 5 / 14 | 85 / 0 / 11 | 23 |
+| retry when a mask overrules a value | 67 / 4 / 16 | 86 / 0 / 11 | 22: told of a bound, the model bends the value itself |
+| fail whenever it does | 34 / 64 / 5 | 83 / 15 / 3 | 1 |
+| no mask, then validate | 59 / 32 / 4 | 86 / 10 / 3 | 0, but a small model loses the nesting |
+| **a mask writes form, and never a value** | 60 / 23 / 5 | 91 / 7 / 1 | 0 |
+
+## What was built
+
+The model picks with no mask, and the answer's process says whether that pick stays. Only if not is there a mask, and a second pick from the same logits. So most tokens need no mask at all.
+What the process says depends only on the model's own picks and what stood for them, which is all that rewinds, canaries and comparisons need.
+
+It departs from the prototype in four ways, each so that a valid document or a value cannot be touched:
+
+- **Quotation marks around a number go from the text, not from the model's context.** Struck from the context, they leave a model that was about to write `"N/A"` to invent a number, and ` "` becomes a lone space, after which no vocabulary has a likely minus. For the same reason a `{` where a number is due is an error.
+- **Keys are led from the schema, not by llguidance,** whose grammar has one order of keys. A key of the schema's that comes early stays. llguidance only says how far a stream may go.
+- **No key is led in an object that may have others.** `{"id": 7, "age": 31}` is valid there, and a forced first key gives the 7 to `age`.
+- **A tool that is not strict is left alone altogether.** That undoes [the earlier choice](loose-tools.md), which now holds only with `coerce`.
+
+The schema is shown with `coerce` too, so that the switch changes nothing but the mask.
+
+RESULTS
+
+## The prompt for tools
+
+Where a template knows no tools, the model got one example with `its name` in it. These are 19 tasks written for the purpose, with model-labelled answers, at a temperature of 0 and one run each.
+
+| example | right on 360M | what went wrong |
+| --- | --- | --- |
+| `its name` | 7 | 4 calls to `its name`, and 2 that copy the schema |
+| `<function-name>` and `<args-json-object>` | 7 | made-up names, and 5 calls that do not fit |
+| an empty name, to be filled in | 6 | no tags |
+| a sentence, and no example | 6 | 7 lessons in Python |
+| a whole call to an invented function | 3 | it is copied |
+| each tool, with its required keys and `...` or `<key>` | 6, 3 | those are copied |
+| all real names in one example | 10, 9 | the first is picked |
+| **each tool's real name, with `its arguments as a JSON object`** | **11** | no call to a placeholder |
+
+Whatever looks like a value is copied. The words for the arguments do no harm, since the brace has to come there. On 1.7B the first and the last row both have 11. Each tool costs about 25 tokens more.
+
+## Made-up optional keys: not solved
+
+Twelve tasks, of which eight have optional keys that the text does not give.
+
+| after the schema | right on 360M | on 1.7B |
+| --- | --- | --- |
+| **"If you were not given a value, write null."** | 3 | 7 |
+| "Never make up a value", and the keys that may be null | 2 | 7 |
+| "Leave out each optional key whose value you were not given." | 1 | 7 |
+| the first, with `null` among those keys' types | 1, and lists are copied | not run |
+
+No wording moved these models. A mask that ended the object would drop true values just as silently.
+
+## Wrong guesses
+
+- That two parsers would do for a call's frame, one for the template's spelling and one for any. A model that wrote one blank of its own was then led into a name of noise. There are three.
+- That a validator needs no help with numbers. It rounds an integer of more than 64 bits, perhaps onto its bound.
+- That the guide's example would run on the demo's 135M as it stood. That model says that the capital of Peru is Puna, and copies a tool's schema for its arguments, so the example asks to be coerced.
