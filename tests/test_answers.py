@@ -101,7 +101,7 @@ def test_the_server_does_all_that_its_openapi_document_says(pool):
                 with gateway.call(method.upper(), template.format(**samples), token, stream=True) as response:
                     assert response.status_code == 200, template
     # Volunteers make these calls in earnest in test_joining.py.
-    for path in ("/v1/join/place", "/v1/join/given", "/v1/retire"):
+    for path in ("/v1/join/place", "/v1/join/stages", "/v1/join/given", "/v1/retire"):
         assert gateway.call("PUT", path, None, data=b"nonsense").status_code == 400
     assert gateway.called == {(method, path) for path in paths for method in paths[path]}
     assert INFER in gateway.call("POST", "/v1/completions", json={}).json()["error"]["message"]

@@ -60,6 +60,10 @@ pub struct Cards {
 /// What a machine sends: its offer, and its latest binding, for a ledger that has lost it in a restore.
 pub type Application = (Offer, Option<Binding>);
 
+/// A machine with cards asks how many stages to serve: with its link, its own secret filled in, and its means for each
+/// of one stage, of two, and so on. The reply is a `NonZero<u8>`.
+pub type Sizing = (Invitation, Vec<Means>);
+
 /// The reply to an [`Offer`]: an invitation to the stage that the machine is to serve.
 pub type Placed = Result<Invitation, Unplaced>;
 

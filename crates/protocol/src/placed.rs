@@ -8,7 +8,8 @@
 //! - A use belongs to the first secret that it is bound with. Only trusted nodes see that secret. If a restore gives
 //!   it a second, a shared link admits both machines, and a link for one machine neither.
 //! - A use serves under one name at a time. A name with anything on its record keeps the use at that stage.
-//! - A machine that serves several stages takes a use for each.
+//! - A machine that serves several stages has a [`LinkUse`] for each. On a shared link they may all have one number,
+//!   and then no two serve one stage, and none is added while any has something on its record.
 //! - A flag or a revocation of one name ends all uses of its machine.
 
 use std::{collections::BTreeSet, str::FromStr};
@@ -124,6 +125,12 @@ impl LinkUse {
         self.at_offset(0)
     }
 
+    /// Whether `other` is for another stage of the same machine, under the same number.
+    fn is_beside(self, other: Self) -> bool {
+        other != self
+            && other.machine().numbered(other.number) == self.machine().numbered(self.number)
+    }
+
     /// Whether `other` is a use of the same machine. A link for one machine has no other, whatever secret comes.
     fn shares_machine(self, other: Self) -> bool {
         let is_use = other.link == self.link && (1..=self.link.uses).contains(&other.number);
@@ -214,8 +221,10 @@ impl Register {
         let holders = self.uses_of(own.link).map(|(it, _)| it).filter(|it| it.number == own.number);
         let mut others = BTreeSet::from_iter(holders);
         let is_bound = others.remove(&own);
+        let has_number =
+            self.has_one_use_a_machine(own.link) && others.iter().any(|it| own.is_beside(*it));
         let is_closed = self.revoked.contains_key(&Serial::Invitation(own.link.terms().serial));
-        if !is_bound && !others.is_empty() {
+        if !is_bound && !has_number && !others.is_empty() {
             Err(Refusal::SpentInvitation)
         } else if self.puts_out(&self.revoked, own.terms(Stage::FIRST)) || is_closed && !is_bound {
             Err(Refusal::Revoked)
@@ -226,6 +235,11 @@ impl Register {
         } else {
             Ok(is_bound)
         }
+    }
+
+    /// Whether all stages of a machine take one use of `link` between them.
+    pub fn has_one_use_a_machine(&self, link: LinkTerms) -> bool {
+        self.rules >= Rules::V4 && link.is_shared()
     }
 
     fn admit_use_v2(&self, own: LinkUse) -> Result<bool, Refusal> {
@@ -286,7 +300,8 @@ impl Roster {
             Rules::V2 => flags.count(),
             Rules::V3 | Rules::V4 => BTreeSet::from_iter(flags.map(|(it, _)| it.machine())).len(),
         };
-        if !self.register.admit_use(own)? && flagged >= FLAGS_TO_CLOSE {
+        let is_bound = self.register.admit_use(own)?;
+        if !is_bound && flagged >= FLAGS_TO_CLOSE {
             return Err(Refusal::LinkClosed);
         }
         let binding = self.register.bound.get(&terms.serial);
@@ -294,7 +309,13 @@ impl Roster {
         let is_marked = member.is_some_and(|it| it.orders.is_marked());
         let holds_it =
             |it: &Member| it.standing == Standing::Serving || it.orders.is_marked() && !is_marked;
-        if others().any(holds_it) { Err(Refusal::NotYet) } else { Ok(()) }
+        let beside = self.register.uses_of(own.link).filter(|(it, _)| own.is_beside(*it));
+        let mut beside = beside.filter_map(|(_, it)| self.members.get(&it.member));
+        let is_in_the_way = |it: &Member| {
+            it.name.stage == terms.stage && holds_it(it) || !is_bound && it.orders.is_marked()
+        };
+        let is_crowded = self.register.has_one_use_a_machine(own.link) && beside.any(is_in_the_way);
+        if others().any(holds_it) || is_crowded { Err(Refusal::NotYet) } else { Ok(()) }
     }
 }
 

@@ -1,12 +1,12 @@
 //! Asks the pool which stage this machine is to serve.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use hearthmesh_host::{
     disk,
     http::{Channel, is_forbidden, is_unavailable},
-    joining::{Application, Offer, Placed, Unplaced},
+    joining::{Application, Means, Offer, Placed, Sizing, Unplaced},
 };
 use hearthmesh_protocol::{Invitation, Pool, decode, encode, message::Refusal};
 use parking_lot::Mutex;
@@ -66,7 +66,7 @@ impl Placing {
     /// The invitation to serve on. If the pool cannot say, the last one will do. Blocks.
     pub fn settle(&mut self) -> Result<Placed, Setback> {
         let last = self.offer.invitation;
-        let has_place = last.terms.link_use().is_some_and(|it| it.number > 0);
+        let has_place = self.has_place();
         match self.ask() {
             Ok(Ok(invitation)) => {
                 self.offer.invitation = invitation;
@@ -102,6 +102,26 @@ impl Placing {
         }
     }
 
+    /// How many adjacent stages its cards are to serve, given its `means` for each of one stage, of two, and so on.
+    /// Blocks.
+    pub fn count_stages(&self, means: Vec<Means>) -> Result<NonZero<u8>> {
+        let sizing: Sizing = (self.offer.invitation, means);
+        let mut failures = Vec::new();
+        for url in &self.urls {
+            match self.call(url, "v1/join/stages", &encode(&sizing)).and_then(|it| Ok(decode(&it)?))
+            {
+                Ok(count) => return Ok(count),
+                Err(error) => failures.push(error.context(format!("cannot join through {url}"))),
+            }
+        }
+        Err(failures.swap_remove(0))
+    }
+
+    /// Whether the pool has ever given it a stage.
+    pub fn has_place(&self) -> bool {
+        self.offer.invitation.terms.link_use().is_some_and(|it| it.number > 0)
+    }
+
     /// Tells the pool that it is getting on, so that no other machine is sent to share the line. Blocks.
     pub fn tell_arriving(&self) {
         _ = Self { offer: Offer { is_arriving: true, ..self.offer }, ..self.clone() }.ask();
@@ -132,17 +152,19 @@ impl Placing {
     }
 
     fn apply_at(&self, url: &str, application: &Application) -> Result<Placed> {
+        match self.call(url, "v1/join/place", &encode(application)) {
+            Err(error) if let Some(&why) = error.downcast_ref::<Refusal>() => Ok(Err(why.into())),
+            reply => Ok(decode(&reply?)?),
+        }
+    }
+
+    fn call(&self, url: &str, path: &str, body: &[u8]) -> Result<Vec<u8>> {
         let latest = self.latest.lock().take_if(|it| it.url() == url);
         let find =
             || Channel::to_gateway(url, Some(self.offer.invitation.root), self.held.as_deref());
-        let gateway = match latest.map_or_else(find, Ok) {
-            Err(error) if let Some(&why) = error.downcast_ref::<Refusal>() => {
-                return Ok(Err(why.into()));
-            }
-            gateway => gateway?,
-        };
-        let reply = gateway.at("v1/join/place").put(&encode(application))?.read_to_vec()?;
+        let gateway = latest.map_or_else(find, Ok)?;
+        let reply = gateway.at(path).put(body)?.read_to_vec()?;
         *self.latest.lock() = Some(gateway);
-        Ok(decode(&reply)?)
+        Ok(reply)
     }
 }

@@ -172,8 +172,10 @@ impl Placer {
             holds_ms = patience_ms.min(view.now_ms + STALL_MS);
         }
         if before.is_none() {
-            // So one link takes no more room here than it has uses.
-            self.machines.retain(|other, it| (other.link, it.number) != (own.link, number));
+            // So one link has no more machines here than it has uses.
+            let is_own = |other: &LinkUse| other.at_offset(0) == own.at_offset(0);
+            self.machines
+                .retain(|other, it| (other.link, it.number) != (own.link, number) || is_own(other));
         }
         let known = Known {
             number,
@@ -191,7 +193,7 @@ impl Placer {
         Ok(Some((own, self.machines[&machine].stage)))
     }
 
-    /// The use that is bound to this machine, or else a free one: for choice, one that no other has been promised.
+    /// The use that is bound to this machine, or else its first stage's, or else a free one: for choice, one that no other has been promised.
     fn number(&self, roster: &Roster, claim: LinkUse) -> Result<LinkUse, Refusal> {
         let machine = claim.numbered(0);
         let bound = Vec::from_iter(roster.register.uses_of(claim.link).map(|(it, _)| it));
@@ -201,6 +203,14 @@ impl Placer {
             return Ok(*own);
         }
         let taken = BTreeSet::from_iter(bound.iter().map(|it| it.number));
+        if roster.register.has_one_use_a_machine(claim.link) {
+            let first = claim.at_offset(0);
+            let held = bound.iter().filter(|it| it.at_offset(0) == first).map(|it| it.number);
+            let promised = self.machines.get(&first).map(|it| it.number);
+            if let Some(number) = held.chain(promised.filter(|it| !taken.contains(it))).next() {
+                return Ok(claim.numbered(number));
+            }
+        }
         let others =
             self.machines.iter().filter(|(it, _)| it.link == claim.link && **it != machine);
         let promised_ms = BTreeMap::from_iter(others.map(|(_, it)| (it.number, it.asked_ms)));
@@ -222,7 +232,8 @@ impl Placer {
         let serving = serving.map(|it| it.name.stage);
         let fits = |stage: &Stage| self.fits(stage.position(), applicant.size);
         let origin = serving.or(applicant.last).filter(fits);
-        let sent = self.machines.get(&own.numbered(0)).map(|it| match origin {
+        let known = self.machines.get(&own.numbered(0));
+        let sent = known.filter(|it| it.stages == applicant.stages).map(|it| match origin {
             Some(from) if from != it.stage && it.stages == 1 => {
                 let is_stranded = serving.is_some() && !view.has_majority;
                 if is_stranded || !self.is_manned(view, from) { from } else { it.stage }

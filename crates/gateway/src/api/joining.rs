@@ -1,22 +1,22 @@
 //! Where volunteers ask for their stages, and say what they have given.
 
-use std::sync::Arc;
+use std::{num::NonZero, sync::Arc};
 
 use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, routing::put};
 use bytes::Bytes;
 use hearthmesh_dispatch::placement::{Applicant, View};
 use hearthmesh_host::{
     http::Problem,
-    joining::{Application, Offer, Placed, Told, Unplaced},
+    joining::{Application, Offer, Placed, Sizing, Told, Unplaced},
 };
-use hearthmesh_protocol::{decode, encode, message::Refusal, placed::LinkUse};
+use hearthmesh_protocol::{Invitation, Stage, decode, encode, message::Refusal, placed::LinkUse};
 
 use super::{
     offers::Offers,
     state::{Api, Shared},
 };
 
-const BODY_BYTES_MAX: usize = 1_024;
+const BODY_BYTES_MAX: usize = 2_048;
 
 pub fn routes() -> Router<Arc<Api>> {
     let place = async |api: Shared, body: Bytes| -> Result<Bytes, Problem> {
@@ -40,6 +40,7 @@ pub fn routes() -> Router<Arc<Api>> {
     Router::new()
         .route("/v1/retire", put(super::draining::retire))
         .route("/v1/join/place", put(place))
+        .route("/v1/join/stages", put(count_stages))
         .route("/v1/join/given", put(note_given))
         .route_layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }
@@ -92,6 +93,33 @@ fn place(api: &Api, Offer { invitation, stages, means, is_arriving }: Offer) -> 
         api.core.leave_other_names(own.terms(stage));
     }
     Ok(invitation.with_terms(own.terms(stage)))
+}
+
+async fn count_stages(api: Shared, body: Bytes) -> Result<Bytes, Problem> {
+    let (invitation, all): Sizing =
+        decode(&body).map_err(|_| Problem::bad_request("this is not a machine's size"))?;
+    let allowed = (1..=stages_allowed(&api, invitation)).zip(all);
+    let most = allowed.filter(|(stages, means)| api.offers.fills_cards(*means, *stages)).last();
+    Ok(encode(&most.and_then(|it| NonZero::new(it.0 as u8)).unwrap_or(NonZero::<u8>::MIN)))
+}
+
+/// The most for which the holder of this `invitation` could have names, at the cost of no further use of its link.
+fn stages_allowed(api: &Api, invitation: Invitation) -> usize {
+    let (roster, stages) = (api.core.roster(), api.node.pool.stages);
+    let claim = invitation.terms.link_use();
+    let Some(claim) = claim.filter(|it| roster.register.has_one_use_a_machine(it.link)) else {
+        return 1;
+    };
+    let bindings = roster.register.bindings_of_machine(invitation.terms);
+    let Some(last) = bindings.filter_map(|it| it.terms.link_use()).max_by_key(|it| it.offset())
+    else {
+        return stages;
+    };
+    let further = claim.at_offset(last.offset() + 1).numbered(last.number).terms(Stage::FIRST);
+    let may_grow = api.node.keyring.admit(&invitation.with_terms(further), None).is_ok()
+        && matches!(roster.admit_use(further), Ok(()) | Err(Refusal::NotYet))
+        && !roster.names_of_machine(further).any(|(_, it)| it.orders.is_marked());
+    if may_grow { stages } else { stages.min(last.offset() + 1) }
 }
 
 async fn note_given(api: Shared, body: Bytes) -> Result<StatusCode, Problem> {

@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 
 use super::totals::Totals;
 
+/// A card gets a further stage only if each then has room for so many of the smallest caches.
+const FAIR_SESSIONS: usize = 8;
+
 /// What a gateway has heard from volunteers.
 pub struct Offers {
     /// One for each stage.
@@ -90,6 +93,16 @@ impl Offers {
             Some(mib) => Unplaced::CacheTooSmall { mib },
             None => Unplaced::TooManyStages(self.footprints.len()),
         }
+    }
+
+    /// Whether the cards among these `means` can hold so many adjacent `stages`, each with a fair cache.
+    pub fn fills_cards(&self, means: Means, stages: usize) -> bool {
+        let is_roomy = |cards: Cards, it: &Footprint| {
+            room_on(cards, it).is_some_and(|(pages, _)| pages >= FAIR_SESSIONS * it.least_pages())
+        };
+        let mut runs = self.footprints.windows(stages);
+        means.cards.is_some_and(|cards| runs.any(|run| run.iter().all(|it| is_roomy(cards, it))))
+            && self.has_run(means, stages)
     }
 
     /// Whether the placer would find so many adjacent `stages` for these `means`.

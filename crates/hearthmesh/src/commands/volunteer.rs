@@ -110,12 +110,10 @@ pub struct Args {
     // metered line. See journal/uplinks.md.
     #[arg(long, env = "HEARTHMESH_UPLOAD_KBIT", value_name = "KBIT")]
     upload_kbit: Option<NonZero<u32>>,
-    /// Serve so many adjacent stages. Each takes one use of the link, and an equal share of --memory-mib and --upload-kbit
-    // Fills a large card from one process; no gain in speed was measured. Off, since the pool cannot move such a
-    // machine. Turn it on if one stage leaves most of the card idle. See journal/one-link.md.
-    #[arg(long, env = "HEARTHMESH_ADJACENT_STAGES", default_value = "1", value_name = "N")]
+    /// Serve so many adjacent stages, which takes a shared link. Each has an equal share of --memory-mib and --upload-kbit [default: as many as its cards hold; else 1]
+    #[arg(long, env = "HEARTHMESH_ADJACENT_STAGES", value_name = "N")]
     #[arg(conflicts_with_all = ["listen", "backend"])]
-    stages: NonZero<u8>,
+    stages: Option<NonZero<u8>>,
     /// Serve only between these times of each day, such as 22:00-07:30
     // Gives the machine back for the rest of the day; nothing was measured. Off, since the pool
     // loses it meanwhile. Turn it on if its owner needs it. See journal/a-volunteer-s-say.md.
@@ -132,9 +130,9 @@ pub struct Args {
 }
 
 impl Args {
-    /// How many it serves.
+    /// How many it serves, once it has its places.
     fn stages(&self) -> usize {
-        self.stages.get().into()
+        self.stages.map_or(1, |it| it.get().into())
     }
 }
 
@@ -160,10 +158,9 @@ struct Loaded {
 pub fn run(mut args: Args) -> Result<Outcome> {
     prepare_to_start_afresh()?;
     let (home, link) = (args.home.home(), take_invitation(&mut args)?);
-    let (stages, uses) = (args.stages.get(), link.terms.link_use().map_or(1, |it| it.link.uses));
     ensure!(
-        u16::from(stages) <= uses,
-        "each stage takes one use of a link; ask the operator for `invite --uses {stages}`"
+        args.stages() == 1 || link.terms.is_shared(),
+        "several stages take a shared link; ask the operator for `invite --uses 2`"
     );
     match &args.join {
         Some(url) => ensure!(
@@ -184,6 +181,17 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         Ok(places) => places,
         Err(refusal) => return end(turned_away(refusal)),
     };
+    args.stages = NonZero::new(places.len() as u8);
+    let cards = devices.iter().flat_map(|it| it.all()).filter(|it| it.card_memory().is_some());
+    if let cards @ 2.. = cards.count()
+        && cards > places.len()
+    {
+        let how = if link.terms.is_shared() { "see --stages" } else { "more take a shared link" };
+        say!(
+            "Each stage is on one card, and this machine has {} for its {cards}; {how}.",
+            places.len()
+        );
+    }
     let (mut all, cache_mib) = (Vec::new(), args.compute.engine.cache_mib);
     for place in places {
         args.compute.engine.cache_mib = cache_mib;
@@ -240,7 +248,7 @@ fn load(
     let is_timed = class != Class::Exact && !args.skip_self_test;
     let exact_speed = is_timed.then(|| exact_speed(&backends, &model)).flatten().unwrap_or(1.0);
 
-    let bytes_per_kbit = 125.0 / f64::from(args.stages.get());
+    let bytes_per_kbit = 125.0 / args.stages() as f64;
     let config = Config {
         advertise: args.advertise.clone().map(Address::Tcp),
         upload_bytes_per_s: args.upload_kbit.map(|kbit| f64::from(kbit.get()) * bytes_per_kbit),

@@ -97,6 +97,26 @@ fn a_use_is_one_machines_and_serves_one_stage_at_a_time() {
 }
 
 #[test]
+fn one_use_of_a_shared_link_holds_a_machines_stages_but_gives_no_second_seat_and_no_way_out() {
+    let mut bench = Bench::new(Class::Exact);
+    let at = |offset| machine(1).at_offset(offset).numbered(1);
+    let [first, second] = [0, 1].map(|offset| join(&mut bench, at(offset)).unwrap());
+    assert_eq!(join(&mut bench, machine(2).at_offset(2).numbered(1)), None);
+    let admit = |bench: &Bench, stage| bench.judge.roster().admit_use(at(2).terms(stage));
+    assert_eq!(admit(&bench, stage_of(second)), Err(Refusal::NotYet));
+    let third_stage = Stage::at(stage_of(second).position() + 1).unwrap();
+    assert_eq!(admit(&bench, third_stage), Ok(()));
+    hit(&mut bench, first);
+    assert_eq!(join(&mut bench, at(2)), None);
+    convict(&mut bench, first);
+    assert!(!enrol(&mut bench, at(1), second, Class::Exact));
+
+    let personal = LinkTerms::new(1 << 20, 1).claim([1; 32]);
+    assert!(join(&mut bench, personal.numbered(1)).is_some());
+    assert_eq!(join(&mut bench, personal.at_offset(1).numbered(1)), None);
+}
+
+#[test]
 fn neither_a_move_nor_a_long_absence_wipes_a_hit() {
     let mut bench = Bench::new(Class::Exact);
     let first = join(&mut bench, machine(1)).unwrap();

@@ -3,14 +3,16 @@
 //! Invariant: it gives up only on a final refusal or a wrong option. After any other failure it says why it waits,
 //! and begins again with the first step, since the pool may have given its place away meanwhile.
 
-use std::{fs, thread::sleep, time::Duration};
+use std::{fs, num::NonZero, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result};
 use hearthmesh_engine::Ranked;
 use hearthmesh_host::{
+    http::is_forbidden,
     joining::{Offer, Unplaced},
     operator::PoolDir,
 };
+use hearthmesh_model::STAGES_MAX;
 use hearthmesh_protocol::{Identity, Invitation, Pass, message::Refusal};
 use hearthmesh_volunteer::{Home, Placing, Setback, identity};
 use tokio::runtime::Builder;
@@ -59,8 +61,7 @@ pub fn find_places(
     (seed, link): ([u8; 32], Invitation),
     devices: Option<&Ranked>,
 ) -> Result<Result<Found, Refusal>> {
-    let given = vec![None; args.stages.get().into()];
-    let mut joiner = Joiner { args, seed, link, devices, given, was_denied: false };
+    let mut joiner = Joiner { args, seed, link, devices, given: Vec::new(), was_denied: false };
     let (mut pause, mut said) = (FIRST_PAUSE, String::new());
     loop {
         let why = match joiner.try_places() {
@@ -89,7 +90,9 @@ impl Joiner<'_> {
     /// Takes each step once. It asks for all its stages first: during a long download the gateway would forget where
     /// its first one is, and give it others that are not beside that.
     fn try_places(&mut self) -> Result<Result<Found, Refusal>, Setback> {
-        let asked = (0..self.given.len()).map(|offset| self.ask(offset));
+        let stages = self.count_stages()?;
+        self.given.resize(stages.get().into(), None);
+        let asked = (0..self.given.len()).map(|offset| self.ask(offset, stages));
         let all = match asked.collect::<Result<Result<Vec<_>, _>, _>>()? {
             Ok(all) => all,
             Err(refusal) => return Ok(Err(refusal)),
@@ -101,14 +104,42 @@ impl Joiner<'_> {
         Ok(Ok((places, arriving)))
     }
 
+    /// What its owner has said, or else as many as its cards hold. If the pool cannot say, as many as it has had.
+    fn count_stages(&self) -> Result<NonZero<u8>, Setback> {
+        let (args, one) = (self.args, NonZero::<u8>::MIN);
+        let means = |stages| memory::means(args, self.devices, stages);
+        let may_choose = self.link.terms.is_shared()
+            && args.listen.is_none()
+            && args.compute.backend.is_none()
+            && means(1).cards.is_some();
+        let first = self.placing(0, one).filter(|_| may_choose && args.stages.is_none());
+        let Some(first) = first else { return Ok(args.stages.unwrap_or(one)) };
+        first.count_stages((1..=STAGES_MAX).map(means).collect()).or_else(|error| {
+            let had = |offset: &usize| self.placing(*offset, one).is_some_and(|it| it.has_place());
+            let count = (0..STAGES_MAX).take_while(had).count();
+            let is_final = is_forbidden(&error) || error.is::<Refusal>();
+            let setback = if is_final { Setback::Final } else { Setback::Passing };
+            NonZero::new(count as u8).ok_or_else(|| setback(error))
+        })
+    }
+
+    /// For the one at this `offset` among so many `stages`. None if the invitation names the stage.
+    fn placing(&self, offset: usize, stages: NonZero<u8>) -> Option<Placing> {
+        let means = memory::means(self.args, self.devices, stages.get().into());
+        let offer = Offer { invitation: self.link, stages, means, is_arriving: false };
+        let home = self.args.home.home().at_offset(offset);
+        Placing::new(&home, self.args.join.as_deref()?, (self.seed, offset), offer)
+    }
+
     /// For the stage at this `offset` among its own.
-    fn ask(&mut self, offset: usize) -> Result<Result<Given, Refusal>, Setback> {
+    fn ask(
+        &mut self,
+        offset: usize,
+        stages: NonZero<u8>,
+    ) -> Result<Result<Given, Refusal>, Setback> {
         let (args, home) = (self.args, self.args.home.home().at_offset(offset));
         fs::create_dir_all(&home.0).with_context(|| format!("cannot make {}", home.0.display()))?;
-        let means = memory::means(args, self.devices, args.stages());
-        let offer = Offer { invitation: self.link, stages: args.stages, means, is_arriving: false };
-        let url = args.join.as_deref();
-        let mut placing = url.and_then(|url| Placing::new(&home, url, (self.seed, offset), offer));
+        let mut placing = self.placing(offset, stages);
         let invitation = match placing.as_mut().map(Placing::settle).transpose()? {
             None => self.link,
             Some(Ok(placed)) => {
