@@ -45,6 +45,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is down, or cannot do its job; see its /readyz." }
 
+      - alert: RelayDown
+        expr: hearthmesh_relays_down > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} gets no answer from {{ $value }} of the pool's relays; without any, volunteers behind a NAT cannot join." }
+
       - alert: StrayHits
         expr: hearthmesh_judge_stray_hits > 3 unless hearthmesh_judge_stray_hits <= 3 + 2e-8 * increase(hearthmesh_judge_clean_hops_total[30d])
         for: 1m

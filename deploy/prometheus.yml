@@ -21,3 +21,7 @@ scrape_configs:
     authorization: { credentials_file: hearthmesh.token }
     static_configs:
       - targets: [v0.example.org:8300, v1.example.org:8300, v2.example.org:8300, v3.example.org:8300, v4.example.org:8300]
+  - job_name: hearthmesh-relay
+    authorization: { credentials_file: hearthmesh.token }
+    static_configs:
+      - targets: [g0.example.org:8400, g1.example.org:8400]

@@ -165,6 +165,7 @@ TROUBLES = {
     "RequestsFailing": ('hearthmesh_requests_total{outcome="failed"}', "0+1x30 30+50x30"),
     "DiskFailing": ("hearthmesh_ledger_failed", "0x30 1x30"),
     "NodeDown": ('up{job="hearthmesh-auditor"}', "1x30 0x30"),
+    "RelayDown": ("hearthmesh_relays_down", "0x30 1x30"),
     "StrayHits": ("hearthmesh_judge_stray_hits", "3x30 4x30"),
     "DilutedCase": ("hearthmesh_judge_hops_since_hit", "3000x30 9000000x30"),
     "AuditsWrittenOff": ("hearthmesh_written_off_total", "0+1x30 30+100x30"),

@@ -80,6 +80,7 @@ pub async fn run(
     gateway.share_prefixes(shared_prefixes);
     tokio::spawn(api.peers.clone().keep());
     tokio::spawn(api.feed.clone().keep());
+    tokio::spawn(api.relays.clone().keep(node.keyring.clone()));
     tokio::spawn(editions::keep_to_the_ledgers(gateway.clone(), node.keyring.clone()));
     scopeguard::defer!({
         gateway.ledger.flush();

@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use hearthmesh_protocol::Pool;
+use futures::future::join_all;
+use hearthmesh_protocol::{Pool, Relay};
 use hearthmesh_transport::local_ip_towards;
 use tokio::{net::lookup_host, time::sleep};
 
@@ -25,10 +26,10 @@ pub fn is_lost(address: IpAddr) -> bool {
 /// Says what has changed, once something has. Its sockets are `bound` to that address, unless its owner chose one.
 /// Gateways and auditors are looked up at each dial, and a network that is only down is waited for.
 pub async fn until_changed(pool: &Pool, bound: Option<IpAddr>) -> String {
-    let relay = async || -> Option<HashSet<SocketAddr>> {
-        Some(lookup_host(&pool.relay.as_ref()?.address).await.ok()?.collect())
-    };
-    let relay_at_first = relay().await;
+    let look_up =
+        async |address| Some(HashSet::<SocketAddr>::from_iter(lookup_host(address).await.ok()?));
+    let relays = || join_all(pool.relay.iter().flat_map(Relay::addresses).map(look_up));
+    let relays_at_first = relays().await;
     loop {
         sleep(LOOK_EVERY).await;
         if let Some((bound, now)) = bound.zip(local_ip_towards(way_to(pool)).await.ok())
@@ -36,10 +37,9 @@ pub async fn until_changed(pool: &Pool, bound: Option<IpAddr>) -> String {
         {
             return format!("This machine's address has changed to {now}");
         }
-        if relay_at_first
-            .as_ref()
-            .zip(relay().await)
-            .is_some_and(|(first, now)| first.is_disjoint(&now))
+        let mut pairs = relays_at_first.iter().zip(relays().await);
+        if pairs
+            .any(|(first, now)| first.as_ref().zip(now).is_some_and(|it| it.0.is_disjoint(&it.1)))
         {
             return "The pool's relay has a new address".into();
         }
@@ -48,15 +48,14 @@ pub async fn until_changed(pool: &Pool, bound: Option<IpAddr>) -> String {
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_protocol::{Identity, Relay};
+    use hearthmesh_protocol::Identity;
     use tokio::time::timeout;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn only_sockets_on_an_address_that_no_longer_leads_to_the_pool_are_given_up() {
-        let relay =
-            Relay { key: Identity::generate().public_key(), address: "127.0.0.1:7400".into() };
+        let relay = Relay::new(Identity::generate().public_key(), "127.0.0.1:7400");
         let pool = Pool { relay: Some(relay), ..Pool::default() };
         for (bound, has_changed) in
             [(None, false), (Some([127, 0, 0, 1]), false), (Some([127, 0, 0, 9]), true)]

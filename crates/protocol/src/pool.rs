@@ -136,6 +136,22 @@ pub struct Relay {
     pub key: PublicKey,
     /// Its `host:port`, for both TCP and UDP.
     pub address: String,
+    /// Those of further machines that run it, with the same key. Any one of them will do.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_addresses: Vec<String>,
+}
+
+impl Relay {
+    /// On the machines at these `addresses`, which have commas between them.
+    pub fn new(key: PublicKey, addresses: &str) -> Self {
+        let mut all = addresses.split(',').map(|it| it.trim().to_owned());
+        Self { key, address: all.next().unwrap_or_default(), other_addresses: all.collect() }
+    }
+
+    /// One for each machine that runs it.
+    pub fn addresses(&self) -> impl Iterator<Item = &String> + Clone {
+        [&self.address].into_iter().chain(&self.other_addresses)
+    }
 }
 
 impl Peer {

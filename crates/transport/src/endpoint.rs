@@ -115,6 +115,11 @@ impl Endpoint {
         }
     }
 
+    /// Whether it needs a relay, and is connected to none.
+    pub fn lacks_relay(&self) -> bool {
+        self.0.quic.get().is_some_and(quic::Socket::lacks_relay)
+    }
+
     /// From now on the relay has to prove `key`. Returns only if this endpoint cannot keep to that, and has to go.
     pub async fn replace_relay_key(&self, key: PublicKey) {
         if let Ok(socket) = self.quic(&[]).await {

@@ -38,7 +38,7 @@ pub use link::{Cork, Link, Reply, Traffic};
 pub use pacer::Pacer;
 pub use queue::{Seat, admit, party_at};
 pub use quic::local_ip_towards;
-pub use relay::{RelayPass, RelayServer};
+pub use relay::{RelayPass, RelayServer, probe_relay};
 pub use schedule::{Flow, Priority};
 pub use scope::Scope;
 pub use tcp::listen;

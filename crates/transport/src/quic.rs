@@ -17,10 +17,10 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, future::join_all, stream};
 use hearthmesh_protocol::PublicKey;
 use iroh::{
-    EndpointAddr, RelayMode, RelayUrl, SecretKey, Watcher,
+    EndpointAddr, RelayMap, RelayMode, RelayUrl, SecretKey, Watcher,
     dns::DnsResolver,
     endpoint::{
         ConnectOptions, Connection, Incoming, IncomingAddr, NetReportConfig, PortmapperConfig,
@@ -54,11 +54,11 @@ const LOOK_FOR_RELAY_EVERY: Duration = Duration::from_secs(1);
 /// An honest relay stops within seconds of its key's replacement. But iroh takes up to 20 s to notice one that is unplugged.
 const RELAY_STOPS_WITHIN: Duration = Duration::from_secs(25);
 
-/// A UDP socket, and the way to the relay.
+/// A UDP socket, and the ways to the relays.
 #[derive(Clone)]
 pub(crate) struct Socket {
     endpoint: iroh::Endpoint,
-    relay: Option<Arc<RelayConfig>>,
+    relays: Vec<Arc<RelayConfig>>,
     relay_key: PinnedKey,
     /// Of the versions that it speaks, newest first.
     names: Vec<Vec<u8>>,
@@ -77,7 +77,7 @@ pub async fn local_ip_towards(host_and_port: &str) -> io::Result<IpAddr> {
 }
 
 /// Prefers IPv4, so that all volunteers end up in one family.
-async fn resolve(host_and_port: &str) -> io::Result<SocketAddr> {
+pub(crate) async fn resolve(host_and_port: &str) -> io::Result<SocketAddr> {
     let address = lookup_host(host_and_port).await?.min_by_key(SocketAddr::is_ipv6);
     address.ok_or_else(|| io::Error::other(format!("`{host_and_port}` has no address")))
 }
@@ -115,27 +115,34 @@ impl Socket {
             .bind_addr(local)
             .map_err(io::Error::other)?;
 
-        let mut relay = None;
+        let mut relays = Vec::new();
         if let Some(pass) = &config.relay {
-            let address = resolve(&pass.relay.address).await?;
-            let url: RelayUrl = format!("https://{address}").parse().map_err(io::Error::other)?;
-            let config = RelayConfig::new(url, Some(RelayQuicConfig::new(address.port())));
-            let config = config.with_auth_token(pass.invitation.conceal(identity.public_key()));
-            builder = builder.relay_mode(RelayMode::Custom(config.clone().into()));
-            relay = Some(Arc::new(config));
+            let found = join_all(pass.relay.addresses().map(|it| resolve(it))).await;
+            // One whose name cannot be looked up is as good as down.
+            let is_any_found = found.iter().any(Result::is_ok);
+            for address in found.into_iter().filter(|it| it.is_ok() || !is_any_found) {
+                let address = address?;
+                let url: RelayUrl =
+                    format!("https://{address}").parse().map_err(io::Error::other)?;
+                let config = RelayConfig::new(url, Some(RelayQuicConfig::new(address.port())));
+                relays.push(Arc::new(
+                    config.with_auth_token(pass.invitation.conceal(identity.public_key())),
+                ));
+            }
+            builder = builder.relay_mode(RelayMode::Custom(RelayMap::from_iter(relays.clone())));
         }
         let relay_key = PinnedKey::new(config.relay.as_ref().map(|it| it.relay.key));
         let verifier = keys::only(relay_key.clone());
         let pinned =
             CaTlsConfig::custom_server_cert_verifier(Arc::new(move |_| Ok(verifier.clone())));
         let endpoint = builder.ca_tls_config(pinned).bind().await.map_err(io::Error::other)?;
-        Ok(Self { endpoint, relay, relay_key, names, traffic })
+        Ok(Self { endpoint, relays, relay_key, names, traffic })
     }
 
     /// The addresses for others to try. With a relay there are none: a home's own addresses mean
     /// nothing outside it, and the relay tells each side where to punch.
     pub fn direct_addresses(&self) -> Vec<SocketAddr> {
-        if self.relay.is_some() { Vec::new() } else { self.endpoint.bound_sockets() }
+        if self.relays.is_empty() { self.endpoint.bound_sockets() } else { Vec::new() }
     }
 
     pub async fn dial(&self, peer: PublicKey, direct: &[SocketAddr]) -> io::Result<Carrier> {
@@ -143,7 +150,7 @@ impl Socket {
         let address =
             direct.iter().copied().fold(EndpointAddr::new(id), EndpointAddr::with_ip_addr);
         let address =
-            self.relay.iter().map(|it| it.url.clone()).fold(address, EndpointAddr::with_relay_url);
+            self.relays.iter().map(|it| it.url.clone()).fold(address, EndpointAddr::with_relay_url);
         let older = ConnectOptions::new().with_additional_alpns(self.names[1..].to_vec());
         let dial = self.endpoint.connect_with_opts(address, &self.names[0], older).await;
         let connection = dial.map_err(io::Error::other)?.await.map_err(io::Error::other)?;
@@ -208,13 +215,20 @@ impl Socket {
         })
     }
 
-    /// Waits until the relay, if there is one, can deliver to this node.
+    /// Waits until a relay, if there is any, can deliver to this node.
     pub async fn reachable(&self) {
-        let Some(relay) = &self.relay else { return };
+        let Some(relay) = self.relays.first() else { return };
         while timeout(LOOK_FOR_RELAY_EVERY, self.endpoint.online()).await.is_err() {
             // By itself iroh looks again only after 20 s or more.
             self.endpoint.insert_relay(relay.url.clone(), relay.clone()).await;
         }
+    }
+
+    /// Whether it should have a relay, and is connected to none.
+    pub fn lacks_relay(&self) -> bool {
+        let is_connected =
+            self.endpoint.home_relay_status().get().iter().any(|it| it.is_connected());
+        !self.relays.is_empty() && !is_connected
     }
 
     /// From now on the relay has to prove `key`. Returns only if its old key holds on to a connection, which nothing but
@@ -223,11 +237,9 @@ impl Socket {
         self.relay_key.replace(key);
         sleep(RELAY_STOPS_WITHIN).await;
         loop {
-            let is_connected =
-                self.endpoint.home_relay_status().get().iter().any(|it| it.is_connected());
             if self.relay_key.was_proved() {
                 return pending().await;
-            } else if is_connected {
+            } else if !self.lacks_relay() {
                 return;
             }
             sleep(LOOK_FOR_RELAY_EVERY).await;
@@ -283,7 +295,7 @@ mod tests {
     async fn printer_is_probed(scope: Scope, victim_dials: bool, within: Duration) -> bool {
         let key = Identity::generate();
         let server = RelayServer::start(&key, LOCAL, Box::new(|_, _| Ok(()))).await.unwrap();
-        let relay = Relay { key: key.public_key(), address: server.address().to_string() };
+        let relay = Relay::new(key.public_key(), &server.address().to_string());
         let bind = async |serial, scope| {
             let terms = Terms { serial, stage: Stage::FIRST, index: None, formerly: None };
             let invitation = Invitation::issue(&key, Default::default(), terms, u64::MAX);
@@ -326,7 +338,7 @@ mod tests {
             Ok(())
         };
         let server = RelayServer::start(&key, LOCAL, Box::new(door)).await.unwrap();
-        let relay = Relay { key: key.public_key(), address: server.address().to_string() };
+        let relay = Relay::new(key.public_key(), &server.address().to_string());
         let pool = Pool { issuer: issuer.public_key(), ..Pool::default() };
         let terms = Terms { serial: 1, stage: Stage::FIRST, index: None, formerly: None };
         let relay = Some(RelayPass {

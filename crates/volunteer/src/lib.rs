@@ -41,7 +41,7 @@ use hearthmesh_engine::{Backend, Booking};
 use hearthmesh_host::{Keyring, operator::Role};
 use hearthmesh_model::{Class, Element, Embedding, Model, Tensor};
 use hearthmesh_protocol::{
-    Address, Cell, Identity, Invitation, MacKey, Pool, PublicKey, RequestId, STEP_ROWS_MAX,
+    Address, Cell, Identity, Invitation, MacKey, Pool, PublicKey, Relay, RequestId, STEP_ROWS_MAX,
     SignedHop, Stage, Ticket, digest_of, encode,
     message::{Hello, Refusal, Return, ToGateway, Welcome},
 };
@@ -65,6 +65,7 @@ const STRANGER_SEATS: usize = 32;
 /// Leaves room for a pool file.
 const FRAME_BYTES_MIN: usize = 1 << 20;
 const HEARD_WITHIN: Duration = Duration::from_secs(2);
+const LOOK_AT_RELAY_EVERY: Duration = Duration::from_secs(2);
 const STATUS_EVERY_S: u64 = 5;
 /// Volunteers start afresh within this time of hearing that their cell has a further gateway.
 const RESTARTS_SPREAD: Duration = Duration::from_secs(20);
@@ -266,6 +267,14 @@ impl Node {
         self.queue.free(self.sessions.close(request));
     }
 
+    /// Finds the pool's other relay, or the same again, soon after its own has gone.
+    async fn keep_a_relay(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(LOOK_AT_RELAY_EVERY).await;
+            self.endpoint.reachable().await;
+        }
+    }
+
     async fn close_idle_sessions(self: Arc<Self>) {
         loop {
             tokio::time::sleep(sessions::IDLE_MAX / 4).await;
@@ -326,6 +335,7 @@ impl Volunteer {
         node.endpoint.serve(Arc::new(LinkHandler::new(node.clone())));
         let mut tasks = membership::keep_links(&node);
         tasks.spawn(node.clone().close_idle_sessions());
+        tasks.spawn(node.clone().keep_a_relay());
         tasks.spawn(node.upload.pacer.clone().run());
         Ok(Self { _tasks: tasks, node })
     }
@@ -347,8 +357,11 @@ impl Volunteer {
             // For another model it stays until the gateways have taken that.
             let has_other_rules =
                 latest.max_rows != started.max_rows || latest.exact != started.exact;
-            let [relay, first_relay] =
-                [latest, started].map(|it| Some(&it.relay.as_ref()?.address));
+            // Among several, one that proves a new key would hide another that holds on with the old.
+            let [relay, first_relay] = [latest, started].map(|it| {
+                let Relay { key, address, other_addresses } = it.relay.as_ref()?;
+                Some((address, other_addresses, (!other_addresses.is_empty()).then_some(key)))
+            });
             relay != first_relay
                 || latest.verification != started.verification
                 || latest.model == started.model && has_other_rules
@@ -396,7 +409,8 @@ impl Volunteer {
         tokio::time::sleep(Duration::from_secs(STATUS_EVERY_S)).await;
         let tokens = (rows_served.load(Relaxed) - rows).div_ceil(STATUS_EVERY_S);
         let kbit = (endpoint.traffic().sent_bytes - bytes) * 8 / 1_000 / STATUS_EVERY_S;
-        let (sessions, standing) = (self.open_sessions(), membership.standing());
+        let (sessions, standing) =
+            (self.open_sessions(), membership.standing(endpoint.lacks_relay()));
         format!("{sessions} sessions, {tokens} tokens/s, {kbit} kbit/s up; {standing}")
     }
 

@@ -111,13 +111,15 @@ impl Membership {
     }
 
     /// How it stands with the pool, in words.
-    pub fn standing(&self) -> String {
+    pub fn standing(&self, lacks_relay: bool) -> String {
         let linked = self.gateways.iter().map(Mutex::lock).filter(|it| it.is_linked());
         match linked.map(|it| it.quarantine.clone()).max() {
+            None if lacks_relay => "the pool's relay cannot be reached".into(),
             None => "no gateway can be reached".into(),
             _ if self.answer.borrow().is_none() => WAITING.into(),
             _ if self.is_unreachable() => UNREACHABLE.into(),
             Some(Some(why)) => format!("in quarantine, which is no blame: {why}"),
+            Some(None) if lacks_relay => "serving, but the pool's relay cannot be reached".into(),
             Some(None) => "serving".into(),
         }
     }

@@ -24,6 +24,7 @@ mod peers;
 mod places;
 mod pool;
 mod receipts;
+mod relays;
 mod shown;
 mod state;
 mod taint_stream;

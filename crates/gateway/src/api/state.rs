@@ -55,6 +55,7 @@ pub struct Api {
     pub taint_streams: Places,
     pub tally: Tally,
     pub offers: Offers,
+    pub relays: Arc<super::relays::Relays>,
 }
 
 pub type Shared = State<Arc<Api>>;
@@ -115,6 +116,7 @@ impl Api {
             taint_streams: Places::default(),
             tally: Tally::new(),
             offers: Offers::new(node),
+            relays: Arc::default(),
         })
     }
 
@@ -198,5 +200,6 @@ impl Monitored for Api {
 
     fn metrics(&self, registry: &mut Registry) {
         metrics::register(registry, &self.core, self.is_disk_failing(), &self.tally);
+        self.relays.register(registry);
     }
 }

@@ -82,11 +82,11 @@ pub struct Args {
     // are auditors to spare. See journal/keys.md.
     #[arg(long)]
     two_auditors: bool,
-    /// The pool's own relay, for volunteers that cannot reach each other
+    /// The pool's own relays, for volunteers that cannot reach each other. With two, either may be down
     // Lets volunteers behind a NAT join with no open port; how many that gains was not measured.
     // Off, since it needs a public host. Turn it on if volunteers are in their homes. See
     // journal/links.md.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT,..")]
     relay: Option<String>,
 }
 
@@ -175,7 +175,9 @@ pub fn run(args: Args) -> Result<Outcome> {
         }
     }
     if let Some(relay) = &pool.relay {
-        println!("relay:             {}  at {}", dir.relay_key_file().display(), relay.address);
+        for address in relay.addresses() {
+            println!("relay:             {}  at {address}", dir.relay_key_file().display());
+        }
     }
     println!("To change a port, edit the pool file, and `hearthmesh publish --offline`.");
     println!(

@@ -24,5 +24,5 @@ pub use monitor::{Monitored, Registry, monitoring, publish};
 pub use problem::{Path, Problem, Query, bearer, invited, operator_only, pass_holder};
 pub use server::{Excess, keep_open, no_such_method, note_streaming};
 pub use shared_reads::SharedReads;
-pub use starting::{ReservedPort, serve};
+pub use starting::{ReservedPort, serve, serve_plainly};
 pub use tls::Certificate;

@@ -51,6 +51,16 @@ impl ReservedPort {
     }
 }
 
+/// Serves `router` in plain HTTP, for a node that has only a `keyring`. Fails at once, or never ends.
+pub async fn serve_plainly(
+    address: SocketAddr,
+    keyring: Arc<Keyring>,
+    router: Router,
+) -> Result<()> {
+    serve_site(bind(address)?, router, None, keyring, CONNECTIONS_MAX).await;
+    Ok(())
+}
+
 /// Serves `router` on the node's HTTP `port`, for ever.
 pub async fn serve(port: ReservedPort, node: &Trusted, router: Router) -> Result<()> {
     drop(port.refusing);

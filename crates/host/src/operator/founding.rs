@@ -94,7 +94,7 @@ pub struct Plan {
     pub plain_http: bool,
     /// Whether a hit waits for a second auditor.
     pub two_auditors: bool,
-    /// The `host:port` of the pool's own relay.
+    /// The `host:port` of each of the pool's own relays, with commas between them.
     pub relay: Option<String>,
     /// Gateways and auditors are dealt over so many cells in turn.
     pub cells: usize,
@@ -156,7 +156,7 @@ impl PoolDir {
             plain_http: plan.plain_http,
             two_auditors: plan.two_auditors,
             reference: KnownAnswers::of(&plan.model)?,
-            relay: plan.relay.clone().map(|address| Relay { key: relay.public_key(), address }),
+            relay: plan.relay.as_ref().map(|addresses| Relay::new(relay.public_key(), addresses)),
             gateways: enlist(Role::Gateway, &plan.gateways),
             auditors: enlist(Role::Auditor, &plan.auditors),
             verifiers: enlist(Role::Verifier, &plan.verifiers),

@@ -11,6 +11,7 @@
 
 mod arrival;
 mod inbox;
+mod probe;
 #[cfg(test)]
 mod tests;
 
@@ -39,6 +40,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
+pub use self::probe::probe_relay;
 use self::{arrival::Socket, inbox::Inbox};
 use crate::{
     Lane, admit, keys, party_at,
@@ -150,6 +152,11 @@ impl RelayServer {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// How many volunteers are connected.
+    pub fn volunteers(&self) -> usize {
+        self.members.present.read().by_key.len()
     }
 
     /// The bytes that it has carried between volunteers.

@@ -40,7 +40,7 @@ async fn start() -> (RelayServer, Relay, Arc<AtomicU64>) {
     };
     let server = RelayServer::start(&identity, ([127, 0, 0, 1], 0).into(), Box::new(door));
     let server = server.await.unwrap();
-    let relay = Relay { key: identity.public_key(), address: server.address().to_string() };
+    let relay = Relay::new(identity.public_key(), &server.address().to_string());
     (server, relay, revoked)
 }
 

@@ -28,7 +28,7 @@ async fn the_relay_serves_each_invitation_once_and_must_prove_its_key() {
     let door = move |it: &_, key| Register::default().admit(&pool, (it, Some(key)), 0).map(drop);
     let server = RelayServer::start(&identity, ([127, 0, 0, 1], 0).into(), Box::new(door));
     let server = server.await.unwrap();
-    let relay = Relay { key: identity.public_key(), address: server.address().to_string() };
+    let relay = Relay::new(identity.public_key(), &server.address().to_string());
 
     let (a, b) = (behind(&relay, &authority, 1).await, behind(&relay, &authority, 2).await);
     timeout(LONG, b.endpoint.reachable()).await.unwrap();
@@ -57,7 +57,7 @@ async fn the_relay_puts_out_one_whose_invitation_is_revoked_while_it_is_there() 
     let key = Identity::generate();
     let server = RelayServer::start(&key, ([127, 0, 0, 1], 0).into(), Box::new(door));
     let server = server.await.unwrap();
-    let relay = Relay { key: key.public_key(), address: server.address().to_string() };
+    let relay = Relay::new(key.public_key(), &server.address().to_string());
     let (stays, goes) = (behind(&relay, &key, 1).await, behind(&relay, &key, 2).await);
     for node in [&stays, &goes] {
         timeout(LONG, node.endpoint.reachable()).await.unwrap();
@@ -75,7 +75,7 @@ async fn one_volunteers_handshakes_through_the_relay_displace_no_others() {
     let key = Identity::generate();
     let server = RelayServer::start(&key, ([127, 0, 0, 1], 0).into(), Box::new(|_, _| Ok(())));
     let server = server.await.unwrap();
-    let relay = Relay { key: key.public_key(), address: server.address().to_string() };
+    let relay = Relay::new(key.public_key(), &server.address().to_string());
     let (honest, hostile) = (behind(&relay, &key, 1).await, behind(&relay, &key, 2).await);
     let victim =
         Node::start(Config { stranger_seats: 16, ..relayed(&relay, &key, 3) }, MEMBER).await;
