@@ -5,11 +5,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from common import BINARY, Process
+from common import BINARY, Process, eventually
 from models import small
 from pool import Pool
 from pool.cards import Cards
-from pool.machines import JOINED, by_link, by_word, tiny_pool
+from pool.machines import JOINED, by_link, by_word, complete, tiny_pool
 from test_exact import checked_answer
 
 
@@ -90,5 +90,5 @@ def test_two_cards_get_adjacent_stages_unasked_and_take_one_use_of_the_link(tmp_
         assert sorted(re.findall(r"Joined as s(\d)", large.log.read_text())) == ["1", "2"]
         assert min(cards.used_mib()) > 140
         by_link(pool, "small", link, "--stages", 2).says("(?s)Joined.*Joined")
-        checked_answer(pool)
+        eventually(lambda: complete(pool).ok, "the two serve all four stages", 60)
         by_link(pool, "late", link).says("this link is used up")

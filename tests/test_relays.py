@@ -1,6 +1,7 @@
 """A relay that dies shows, and a pool that has two goes on."""
 
 import re
+from functools import partial
 from pathlib import Path
 
 import requests
@@ -25,7 +26,7 @@ def test_a_dead_relay_shows_in_a_gateways_metrics_and_log_and_in_volunteers_line
         host = pool.nodes["relay"]["host"]
         own, up = f"http://{host}:{RELAY_PORT + 1000}", f'hearthmesh_relay_up{{relay="{host}:{RELAY_PORT}"}} '
         staying, restarted = staff(pool)
-        assert get(f"{own}/healthz") and get(f"{own}/readyz")
+        eventually(lambda: get(f"{own}/healthz") and get(f"{own}/readyz"), "it has heard from the verifiers")
         assert "hearthmesh_relay_volunteers 2" in metrics(pool, own)
         assert requests.get(f"{own}/metrics", timeout=10).status_code == 401
         eventually(lambda: up + "1" in metrics(pool, pool.url), "the gateway sees it")
@@ -61,5 +62,5 @@ def test_a_pool_with_two_relays_takes_volunteers_while_either_is_down(tmp_path: 
             pool.await_audits()
             assert pool.gateways[0].answer()
             relay.start()
-            eventually(lambda port=port: get(f"http://{host}:{port + 1000}/readyz"), "it is back")  # type: ignore[misc]
+            eventually(partial(get, f"http://{host}:{port + 1000}/readyz"), "it is back")
         assert len(re.findall(JOINED, staying.log.read_text())) == 1
