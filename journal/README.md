@@ -268,3 +268,6 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [calls-under-a-check](calls-under-a-check.md) | An answer with tools is held whole, and made again if it fails. Codex CLI through a cheater. |
 | [a-clients-text-stays-text](a-clients-text-stays-text.md) | A client's marks are veiled on their way through the template. |
 | [shared-tokens](shared-tokens.md) | A request that names nobody shows an answer to reuse a conversation. |
+| [fitting-a-stage](fitting-a-stage.md) | What a volunteer is asked for, how stages are dealt to cards, and why a machine's stages take one use of a link. |
+| [the-owner-comes-first](the-owner-comes-first.md) | `pause` in a download, `--when-idle`, short absences, and one rescuer. |
+| [two-relays](two-relays.md) | Gateways watch the relay, and a second machine runs it with the same key. |
