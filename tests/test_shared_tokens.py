@@ -98,7 +98,7 @@ def test_so_does_an_agent_that_repeats_a_call_under_another_id_or_only_its_id(po
 
 def test_a_raw_prompt_goes_on_from_its_answers_text(pool: Pool) -> None:
     answer = raw(pool, prompt := digits(80), max_tokens=6, ignore_eos=True)["choices"][0]["text"]
-    assert cached(raw(pool, prompt + "?" + answer)) == 0
+    assert cached(raw(pool, prompt + "?" + answer)) == cached(raw(pool, prompt[:-1] + "?" + answer)) == 0
     answer = raw(pool, prompt := digits(80), max_tokens=6, ignore_eos=True)["choices"][0]["text"]
     assert cached(raw(pool, prompt + answer + "?")) >= 80
 

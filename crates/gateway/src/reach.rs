@@ -18,8 +18,15 @@ use serde::{Deserialize, Serialize};
 pub enum Sign {
     /// The digest of a part of a chat's answer, or a request's own secret number.
     Said(u128),
-    /// So many bytes, with this digest, at this place in a raw prompt.
-    Spelt { at: usize, length: usize, digest: u128 },
+    /// An answer that follows its whole raw prompt. Alone, that of one token would be there by chance.
+    Spelt { prompt: Stamp, answer: Stamp },
+}
+
+/// Stands for some bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    length: usize,
+    digest: u128,
 }
 
 /// What a request that names nobody has to show.
@@ -70,13 +77,24 @@ pub fn digest(bytes: &[u8]) -> u128 {
     u128::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
+impl Stamp {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self { length: bytes.len(), digest: digest(bytes) }
+    }
+
+    fn begins(self, bytes: &[u8]) -> bool {
+        bytes.get(..self.length).is_some_and(|it| Self::of(it) == self)
+    }
+}
+
 impl Shown {
     fn has(&self, sign: &Sign) -> bool {
         match *sign {
             Sign::Said(said) => said == self.secret || self.said.contains(&said),
-            Sign::Spelt { at, length, digest: given } => {
-                let bytes = self.spelt.get(at..).and_then(|it| it.get(..length));
-                bytes.is_some_and(|it| digest(it) == given)
+            Sign::Spelt { prompt, answer } => {
+                // The shorter first.
+                let rest = self.spelt.get(prompt.length..).unwrap_or_default();
+                answer.begins(rest) && prompt.begins(&self.spelt)
             }
         }
     }

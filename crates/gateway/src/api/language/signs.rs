@@ -12,7 +12,7 @@ use super::{
     answer::{Kind, Stretch},
     conversation::Conversation,
 };
-use crate::reach::{Reach, Shown, Sign, Thread, digest};
+use crate::reach::{Reach, Shown, Sign, Stamp, Thread, digest};
 
 /// What came before the answer to a request that names nobody.
 pub(super) enum History {
@@ -38,8 +38,8 @@ pub(super) struct Listener {
 enum Place {
     /// After so many of the assistant's turns, and these first words.
     Turn(usize, String),
-    /// After so many bytes.
-    Byte(usize),
+    /// After this raw prompt.
+    After(Stamp),
 }
 
 impl History {
@@ -77,7 +77,7 @@ impl History {
         let Reach::Nameless(shown) = &*thread.reach else { return None };
         let place = match self {
             Self::Chat { turns, prefill, .. } => Place::Turn(*turns, prefill.clone()),
-            Self::Raw => Place::Byte(shown.spelt.len()),
+            Self::Raw => Place::After(Stamp::of(&shown.spelt)),
         };
         Some(Listener { signs: thread.signs.clone(), place, items: Vec::new(), spelt: Vec::new() })
     }
@@ -102,9 +102,9 @@ impl Listener {
             |kind| String::from_iter(self.items.iter().filter(|it| it.0 == kind).map(|it| &*it.1));
         let (words, thought) = (all(Kind::Words), all(Kind::Thought));
         match self.place {
-            Place::Byte(at) => {
+            Place::After(prompt) => {
                 let ways = [words.as_bytes(), &self.spelt].into_iter().filter(|it| !it.is_empty());
-                ways.map(|it| Sign::Spelt { at, length: it.len(), digest: digest(it) }).collect()
+                ways.map(|it| Sign::Spelt { prompt, answer: Stamp::of(it) }).collect()
             }
             Place::Turn(turn, ref prefill) => {
                 let call = |(kind, given): &(Kind, String)| {
