@@ -12,7 +12,7 @@ A secret in a known form was found among 25 guesses.
 | **Demand the answer, as its client got it, in its own place** | One request is one guess at the message and the answer together. |
 
 Without that, a request reuses at most what both requests have as a system prompt and tools. Only a parked turn's own answers count, and the earlier ones that its request had repeated, so a later question can still be edited.
-An application's examples do not, since all its users have them. For a chat, the words and calls without blanks will do, or the thinking, or a call's id, since clients drop some of those. For a raw prompt it is the bytes of the prompt and the answer. At first it was only the answer's, in their place, and in one run of five a guess had a one-token answer there by chance.
+An application's examples do not, since all its users have them. For a chat, the words and calls without blanks will do, or the thinking, or a call's id, since clients drop some of those. Blanks include control characters, after a test's `strip()` took off some that Rust does not call blank. For a raw prompt it is the bytes of the prompt and the answer. At first it was only the answer's, in their place, and in one run of five a guess had a one-token answer there by chance.
 
 **A second oracle lay between gateways.** A right guess matched a longer fingerprint than a wrong one, and so could fetch a turn, and its system prompt, that a wrong one did not. Longer fingerprints now fetch only for a repeated answer,
 and the system prompt is looked for separately.

@@ -114,8 +114,11 @@ impl Listener {
                 };
                 let calls = Vec::from_iter(self.items.iter().filter_map(call));
                 // The client's own words are no sign.
-                let words =
-                    if words.trim().is_empty() { words } else { format!("{prefill}{words}") };
+                let words = if without_blanks(&words).is_empty() {
+                    words
+                } else {
+                    format!("{prefill}{words}")
+                };
                 let answer =
                     json!({ "content": words, "reasoning_content": thought, "tool_calls": calls });
                 digests(turn, &answer).into_iter().map(Sign::Said).collect()
@@ -127,8 +130,7 @@ impl Listener {
 /// One for what an `answer` says and calls, one for its thinking, and one for each call's id. Clients drop some of
 /// those, and trim the rest.
 fn digests(turn: usize, answer: &Value) -> Vec<u128> {
-    let letters =
-        |key: &str| String::from_iter(answer[key].as_str().unwrap_or("").split_whitespace());
+    let letters = |key: &str| without_blanks(answer[key].as_str().unwrap_or(""));
     let calls = answer["tool_calls"].as_array().map_or(&[][..], Vec::as_slice);
     let mut said = letters("content");
     said.extend(calls.iter().map(|it| it["function"].to_string()));
@@ -136,4 +138,9 @@ fn digests(turn: usize, answer: &Value) -> Vec<u128> {
     let parts = [("said", said), ("thought", letters("reasoning_content"))].into_iter().chain(ids);
     let parts = parts.filter(|(_, part)| !part.is_empty());
     parts.map(|(kind, part)| digest(format!("{turn} {kind} {part}").as_bytes())).collect()
+}
+
+/// Python takes four control characters for blanks too.
+fn without_blanks(text: &str) -> String {
+    text.replace(|it: char| it.is_whitespace() || it.is_control(), "")
 }
