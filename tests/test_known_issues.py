@@ -31,6 +31,8 @@ def test_nor_does_one_who_can_work_out_the_answer_to_a_guess(tmp_path: Path) -> 
 
         def ask(prompt: list[int], **more: str) -> dict[str, Any]:
             asked = {"prompt": prompt, "max_tokens": 4, "temperature": 0, "return_token_ids": True}
+            # Otherwise the two answers may differ.
+            asked["hearthmesh"] = {"exact": True}
             return pool.gateways[0].call("POST", "/v1/completions", json=asked | more).json()
 
         ask(guess := list(range(40, 240)))
