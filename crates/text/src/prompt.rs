@@ -4,7 +4,7 @@
 //! - Every system message, word, call, result and tool is in the prompt, or there is no prompt.
 //! - Each mark in it is the template's, or one of those around the assistant's thinking.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, slice};
 
 use serde_json::{Map, Value};
 
@@ -67,12 +67,33 @@ impl Text {
             let messages = self.calls().spell_out(messages, setting.tools);
             self.render_whole(&messages, Setting { tools: &[], ..setting })
         };
-        let native = || match self.render_whole(messages, setting) {
+        let native = |messages: &[Value]| match self.render_whole(messages, setting) {
             // Some templates can write only the plainest schemas and arguments.
             Err(TextError::Refused(_) | TextError::LeftOut(_)) if has_tools => spelt_out(),
             done => done,
         };
-        if has_tools && !self.calls.is_native { spelt_out() } else { native() }
+        if !has_tools || self.calls.is_native {
+            return native(messages);
+        }
+        // SmolLM3's lists tools and teaches the plain format, but takes calls and their thinking only as words.
+        let source = self.tool_template.as_ref().unwrap_or(&self.template).source();
+        if !source.contains("<tool_call>") || source.contains("tool_calls") {
+            return spelt_out();
+        }
+        let as_words = |message: &Value| {
+            if !message["tool_calls"].is_array() {
+                return message.clone();
+            }
+            let (mut turn, mut words) =
+                (self.calls().spell_out(slice::from_ref(message), &[]).remove(0), String::new());
+            if let (Some(marks), Some(thought)) = (self.marks, message[self.thinking_key].as_str())
+            {
+                marks.add_thought(&mut words, thought);
+            }
+            turn["content"] = (words + turn["content"].as_str().unwrap_or_default()).into();
+            turn
+        };
+        native(&Vec::from_iter(messages.iter().map(as_words)))
     }
 
     /// Adds fits until the template takes `messages`, and writes all of them.

@@ -9,16 +9,17 @@ use serde::{Deserialize, Serialize};
 use super::channels::{self, Start};
 
 /// What opens and what closes the thinking, in the templates that have any.
-const MARKS: [(&str, &str); 6] = [
+const MARKS: [(&str, &str); 7] = [
     ("<think>", "</think>"),
     ("[THINK]", "[/THINK]"),
     ("<seed:think>", "</seed:think>"),
     ("<thought>", "</thought>"),
     ("<|START_THINKING|>", "<|END_THINKING|>"),
     (channels::THINKING, channels::END),
+    ("<|channel>thought", "<channel|>"),
 ];
 /// Models write these, and their closing ones, on lines of their own.
-const MARKS_ON_LINES: [&str; 2] = ["<think>", "<thought>"];
+const MARKS_ON_LINES: [&str; 3] = ["<think>", "<thought>", "<|channel>thought"];
 /// Around a mark these belong to neither the thinking nor the answer.
 pub(super) const BLANKS: [char; 4] = [' ', '\t', '\r', '\n'];
 /// Any number of them, in llguidance's Lark.
@@ -29,7 +30,7 @@ pub(super) const BLANKS_RULE: &str = r"/[ \t\r\n]*/";
 pub struct Marks(usize);
 
 impl Marks {
-    pub(super) const CHANNELS: Self = Self(MARKS.len() - 1);
+    pub(super) const CHANNELS: Self = Self(5);
 
     /// Those that the `source` of a template names, if any.
     pub(super) fn of(source: &str) -> Option<Self> {
@@ -39,12 +40,13 @@ impl Marks {
         let is_named =
             |(open, close): &(&str, &str)| source.contains(open) || source.contains(close);
         // Other templates end their turns as channels end thinking.
-        MARKS[..Self::CHANNELS.0].iter().position(is_named).map(Self)
+        (0..MARKS.len()).map(Self).find(|it| *it != Self::CHANNELS && is_named(&MARKS[it.0]))
     }
 
     /// Whether they are written with this token.
     pub(super) fn uses(self, token: &str) -> bool {
-        [self.open(), self.close()].contains(&token)
+        // Gemma 4's opening mark is a token and a word.
+        [self.open().trim_end_matches("thought"), self.close()].contains(&token)
             || (self == Self::CHANNELS && channels::uses(token))
     }
 
@@ -201,6 +203,17 @@ impl Splitter {
                 (blanks + marks.open().len(), Some(Phase::Opened(marks)))
             }
             Phase::Start { marks, .. } if marks.open().starts_with(unblank) && !is_last => {
+                (0, None)
+            }
+            // SmolLM3 may write only the closing mark, if it has nothing to think.
+            Phase::Start { marks, .. }
+                if !self.has_channels && unblank.starts_with(marks.close()) =>
+            {
+                (blanks + marks.close().len(), Some(Phase::Closed))
+            }
+            Phase::Start { marks, .. }
+                if !self.has_channels && marks.close().starts_with(unblank) && !is_last =>
+            {
                 (0, None)
             }
             Phase::Start { marks, has_begun: true } => (0, Some(Phase::Opened(marks))),

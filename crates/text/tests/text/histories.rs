@@ -114,3 +114,19 @@ fn a_refusal_that_no_fit_mends_is_passed_on() {
     let refusal = prompt(&choosy(&["m.content == 'Boo'"]), &[said("user", "Boo")]);
     assert_eq!(refusal, Err(TextError::Refused("not so".into())));
 }
+
+#[test]
+fn a_template_that_teaches_calls_but_writes_none_still_lists_the_tools_itself() {
+    let text = with_template(
+        "{% for it in tools or [] %}Put {{ it.function.name }} in <tool_call>.{% endfor %}{# <think> #}\
+         {% for m in messages %}({{ m.role }} {{ m.content }}){% endfor %}",
+    );
+    let tools = vec![json!({ "type": "function", "function": { "name": "add" } })];
+    let mut messages = [vec![said("user", "Hi")], called(&["add".into()])].concat();
+    messages[1]["reasoning_content"] = "So.".into();
+    let call = "<think>\nSo.\n</think>\n\n<tool_call>\n{\"name\": \"add\", \"arguments\": {}}\n</tool_call>";
+    assert_eq!(
+        text.conversation(messages, tools, Map::new(), 0).unwrap(),
+        format!("Put add in <tool_call>.(user Hi)(assistant {call})(tool got-add)")
+    );
+}

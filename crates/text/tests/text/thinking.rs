@@ -56,6 +56,8 @@ fn thinking_is_told_from_the_answer_however_the_text_is_cut() {
         ("assistant\n", "<think>a <</think>b", ["a <", "b"]),
         ("assistant\n", " <thin air", ["", " <thin air"]),
         ("assistant\n", "<thi", ["", "<thi"]),
+        ("assistant\n", "</think>\nYes", ["", "Yes"]),
+        ("assistant\n", "</thin air", ["", "</thin air"]),
         ("assistant\n", "Say <think>so</think>", ["", "Say <think>so</think>"]),
         ("<think>\n\n</think>\n\n", "<think>a</think>", ["", "<think>a</think>"]),
     ] {
@@ -135,4 +137,12 @@ fn every_message_of_an_answer_in_channels_is_read_for_what_it_is() {
             assert_eq!(read(&text, text.thinking(""), &said, size), wanted, "{said} by {size}");
         }
     }
+}
+
+#[test]
+fn gemma_4_thinks_in_a_channel_of_its_own() {
+    let text = with_template("{{ messages[0].content.split('<channel|>')[-1] }}");
+    let said = "<|channel>thought\nHm.\n<channel|>Yes";
+    assert_eq!(read(&text, text.thinking("<|turn>model\n"), said, 3), ["Hm.", "Yes"]);
+    assert_eq!(text.thinking("<|channel>thought\n<channel|>"), Thinking::None);
 }
