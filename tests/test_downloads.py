@@ -26,7 +26,7 @@ class Hub(ThreadingHTTPServer):
         self.files: Files = {name: (SOURCE / name).read_bytes() for name in NAMES}
         # What `main` has as soon as the first commit has been listed.
         self.later: Files = {}
-        self.page_size, self.refusals = 1000, 0
+        self.page_size, self.refusals, self.range_max = 1000, 0, 1 << 30
         # The path and the headers of each request.
         self.asked: list[tuple[str, Message]] = []
 
@@ -58,7 +58,9 @@ class Handler(BaseHTTPRequestHandler):
             self.list_from(int(parse_qs(url.query).get("cursor", ["0"])[0]))
         else:
             revision, name = url.path.split("/resolve/")[1].split("/", 1)
-            self.reply((hub.files | (hub.later if revision == "main" else {}))[name])
+            whole = (hub.files | (hub.later if revision == "main" else {}))[name]
+            first, last = self.headers["Range"].removeprefix("bytes=").split("-")
+            self.reply(whole[int(first) : int(last) + 1][: hub.range_max], 206)
 
     def list_from(self, first: int) -> None:
         files, end = self.server.files, first + self.server.page_size
@@ -159,6 +161,13 @@ def test_nor_is_a_large_gguf_file_of_a_family_that_is_not_served(hub: Hub) -> No
     assert "`smollm9` model" in hub.say("hf.co/org/name:other.gguf", expect=2)
     assert not list(hub.cache.glob("other*"))
     hub.say("hf.co/org/name:served.gguf")
+
+
+def test_a_file_is_asked_for_in_ranges_that_have_an_end(hub: Hub) -> None:
+    hub.range_max = 30_000
+    assert hub.init() == hub.files
+    ranges = [headers["Range"] for path, headers in hub.asked if path.endswith("model.safetensors")]
+    assert ranges[:2] == [f"bytes={first}-{first + (1 << 30) - 1}" for first in (0, 30_000)]
 
 
 def test_less_context_than_was_published_is_told(hub: Hub) -> None:

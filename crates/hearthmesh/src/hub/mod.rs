@@ -202,7 +202,7 @@ impl Hub<'_> {
         let url = self.url(name, commit, file);
         let read = || {
             let mut beginning = Vec::new();
-            let body = self.resource(&url).get()?.into_reader();
+            let body = self.resource(&url).get_from(0)?;
             body.take(BEGINNING_BYTES).read_to_end(&mut beginning)?;
             anyhow::Ok(Gguf::parse_metadata(&beginning.into())?)
         };

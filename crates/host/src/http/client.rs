@@ -38,6 +38,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(15);
 const HUB_TIMEOUT: Duration = Duration::from_secs(120);
 /// A hub counts requests over this long, and then starts afresh.
 const RATE_WINDOW_S: u64 = 300;
+/// A hub may refuse to send more of a huge file at once.
+const HUB_RANGE_BYTES: u64 = 1 << 30;
 const RATE_WAITS_MAX: usize = 3;
 const RANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -140,8 +142,8 @@ impl<'a> Resource<'a> {
         Ok((body, next))
     }
 
-    /// A file's bytes from `start` on. Reading fails after a while, stalled or not; then ask for the rest.
-    pub(super) fn get_from(self, start: u64) -> Result<impl Read + use<>> {
+    /// A file's bytes from `start` on. Reading ends or fails after a while, stalled or not; then ask for the rest.
+    pub fn get_from(self, start: u64) -> Result<impl Read + use<>> {
         let response = self.call(Method::GET, Some(start), &[])?;
         if start == 0 || response.status() == StatusCode::PARTIAL_CONTENT {
             return Ok(response.into_body().into_reader());
@@ -202,7 +204,9 @@ impl<'a> Resource<'a> {
             request = request.header("Authorization", format!("Bearer {bearer}"));
         }
         if let Some(start) = start {
-            request = request.header("Range", format!("bytes={start}-"));
+            let last = (host == Host::Hub).then(|| (start + HUB_RANGE_BYTES - 1).to_string());
+            request =
+                request.header("Range", format!("bytes={start}-{}", last.unwrap_or_default()));
         }
         let response = match body {
             [] => agent.run(request.body(())?),
