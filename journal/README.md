@@ -258,6 +258,8 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [editions](editions.md) | Each field of the pool file is fixed, read live, or restarts its node. |
 | [booking-caches](booking-caches.md) | Caches are booked at each volunteer, and a stream waits for room. |
 | [json-spellings](json-spellings.md) | Which spellings of JSON a grammar allows, and what allowing more cost. |
+| [more-families](more-families.md) | One layout for every family's files, and what the real SmolLM3 showed. |
+| [recurrent-layers](recurrent-layers.md) | A recurrent state is only a memo of the rows in the cache. |
 | [a-folders-settings](a-folders-settings.md) | Each setting of a model's folder is followed or refused. |
 | [one-loop-for-joining](one-loop-for-joining.md) | A volunteer exits only on a final refusal. |
 | [recording-format-2](recording-format-2.md) | The samples of the second release. |

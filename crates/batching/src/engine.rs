@@ -53,10 +53,13 @@ impl Engine {
         })
     }
 
-    /// About what a page of `stage` takes: a byte for each key's and value's number, and a scale for each head.
+    /// About what a page of `stage` takes.
     pub fn page_bytes(stage: &Stage) -> usize {
-        let head_bytes = stage.shape.head_size + size_of::<f32>();
-        PAGE_ROWS * stage.layers.len() * 2 * stage.shape.kv_heads * head_bytes
+        let layers = stage.layers.iter();
+        PAGE_ROWS
+            * layers
+                .map(|it| stage.shape_of(it).cached_row_bytes(it.recurrence.is_some()))
+                .sum::<usize>()
     }
 
     /// The rows that all sessions together may have.
@@ -107,7 +110,8 @@ impl Engine {
     pub fn caches_agree(&self, a: u64, b: u64) -> bool {
         let mut state = self.state.lock();
         self.batch_ended.wait_while(&mut state, |state| state.kernel.is_none());
-        let (scheduler, kernel) = (&state.scheduler, state.kernel.as_ref().expect("it is idle"));
+        let State { scheduler, kernel, .. } = &mut *state;
+        let kernel = kernel.as_mut().expect("it is idle");
         scheduler.full_pages(a).zip(scheduler.full_pages(b)).is_some_and(|(a, b)| {
             a.len() == b.len() && !a.iter().zip(b).any(|(a, b)| kernel.pages_differ([*a, *b]))
         })

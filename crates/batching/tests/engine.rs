@@ -16,10 +16,10 @@ use hearthmesh_batching::{
     Engine, Keeping, Scheduler, Step, StepError, Transcript, Twice, to_rows,
 };
 use hearthmesh_exact::{
-    Chunk, Device, DeviceError, Head, HeadKernel, PAGE_ROWS, Rows, Stage, StageKernel,
+    Chunk, Device, DeviceError, Head, HeadKernel, PAGE_ROWS, Rows, Shape, Stage, StageKernel,
     cpu::{Cpu, CpuOptions},
     definition,
-    samples::Samples,
+    samples::{Samples, Storage},
 };
 use rand::Rng;
 
@@ -49,6 +49,55 @@ fn run_batch(scheduler: &mut Scheduler) -> Vec<usize> {
 
 #[test]
 fn steps_rewinds_and_closings_in_any_order_give_the_definitions_bits() {
+    assert_any_order_gives_the_definitions_bits(small_stage);
+}
+
+fn recurrent_stage(samples: &mut Samples) -> Stage {
+    let shape =
+        Shape { width: 32, hidden: 32, heads: 2, kv_heads: 1, head_size: 32, ..samples.shape() };
+    let mut stage = samples.plain_stage(shape.clone(), 1, Storage::W8);
+    stage.layers.insert(0, samples.recurrent_layer(shape));
+    stage.layers[0].recurrence.as_mut().unwrap().rates = vec![0.0, -0.01];
+    stage
+}
+
+/// Its seven pages have room for two states, and there are five sessions.
+#[test]
+fn so_they_do_in_a_stage_with_a_recurrence() {
+    assert_any_order_gives_the_definitions_bits(recurrent_stage);
+}
+
+#[test]
+fn forks_of_a_long_recurrent_session_go_on_and_rewind_side_by_side() {
+    let mut samples = Samples::new(1);
+    let stage = recurrent_stage(&mut samples);
+    let engine = Engine::new(&Twice(Arc::new(cpu())), &stage, 100).unwrap();
+    let mut inputs = vec![Rows::new(32); 4];
+    for round in 0..16 {
+        if round % 4 == 1 {
+            let (source, new) = (round / 4, (round / 4 + 1) % 4);
+            let wanted = inputs[source].count() * 9 / 10;
+            let rows = engine.fork(source as u64, new as u64, wanted, Keeping::Firm);
+            inputs[new] = inputs[source].slice(0..rows);
+        }
+        let step = |(session, all): (u64, &mut Rows)| {
+            let back = [0, 3, 8, 200][samples.0.random_range(0..4)];
+            let position = engine.resumes_at(session, all.count().saturating_sub(back));
+            let rows = if round == 0 { 700 } else { [1, 9, 70][samples.0.random_range(0..3)] };
+            let input = samples.plain_rows(32, rows);
+            *all = all.slice(0..position);
+            all.append(&input);
+            Step { session, position, input, keeping: Keeping::Firm, deadline: None }
+        };
+        let outputs = engine.run((0..).zip(&mut inputs).map(step).collect());
+        for (output, all) in outputs.into_iter().map(Result::unwrap).zip(&inputs) {
+            let own = all.count() - output.count()..all.count();
+            assert!(output == definition::run_stage(&stage, all).slice(own), "round {round}");
+        }
+    }
+}
+
+fn assert_any_order_gives_the_definitions_bits(small_stage: fn(&mut Samples) -> Stage) {
     const PAGES: usize = 7;
     let (mut outputs, mut refusals) = (0, 0);
     for seed in 0..4 {

@@ -121,10 +121,10 @@ impl Footprint {
         let (manifest, is_converted) = (language.manifest(), model.is_converted());
         let part = &manifest.stages[position];
         let attention_rows = 2 * (shape.heads + shape.kv_heads) * shape.head_size;
-        let cached_heads = part.layers.len() * 2 * shape.kv_heads;
-        let cached_values = cached_heads * shape.head_size;
-        let scales_bytes = if is_converted { cached_heads * size_of::<f32>() } else { 0 };
-        let (file_bytes, cached_row_bytes) = (part.bytes as usize, cached_values + scales_bytes);
+        let cached_values = part.layers.len() * 2 * shape.kv_heads * shape.head_size;
+        let file_bytes = part.bytes as usize;
+        let cached_row_bytes =
+            if is_converted { shape.cached_row_bytes(part.layers.clone()) } else { cached_values };
         Self {
             is_converted,
             file_bytes,

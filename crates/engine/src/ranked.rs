@@ -234,7 +234,7 @@ impl StageKernel for Shrunk {
         self.0.positions_max()
     }
 
-    fn pages_differ(&self, pages: [u32; 2]) -> bool {
+    fn pages_differ(&mut self, pages: [u32; 2]) -> bool {
         self.0.pages_differ(pages)
     }
 }

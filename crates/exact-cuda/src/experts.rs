@@ -82,7 +82,7 @@ impl Routing {
             &self.logits,
             &mut logits,
         )?;
-        let routes = Routes::of(&logits, experts.len(), router.chosen);
+        let routes = Routes::of(&logits, experts.len(), router.chosen, false);
         self.visits.write(&routes.visits)?;
 
         let gathered = |first: usize| {

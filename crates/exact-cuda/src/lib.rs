@@ -82,6 +82,7 @@ impl Device for Cuda {
     }
 
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        stage.refuse_processors_operations(&self.name())?;
         Ok(Box::new(CudaStage::load(&self.0, stage, pages)?))
     }
 

@@ -28,6 +28,11 @@ fn the_emulated_kernels_give_the_bits_of_the_definition() {
     }
     check_long_session(&devices[1]);
     check_refusals(&devices[0]);
+
+    let mut samples = Samples::new(1);
+    let shape = samples.shape();
+    let refusal = devices[0].load_stage(&samples.hybrid_stage(shape), 1).err().unwrap().to_string();
+    assert!(refusal.ends_with("has no kernel for a recurrent state"), "{refusal}");
 }
 
 /// Even small batches fill it, so each warp of attention has queries of its own.

@@ -118,6 +118,7 @@ impl Device for Vulkan {
     }
 
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        stage.refuse_processors_operations(&self.name())?;
         Ok(Box::new(VulkanStage::load(&self.0, stage, pages)?))
     }
 

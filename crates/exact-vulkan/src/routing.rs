@@ -67,7 +67,7 @@ impl Routing {
         recorder.wait()?;
 
         let logits = cast_slice(&self.on_host.contents()[..logit_bytes]);
-        let routes = Routes::of(logits, experts, router.chosen);
+        let routes = Routes::of(logits, experts, router.chosen, false);
         let visits: &[u8] = cast_slice(&routes.visits);
         self.on_host.contents()[..visits.len()].copy_from_slice(visits);
         recorder.copy(&self.on_host.buffer, &self.on_gpu, 0, visits.len());

@@ -45,6 +45,11 @@ fn it_conforms_at_large_sizes() {
     assert_a_layer_of_the_1_7b_conforms(&vulkan);
     assert_a_batch_of_three_submissions_conforms(&vulkan);
     assert_the_largest_sums_conform(&vulkan);
+
+    let mut samples = Samples::new(1);
+    let shape = samples.shape();
+    let refusal = vulkan.load_stage(&samples.hybrid_stage(shape), 1).err().unwrap().to_string();
+    assert!(refusal.ends_with("has no kernel for a recurrent state"), "{refusal}");
 }
 
 fn assert_a_layer_of_the_1_7b_conforms(vulkan: &Vulkan) {

@@ -57,7 +57,21 @@ pub fn check(device: &dyn Device, seed: u64) -> Result<(), Mismatch> {
     let head =
         samples.head(width, tokens, if seed.is_multiple_of(4) { Storage::W4 } else { Storage::W8 });
     check_head(device, &head, &inputs[0])?;
-    check_mixture(device, &mut samples, seed)
+    check_mixture(device, &mut samples, seed)?;
+    match check_hybrid(device, &mut samples, seed) {
+        Err(Mismatch::Device(DeviceError::Unfit(_))) => Ok(()),
+        checked => checked,
+    }
+}
+
+/// Tries the operations that a device may lack, if it says so.
+fn check_hybrid(device: &dyn Device, samples: &mut Samples, seed: u64) -> Result<(), Mismatch> {
+    let shape = Shape { width: 32, hidden: 32, heads: 2, kv_heads: 1, ..samples.shape() };
+    let stage = samples.hybrid_stage(shape);
+    // Every start of a node tries the first few seeds, so those have short sessions.
+    let inputs = [1, [3, 3, 3, 3, 3, 11, 70, 30][seed as usize % 8]]
+        .map(|count| samples.hostile_rows(32, count));
+    check_stage(device, &stage, &inputs, seed)
 }
 
 /// Tries a narrow mixture of experts, with sinks.

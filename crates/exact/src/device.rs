@@ -3,10 +3,12 @@
 //! Invariant: a row's output depends only on the weights and on its session's rows so far. It does not
 //! depend on the device, its threads, the other chunks of a batch, or how the session was cut into chunks.
 
-use crate::{Head, Rows, Stage};
+use crate::{BLOCK, Head, Layer, Rows, Shape, Stage};
 
 /// The positions whose keys and values, in all of a stage's layers, make one page of the KV cache.
 pub const PAGE_ROWS: usize = 64;
+/// A device has room for a recurrence's whole state once in so many pages.
+pub(crate) const PAGES_PER_STATE: usize = 8;
 
 /// Something that computes the [definition](crate::definition)'s bits.
 pub trait Device: Send + Sync {
@@ -57,8 +59,45 @@ pub trait StageKernel: Send {
 
     /// Whether two full pages are known to hold different keys or values. A GPU does not look, since either
     /// its memory corrects errors or a second copy of it computes every step too.
-    fn pages_differ(&self, _pages: [u32; 2]) -> bool {
+    fn pages_differ(&mut self, _pages: [u32; 2]) -> bool {
         false
+    }
+}
+
+impl Shape {
+    /// About what one layer's part of the KV cache takes for each row: a byte for each number that it keeps,
+    /// their scales, and a share of a recurrence's states.
+    pub fn cached_row_bytes(&self, is_recurrent: bool) -> usize {
+        let float = size_of::<f32>();
+        if !is_recurrent {
+            return 2 * self.kv_heads * (self.head_size + float);
+        }
+        let scales = 2 * self.channels() / BLOCK + 2 * (self.heads + self.kv_heads) * float;
+        let state = self.query_width() * self.head_size * float;
+        self.channels() + scales + state.div_ceil(PAGES_PER_STATE * PAGE_ROWS)
+    }
+}
+
+impl Stage {
+    /// Refuses it for a `device`, which is a GPU, if it has an operation that only processors have yet.
+    pub fn refuse_processors_operations(&self, device: &str) -> Result<(), DeviceError> {
+        let lacking = |layer: &Layer| {
+            let operations = [
+                (layer.recurrence.is_some(), "a recurrent state"),
+                (layer.gate.is_some(), "a gate on attention"),
+                (layer.value_norm.is_some(), "a norm on attention's values"),
+                (layer.shape.is_some(), "heads of two sizes"),
+                (self.shape.head_size > 256, "heads of over 256 values"),
+                (layer.output_scale.is_some(), "a scale on a layer's output"),
+                (layer.router.as_ref().is_some_and(|it| it.shares_last), "a shared expert"),
+                (layer.beside.is_some(), "a block beside experts"),
+            ];
+            operations.into_iter().find_map(|(is_there, name)| is_there.then_some(name))
+        };
+        match self.layers.iter().find_map(lacking) {
+            Some(name) => Err(DeviceError::Unfit(format!("{device} has no kernel for {name}"))),
+            None => Ok(()),
+        }
     }
 }
 

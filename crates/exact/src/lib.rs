@@ -1,7 +1,7 @@
 //! A transformer in integers, whose bits are the same on every device.
 //!
 //! Every long sum is of integers, so a kernel may add in any order, on any number of threads, and on
-//! tensor cores. [`definition`] says what the bits are. A [`Device`] computes them fast, and
+//! tensor cores. Only a recurrence adds floats, in a fixed order. [`definition`] says what the bits are. A [`Device`] computes them fast, and
 //! [`conformance`] holds it to the definition.
 
 pub mod benchmark;
@@ -25,7 +25,7 @@ pub use self::{
     routes::{Routes, Visit},
     rows::{BLOCK, Rows},
     stage::{
-        FeedForward, Head, HeadNorms, InvalidWeights, Layer, Projection, Rotary, Router, Shape,
-        Stage,
+        Beside, FeedForward, Head, HeadNorms, InvalidWeights, Layer, Projection, Recurrence,
+        Rotary, Router, Shape, Stage,
     },
 };

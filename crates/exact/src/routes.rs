@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::definition::routing::route;
+use crate::definition::routing::route_and_share;
 
 /// One row's visit to one expert.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -26,11 +26,11 @@ pub struct Routes {
 }
 
 impl Routes {
-    /// From each row's `logits` for so many `experts`, of which it takes `chosen`.
-    pub fn of(logits: &[f32], experts: usize, chosen: usize) -> Self {
+    /// From each row's `logits` for so many `experts`, of which it takes `chosen`, and the last if it `shares_last`.
+    pub fn of(logits: &[f32], experts: usize, chosen: usize, shares_last: bool) -> Self {
         let mut by_expert = vec![Vec::new(); experts];
         for (row, logits) in (0..).zip(logits.chunks(experts)) {
-            for (expert, weight) in route(logits, chosen) {
+            for (expert, weight) in route_and_share(logits, chosen, shares_last) {
                 by_expert[expert].push(Visit { row, weight });
             }
         }

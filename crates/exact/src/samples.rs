@@ -4,8 +4,8 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Activation, BLOCK, FeedForward, GROUP, Group, Head, HeadNorms, Layer, Matrix, Precision,
-    Projection, Rotary, Router, Rows, Shape, Stage, Values,
+    Activation, BLOCK, Beside, FeedForward, GROUP, Group, Head, HeadNorms, Layer, Matrix,
+    Precision, Projection, Recurrence, Rotary, Router, Rows, Shape, Stage, Values,
     definition::{mixing_block, scalar::power_of_two},
 };
 
@@ -76,6 +76,56 @@ impl Samples {
         stage
     }
 
+    /// Varied layers with what only processors compute yet: a recurrence, attention with a gate and a shared
+    /// expert, another recurrence, and attention with heads of its own, a norm on values and a block beside its experts.
+    pub fn hybrid_stage(&mut self, shape: Shape) -> Stage {
+        let mut stage = self.mixture_stage(shape.clone(), 1);
+        let layer = &mut stage.layers[0];
+        layer.gate = Some(self.projection(shape.width, shape.query_width(), Storage::W8));
+        let router = layer.router.as_mut().expect("it is a mixture");
+        router.shares_last = router.chosen < layer.feed_forwards.len();
+
+        let own =
+            Shape { heads: 2, kv_heads: 1, head_size: self.pick(&[32, 80, 512]), ..shape.clone() };
+        let (value_norm, output_scale) = (Some(self.gains(own.head_size)), Some(0.75));
+        let mut last =
+            Layer { shape: Some(own.clone()), value_norm, output_scale, ..self.varied_layer(&own) };
+        self.make_mixture(&own, &mut last, (3, 2), Storage::W8);
+        let block = self.feed_forward(&Shape { hidden: 96, ..own }, || Storage::W8);
+        let [down_norm, norms @ ..] = [(); 3].map(|()| self.gains(shape.width));
+        (last.beside, last.down_norm) = (Some(Beside { block, norms }), Some(down_norm));
+        let [first, third] = [(); 2].map(|()| {
+            let (kv_heads, group) = self.pick(&[(1, 1), (1, 3), (2, 2), (3, 1)]);
+            let head_size = self.pick(&[32, 32, 64, 96, 128]);
+            let own = Shape { heads: kv_heads * group, kv_heads, head_size, ..shape.clone() };
+            let mut layer = self.recurrent_layer(own);
+            self.vary(&mut layer.query_key_value);
+            layer
+        });
+        stage.layers = vec![first, stage.layers.remove(0), third, last];
+        stage
+    }
+
+    /// A plain one with its own `shape`. Some of its heads never forget, and some do at once.
+    pub fn recurrent_layer(&mut self, shape: Shape) -> Layer {
+        let recurrence = Recurrence {
+            taps: (0..self.pick(&[1, 4, 4])).map(|_| self.gains(shape.channels())).collect(),
+            rates: (0..shape.heads).map(|_| self.pick(&[0.0, -0.01, -0.3, -50.0])).collect(),
+            gains: self.gains(shape.head_size),
+        };
+        Layer {
+            query_key_value: self.projection(
+                shape.width,
+                shape.channels() + 2 * shape.heads,
+                Storage::W8,
+            ),
+            recurrence: Some(recurrence),
+            gate: Some(self.projection(shape.width, shape.query_width(), Storage::W8)),
+            shape: Some(shape.clone()),
+            ..self.plain_layer(&shape, || Storage::W8)
+        }
+    }
+
     /// Gives `layer` so many plain `experts`, of which each row takes `chosen`.
     pub fn make_mixture(
         &mut self,
@@ -86,7 +136,7 @@ impl Samples {
     ) {
         let mut projection = self.projection(shape.width, experts, Storage::W8);
         projection.precision = Precision::TwoBytes;
-        layer.router = Some(Router { projection, chosen });
+        layer.router = Some(Router { projection, chosen, shares_last: false });
         layer.feed_forwards = (0..experts).map(|_| self.feed_forward(shape, || storage)).collect();
         layer.down_norm = None;
     }
@@ -125,6 +175,12 @@ impl Samples {
         let (pairs, queries) = (shape.head_size / 2, shape.query_width());
         let frequency = |pair| libm::pow(1e4, -(pair as f64) / pairs as f64);
         Layer {
+            shape: None,
+            recurrence: None,
+            gate: None,
+            value_norm: None,
+            beside: None,
+            output_scale: None,
             query_key_value: self.projection(
                 shape.width,
                 queries + 2 * shape.kv_width(),

@@ -6,7 +6,7 @@
 use rayon::prelude::*;
 
 use crate::{
-    Activation, GROUP, Matrix, Precision,
+    Activation, BLOCK, GROUP, Matrix, Precision,
     definition::scalar::{power_of_two, tame},
 };
 
@@ -16,7 +16,9 @@ const STORED_MAX: f32 = power_of_two(20);
 const COLUMNS_MAX: usize = 1 << 16;
 /// No row goes to more experts.
 const CHOSEN_MAX: usize = 64;
-pub(crate) const HEAD_SIZE_MAX: usize = 256;
+pub(crate) const HEAD_SIZE_MAX: usize = 512;
+/// No convolution reaches over more rows.
+const TAPS_MAX: usize = 16;
 
 /// The sizes and constants that a model's layers share.
 #[derive(Clone, Debug, PartialEq)]
@@ -85,13 +87,46 @@ pub struct Router {
     pub projection: Projection,
     /// How many experts a row goes to.
     pub chosen: usize,
+    /// Whether every row also goes to the last expert, which is then not among those to choose from.
+    pub shares_last: bool,
+}
+
+/// A block of its own size, which takes every row beside a layer's experts. Its result and the sum of theirs are
+/// each normalised, and then added up.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Beside {
+    /// Its weights.
+    pub block: FeedForward,
+    /// The gains of the norm on its result, and of that on the experts'.
+    pub norms: [Vec<f32>; 2],
+}
+
+/// What [a layer with a state](crate::definition::recurrence) has in place of attention. Its shape's `heads` are
+/// heads of values, and its `kv_heads` are those of queries and of keys.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Recurrence {
+    /// The convolution. For each of the latest rows, the oldest first: a weight for each query, key and value.
+    pub taps: Vec<Vec<f32>>,
+    /// For each head of values, the base-2 logarithm of what a step of 1 leaves of its state. None is positive.
+    pub rates: Vec<f32>,
+    /// The gains of a norm on each head's result.
+    pub gains: Vec<f32>,
 }
 
 /// One layer. The optional parts are how the model families differ.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layer {
-    /// Follows a norm. Gives all heads of queries, then of keys, then of values.
+    /// Its own, if its heads are not like the stage's.
+    pub shape: Option<Shape>,
+    /// Follows a norm. Gives all heads of queries, then of keys, then of values. For a recurrence it then gives
+    /// each head's strength, and then each one's step.
     pub query_key_value: Projection,
+    /// With one, the layer does not attend, and what bears on attention is not used.
+    pub recurrence: Option<Recurrence>,
+    /// Follows the same norm. The heads' results are [multiplied](crate::definition::scalar::damped) by it.
+    pub gate: Option<Projection>,
+    /// The gains of a norm on each head of values.
+    pub value_norm: Option<Vec<f32>>,
     /// Applied before the rotation.
     pub head_norms: Option<HeadNorms>,
     /// Neighbouring layers often have equal ones.
@@ -108,8 +143,12 @@ pub struct Layer {
     pub router: Option<Router>,
     /// The experts, or else just one.
     pub feed_forwards: Vec<FeedForward>,
-    /// The gains of a norm on that one's result. A mixture has none.
+    /// Only in a mixture.
+    pub beside: Option<Beside>,
+    /// The gains of a norm on what those add to a row. A mixture has none, unless it has a block beside it.
     pub down_norm: Option<Vec<f32>>,
+    /// Multiplies the rows at its end.
+    pub output_scale: Option<f32>,
 }
 
 /// Consecutive layers of a model.
@@ -146,6 +185,11 @@ impl Shape {
         self.kv_heads * self.head_size
     }
 
+    /// The queries, keys and values of a recurrence.
+    pub fn channels(&self) -> usize {
+        2 * self.kv_width() + self.query_width()
+    }
+
     fn check(&self) -> Result<(), InvalidWeights> {
         let fits = |count: usize| (1..=COLUMNS_MAX).contains(&count);
         require(
@@ -155,7 +199,7 @@ impl Shape {
         require(self.heads.is_multiple_of(self.kv_heads), "heads of keys serve unequal runs")?;
         let is_usual =
             self.head_size.is_multiple_of(16) && (1..=HEAD_SIZE_MAX).contains(&self.head_size);
-        require(is_usual, "a head's size is not a multiple of 16 up to 256")?;
+        require(is_usual, "a head's size is not a multiple of 16 up to 512")?;
         require(
             (power_of_two(-20)..=1.0).contains(&self.score_scale),
             "the scale of scores is odd",
@@ -175,12 +219,55 @@ impl Rotary {
     }
 }
 
+impl Recurrence {
+    fn check(&self, shape: &Shape) -> Result<(), InvalidWeights> {
+        require(shape.head_size.is_multiple_of(BLOCK), "a state's size is not a multiple of 32")?;
+        require((1..=TAPS_MAX).contains(&self.taps.len()), "a convolution is empty or long")?;
+        self.taps.iter().try_for_each(|tap| check_stored(tap, shape.channels()))?;
+        check_stored(&self.rates, shape.heads)?;
+        require(self.rates.iter().all(|it| *it <= 0.0), "a state grows by itself")?;
+        check_stored(&self.gains, shape.head_size)
+    }
+}
+
 impl Layer {
     /// All of them, whichever a row meets.
     pub fn projections(&self) -> impl Iterator<Item = &Projection> {
-        let blocks = self.feed_forwards.iter().flat_map(|it| [&it.gate_up, &it.down]);
+        let blocks = self.feed_forwards.iter().chain(self.beside.iter().map(|it| &it.block));
+        let blocks = blocks.flat_map(|it| [&it.gate_up, &it.down]);
         let router = self.router.iter().map(|it| &it.projection);
-        [&self.query_key_value, &self.attention_output].into_iter().chain(router).chain(blocks)
+        [&self.query_key_value, &self.attention_output]
+            .into_iter()
+            .chain(&self.gate)
+            .chain(router)
+            .chain(blocks)
+    }
+
+    fn check(&self, shape: &Shape) -> Result<(), InvalidWeights> {
+        let results = match &self.recurrence {
+            Some(recurrence) => {
+                recurrence.check(shape).map(|()| shape.channels() + 2 * shape.heads)?
+            }
+            None => shape.query_width() + 2 * shape.kv_width(),
+        };
+        self.query_key_value.check(shape.width, results)?;
+        self.gate.iter().try_for_each(|gate| gate.check(shape.width, shape.query_width()))?;
+        self.attention_output.check(shape.query_width(), shape.width)?;
+        self.check_feed_forwards(shape)?;
+        self.sinks.iter().try_for_each(|sinks| check_stored(sinks, shape.heads))?;
+        for gains in
+            self.head_norms.iter().flat_map(|it| [&it.query, &it.key]).chain(&self.value_norm)
+        {
+            check_stored(gains, shape.head_size)?;
+        }
+        for gains in self.attention_norm.iter().chain(&self.down_norm) {
+            check_stored(gains, shape.width)?;
+        }
+        self.output_scale.iter().try_for_each(|scale| check_stored(&[*scale], 1))?;
+        let frequencies = &self.rotary.frequencies;
+        require(frequencies.len() * 2 == shape.head_size, "a rotation has the wrong length")?;
+        require(frequencies.iter().all(|it| it.abs() < 1e6), "a rotation's frequency is huge")?;
+        require(self.window != Some(0), "a window is empty")
     }
 
     fn check_feed_forwards(&self, shape: &Shape) -> Result<(), InvalidWeights> {
@@ -189,12 +276,18 @@ impl Layer {
             block.gate_up.check(shape.width, 2 * shape.hidden)?;
             block.down.check(shape.hidden, shape.width)?;
         }
+        if let Some(Beside { block: FeedForward { gate_up, down }, norms }) = &self.beside {
+            down.check(down.matrix.columns, shape.width)?;
+            gate_up.check(shape.width, 2 * down.matrix.columns)?;
+            norms.iter().try_for_each(|gains| check_stored(gains, shape.width))?;
+        }
         let Some(router) = &self.router else {
-            return require(count == 1, "experts have no router");
+            return require(count == 1 && self.beside.is_none(), "experts have no router");
         };
-        let can_be_chosen = (1..=count.min(CHOSEN_MAX)).contains(&router.chosen);
+        let offered = count.saturating_sub(router.shares_last.into());
+        let can_be_chosen = (1..=offered.min(CHOSEN_MAX)).contains(&router.chosen);
         require(can_be_chosen, "a row goes to no expert, or to too many")?;
-        require(self.down_norm.is_none(), "a norm follows experts")?;
+        require(self.down_norm.is_none() || self.beside.is_some(), "a norm follows experts")?;
         router.projection.check(shape.width, count)
     }
 }
@@ -208,25 +301,20 @@ impl Stage {
         })
     }
 
+    /// That of one of its layers.
+    pub fn shape_of<'a>(&'a self, layer: &'a Layer) -> &'a Shape {
+        layer.shape.as_ref().unwrap_or(&self.shape)
+    }
+
     /// Call it on weights from a file, before a device is given them.
     pub fn check(&self) -> Result<(), InvalidWeights> {
-        let shape = &self.shape;
-        shape.check()?;
+        self.shape.check()?;
         for layer in &self.layers {
-            layer.query_key_value.check(shape.width, shape.query_width() + 2 * shape.kv_width())?;
-            layer.attention_output.check(shape.query_width(), shape.width)?;
-            layer.check_feed_forwards(shape)?;
-            layer.sinks.iter().try_for_each(|sinks| check_stored(sinks, shape.heads))?;
-            for gains in layer.head_norms.iter().flat_map(|it| [&it.query, &it.key]) {
-                check_stored(gains, shape.head_size)?;
-            }
-            for gains in layer.attention_norm.iter().chain(&layer.down_norm) {
-                check_stored(gains, shape.width)?;
-            }
-            let frequencies = &layer.rotary.frequencies;
-            require(frequencies.len() * 2 == shape.head_size, "a rotation has the wrong length")?;
-            require(frequencies.iter().all(|it| it.abs() < 1e6), "a rotation's frequency is huge")?;
-            require(layer.window != Some(0), "a window is empty")?;
+            let shape = self.shape_of(layer);
+            shape.check()?;
+            let rest = |it: &Shape| (it.width, it.hidden, it.epsilon, it.activation);
+            require(rest(shape) == rest(&self.shape), "layers differ in more than their heads")?;
+            layer.check(shape)?;
         }
         Ok(())
     }

@@ -110,11 +110,12 @@ fn flush_to_zero(is_on: bool) {
 #[test]
 #[cfg(all(target_os = "linux", any(target_arch = "x86_64", target_arch = "aarch64")))]
 fn flushing_denormals_to_zero_changes_no_bit() {
-    for seed in 0..16 {
+    for seed in 0..24 {
         let mut samples = Samples::new(seed);
         let shape = samples.shape();
         let input = samples.hostile_rows(shape.width, 70);
-        let stage = samples.varied_stage(shape, 2);
+        let stage =
+            if seed < 16 { samples.varied_stage(shape, 2) } else { samples.hybrid_stage(shape) };
         let expected = definition::run_stage(&stage, &input);
         flush_to_zero(true);
         let outputs = Vec::from_iter(every_cpu(2).map(|cpu| run_session(&cpu, &stage, &input)));

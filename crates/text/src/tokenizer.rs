@@ -14,7 +14,7 @@ use std::{
 
 use aho_corasick::AhoCorasick;
 use hearthmesh_model::{
-    language::splitters::{GPT2, GPT4O, LLAMA3, QWEN2, TEKKEN},
+    language::splitters::{GPT2, GPT4O, LLAMA3, QWEN2, QWEN35, TEKKEN},
     stop_unless,
 };
 use tokenizers::{
@@ -185,10 +185,11 @@ fn assemble(
                     let steps = vec![PreTokenizer::Digits(Digits::new(true)), split(GPT2)?];
                     (PreTokenizer::Sequence(Sequence::new(steps)), false)
                 }
-                "llama-bpe" | "llama3" | "llama-v3" | "falcon3" => (split(LLAMA3)?, true),
+                "llama-bpe" | "llama3" | "llama-v3" | "falcon3" | "glm4" => (split(LLAMA3)?, true),
                 "dbrx" | "smaug-bpe" => (split(LLAMA3)?, false),
                 "gpt-4o" => (split(GPT4O)?, true),
                 "tekken" => (split(TEKKEN)?, true),
+                "qwen35" => (split(QWEN35)?, false),
                 name if QWEN_SPLITTERS.contains(&name) => (split(QWEN2)?, false),
                 _ => return Err(format!("its way of splitting text, `{name}`, is unknown").into()),
             };

@@ -30,7 +30,7 @@ const CLEAN_SPACES: &str = "clean_spaces";
 const FALSE: &str = "add_eos_token remove_extra_whitespaces normalizer.lowercase normalizer.strip_accents \
     dna_auto_tags";
 /// These compose each accent with its letter, unless the file says otherwise.
-pub(super) const QWEN_SPLITTERS: [&str; 2] = ["qwen2", "deepseek-r1-qwen"];
+pub(super) const QWEN_SPLITTERS: [&str; 3] = ["qwen2", "qwen35", "deepseek-r1-qwen"];
 /// A file names few of its ends, so llama.cpp knows them by their spelling, whatever their kind.
 const ENDS: &str = "<|im_end|> <|eot_id|> <|eom_id|> <|end_of_text|> <|endoftext|> <|end|> <end_of_turn> \
     <eos> <EOT> _<EOT> [EOT] [EOS] <end_of_utterance> <turn|> <｜end▁of▁sentence｜> \

@@ -114,7 +114,13 @@ impl<'a, 'g> Pass<'a, 'g> {
                     }
                 }
             }
-            Operator::Experts(_) => unreachable!("experts are served only in integers"),
+            Operator::Experts(_)
+            | Operator::Recur(_)
+            | Operator::Damp(_)
+            | Operator::Scale(_)
+            | Operator::Sum(_) => {
+                unreachable!("such a model is served only in integers")
+            }
             Operator::Residual(branch) => x + self.chain(layer, branch, x),
         }
     }

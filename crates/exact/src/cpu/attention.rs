@@ -43,6 +43,7 @@ pub struct Attention<'a, I> {
     pub isa: I,
     pub shape: &'a Shape,
     pub norms: Option<&'a HeadNorms>,
+    pub value_gains: Option<&'a [f32]>,
     pub window: Option<usize>,
     pub sinks: Option<&'a [f32]>,
     pub sheets: Sheets<'a>,
@@ -245,7 +246,14 @@ impl<I: Isa> Attention<'_, I> {
             let (row, position) = (task.first_row + at, task.chunk.position + at);
             let gains = self.norms.map(|it| &it.key[..]);
             let (key_scale, _) = self.query_or_key(row, heads + task.kv_head, gains, key);
-            let floats = self.head(row, heads + kv_heads + task.kv_head);
+            let (mut floats, mut normalised) =
+                (self.head(row, heads + kv_heads + task.kv_head), None);
+            if let Some(gains) = self.value_gains {
+                let values = &mut normalised.insert([0.0; HEAD_SIZE_MAX])[..head_size];
+                values.copy_from_slice(floats);
+                normalise(values, gains, self.shape.epsilon);
+                floats = values;
+            }
             let rounding = Rounding::of(floats, Precision::OneByte);
             rounding.write(floats, Byte::Low, value);
             let entries = [

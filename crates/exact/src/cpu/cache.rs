@@ -3,6 +3,8 @@
 //! A sheet has its keys as a matrix with a row for each position, its values as one with a column for each
 //! position, the scales of both, and a line that keeps it [sealed](super::memory).
 
+use std::ops::Range;
+
 use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::{
@@ -10,7 +12,7 @@ use super::{
     shared::Shared,
     tiles::{Factor, PANELS, STEP},
 };
-use crate::{Chunk, DeviceError, PAGE_ROWS, Shape, stage::HEAD_SIZE_MAX};
+use crate::{Chunk, DeviceError, PAGE_ROWS, Stage, stage::HEAD_SIZE_MAX};
 
 const _: () = assert!(PAGE_ROWS == PANELS * LANES, "a page's keys are one strip");
 const _: () = assert!(sheet_lines(HEAD_SIZE_MAX) <= RUN_LINES_MAX);
@@ -19,9 +21,9 @@ const _: () = assert!(sheet_lines(HEAD_SIZE_MAX) <= RUN_LINES_MAX);
 pub struct Cache {
     pub lines: Lines,
     pages: usize,
-    layers: usize,
-    kv_heads: usize,
-    head_size: usize,
+    /// For each layer, where its sheets lie in a page, and the size of its heads. A recurrence has none.
+    layers: Vec<(Range<usize>, usize)>,
+    page_lines: usize,
 }
 
 /// One layer's sheets, for the tasks of a batch.
@@ -56,11 +58,21 @@ const fn sheet_lines(head_size: usize) -> usize {
 }
 
 impl Cache {
-    pub fn new(shape: &Shape, layers: usize, pages: usize) -> Result<Self, DeviceError> {
-        let Shape { kv_heads, head_size, .. } = *shape;
-        let lines =
-            Lines::sparse(pages.saturating_mul(layers * kv_heads * sheet_lines(head_size)))?;
-        Ok(Self { lines, pages, layers, kv_heads, head_size })
+    pub fn new(stage: &Stage, pages: usize) -> Result<Self, DeviceError> {
+        let (mut layers, mut page_lines) = (Vec::new(), 0);
+        for layer in &stage.layers {
+            let (shape, start) = (stage.shape_of(layer), page_lines);
+            if layer.recurrence.is_none() {
+                page_lines += shape.kv_heads * sheet_lines(shape.head_size);
+            }
+            layers.push((start..page_lines, shape.head_size));
+        }
+        Ok(Self {
+            lines: Lines::sparse(pages.saturating_mul(page_lines))?,
+            pages,
+            layers,
+            page_lines,
+        })
     }
 
     /// Panics unless each chunk has its pages, and is the only one to use those to which it writes.
@@ -80,25 +92,24 @@ impl Cache {
 
     /// Each sheet of `page`, less its seal.
     pub fn contents(&self, page: u32) -> impl Iterator<Item = &[Line]> {
-        let (count, length) = (self.layers * self.kv_heads, sheet_lines(self.head_size));
-        let sheets = self.lines.chunks_exact(length).skip(page as usize * count).take(count);
-        sheets.map(move |sheet| &sheet[..length - 1])
+        let page = &self.lines[page as usize * self.page_lines..];
+        let sheets = self
+            .layers
+            .iter()
+            .flat_map(|(own, size)| page[own.clone()].chunks_exact(sheet_lines(*size)));
+        sheets.map(|sheet| &sheet[..sheet.len() - 1])
     }
 
     pub fn sheets(&mut self, layer: usize) -> Sheets<'_> {
-        let layer_lines = self.kv_heads * sheet_lines(self.head_size);
-        Sheets {
-            lines: Shared::new(&mut self.lines),
-            layer_start: layer * layer_lines,
-            page_lines: self.layers * layer_lines,
-            head_size: self.head_size,
-        }
+        let (own, head_size) = self.layers[layer].clone();
+        let lines = Shared::new(&mut self.lines);
+        Sheets { lines, layer_start: own.start, page_lines: self.page_lines, head_size }
     }
 }
 
 impl Sheets<'_> {
     #[inline(always)]
-    fn place(&self, page: u32, head: usize) -> std::ops::Range<usize> {
+    fn place(&self, page: u32, head: usize) -> Range<usize> {
         let length = sheet_lines(self.head_size);
         let start = page as usize * self.page_lines + self.layer_start + head * length;
         start..start + length

@@ -4,26 +4,33 @@ use std::hash::{Hash, Hasher};
 
 use super::{
     attention::Attention, cache::Cache, isa::Isa, memory::Buffer, processor::Processor,
-    product::Inputs, shared::Shared, weights::Weights,
+    product::Inputs, recurrence::Recurring, shared::Shared, states::States, weights::Weights,
 };
 use crate::{
-    Chunk, Device, DeviceError, Head, HeadKernel, HeadNorms, Rotary, Routes, Rows, Shape, Stage,
-    StageKernel,
+    Chunk, Device, DeviceError, FeedForward, Head, HeadKernel, HeadNorms, Recurrence, Rotary,
+    Routes, Rows, Shape, Stage, StageKernel,
 };
 
 /// A [`Layer`](crate::Layer) on the processor.
 pub struct PackedLayer {
+    pub shape: Shape,
     pub query_key_value: Weights,
+    pub recurrence: Option<Recurrence>,
+    pub gate: Option<Weights>,
+    pub value_norm: Option<Vec<f32>>,
     pub head_norms: Option<HeadNorms>,
     pub rotary: Rotary,
     pub window: Option<usize>,
     pub sinks: Option<Vec<f32>>,
     pub attention_output: Weights,
     pub attention_norm: Option<Vec<f32>>,
-    /// With how many experts it chooses.
-    pub router: Option<(Weights, usize)>,
+    /// With how many experts it chooses, and whether the last is shared.
+    pub router: Option<(Weights, usize, bool)>,
     pub feed_forwards: Vec<PackedFeedForward>,
+    /// With its norms.
+    pub beside: Option<(PackedFeedForward, [Vec<f32>; 2])>,
     pub down_norm: Option<Vec<f32>>,
+    pub output_scale: Option<f32>,
 }
 
 /// A [`FeedForward`](crate::FeedForward) on the processor. It checks itself, so that an expert that
@@ -41,6 +48,7 @@ pub struct PackedStage<I> {
     pub shape: Shape,
     pub layers: Vec<PackedLayer>,
     pub cache: Cache,
+    pub states: States,
     /// What [`Self::digest`] gave at first.
     digest: u64,
     room: Room,
@@ -66,8 +74,15 @@ struct Room {
     attended: Buffer,
     branch: Buffer,
     turns: Buffer,
+    of_experts: ExpertsRoom,
+}
+
+#[derive(Default)]
+struct ExpertsRoom {
     /// The rows that visit experts.
     gathered: Buffer,
+    /// Their results, if a block is beside them, and then those with its own.
+    sums: Buffer,
 }
 
 impl<I: Isa> Device for Processor<I> {
@@ -87,21 +102,28 @@ impl<I: Isa> Device for Processor<I> {
 impl<I: Isa> Processor<I> {
     pub fn pack_stage(&self, stage: &Stage, pages: usize) -> Result<PackedStage<I>, DeviceError> {
         let pack = |projection, gate| Weights::pack::<I>(&self.team, projection, gate);
+        let pack_block = |block: &FeedForward| {
+            let gate_up =
+                Weights::pack::<I>(&self.team, &block.gate_up, Some(stage.shape.activation))?;
+            let down = Weights::pack::<I>(&self.team, &block.down, None)?;
+            let packed = PackedFeedForward { gate_up, down, digest: 0 };
+            Ok::<_, DeviceError>(PackedFeedForward { digest: packed.digest(), ..packed })
+        };
         let mut layers = Vec::new();
         for layer in &stage.layers {
-            let mut feed_forwards = Vec::new();
-            for block in &layer.feed_forwards {
-                let gate_up = pack(&block.gate_up, Some(stage.shape.activation))?;
-                let packed =
-                    PackedFeedForward { gate_up, down: pack(&block.down, None)?, digest: 0 };
-                feed_forwards.push(PackedFeedForward { digest: packed.digest(), ..packed });
-            }
+            let beside = layer.beside.as_ref().map(|it| pack_block(&it.block)).transpose()?;
             let router = match &layer.router {
-                Some(router) => Some((pack(&router.projection, None)?, router.chosen)),
+                Some(router) => {
+                    Some((pack(&router.projection, None)?, router.chosen, router.shares_last))
+                }
                 None => None,
             };
             layers.push(PackedLayer {
+                shape: stage.shape_of(layer).clone(),
                 query_key_value: pack(&layer.query_key_value, None)?,
+                recurrence: layer.recurrence.clone(),
+                gate: layer.gate.as_ref().map(|gate| pack(gate, None)).transpose()?,
+                value_norm: layer.value_norm.clone(),
                 head_norms: layer.head_norms.clone(),
                 rotary: layer.rotary.clone(),
                 window: layer.window,
@@ -109,14 +131,21 @@ impl<I: Isa> Processor<I> {
                 attention_output: pack(&layer.attention_output, None)?,
                 attention_norm: layer.attention_norm.clone(),
                 router,
-                feed_forwards,
+                feed_forwards: layer
+                    .feed_forwards
+                    .iter()
+                    .map(pack_block)
+                    .collect::<Result<_, _>>()?,
+                beside: beside.zip(layer.beside.as_ref().map(|it| it.norms.clone())),
                 down_norm: layer.down_norm.clone(),
+                output_scale: layer.output_scale,
             });
         }
         let mut packed = PackedStage {
             processor: self.clone(),
             shape: stage.shape.clone(),
-            cache: Cache::new(&stage.shape, layers.len(), pages)?,
+            cache: Cache::new(stage, pages)?,
+            states: States::new(stage, pages)?,
             layers,
             digest: 0,
             room: Room::default(),
@@ -143,65 +172,73 @@ impl<I: Isa> StageKernel for PackedStage<I> {
         self.processor.team.clone().lead(|| self.run_layers(chunks, input))
     }
 
-    fn pages_differ(&self, [a, b]: [u32; 2]) -> bool {
+    fn pages_differ(&mut self, [a, b]: [u32; 2]) -> bool {
+        // States lie where chunks happened to end, so they cannot be compared. They follow from the entries.
+        [a, b].into_iter().for_each(|page| self.states.forget(page, 0));
         self.cache.contents(a).ne(self.cache.contents(b))
+            || self.states.contents(a) != self.states.contents(b)
     }
 }
 
 impl<I: Isa> PackedStage<I> {
     fn run_layers(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
-        let Self { processor, shape, layers, cache, room, .. } = self;
+        let Self { processor, shape, layers, cache, states, room, .. } = self;
         cache.assert_fit(chunks);
         let positions =
             Vec::from_iter(chunks.iter().flat_map(|it| it.position..it.position + it.rows));
         let (count, epsilon) = (positions.len(), Some(shape.epsilon));
         assert_eq!((input.width, input.count()), (shape.width, count), "rows unlike their chunks");
 
+        let (plans, mut turned) = (states.plan(chunks), None);
         let rows = processor.decode(input, &mut room.residual);
-        let turns = room.turns.take(count * shape.head_size);
-        let attended = room.attended.take(count * shape.query_width());
         let branch = room.branch.take(count * shape.width);
         let inputs = &mut room.inputs;
         for (index, layer) in layers.iter().enumerate() {
-            if index == 0 || layer.rotary != layers[index - 1].rotary {
-                processor.write_turns(&layer.rotary, &positions, turns);
-            }
+            let (isa, shape) = (processor.isa, &layer.shape);
+            let attended = room.attended.take(count * shape.query_width());
             let projected = room.inner.take(count * layer.query_key_value.layout.results);
             processor.project(&layer.query_key_value, (rows, epsilon), inputs, projected)?;
-            let attention = Attention {
-                isa: processor.isa,
-                shape,
-                norms: layer.head_norms.as_ref(),
-                window: layer.window,
-                sinks: layer.sinks.as_deref(),
-                sheets: cache.sheets(index),
-                projected,
-                turns,
-                output: Shared::new(attended),
-            };
-            // SAFETY: the chunks were seen to fit.
-            unsafe { attention.run(&processor.team, chunks)? };
+            let output = Shared::new(attended);
+            if let Some(weights) = &layer.recurrence {
+                let kept = states.layer(index, shape);
+                let recurring = Recurring { isa, shape, weights, kept, projected, output };
+                // SAFETY: the chunks were seen to fit, and the plans were made for them.
+                unsafe { recurring.run(&processor.team, chunks, &plans)? };
+            } else {
+                let turns = room.turns.take(count * shape.head_size);
+                if turned.replace(&layer.rotary) != Some(&layer.rotary) {
+                    processor.write_turns(&layer.rotary, &positions, turns);
+                }
+                let attention = Attention {
+                    isa,
+                    shape,
+                    norms: layer.head_norms.as_ref(),
+                    value_gains: layer.value_norm.as_deref(),
+                    window: layer.window,
+                    sinks: layer.sinks.as_deref(),
+                    sheets: cache.sheets(index),
+                    projected,
+                    turns,
+                    output,
+                };
+                // SAFETY: the chunks were seen to fit.
+                unsafe { attention.run(&processor.team, chunks)? };
+            }
+            if let Some(gate) = &layer.gate {
+                let gates = room.inner.take(attended.len());
+                processor.project(gate, (rows, epsilon), inputs, gates)?;
+                processor.damp(shape.query_width(), attended, gates, layer.recurrence.is_some());
+            }
             processor.project(&layer.attention_output, (attended, None), inputs, branch)?;
             processor.add_branch(shape, rows, branch, layer.attention_norm.as_deref());
-
-            let Some((router, chosen)) = &layer.router else {
-                let block = &layer.feed_forwards[0];
-                block.run(processor, shape, rows, (inputs, &mut room.inner), branch)?;
-                processor.add_branch(shape, rows, branch, layer.down_norm.as_deref());
-                continue;
-            };
-            let (experts, width) = (&layer.feed_forwards, shape.width);
-            let logits = room.inner.take(count * experts.len());
-            processor.project(router, (rows, epsilon), inputs, logits)?;
-            let routes = Routes::of(logits, experts.len(), *chosen);
-            let gathered = room.gathered.take(routes.visits.len() * width);
-            processor.gather(width, rows, &routes.visits, gathered);
-            for (expert, own) in routes.experts {
-                let input = &gathered[own.start * width..own.end * width];
-                let results = &mut branch[..input.len()];
-                experts[expert].run(processor, shape, input, (inputs, &mut room.inner), results)?;
-                // SAFETY: no row visits an expert twice.
-                unsafe { processor.add_weighted(rows, &routes.visits[own], results) };
+            layer.feed_forward(
+                processor,
+                rows,
+                (inputs, &mut room.inner, &mut room.of_experts),
+                branch,
+            )?;
+            if let Some(scale) = layer.output_scale {
+                processor.scale(shape.width, rows, scale);
             }
         }
         let output = processor.encode(shape.width, rows);
@@ -211,18 +248,27 @@ impl<I: Isa> PackedStage<I> {
     /// Of all that results rest on, and that is not in sealed lines.
     fn digest(&self) -> u64 {
         let (mut digest, shape) = (Digest::default(), &self.shape);
-        digest.floats(&[shape.epsilon, shape.score_scale]);
-        (shape.width, shape.hidden, shape.heads, shape.kv_heads, shape.head_size)
-            .hash(&mut digest.hasher);
+        digest.shape(shape);
         for layer in &self.layers {
+            digest.shape(&layer.shape);
+            layer.gate.iter().for_each(|gate| digest.weights(gate));
+            if let Some(Recurrence { taps, rates, gains }) = &layer.recurrence {
+                taps.iter().chain([rates, gains]).for_each(|values| digest.floats(values));
+            }
+            digest.floats(layer.output_scale.as_slice());
+            layer.beside.iter().flat_map(|(_, norms)| norms).for_each(|gains| digest.floats(gains));
             digest.weights(&layer.query_key_value);
             digest.weights(&layer.attention_output);
-            if let Some((router, chosen)) = &layer.router {
+            if let Some((router, chosen, shares_last)) = &layer.router {
                 digest.weights(router);
-                chosen.hash(&mut digest.hasher);
+                (chosen, shares_last).hash(&mut digest.hasher);
             }
             layer.sinks.iter().for_each(|sinks| digest.floats(sinks));
-            let head_gains = layer.head_norms.iter().flat_map(|it| [&it.query, &it.key]);
+            let head_gains = layer
+                .head_norms
+                .iter()
+                .flat_map(|it| [&it.query, &it.key])
+                .chain(&layer.value_norm);
             for gains in head_gains.chain(&layer.attention_norm).chain(&layer.down_norm) {
                 digest.floats(gains);
             }
@@ -230,6 +276,47 @@ impl<I: Isa> PackedStage<I> {
             layer.window.hash(&mut digest.hasher);
         }
         digest.hasher.finish()
+    }
+}
+
+impl PackedLayer {
+    /// Adds to `rows` what its block or its experts make of them. `branch` is room of their size.
+    fn feed_forward<I: Isa>(
+        &self,
+        processor: &Processor<I>,
+        rows: &mut [f32],
+        (inputs, inner, room): (&mut Inputs, &mut Buffer, &mut ExpertsRoom),
+        branch: &mut [f32],
+    ) -> Result<(), DeviceError> {
+        let (shape, experts, width) = (&self.shape, &self.feed_forwards, self.shape.width);
+        let Some((router, chosen, shares_last)) = &self.router else {
+            experts[0].run(processor, shape, rows, (inputs, inner), branch)?;
+            processor.add_branch(shape, rows, branch, self.down_norm.as_deref());
+            return Ok(());
+        };
+        let logits = inner.take(rows.len() / width * experts.len());
+        processor.project(router, (rows, Some(shape.epsilon)), inputs, logits)?;
+        let routes = Routes::of(logits, experts.len(), *chosen, *shares_last);
+        let gathered = room.gathered.take(routes.visits.len() * width);
+        processor.gather(width, rows, &routes.visits, gathered);
+        let sums = room.sums.take(if self.beside.is_some() { 2 * rows.len() } else { 0 });
+        sums.fill(0.0);
+        let (sums, both) = sums.split_at_mut(sums.len() / 2);
+        for (expert, own) in routes.experts {
+            let input = &gathered[own.start * width..own.end * width];
+            let results = &mut branch[..input.len()];
+            experts[expert].run(processor, shape, input, (inputs, inner), results)?;
+            let to = if self.beside.is_some() { &mut *sums } else { &mut *rows };
+            // SAFETY: no row visits an expert twice.
+            unsafe { processor.add_weighted(to, &routes.visits[own], results) };
+        }
+        if let Some((block, [own, theirs])) = &self.beside {
+            block.run(processor, shape, rows, (inputs, inner), branch)?;
+            processor.add_branch(shape, both, branch, Some(own));
+            processor.add_branch(shape, both, sums, Some(theirs));
+            processor.add_branch(shape, rows, both, self.down_norm.as_deref());
+        }
+        Ok(())
     }
 }
 
@@ -243,7 +330,7 @@ impl PackedFeedForward {
         (inputs, inner): (&mut Inputs, &mut Buffer),
         results: &mut [f32],
     ) -> Result<(), DeviceError> {
-        let hidden = inner.take(rows.len() / shape.width * shape.hidden);
+        let hidden = inner.take(rows.len() / shape.width * self.down.layout.columns);
         processor.project(&self.gate_up, (rows, Some(shape.epsilon)), inputs, hidden)?;
         processor.project(&self.down, (hidden, None), inputs, results)?;
         require_unchanged(self.digest(), self.digest)
@@ -290,6 +377,12 @@ struct Digest {
 impl Digest {
     fn floats(&mut self, values: &[f32]) {
         self.hasher.update(bytemuck::cast_slice(values));
+    }
+
+    fn shape(&mut self, shape: &Shape) {
+        self.floats(&[shape.epsilon, shape.score_scale]);
+        (shape.width, shape.hidden, shape.heads, shape.kv_heads, shape.head_size)
+            .hash(&mut self.hasher);
     }
 
     fn weights(&mut self, weights: &Weights) {

@@ -30,7 +30,7 @@ impl Line {
 }
 
 /// After so many lines the factors repeat.
-pub const RUN_LINES_MAX: usize = 1024;
+pub const RUN_LINES_MAX: usize = 2048;
 
 /// For each line, the factors of its words' two halves. They are scattered, so that three flips seldom cancel either.
 static FACTORS: [i32; RUN_LINES_MAX + 3] = {

@@ -13,7 +13,9 @@ mod kernels;
 mod memory;
 mod processor;
 mod product;
+mod recurrence;
 mod shared;
+mod states;
 mod team;
 #[cfg(test)]
 mod tests;

@@ -10,7 +10,10 @@ use super::{
 };
 use crate::{
     BLOCK, Rotary, Rows, Shape, Visit,
-    definition::{scalar::tame, vector::normalise},
+    definition::{
+        scalar::{damped, tame},
+        vector::normalise,
+    },
     rows::{decode_blocks, encode_blocks},
 };
 
@@ -106,6 +109,39 @@ impl<I: Isa> Processor<I> {
                 }
                 for (value, added) in row.iter_mut().zip(branch) {
                     *value = tame(*value + *added);
+                }
+            },
+        );
+    }
+
+    /// [Damps](damped) the heads' `results`, which are rows of `width`, by their `gates`.
+    pub fn damp(&self, width: usize, results: &mut [f32], gates: &[f32], is_recurrent: bool) {
+        let results = Shared::new(results);
+        self.for_each_row(
+            gates.len() / width,
+            width,
+            #[inline(always)]
+            |row, _| {
+                // SAFETY: each row is one task's.
+                let results = unsafe { results.row(row, width) };
+                for (result, gate) in results.iter_mut().zip(&gates[row * width..]) {
+                    *result = damped(*result, *gate, is_recurrent);
+                }
+            },
+        );
+    }
+
+    /// Multiplies `rows` of `width` by `scale`.
+    pub fn scale(&self, width: usize, rows: &mut [f32], scale: f32) {
+        let (count, rows) = (rows.len() / width, Shared::new(rows));
+        self.for_each_row(
+            count,
+            width,
+            #[inline(always)]
+            |row, _| {
+                // SAFETY: each row is one task's.
+                for value in unsafe { rows.row(row, width) } {
+                    *value = tame(*value * scale);
                 }
             },
         );

@@ -11,11 +11,12 @@ use super::{
     kernels::{PackedLayer, PackedStage},
     memory::{LINE_BYTES, Line, Lines, RUN_LINES_MAX},
     processor::Processor,
+    states::{States, entry_parts},
     team::Team,
     weights::seal,
 };
 use crate::{
-    Chunk, DeviceError, HeadKernel, HeadNorms, Rows, Shape, StageKernel,
+    Chunk, DeviceError, HeadKernel, HeadNorms, Rows, Shape, Stage, StageKernel,
     conformance::{self, Mismatch},
     samples::{Samples, Storage},
 };
@@ -216,4 +217,55 @@ fn any_one_or_two_flipped_bits_in_weights_or_cache_are_an_error_at_their_next_us
     }
     #[cfg(target_arch = "aarch64")]
     super::isa::Neon::<true>::detect().into_iter().for_each(assert_flips_are_errors);
+}
+
+fn recurrent_stage(samples: &mut Samples) -> Stage {
+    let shape = Shape { width: 32, hidden: 32, ..small_shape_and_rows(samples, 1).0 };
+    let mut layer = samples.recurrent_layer(shape.clone());
+    layer.recurrence.as_mut().unwrap().rates = vec![0.0, -0.001, -0.01, -0.1];
+    Stage { layers: vec![layer], shape }
+}
+
+#[test]
+fn a_flipped_bit_in_a_state_an_entry_or_a_recurrences_weights_is_an_error() {
+    let mut samples = Samples::new(4);
+    let (stage, input) = (recurrent_stage(&mut samples), samples.plain_rows(32, 21));
+    for trial in 0..100 {
+        let mut kernel = processor(Portable).pack_stage(&stage, 1).unwrap();
+        kernel.run(&[Chunk { pages: &[0], position: 0, rows: 20 }], &input.slice(0..20)).unwrap();
+        let (choice, layer) = (samples.0.random::<u32>() as usize, &mut kernel.layers[0]);
+        let entry_words = entry_parts(&stage.shape).iter().sum::<usize>() + 1;
+        let entries = cast_slice_mut::<_, u32>(&mut kernel.states.entries);
+        let weights = layer.recurrence.as_mut().unwrap();
+        match trial % 6 {
+            0 => flip(&mut kernel.states.held[..32 * 32 / 16], choice),
+            1 => flip(&mut entries[12 * entry_words..20 * entry_words], choice),
+            2 => flip(&mut weights.taps[0], choice),
+            3 => flip(&mut weights.rates, choice),
+            4 => flip(&mut weights.gains, choice),
+            _ => flip(&mut layer.gate.as_mut().unwrap().multipliers, choice),
+        }
+        let result =
+            kernel.run(&[Chunk { pages: &[0], position: 20, rows: 1 }], &input.slice(20..21));
+        assert!(matches!(result, Err(DeviceError::Damaged(_))), "trial {trial} was not noticed");
+    }
+}
+
+#[test]
+fn few_rows_are_taken_in_again_after_guesses_a_fork_or_a_later_turn() {
+    let mut states = States::new(&recurrent_stage(&mut Samples::new(5)), 64).unwrap();
+    let mut repeated = |pages: &[u32], position, rows| {
+        let [plan] = states.plan(&[Chunk { pages, position, rows }])[..] else { unreachable!() };
+        position - plan.source.map_or(0, |(_, position)| position)
+    };
+    let own = Vec::from_iter(0..40);
+    assert!((0..2048).step_by(128).all(|position| repeated(&own, position, 128) <= 8));
+    let mut position = 2048;
+    for kept in (1..=9).cycle().take(90) {
+        assert!(repeated(&own, position, 9) <= 9, "at {position}");
+        position += kept;
+    }
+    let fork = Vec::from_iter((0..20).chain(40..50));
+    assert!(repeated(&fork, 20 * 64, 30) < 512 && repeated(&fork, 20 * 64 + 30, 1) <= 8);
+    assert!(repeated(&own, position, 1) <= 9 && repeated(&own, 2000, 5) < 512);
 }

@@ -6,6 +6,7 @@
 //! Invariant: every value that passes from one function to the next is [tame](scalar::tame).
 
 pub mod attention;
+pub mod recurrence;
 pub mod routing;
 pub mod scalar;
 pub mod vector;
@@ -15,11 +16,12 @@ use rayon::prelude::*;
 pub use self::vector::mixing_block;
 use self::{
     attention::{KeyAndValue, attend, query_or_key},
-    routing::route,
-    scalar::{gated, tame},
+    recurrence::recur_all,
+    routing::route_and_share,
+    scalar::{damped, gated, tame},
     vector::{Rounded, normalise, product, product_input, to_integers},
 };
-use crate::{FeedForward, Head, Layer, Precision, Projection, Router, Rows, Shape, Stage};
+use crate::{Beside, FeedForward, Head, Layer, Precision, Projection, Router, Rows, Shape, Stage};
 
 /// A value for each column, for each position.
 type Session = Vec<Vec<f32>>;
@@ -28,7 +30,10 @@ type Session = Vec<Vec<f32>>;
 pub fn run_stage(stage: &Stage, input: &Rows) -> Rows {
     let mut rows = decode(input);
     for layer in &stage.layers {
-        run_layer(&stage.shape, layer, &mut rows);
+        run_layer(stage.shape_of(layer), layer, &mut rows);
+        if let Some(scale) = layer.output_scale {
+            rows.iter_mut().flatten().for_each(|value| *value = tame(*value * scale));
+        }
     }
     Rows::encode(input.width, &rows.concat())
 }
@@ -44,26 +49,51 @@ fn decode(rows: &Rows) -> Session {
 
 fn run_layer(shape: &Shape, layer: &Layer, rows: &mut Session) {
     let projected = project(&layer.query_key_value, rows, Some(shape.epsilon));
-    let attended = attend_all(shape, layer, &projected);
+    let mut attended = match &layer.recurrence {
+        Some(recurrence) => recur_all(shape, recurrence, &projected),
+        None => attend_all(shape, layer, &projected),
+    };
+    if let Some(gate) = &layer.gate {
+        let gates = project(gate, rows, Some(shape.epsilon)).concat();
+        for (result, gate) in attended.iter_mut().flatten().zip(gates) {
+            *result = damped(*result, gate, layer.recurrence.is_some());
+        }
+    }
     let branch = project(&layer.attention_output, &attended, None);
     add_branch(rows, branch, layer.attention_norm.as_deref(), shape.epsilon);
 
-    if let Some(router) = &layer.router {
-        return add_experts(shape, router, &layer.feed_forwards, rows);
-    }
-    let branch = feed_forward(shape, &layer.feed_forwards[0], rows);
+    let branch = match (&layer.router, &layer.beside) {
+        (None, _) => feed_forward(shape, &layer.feed_forwards[0], rows),
+        (Some(router), None) => {
+            return add_experts(shape, router, &layer.feed_forwards, &rows.clone(), rows);
+        }
+        (Some(router), Some(Beside { block, norms: [own, theirs] })) => {
+            let [mut both, mut sums] = [(); 2].map(|()| vec![vec![0.0; shape.width]; rows.len()]);
+            add_experts(shape, router, &layer.feed_forwards, rows, &mut sums);
+            add_branch(&mut both, feed_forward(shape, block, rows), Some(own), shape.epsilon);
+            add_branch(&mut both, sums, Some(theirs), shape.epsilon);
+            both
+        }
+    };
     add_branch(rows, branch, layer.down_norm.as_deref(), shape.epsilon);
 }
 
-/// Adds to each row what its chosen experts make of it, in the order of their numbers.
-fn add_experts(shape: &Shape, router: &Router, experts: &[FeedForward], rows: &mut Session) {
+/// Adds to each of `sums` what its row's chosen experts make of that row, in the order of their numbers.
+fn add_experts(
+    shape: &Shape,
+    router: &Router,
+    experts: &[FeedForward],
+    rows: &Session,
+    sums: &mut Session,
+) {
     let logits = project(&router.projection, rows, Some(shape.epsilon));
-    rows.par_iter_mut().zip(logits).for_each(|(row, logits)| {
-        let (input, mut chosen) = (vec![row.clone()], route(&logits, router.chosen));
+    sums.par_iter_mut().zip(rows).zip(logits).for_each(|((sum, row), logits)| {
+        let input = vec![row.clone()];
+        let mut chosen = route_and_share(&logits, router.chosen, router.shares_last);
         chosen.sort_by_key(|(expert, _)| *expert);
         for (expert, weight) in chosen {
             let results = feed_forward(shape, &experts[expert], &input).concat();
-            for (value, result) in row.iter_mut().zip(results) {
+            for (value, result) in sum.iter_mut().zip(results) {
                 *value = tame(*value + result * weight);
             }
         }
@@ -72,7 +102,7 @@ fn add_experts(shape: &Shape, router: &Router, experts: &[FeedForward], rows: &m
 
 fn feed_forward(shape: &Shape, block: &FeedForward, rows: &Session) -> Session {
     let gate = |row: &Vec<f32>| {
-        let (gates, ups) = row.split_at(shape.hidden);
+        let (gates, ups) = row.split_at(row.len() / 2);
         gates.iter().zip(ups).map(|(gate, up)| gated(shape.activation, *gate, *up)).collect()
     };
     let hidden = project(&block.gate_up, rows, Some(shape.epsilon)).iter().map(gate).collect();
@@ -105,7 +135,9 @@ fn attend_all(shape: &Shape, layer: &Layer, projected: &Session) -> Session {
         let (key_heads, value_heads) = rest.split_at(shape.kv_heads);
         queries.push(query_heads.iter().map(|head| prepare(head, query_gains)).collect());
         for ((cache, key), value) in caches.iter_mut().zip(key_heads).zip(value_heads) {
-            let (key, value) = (prepare(key, key_gains), to_integers(value, Precision::OneByte));
+            let mut value = value.to_vec();
+            layer.value_norm.iter().for_each(|gains| normalise(&mut value, gains, shape.epsilon));
+            let (key, value) = (prepare(key, key_gains), to_integers(&value, Precision::OneByte));
             cache.push(KeyAndValue { key, value });
         }
     }

@@ -90,3 +90,25 @@ pub fn gated(activation: Activation, gate: f32, up: f32) -> f32 {
     };
     tame(gate * reciprocal(1.0 + exp2(gate * slope)) * up)
 }
+
+/// About `1 / (1 + exp(-x))`.
+#[inline(always)]
+pub fn sigmoid(x: f32) -> f32 {
+    reciprocal(1.0 + exp2(x * -LOG2_E))
+}
+
+/// About `ln(1 + exp(x))`, by the series of the inverse hyperbolic tangent. It is never negative.
+#[inline(always)]
+pub fn softplus(x: f32) -> f32 {
+    let small = exp2(x.abs() * -LOG2_E);
+    let ratio = small * reciprocal(2.0 + small);
+    let square = ratio * ratio;
+    let series = ((square * (2.0 / 7.0) + 0.4) * square + 2.0 / 3.0) * square + 2.0;
+    tame(x.max(0.0) + ratio * series)
+}
+
+/// A head's `result` after its `gate`: times the gate's sigmoid, and in a recurrence times the gate too.
+#[inline(always)]
+pub fn damped(result: f32, gate: f32, is_recurrent: bool) -> f32 {
+    if is_recurrent { gated(Activation::Silu, gate, result) } else { tame(sigmoid(gate) * result) }
+}

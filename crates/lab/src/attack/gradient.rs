@@ -127,7 +127,15 @@ impl<'a> Layer<'a> {
             Operator::Rotate => (self.turned(x, 1.0), Box::new(move |it| self.turned(it, -1.0))),
             Operator::Attend(chains) => self.attend(chains.map(|it| self.chain(it, x.clone()))),
             Operator::Gate(chains) => self.gate(chains.map(|it| self.chain(it, x.clone()))),
-            Operator::Experts(_) => panic!("this attack does not follow gradients through experts"),
+            Operator::Experts(_)
+            | Operator::Recur(_)
+            | Operator::Damp(_)
+            | Operator::Scale(_)
+            | Operator::Sum(_) => {
+                panic!(
+                    "this attack follows no gradients through a model that is served only in `exact`"
+                )
+            }
             Operator::Residual(branch) => {
                 let (y, back) = self.chain(branch, x.clone());
                 (sum(y, &x), Box::new(move |gradient| sum(back(gradient.clone()), &gradient)))

@@ -3,7 +3,7 @@
 use super::{
     family::Architecture,
     gguf::{Gguf, Metadata, Stored},
-    reference::{Exact, canonise, combine, mean_squares, project},
+    reference::{Exact, canonise, cap, combine, mean_squares, project},
 };
 use crate::{Matrix, ModelError};
 
@@ -68,6 +68,7 @@ impl Ends {
     /// A row's have the same bits on every processor, whatever rows come with it.
     pub fn logits(&self, y: &Matrix) -> Matrix {
         let mut logits = project(self.normalise(y).values(), &self.head, &mut Exact);
+        cap(&mut logits, self.architecture.logit_cap);
         canonise(&mut logits);
         Matrix::new(self.vocabulary(), logits).expect("whole rows")
     }

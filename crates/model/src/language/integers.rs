@@ -16,6 +16,7 @@ use super::{
     convert::{read_head, read_stage},
     family::Architecture,
     gguf::{Gguf, Metadata},
+    reference::cap,
 };
 use crate::{Matrix, ModelError};
 
@@ -90,7 +91,8 @@ impl IntegerEnds {
     pub fn logits(&self, y: &Matrix) -> Matrix {
         assert_eq!(y.width(), self.architecture.width, "the output must be as wide as the model");
         let rows = to_rows(y.width(), y.values());
-        let logits = self.head.lock().logits(&rows).unwrap_or_else(|error| panic!("{error}"));
+        let mut logits = self.head.lock().logits(&rows).unwrap_or_else(|error| panic!("{error}"));
+        cap(&mut logits, self.architecture.logit_cap);
         Matrix::new(logits.len() / y.rows(), logits).expect("whole rows")
     }
 }

@@ -21,17 +21,35 @@ pub enum Operator {
     Rotate,
     /// Makes queries, keys and values, in that order, and lets each query attend to the rows so far.
     Attend([Chain; 3]),
+    /// Makes queries, keys and values in one, then strengths, then steps, and takes each row through the heads'
+    /// states by the gated delta rule. Only the reference runs this and the next two.
+    Recur([Chain; 3]),
+    /// Multiplies the heads' results, which this chain gives, by the sigmoid of the product with `attn_gate`.
+    /// In a recurrence it multiplies them by that product too.
+    Damp(Chain),
+    /// Multiplies each row by this one number.
+    Scale(&'static str),
     /// Multiplies the model's activation of the first result by the second result.
     Gate([Chain; 2]),
     /// Sends each row through this chain with the weights of each expert that the router chooses for it,
     /// and adds up the weighted results. Only the reference runs it.
     Experts(Chain),
+    /// Adds up the results of both. Only the reference runs it.
+    Sum([Chain; 2]),
     /// Adds the result to the rows from which it was made.
     Residual(Chain),
 }
 
 /// The matrix that gives a logit for each expert.
 pub(super) const ROUTER: &str = "ffn_gate_inp";
+/// The matrix that gives a gate for each of the heads' results.
+pub(super) const HEAD_GATE: &str = "attn_gate";
+/// For each of a recurrence's queries, keys and values: the weights of its latest rows, the oldest first.
+pub(super) const TAPS: &str = "ssm_conv1d";
+/// For each of its heads, the logarithm of what a step of 1 leaves of the state.
+pub(super) const RATES: &str = "ssm_a";
+/// The gate's, the other and the last matrix of a block that runs beside a layer's experts.
+pub(super) const BESIDE: [&str; 3] = ["ffn_gate_dense", "ffn_up_dense", "ffn_down_dense"];
 /// For each head, the score of a further position whose value is zero.
 pub(super) const SINKS: &str = "attn_sinks";
 

@@ -25,8 +25,8 @@ pub(super) fn manifest(
 ) -> Result<Manifest, ModelError> {
     let (model, mut x) = usual_input(&open()?)?;
     let cuts = cut(model.layers.len(), stages)?;
-    if model.experts.is_some() {
-        let why = "it is a mixture of experts, which is served only in integers: use --weights w8";
+    if model.is_exact_only {
+        let why = "a model of its kind is served only in integers: use --weights w8";
         return Err(ModelError::Unsupported(why.into()));
     }
     let progress = Progress::new("Splitting the model", stages as u64);
@@ -67,10 +67,10 @@ pub(super) fn converted(
     let (mut parts, mut calibration, mut files) = (Vec::new(), Vec::new(), HashMap::new());
     let quality = convert::convert(whole, &cuts, options, built_in, |position, file| {
         if let Some(position) = position {
-            // No noise bound rests on a mixture's calibration, so its source will do, which takes no memory.
-            let layers = Layers::new(&match model.experts {
-                Some(_) => stage_of(whole, cuts[position].clone())?,
-                None => convert::ordinary(&file, Quantisation::Q8_0)?,
+            // No noise bound rests on the calibration of a model in `exact` alone, so its source will do.
+            let layers = Layers::new(&match model.is_exact_only {
+                true => stage_of(whole, cuts[position].clone())?,
+                false => convert::ordinary(&file, Quantisation::Q8_0)?,
             })?;
             let (usual, y) = calibrate(&layers, &x)?;
             calibration.push(usual.into());
@@ -105,8 +105,7 @@ fn cut(count: usize, stages: usize) -> Result<Vec<Range<usize>>, ModelError> {
 
 /// The manifest of `whole`, with no stages yet.
 fn bare_manifest(whole: &Gguf, model: Architecture, ends: Part) -> Manifest {
-    let is_exact_only = model.experts.is_some();
-    let Architecture { family, width, context_length, .. } = model;
+    let Architecture { family, width, context_length, is_exact_only, .. } = model;
     let name = whole.metadata.text("general.name").unwrap_or(&family).to_owned();
     let (stages, calibration) = Default::default();
     Manifest {

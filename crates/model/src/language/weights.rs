@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    family::Architecture,
+    family::{Architecture, Experts},
     gguf::{Gguf, Quantisation, Stored},
-    layer::{Chain, Operator, ROUTER, SINKS},
+    layer::{Chain, HEAD_GATE, Operator, RATES, ROUTER, SINKS, TAPS},
 };
 use crate::ModelError;
 
@@ -26,7 +26,7 @@ pub struct LayerWeights {
 struct Source<'a> {
     file: &'a Gguf,
     prefix: String,
-    /// The expert whose tensors are meant, and how many there are.
+    /// The expert whose tensors are meant, and how many a stack has.
     expert: Option<(usize, usize)>,
     taken: BTreeSet<String>,
 }
@@ -36,6 +36,7 @@ impl LayerWeights {
     pub(super) fn new(file: &Gguf, model: &Architecture, index: usize) -> Result<Self, ModelError> {
         let (prefix, mut weights) = (format!("blk.{index}."), Self::default());
         let mut from = Source { file, prefix, expert: None, taken: BTreeSet::new() };
+        let model = model.at(model.layers.start + index);
         weights.take(&mut from, model, model.layer, [model.width; 2])?;
         let mut own = file.tensors.keys().filter(|name| name.starts_with(&from.prefix));
         match own.find(|name| !from.taken.contains(*name)) {
@@ -84,18 +85,46 @@ impl LayerWeights {
                     }
                     width = queries;
                 }
-                Operator::Gate(chains) => {
-                    for chain in chains {
-                        self.take(from, model, chain, [width, model.hidden])?;
+                Operator::Recur(chains) => {
+                    let (channels, heads) = (2 * keys + queries, model.heads);
+                    for (chain, size) in chains.into_iter().zip([channels, heads, heads]) {
+                        self.take(from, model, chain, [width, size])?;
                     }
-                    width = model.hidden;
+                    let taps = model.taps.expect("its family has read them");
+                    self.vectors.insert(TAPS, from.take(TAPS, "weight", [channels, taps])?);
+                    self.vectors.insert(RATES, from.take(RATES, "weight", [1, heads])?);
+                    width = queries;
+                }
+                Operator::Damp(chain) => {
+                    self.take(from, model, chain, [width, queries])?;
+                    self.take(from, model, &[Operator::Product(HEAD_GATE)], [width, queries])?;
+                    width = queries;
+                }
+                Operator::Scale(name) => {
+                    _ = self.vectors.insert(name, from.take(name, "weight", [1, 1])?)
+                }
+                Operator::Gate(chains) => {
+                    let hidden = model
+                        .hidden_beside
+                        .filter(|_| from.expert.is_none())
+                        .unwrap_or(model.hidden);
+                    for chain in chains {
+                        self.take(from, model, chain, [width, hidden])?;
+                    }
+                    width = hidden;
+                }
+                Operator::Sum(chains) => {
+                    chains
+                        .into_iter()
+                        .try_for_each(|chain| self.take(from, model, chain, [width; 2]))?;
                 }
                 Operator::Experts(chain) => {
-                    let count = model.experts.expect("its family has read them").count;
+                    let experts @ Experts { count, .. } =
+                        model.experts.expect("its family has read them");
                     self.take(from, model, &[Operator::Product(ROUTER)], [width, count])?;
                     for number in 0..count {
                         let mut expert = Self::default();
-                        from.expert = Some((number, count));
+                        from.expert = Some((number, experts.offered()));
                         expert.take(from, model, chain, [width; 2])?;
                         self.experts.push(expert);
                     }
@@ -113,9 +142,10 @@ impl Source<'_> {
     /// experts', also which of how many is meant. Older files and safetensors have one for each expert.
     fn place(&self, name: &str, kind: &str) -> (String, Option<(usize, usize)>) {
         let name = format!("{}{name}", self.prefix);
+        let is_beyond_stack = self.expert.is_some_and(|(number, count)| number >= count);
         match self.expert.map(|(number, _)| format!("{name}.{number}.{kind}")) {
             None => (format!("{name}.{kind}"), None),
-            Some(own) if self.file.tensors.contains_key(&own) => (own, None),
+            Some(own) if self.file.tensors.contains_key(&own) || is_beyond_stack => (own, None),
             Some(_) => (format!("{name}_exps.{kind}"), self.expert),
         }
     }

@@ -18,12 +18,13 @@ use hearthmesh_model::{
     },
 };
 use hearthmesh_text::{Allowed, CallReader, Part, Text, Tool};
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::{converted, error, to};
+use crate::{converted, converted_in, error, to};
 
-const MIXTURES: [&str; 3] = ["mixtral", "qwen3-moe", "gpt-oss"];
-const OTHERS: [&str; 2] = ["mistral3", "smollm3"];
+const MIXTURES: [&str; 5] = ["mixtral", "gemma4-moe", "qwen3.5-moe", "qwen3-moe", "gpt-oss"];
+const OTHERS: [&str; 9] =
+    ["mistral3", "smollm3", "qwen3.5", "gemma3", "gemma4", "granite", "glm4", "phi3", "fp8"];
 
 #[derive(serde::Deserialize)]
 struct Recorded {
@@ -70,7 +71,7 @@ fn stacked(source: &Gguf) -> Gguf {
     let mut file = source.clone();
     for name in source.tensors.keys().filter_map(|name| name.strip_suffix(".0.weight")) {
         let each =
-            (0..).map_while(|expert| file.tensors.remove(&format!("{name}.{expert}.weight")));
+            (0..4).map_while(|expert| file.tensors.remove(&format!("{name}.{expert}.weight")));
         let each = Vec::from_iter(each);
         let values = Vec::from_iter(each.iter().flat_map(Stored::to_f32));
         put(&mut file, &format!("{name}_exps.weight"), &values, each[0].width());
@@ -96,6 +97,12 @@ fn the_tokens_and_the_reference_match_transformers() {
                 let step = layers.forward(&x.slice(rows.clone()), &mut cache, &mut Exact);
                 assert_eq!(step, y.slice(rows), "{name}");
             }
+            cache.truncate(7);
+            assert_eq!(
+                layers.forward(&x.slice(7..9), &mut cache, &mut Exact),
+                y.slice(7..9),
+                "{name}"
+            );
         }
     }
 }
@@ -129,14 +136,16 @@ fn a_scale_beside_a_matrix_multiplies_it_or_each_experts_part() {
 fn the_integers_lie_near_transformers() {
     for name in MIXTURES.into_iter().chain(OTHERS) {
         let (source, recorded) = open(name);
-        for (weights, most) in [(Weights::W8, 0.04), (Weights::W4, 0.25)] {
-            let (files, quality) = converted(&source, &to(weights)).unwrap();
-            let embedding = read_embedding(&files[2]).unwrap();
+        for (weights, most_per_layer) in [(Weights::W8, 0.02), (Weights::W4, 0.125)] {
+            let stages =
+                Vec::from_iter(Architecture::of(&source).unwrap().layers.map(|it| it..it + 1));
+            let (files, quality) = converted_in(&source, &stages, &to(weights)).unwrap();
+            let embedding = read_embedding(files.last().unwrap()).unwrap();
             let mut rows = Rows::new(embedding.width);
             for token in recorded.tokens.iter().map(|token| *token as usize) {
                 rows.append(&embedding.slice(token..token + 1));
             }
-            for file in &files[..2] {
+            for file in &files[..files.len() - 1] {
                 let input = Matrix::new(rows.width, rows.decode()).unwrap();
                 rows = definition::run_stage(&read_stage(file).unwrap(), &rows);
                 let floats = Layers::new(&ordinary(file, Quantisation::F32).unwrap()).unwrap();
@@ -150,11 +159,14 @@ fn the_integers_lie_near_transformers() {
                     right.rows()
                 );
             }
-            let errors =
-                recorded.errors(&definition::logits(&read_head(&files[2]).unwrap(), &rows));
+            let mut logits = definition::logits(&read_head(files.last().unwrap()).unwrap(), &rows);
+            if let Some(cap) = Architecture::of(&source).unwrap().logit_cap {
+                logits.iter_mut().for_each(|it| *it = cap * (*it / cap).tanh());
+            }
+            let errors = recorded.errors(&logits);
             let median = errors[errors.len() / 2];
             println!("{name}, {weights}: usually off by {median} nats; {quality}");
-            assert!(median < most, "{name}, {weights}");
+            assert!(median < most_per_layer * stages.len() as f32, "{name}, {weights}");
         }
     }
 }
@@ -215,6 +227,90 @@ fn files_that_wait_on_a_disk_are_the_same_and_leave_nothing_behind() {
 #[test]
 fn mistral_3_ends_its_context_where_it_would_scale_queries() {
     assert_eq!(Architecture::of(&open("mistral3").0).unwrap().context_length, 256);
+}
+
+#[test]
+fn so_does_phi_where_it_would_turn_by_other_frequencies() {
+    for file in [open("phi3").0, from_llama_cpp("phi3").unwrap()] {
+        let model = Architecture::of(&file).unwrap();
+        assert_eq!((model.context_length, model.published_context), (256, 1024));
+    }
+}
+
+#[test]
+fn a_file_that_has_been_opened_and_saved_opens_as_it_was() {
+    for file in MIXTURES.into_iter().chain(OTHERS).filter_map(from_llama_cpp) {
+        let (saved, bytes) = (tempfile::NamedTempFile::new().unwrap(), crate::bytes_of(&file));
+        fs::write(&saved, &bytes).unwrap();
+        assert!(crate::bytes_of(&Gguf::open(saved.path()).unwrap()) == bytes);
+    }
+}
+
+#[test]
+fn the_small_gemmas_whose_layers_depend_on_others_are_refused_by_name() {
+    for key in ["gemma4.embedding_length_per_layer_input", "gemma4.attention.shared_kv_layers"] {
+        let mut file = open("gemma4").0;
+        file.metadata.set_integer(key, 2);
+        assert!(Architecture::of(&file).unwrap_err().to_string().contains(key));
+    }
+}
+
+#[test]
+fn no_size_that_a_file_claims_causes_a_panic() {
+    let (saved, mut refused) = (tempfile::NamedTempFile::new().unwrap(), 0);
+    for name in MIXTURES.into_iter().chain(OTHERS) {
+        let Ok(bytes) = fs::read(folder_of(&format!("{name}.gguf"))) else { continue };
+        let sound = Gguf::parse(bytes.into()).unwrap();
+        let keys = sound
+            .metadata
+            .keys()
+            .filter(|it| !it.starts_with("general.") && !it.starts_with("tokenizer."));
+        for (key, size) in keys
+            .flat_map(|key| [0, 1, 3, 64, (1 << 24) - 1, u32::MAX as usize].map(|size| (key, size)))
+        {
+            let mut file = sound.clone();
+            file.metadata.set_integer(key, size);
+            fs::write(&saved, crate::bytes_of(&file)).unwrap();
+            let x = |it: &Gguf| Ends::new(it.clone()).map(|ends| ends.embed(&[5, 6]));
+            let y =
+                Gguf::open(saved.path()).and_then(|it| Ok(Layers::new(&it)?.reference(&x(&it)?)));
+            refused += usize::from(y.is_err());
+        }
+    }
+    assert!(refused > 400, "{refused}");
+}
+
+#[test]
+fn no_setting_of_a_folder_causes_a_panic() {
+    let (folder, mut refused) = (tempfile::tempdir().unwrap(), 0);
+    for name in MIXTURES.into_iter().chain(OTHERS) {
+        for file in fs::read_dir(folder_of(name)).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+        }
+        let path = folder.path().join("config.json");
+        let sound: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        let part = if sound["text_config"].is_object() { "/text_config" } else { "" };
+        for key in sound
+            .pointer(part)
+            .unwrap()
+            .as_object()
+            .unwrap()
+            .keys()
+            .filter(|it| *it != "vocab_size")
+        {
+            for value in
+                [json!(0), json!(3), json!(u32::MAX), json!([]), json!({"full_attention": {}})]
+            {
+                let mut config = sound.clone();
+                config.pointer_mut(part).unwrap()[key] = value;
+                fs::write(&path, config.to_string()).unwrap();
+                refused += usize::from(
+                    open_hub_folder(folder.path()).and_then(|it| Layers::new(&it)).is_err(),
+                );
+            }
+        }
+    }
+    assert!(refused > 800, "{refused}");
 }
 
 #[test]

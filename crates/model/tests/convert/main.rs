@@ -96,17 +96,20 @@ fn bytes_of(file: &Gguf) -> Vec<u8> {
 
 /// Two stages and the ends, as they are read from a disk.
 fn converted(source: &Gguf, options: &Options) -> Result<(Vec<Gguf>, Quality), ModelError> {
-    let (mut files, layers) = (Vec::new(), Architecture::of(source)?.layers.len());
-    let quality = convert(
-        source,
-        &[0..layers / 2, layers / 2..layers],
-        options,
-        hearthmesh_text::sessions,
-        |_, file| {
-            files.push(Gguf::parse(bytes_of(&file).into())?);
-            Ok(())
-        },
-    )?;
+    let layers = Architecture::of(source)?.layers.len();
+    converted_in(source, &[0..layers / 2, layers / 2..layers], options)
+}
+
+fn converted_in(
+    source: &Gguf,
+    stages: &[std::ops::Range<usize>],
+    options: &Options,
+) -> Result<(Vec<Gguf>, Quality), ModelError> {
+    let mut files = Vec::new();
+    let quality = convert(source, stages, options, hearthmesh_text::sessions, |_, file| {
+        files.push(Gguf::parse(bytes_of(&file).into())?);
+        Ok(())
+    })?;
     Ok((files, quality))
 }
 

@@ -105,15 +105,21 @@ def gemma3() -> Family:
     return Family(transformers.Gemma3ForConditionalGeneration(config), of_gemma(), None, gain=0)
 
 
-def gemma4() -> Family:
+def gemma4(has_experts: bool) -> Family:
+    """The dense one is of the kind that has no towers for pictures and sound."""
     text = USUAL | {"num_hidden_layers": 4, "layer_types": ["sliding_attention", "full_attention"] * 2}
-    text |= {"sliding_window": 9, "hidden_size_per_layer_input": 0, "attention_k_eq_v": True}
+    text |= {"sliding_window": 9, "attention_k_eq_v": True, "num_kv_shared_layers": 0}
     text |= {"final_logit_softcapping": 3.0, "use_bidirectional_attention": "vision"}
     keys = {"global_head_dim": 32, "num_global_key_value_heads": 1}
-    model = transformers.Gemma4ForConditionalGeneration(transformers.Gemma4Config(text_config=text | keys))
+    if has_experts:
+        text |= {"hidden_size_per_layer_input": 0, "enable_moe_block": True, "intermediate_size": 64}
+        text |= {"num_experts": 4, "top_k_experts": 2, "moe_intermediate_size": 32}
+    name = "Gemma4" if has_experts else "Gemma4Unified"
+    config = getattr(transformers, f"{name}Config")(text_config=text | keys)
+    model = getattr(transformers, f"{name}ForConditionalGeneration")(config)
     for layer in model.model.language_model.layers:
         layer.layer_scalar.uniform_(0.4, 1.2)
-    return Family(model, of_gemma(), "gemma4", keys)
+    return Family(model, of_gemma(), "gemma4", keys if has_experts else {})
 
 
 def granite() -> Family:
@@ -167,11 +173,15 @@ def write(folder: Path, family: Family) -> None:
         if "norm" in name:
             weights.normal_(1 if "linear_attn" in name else family.gain, 0.2)
             # Gemma 4 leaves it to these gains to keep its scores small.
-            weights *= 0.25 if folder.name == "gemma4" and "k_norm" in name else 1
+            weights *= 0.25 if folder.name.startswith("gemma4") and "k_norm" in name else 1
+        elif name.endswith("scale"):
+            weights.normal_(1 if "expert" in name else 6, 0.3)
         elif name.endswith("A_log"):
             weights.copy_(torch.tensor([-4.0, -1.0, 0.5, -2.5]))
         else:
             weights.normal_(0, weights.shape[-1] ** -0.5 if weights.dim() > 1 else 0.2)
+            # At full size, three random recurrences in a row multiply any error of rounding several times.
+            weights *= 0.25 if "linear_attn.out_proj" in name else 1
     shutil.rmtree(folder, ignore_errors=True)
     family.model.bfloat16().save_pretrained(folder)
     # A fresh load, since the cast has rounded the rotation's frequencies too.
@@ -181,7 +191,8 @@ def write(folder: Path, family: Family) -> None:
     save_file(tensors, folder / "model.safetensors")
     config = json.loads((folder / "config.json").read_text())
     config.get("text_config", config).update(family.keys)
-    config.get("text_config", config).pop("per_layer_config", None)
+    if "global_head_dim" in family.keys:
+        del config["text_config"]["per_layer_config"]
     (folder / "config.json").write_text(json.dumps(config, indent=2, sort_keys=True) + "\n")
     (folder / "generation_config.json").unlink()
     settings = {"eos_token": "</s>", "chat_template": CHATS, "tokenizer_class": "PreTrainedTokenizerFast"}
@@ -209,7 +220,8 @@ def main(llama_cpp: str, *names: str) -> None:
     sys.path[:0] = [llama_cpp, f"{llama_cpp}/gguf-py"]
     torch.set_grad_enabled(False)
     makers: dict[str, Callable[[], Family]] = {"qwen3.5": lambda: qwen3_5(False), "qwen3.5-moe": lambda: qwen3_5(True)}
-    makers |= {it.__name__: it for it in [smollm3, gemma3, gemma4, granite, glm4, phi3, fp8]}
+    makers |= {it.__name__: it for it in [smollm3, gemma3, granite, glm4, phi3, fp8]}
+    makers |= {"gemma4": lambda: gemma4(False), "gemma4-moe": lambda: gemma4(True)}
     for name in names or makers:
         torch.manual_seed(1)
         folder, family = HERE / "families" / name, makers[name]()

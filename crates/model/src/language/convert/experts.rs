@@ -21,8 +21,11 @@ impl Margins {
     /// From each row's `logits`.
     pub fn of(logits: &[f32], experts: Experts) -> Self {
         let of_row = |logits: &[f32]| {
+            let (logits, shared) = logits.split_at(experts.offered());
             let last = logits[ranked(logits)[experts.chosen - 1]];
-            Vec::from_iter(logits.iter().map(|logit| logit - last))
+            Vec::from_iter(
+                logits.iter().map(|logit| logit - last).chain(shared.iter().map(|_| 0.0)),
+            )
         };
         Self {
             experts: experts.count,

@@ -1,6 +1,6 @@
 //! A converted model's files: GGUF, one for each stage and one for the ends.
 //!
-//! Each keeps the source's metadata, its sinks and the gains of its norms. In place of matrices it has
+//! Each keeps the source's metadata, and small tensors such as the gains of its norms. In place of matrices it has
 //! projections, such as `blk.0.qkv` or an expert's `blk.0.down.7`, and each of those is these tensors:
 //!
 //! | after the name | what it is |
@@ -17,17 +17,17 @@ use std::{collections::BTreeSet, f32::consts::LOG2_E};
 
 use bytemuck::cast_vec;
 use hearthmesh_exact::{
-    self as exact, BLOCK, FeedForward, GROUP, Group, Head, HeadNorms, InvalidWeights, Layer,
-    Matrix, Precision, Projection, Rotary, Router, Rows, Shape, Stage, Values,
+    BLOCK, Beside, FeedForward, GROUP, Group, Head, HeadNorms, InvalidWeights, Layer, Matrix,
+    Precision, Projection, Recurrence, Rotary, Router, Rows, Stage, Values,
 };
 
 use super::{Weights, projection::tamed};
 use crate::{
     ModelError,
     language::{
-        Activation, Architecture, Chain, Gguf, Operator, Quantisation, Stored,
-        family::ROTARY_FACTORS,
-        layer::{ROUTER, SINKS},
+        Architecture, Chain, Gguf, Operator, Quantisation, Stored,
+        family::{Experts, ROTARY_FACTORS},
+        layer::{BESIDE, HEAD_GATE, RATES, ROUTER, SINKS, TAPS},
     },
 };
 
@@ -59,17 +59,52 @@ impl Fused {
     /// In the order in which a layer uses them.
     pub fn all(model: &Architecture) -> impl Iterator<Item = Self> {
         let feed_forwards = Self::feed_forwards(model).flatten();
-        Self::attention(model).into_iter().chain(Self::router(model)).chain(feed_forwards)
+        Self::attention(model)
+            .into_iter()
+            .chain(Self::gate(model))
+            .chain(Self::beside(model).into_iter().flatten())
+            .chain(Self::router(model))
+            .chain(feed_forwards)
     }
 
     fn attention(model: &Architecture) -> [Self; 2] {
         let [queries, keys] = [model.heads, model.kv_heads].map(|heads| heads * model.head_size);
-        let qkv = vec![("attn_q", queries), ("attn_k", keys), ("attn_v", keys)];
+        let qkv = match model.taps {
+            Some(_) => vec![
+                ("attn_qkv", 2 * keys + queries),
+                ("ssm_beta", model.heads),
+                ("ssm_alpha", model.heads),
+            ],
+            None => vec![("attn_q", queries), ("attn_k", keys), ("attn_v", keys)],
+        };
         let output = vec![("attn_output", model.width)];
         [
             Self { name: "qkv", expert: None, parts: qkv, columns: model.width },
             Self { name: "output", expert: None, parts: output, columns: queries },
         ]
+    }
+
+    fn gate(model: &Architecture) -> Option<Self> {
+        let parts = vec![(HEAD_GATE, model.heads * model.head_size)];
+        names(model.layer, HEAD_GATE).then_some(Self {
+            name: "gate",
+            expert: None,
+            parts,
+            columns: model.width,
+        })
+    }
+
+    fn beside(model: &Architecture) -> Option<[Self; 2]> {
+        let (hidden, width, [gate, up, down]) = (model.hidden_beside?, model.width, BESIDE);
+        Some([
+            Self {
+                name: "gate_up",
+                expert: None,
+                parts: vec![(gate, hidden), (up, hidden)],
+                columns: width,
+            },
+            Self { name: "down", expert: None, parts: vec![(down, width)], columns: hidden },
+        ])
     }
 
     fn router(model: &Architecture) -> Option<Self> {
@@ -125,7 +160,9 @@ pub(super) fn begin(original: &Gguf, weights: Weights) -> Gguf {
 
 /// Whether a tensor has the same name and meaning in both kinds of file.
 pub(super) fn is_kept(name: &str) -> bool {
-    name.ends_with("_norm.weight") || name.ends_with("_sinks.weight") || name == ROTARY_FACTORS
+    let is_small =
+        |stem: &str| ["_norm", "_scale", SINKS, TAPS, RATES].iter().any(|it| stem.ends_with(it));
+    name.strip_suffix(".weight").is_some_and(is_small) || name == ROTARY_FACTORS
 }
 
 pub(super) fn put_vector(file: &mut Gguf, name: String, values: &[f32]) {
@@ -164,22 +201,8 @@ pub(super) fn put_embedding(file: &mut Gguf, rows: &Rows) {
 pub fn read_stage(file: &Gguf) -> Result<Stage, ModelError> {
     let mut reader = Reader::new(file)?;
     let model = reader.model.clone();
-    let shape = Shape {
-        width: model.width,
-        hidden: model.hidden,
-        heads: model.heads,
-        kv_heads: model.kv_heads,
-        head_size: model.head_size,
-        epsilon: model.epsilon,
-        score_scale: Shape::score_scale_for(model.attention_scale, model.head_size),
-        activation: match model.activation {
-            Activation::Silu => exact::Activation::Silu,
-            Activation::Gelu => exact::Activation::Gelu,
-            Activation::Clamped => exact::Activation::Clamped,
-        },
-    };
     let layers = (0..model.layers.len()).map(|index| reader.layer(index));
-    let stage = Stage { shape, layers: layers.collect::<Result<_, _>>()? };
+    let stage = Stage { shape: model.shape(), layers: layers.collect::<Result<_, _>>()? };
     reader.refuse_the_rest(&[])?;
     stage.check().map_err(invalid)?;
     Ok(stage)
@@ -275,7 +298,8 @@ impl<'a> Reader<'a> {
     }
 
     fn layer(&mut self, index: usize) -> Result<Layer, ModelError> {
-        let model = self.model.clone();
+        let number = self.model.layers.start + index;
+        let model = self.model.at(number).clone();
         let name = |vector: &str| format!("blk.{index}.{vector}.weight");
         let mut take = |fused: Fused, norm: Option<&str>| {
             let projection = self.projection(&fused.name_in(index), fused.rows(), fused.columns)?;
@@ -287,24 +311,40 @@ impl<'a> Reader<'a> {
         let ([qkv, output], second_norm) = (Fused::attention(&model), model.feed_forward_norm());
         let (query_key_value, attention_output) =
             (take(qkv, Some("attn_norm"))?, take(output, None)?);
+        let gate = Fused::gate(&model).map(|it| take(it, Some("attn_norm"))).transpose()?;
         let router = Fused::router(&model).map(|it| take(it, Some(second_norm))).transpose()?;
-        let mut feed_forwards = Vec::new();
-        for [gate_up, down] in Fused::feed_forwards(&model) {
-            let gate_up = take(gate_up, Some(second_norm))?;
-            feed_forwards.push(FeedForward { gate_up, down: take(down, None)? });
-        }
+        let mut block = |[gate_up, down]: [Fused; 2], norm| {
+            Ok::<_, ModelError>(FeedForward {
+                gate_up: take(gate_up, Some(norm))?,
+                down: take(down, None)?,
+            })
+        };
+        let beside = Fused::beside(&model).map(|it| block(it, "ffn_norm")).transpose()?;
+        let feed_forwards = Fused::feed_forwards(&model)
+            .map(|it| block(it, second_norm))
+            .collect::<Result<_, _>>()?;
 
         let sinks = model.has_sinks.then(|| self.vector(&name(SINKS), model.heads)).transpose()?;
+        let recurrence = model.taps.map(|span| self.recurrence(&model, span, name)).transpose()?;
+        let shape = Some(model.shape()).filter(|it| *it != self.model.shape());
         let mut optional = |norm: &str, size| {
             // gpt-oss gives its second norm the name that Gemma has for the one after attention.
-            let is_there = has_norm(model.layer, norm) && norm != second_norm;
+            let is_there = names(model.layer, norm) && norm != second_norm;
             is_there.then(|| self.vector(&name(norm), size).map(tamed)).transpose()
         };
         let query = optional("attn_q_norm", model.head_size)?;
         let key = optional("attn_k_norm", model.head_size)?;
-        let attention = model.attention(model.layers.start + index);
-        let chosen = model.experts.unwrap_or_default().chosen;
+        let attention = model.attention(number);
+        let Experts { chosen, shares_last, .. } = model.experts.unwrap_or_default();
+        let norms = optional("post_dense_norm", model.width)?
+            .zip(optional("post_experts_norm", model.width)?);
         Ok(Layer {
+            beside: beside.zip(norms).map(|(block, norms)| Beside { block, norms: norms.into() }),
+            shape,
+            recurrence,
+            gate,
+            value_norm: optional("attn_v_norm", model.head_size)?,
+            output_scale: optional("layer_output_scale", 1)?.map(|it| it[0]),
             head_norms: query.zip(key).map(|(query, key)| HeadNorms { query, key }),
             attention_norm: optional("post_attention_norm", model.width)?,
             down_norm: optional("post_ffw_norm", model.width)?,
@@ -313,8 +353,24 @@ impl<'a> Reader<'a> {
             window: attention.window,
             sinks: sinks.map(|sinks| tamed(sinks.into_iter().map(|sink| sink * LOG2_E))),
             attention_output,
-            router: router.map(|projection| Router { projection, chosen }),
+            router: router.map(|projection| Router { projection, chosen, shares_last }),
             feed_forwards,
+        })
+    }
+
+    fn recurrence(
+        &mut self,
+        model: &Architecture,
+        span: usize,
+        name: impl Fn(&str) -> String,
+    ) -> Result<Recurrence, ModelError> {
+        self.taken.insert(name(TAPS));
+        let taps = self.file.tensor(&name(TAPS), model.shape().channels(), span)?.to_f32();
+        let rates = self.vector(&name(RATES), model.heads)?;
+        Ok(Recurrence {
+            taps: (0..span).map(|at| tamed(taps.iter().copied().skip(at).step_by(span))).collect(),
+            rates: tamed(rates.into_iter().map(|rate| rate * LOG2_E)),
+            gains: tamed(self.vector(&name("ssm_norm"), model.head_size)?),
         })
     }
 
@@ -345,12 +401,16 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn has_norm(chain: Chain, norm: &str) -> bool {
+/// Whether `chain` has that norm, scale or gate.
+fn names(chain: Chain, wanted: &str) -> bool {
     chain.iter().any(|operator| match operator {
-        Operator::Norm(name) | Operator::HeadNorm(name) => *name == norm,
-        Operator::Attend(chains) => chains.iter().any(|chain| has_norm(chain, norm)),
-        Operator::Gate(chains) => chains.iter().any(|chain| has_norm(chain, norm)),
-        Operator::Residual(chain) | Operator::Experts(chain) => has_norm(chain, norm),
+        Operator::Norm(name) | Operator::HeadNorm(name) | Operator::Scale(name) => *name == wanted,
+        Operator::Attend(chains) | Operator::Recur(chains) => {
+            chains.iter().any(|it| names(it, wanted))
+        }
+        Operator::Gate(chains) | Operator::Sum(chains) => chains.iter().any(|it| names(it, wanted)),
+        Operator::Damp(chain) => wanted == HEAD_GATE || names(chain, wanted),
+        Operator::Residual(chain) | Operator::Experts(chain) => names(chain, wanted),
         Operator::Product(_) | Operator::Rotate => false,
     })
 }

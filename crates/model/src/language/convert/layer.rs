@@ -1,6 +1,6 @@
 //! One layer's matrices become its projections.
 
-use hearthmesh_exact::{Precision, Projection};
+use hearthmesh_exact::{Precision, Projection, definition::scalar::tame};
 
 use super::{
     Options, Technique, Weights,
@@ -12,13 +12,15 @@ use super::{
 use crate::{
     ModelError,
     language::{
-        Architecture, Gguf, LayerWeights, Layers, Operator, Pairing,
-        layer::{GATE, ROUTER},
+        Architecture, Gguf, LayerWeights, Layers, Operator, Pairing, Quantisation, Stored,
+        layer::{GATE, ROUTER, TAPS},
     },
 };
 
 /// No query or key is scaled by more than this, either way.
 const BALANCE_MAX: f32 = 16.0;
+/// A channel whose taps are shorter counts for nothing.
+const TAPS_LENGTH_MIN: f32 = 1e-6;
 
 /// How a head's values are arranged.
 #[derive(Clone, Copy)]
@@ -39,6 +41,7 @@ pub(super) fn convert(
     index: usize,
 ) -> Result<(), ModelError> {
     let (model, weights) = (source.architecture(), &source.layers[0]);
+    let model = model.at(model.layers.start);
     let convert = |fused: &Fused, inputs: &Inputs| {
         let weights = fused.expert.map_or(weights, |number| &weights.experts[number]);
         let (mut values, mut biases) = (Vec::new(), Vec::new());
@@ -62,10 +65,18 @@ pub(super) fn convert(
     };
     for fused in Fused::all(model).take_while(|it| it.expert.is_none()) {
         let mut projection = convert(&fused, &seen.inputs[fused.parts[0].0])?;
-        if fused.name == "qkv" && options.uses(Technique::Balance) {
-            balance(model, weights, seen, &mut projection, |name, gains| {
-                file::put_vector(to, format!("blk.{index}.{name}.weight"), gains);
-            });
+        let mut put = |name: &str, values: &[f32], width| {
+            let stored = Stored::quantise(values, width, Quantisation::F32);
+            to.tensors.insert(format!("blk.{index}.{name}.weight"), stored);
+        };
+        match model.taps {
+            _ if fused.name != "qkv" || !options.uses(Technique::Balance) => {}
+            Some(span) => {
+                put(TAPS, &even_taps(weights.vectors[TAPS].to_f32(), span, &mut projection), span)
+            }
+            None => balance(model, weights, seen, &mut projection, |name, gains| {
+                put(name, gains, gains.len())
+            }),
         }
         file::put_projection(to, &fused.name_in(index), projection);
     }
@@ -108,6 +119,19 @@ pub(super) fn reorder_pairs(
             head[to * width..][..width].copy_from_slice(&before[from * width..][..width]);
         }
     }
+}
+
+/// Brings each channel's `span` of `taps` to length 1, and has the `projection` make up for that. A recurrence
+/// caches its channels in bytes before their convolution, and so each is rounded as finely as it then counts.
+fn even_taps(mut taps: Vec<f32>, span: usize, projection: &mut Projection) -> Vec<f32> {
+    for (channel, taps) in taps.chunks_mut(span).enumerate() {
+        let length = taps.iter().map(|tap| tap * tap).sum::<f32>().sqrt().max(TAPS_LENGTH_MIN);
+        taps.iter_mut().for_each(|tap| *tap /= length);
+        for values in [&mut projection.matrix.scales].into_iter().chain(&mut projection.biases) {
+            values[channel] = tame(values[channel] * length);
+        }
+    }
+    taps
 }
 
 /// Shrinks the pairs in which keys are large beside their queries, and grows the queries' alike. No score

@@ -147,23 +147,30 @@ pub fn convert(
 
 /// Whether its sizes are ones that the integer arithmetic can compute.
 pub fn has_integer_shape(model: &Architecture) -> bool {
-    widths(model).iter().all(|it| it.is_multiple_of(BLOCK)) && model.head_size.is_multiple_of(16)
+    model.kinds().all(fits)
+}
+
+/// The same for one kind of layer.
+fn fits(model: &Architecture) -> bool {
+    let unit = if model.taps.is_some() { BLOCK } else { 16 };
+    widths(model).iter().all(|it| it.is_multiple_of(BLOCK)) && model.head_size.is_multiple_of(unit)
 }
 
 /// Of the rows that its matrices are given.
-fn widths(model: &Architecture) -> [usize; 3] {
+fn widths(model: &Architecture) -> Vec<usize> {
     [model.width, model.hidden, model.heads * model.head_size]
+        .into_iter()
+        .chain(model.hidden_beside)
+        .collect()
 }
 
 /// Refuses at once what [`read_stage`] would refuse only after the first stage's work.
 fn check_shape(model: &Architecture) -> Result<(), ModelError> {
-    if has_integer_shape(model) {
-        return Ok(());
-    }
+    let Some(model) = model.kinds().find(|it| !fits(it)) else { return Ok(()) };
     let widths = widths(model);
     Err(ModelError::Unsupported(format!(
         "it has rows of {widths:?} values and heads of {}, and the integer arithmetic needs \
-         multiples of {BLOCK} and of 16",
+         multiples of {BLOCK} and of 16, or in a recurrence of {BLOCK}",
         model.head_size
     )))
 }

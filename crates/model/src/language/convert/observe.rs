@@ -6,13 +6,18 @@ use rayon::prelude::*;
 
 use crate::{
     Matrix,
-    language::{Cache, Exact, Layers, Machine, Op, layer::ROUTER, reference::mean_squares},
+    language::{
+        Cache, Exact, Layers, Machine, Op,
+        layer::{BESIDE, HEAD_GATE, ROUTER},
+        reference::mean_squares,
+    },
 };
 
 /// The first matrix of each projection. The others are given the same rows.
-const WATCHED: [&str; 4] = ["attn_q", "attn_output", "ffn_gate", "ffn_down"];
+const WATCHED: [&str; 6] = ["attn_q", "attn_qkv", HEAD_GATE, "attn_output", "ffn_gate", "ffn_down"];
 /// What experts are given is [worked out](super::experts) from what their router was.
-const WATCHED_WITH_EXPERTS: [&str; 3] = ["attn_q", "attn_output", ROUTER];
+const WATCHED_WITH_EXPERTS: [&str; 7] =
+    ["attn_q", "attn_qkv", HEAD_GATE, "attn_output", ROUTER, BESIDE[0], BESIDE[2]];
 
 /// The rows that a matrix was multiplied with.
 pub(super) struct Inputs {

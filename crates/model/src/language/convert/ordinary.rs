@@ -41,7 +41,8 @@ pub fn ordinary(converted: &Gguf, quantisation: Quantisation) -> Result<Gguf, Mo
     }
     read_stage(converted)?;
     for index in 0..model.layers.len() {
-        for fused in Fused::all(&model) {
+        let model = model.at(model.layers.start + index);
+        for fused in Fused::all(model) {
             let name = fused.name_in(index);
             let projection = reader.projection(&name, fused.rows(), fused.columns)?;
             let (mut values, mut biases) = (matrix_of(&projection), projection.biases);
@@ -49,10 +50,10 @@ pub fn ordinary(converted: &Gguf, quantisation: Quantisation) -> Result<Gguf, Mo
             for (part, rows) in fused.parts.iter().copied() {
                 let name = fused.part_in(index, part);
                 let values = &mut values[first * fused.columns..][..rows * fused.columns];
-                reorder_pairs(&model, part, values, rows, Order::Source);
+                reorder_pairs(model, part, values, rows, Order::Source);
                 put_matrix(&mut result, &name, values, fused.columns);
                 if let Some(biases) = biases.as_mut().map(|it| &mut it[first..][..rows]) {
-                    reorder_pairs(&model, part, biases, rows, Order::Source);
+                    reorder_pairs(model, part, biases, rows, Order::Source);
                     file::put_vector(&mut result, format!("{name}.bias"), biases);
                 }
                 first += rows;

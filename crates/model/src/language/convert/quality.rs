@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use super::Weights;
 use crate::{
     Matrix, ModelError,
-    language::{Ends, Layers},
+    language::{Ends, Layers, reference::cap},
 };
 
 /// Rows whose logits are in memory at once.
@@ -110,7 +110,8 @@ impl Trial {
             for first in (0..floats.rows()).step_by(LOGIT_ROWS) {
                 let rows = first..floats.rows().min(first + LOGIT_ROWS);
                 let theirs = source.logits(&floats.slice(rows.clone()));
-                let ours = kernel.logits(&integers.slice(rows)).map_err(failed)?;
+                let mut ours = kernel.logits(&integers.slice(rows)).map_err(failed)?;
+                cap(&mut ours, source.architecture().logit_cap);
                 let pairs = theirs.values().par_chunks(tokens).zip(ours.par_chunks(tokens));
                 comparisons.par_extend(pairs.map(|(theirs, ours)| compare(theirs, ours)));
             }

@@ -11,6 +11,15 @@ pub struct Experts {
     pub count: usize,
     /// For each row.
     pub chosen: usize,
+    /// Whether the last stands apart, and takes every row with the sigmoid of its score.
+    pub shares_last: bool,
+}
+
+impl Experts {
+    /// How many there are to choose from.
+    pub fn offered(self) -> usize {
+        self.count - usize::from(self.shares_last)
+    }
 }
 
 pub(super) fn are_named(keys: &Keys) -> bool {
@@ -32,6 +41,6 @@ pub(super) fn read(model: &mut Architecture, keys: &Keys) -> Result<(), ModelErr
         }
     }
     model.hidden = keys.size_or("expert_feed_forward_length", model.hidden)?;
-    model.experts = Some(Experts { count, chosen });
+    model.experts = Some(Experts { count, chosen, shares_last: false });
     Ok(())
 }

@@ -18,7 +18,7 @@ const LAYER: Chain = &[
 
 /// The 27B model, known by its depth, scales attention by another size than that of its heads.
 const LAYERS_OF_27B: usize = 62;
-const PATTERN: &str = "attention.sliding_window_pattern";
+pub(super) const PATTERN: &str = "attention.sliding_window_pattern";
 
 pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelError> {
     model.layer = LAYER;
@@ -27,10 +27,12 @@ pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelE
     if keys.model_layers()? == LAYERS_OF_27B {
         model.attention_scale = ((model.width / model.heads) as f32).sqrt().recip();
     }
+    model.attention_scale =
+        keys.positive_or("attention.scale", model.attention_scale.into())? as f32;
     if keys.number(WINDOW) > Some(0.0) {
         let (window, base) = (keys.size(WINDOW)?, keys.positive_or("rope.freq_base_swa", 1e4)?);
-        let local = Attention::new(Some(window), base, model.head_size);
-        model.local = Some((keys.period(PATTERN, 6)?, local));
+        let local = model.alternate(keys.period(PATTERN, 6)?);
+        local.global = Attention::new(Some(window), base, local.head_size);
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! gpt-oss: experts with a clamped activation, a sink for each head, and a window in every other layer.
 
-use super::{Activation, Architecture, Attention, Keys, WINDOW, experts};
+use super::{Activation, Architecture, Keys, WINDOW, experts};
 use crate::{
     ModelError,
     language::layer::{ATTENTION, EXPERTS, Operator::*},
@@ -12,6 +12,7 @@ pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelE
     model.layer = &[ATTENTION, Residual(&[Norm("post_attention_norm"), EXPERTS])];
     model.activation = Activation::Clamped;
     model.has_sinks = true;
-    model.local = Some((2, Attention { window: Some(keys.size(WINDOW)?), ..model.global.clone() }));
-    experts::read(model, keys)
+    experts::read(model, keys)?;
+    model.alternate(2).global.window = Some(keys.size(WINDOW)?);
+    Ok(())
 }

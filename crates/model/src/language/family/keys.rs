@@ -74,6 +74,25 @@ impl<'a> Keys<'a> {
         size.map(|size| size as usize).ok_or_else(|| self.unusable(key))
     }
 
+    /// A size for each of the model's layers, if `key` gives that and it `is_allowed`. An absurd one is 0.
+    pub fn list(&self, key: &str, is_allowed: bool) -> Option<Vec<usize>> {
+        let numbers = self.get(key, |key| self.metadata.numbers(key).filter(|_| is_allowed))?;
+        Some(
+            numbers
+                .into_iter()
+                .map(|it| if it <= SIZE_MAX as f64 { it as usize } else { 0 })
+                .collect(),
+        )
+    }
+
+    /// Refuses a model for `what` it has, unless `key` is absent or has the `usual` value.
+    pub fn require(&self, key: &str, usual: f64, what: &str) -> Result<(), ModelError> {
+        match self.number(key).is_none_or(|it| it == usual) {
+            true => Ok(()),
+            false => Err(ModelError::Unsupported(format!("it has {what} (`{}`)", self.full(key)))),
+        }
+    }
+
     pub fn size_or(&self, key: &str, default: usize) -> Result<usize, ModelError> {
         if self.metadata.has(&self.full(key)) { self.size(key) } else { Ok(default) }
     }

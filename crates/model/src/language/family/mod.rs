@@ -8,22 +8,29 @@
 
 mod experts;
 mod gemma3;
+mod gemma4;
+mod glm4;
 mod gpt_oss;
+mod granite;
 mod keys;
 mod llama;
 mod mistral3;
+mod phi3;
 mod qwen;
+mod qwen35;
 mod smollm3;
 pub(super) mod yarn;
 
 use std::ops::Range;
 
 use bytemuck::{bytes_of, cast_slice};
+use hearthmesh_exact::{self as exact, Shape};
 
 pub use self::experts::Experts;
 use self::keys::{Keys, SIZE_MAX};
+pub(super) use super::gguf::ROTARY_FACTORS;
 use super::{
-    gguf::Gguf,
+    gguf::{Gguf, UNTURNED},
     layer::{ATTENTION, Chain, FEED_FORWARD, Operator},
 };
 use crate::{Class, ModelError, Seal, WIDTH_MIN};
@@ -31,25 +38,30 @@ use crate::{Class, ModelError, Seal, WIDTH_MIN};
 type Depart = fn(&mut Architecture, &Keys) -> Result<(), ModelError>;
 
 /// By GGUF's names for them.
-const FAMILIES: [(&str, Depart); 8] = [
+const FAMILIES: [(&str, Depart); 14] = [
     ("llama", llama::depart),
     ("qwen2", qwen::depart),
     ("qwen3", qwen::depart),
     ("qwen3moe", qwen::depart),
+    ("qwen35", qwen35::depart),
+    ("qwen35moe", qwen35::depart),
     ("gemma3", gemma3::depart),
+    (gemma4::NAME, gemma4::depart),
     ("mistral3", mistral3::depart),
     (gpt_oss::NAME, gpt_oss::depart),
     ("smollm3", smollm3::depart),
+    ("granite", granite::depart),
+    ("glm4", glm4::depart),
+    ("phi3", phi3::depart),
 ];
 
 /// In a stage's file: the number that its first layer has in the whole model, and how many that has.
 pub(super) const FIRST_LAYER_KEY: &str = "hearthmesh.first_layer";
 pub(super) const MODEL_LAYERS_KEY: &str = "hearthmesh.model_layers";
-/// Llama 3 stretches long wavelengths by these factors.
-pub(super) const ROTARY_FACTORS: &str = "rope_freqs.weight";
+const KV_HEADS: &str = "attention.head_count_kv";
 const WINDOW: &str = "attention.sliding_window";
 
-/// The shape of a model.
+/// The shape of a model. If its layers are of two kinds, [`Self::at`] gives that of each.
 #[derive(Clone, Debug)]
 pub struct Architecture {
     /// GGUF's name for it.
@@ -66,10 +78,15 @@ pub struct Architecture {
     pub width: usize,
     /// The values inside the feed-forward block, or inside one expert.
     pub hidden: usize,
+    /// The same for a block that runs beside the experts, if one does.
+    pub hidden_beside: Option<usize>,
     /// If it is a mixture of them.
     pub experts: Option<Experts>,
     /// Whether each head's softmax has a further score, which is learned and takes weight from all rows.
     pub has_sinks: bool,
+    /// If it has a recurrence in place of attention, the rows that its convolution spans. Then `heads` are
+    /// heads of values, and `kv_heads` those of queries and of keys.
+    pub taps: Option<usize>,
     /// Heads of queries.
     pub heads: usize,
     /// Heads of keys and values. Each serves a run of neighbouring heads of queries.
@@ -86,9 +103,13 @@ pub struct Architecture {
     pub activation: Activation,
     /// Which values of a head are rotated together.
     pub pairing: Pairing,
+    /// Logits are bent so that they stay below this in size.
+    pub logit_cap: Option<f32>,
+    /// Whether no coarse class may serve it, since no tight noise bound is known for its operations.
+    pub is_exact_only: bool,
     global: Attention,
-    /// What all but the last of every so many layers use.
-    local: Option<(usize, Attention)>,
+    /// That of all but the last of every so many layers.
+    local: Option<(usize, Box<Self>)>,
     seal: Seal,
 }
 
@@ -149,8 +170,12 @@ impl Architecture {
             published_context: context_length,
             width,
             hidden,
+            hidden_beside: None,
             experts: None,
             has_sinks: false,
+            taps: None,
+            logit_cap: None,
+            is_exact_only: false,
             heads: 0,
             kv_heads: 0,
             head_size: 0,
@@ -182,23 +207,34 @@ impl Architecture {
             return Err(ModelError::Unsupported(why));
         }
         keys.refuse_the_rest()?;
+        architecture.is_exact_only |= architecture.experts.is_some();
         Ok(architecture)
     }
 
     /// Panics if any of its numbers has changed since the first call. Call it after they were used.
     pub(super) fn assert_intact(&self) {
-        let (period, local) = self.local.as_ref().map_or((0, &self.global), |it| (it.0, &it.1));
-        let scales = [self.epsilon, self.attention_scale, self.embedding_scale];
-        let Experts { count, chosen } = self.experts.unwrap_or_default();
+        let (period, global) = (self.local.as_ref().map_or(0, |it| it.0), &self.global);
+        let scales = [
+            self.epsilon,
+            self.attention_scale,
+            self.embedding_scale,
+            self.logit_cap.unwrap_or(0.0),
+        ];
+        let Experts { count, chosen, shares_last } = self.experts.unwrap_or_default();
         let shape =
             [self.width, self.hidden, self.heads, self.kv_heads, self.head_size, count, chosen];
         let choices = [self.layers.start, period, self.activation as usize, self.pairing as usize];
-        let windows = [self.global.window, local.window].map(|it| it.unwrap_or(0));
-        let rotary = [&self.global, local].into_iter().flat_map(|it| {
-            [cast_slice(&it.frequencies), bytes_of(&it.base), cast_slice(&it.scaling)]
-        });
-        let plain = [bytes_of(&scales), bytes_of(&shape), bytes_of(&choices), bytes_of(&windows)];
-        self.seal.assert_holds(rotary.chain(plain));
+        let spans = [
+            global.window.unwrap_or(0),
+            self.taps.unwrap_or(0),
+            self.hidden_beside.unwrap_or(0),
+            shares_last.into(),
+        ];
+        let rotary =
+            [cast_slice(&global.frequencies), bytes_of(&global.base), cast_slice(&global.scaling)];
+        let plain = [bytes_of(&scales), bytes_of(&shape), bytes_of(&choices), bytes_of(&spans)];
+        self.seal.assert_holds(rotary.into_iter().chain(plain));
+        self.local.iter().for_each(|(_, local)| local.assert_intact());
     }
 
     /// Tells the operator if it gets less context than it was published with.
@@ -225,22 +261,68 @@ impl Architecture {
     /// The name of the norm before the feed-forward block or the experts.
     pub(super) fn feed_forward_norm(&self) -> &'static str {
         match self.layer {
-            [.., Operator::Residual([Operator::Norm(name), ..])] => name,
+            [_, Operator::Residual([Operator::Norm(name), ..]), ..] => name,
+            [_, Operator::Residual([Operator::Sum([_, [Operator::Norm(name), ..]]), ..]), ..] => {
+                name
+            }
             _ => unreachable!("every branch begins with a norm"),
         }
     }
 
     /// How `layer` attends, by its number in the whole model.
     pub fn attention(&self, layer: usize) -> &Attention {
+        &self.at(layer).global
+    }
+
+    /// The model as if all its layers were like `layer`, by its number in the whole model.
+    pub fn at(&self, layer: usize) -> &Self {
         match &self.local {
             Some((period, local)) if !(layer + 1).is_multiple_of(*period) => local,
-            _ => &self.global,
+            _ => self,
         }
+    }
+
+    /// Each kind of layer that it has.
+    pub(super) fn kinds(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.local.as_ref().map(|(_, local)| &**local))
+    }
+
+    /// About what the KV cache of these `layers` takes for each row, in integers.
+    pub fn cached_row_bytes(&self, layers: Range<usize>) -> usize {
+        let each = layers.map(|layer| self.at(layer));
+        each.map(|it| it.shape().cached_row_bytes(it.taps.is_some())).sum()
+    }
+
+    /// As the integer arithmetic has it.
+    pub(super) fn shape(&self) -> Shape {
+        Shape {
+            width: self.width,
+            hidden: self.hidden,
+            heads: self.heads,
+            kv_heads: self.kv_heads,
+            head_size: self.head_size,
+            epsilon: self.epsilon,
+            score_scale: Shape::score_scale_for(self.attention_scale, self.head_size),
+            activation: match self.activation {
+                Activation::Silu => exact::Activation::Silu,
+                Activation::Gelu => exact::Activation::Gelu,
+                Activation::Clamped => exact::Activation::Clamped,
+            },
+        }
+    }
+
+    /// Gives the shape of all but the last of every so many layers, which so far is the same, to be changed.
+    fn alternate(&mut self, period: usize) -> &mut Self {
+        &mut self.local.insert((period, Box::new(self.clone()))).1
     }
 
     fn common(file: &Gguf, keys: &Keys) -> Result<Self, ModelError> {
         let (width, heads) = (keys.size("embedding_length")?, keys.size("attention.head_count")?);
-        let kv_heads = keys.size_or("attention.head_count_kv", heads)?;
+        let is_gemma4 = keys.family == gemma4::NAME;
+        let kv_heads = match keys.list(KV_HEADS, is_gemma4) {
+            Some(each) => each.last().copied().unwrap_or(0),
+            None => keys.size_or(KV_HEADS, heads)?,
+        };
         let head_size = keys.size_or("attention.key_length", width / heads)?;
         let whole_heads = head_size > 0 && head_size.is_multiple_of(2) && head_size <= 1 << 12;
         if width < WIDTH_MIN || !heads.is_multiple_of(kv_heads) || !whole_heads {
@@ -250,18 +332,21 @@ impl Architecture {
         let scaling = keys.text("rope.scaling.type").unwrap_or("linear");
         let differs = |key, usual: usize| keys.number(key).is_some_and(|it| it != usual as f64);
         // Gemma's layers with windows would need a scale of their own.
-        let is_yarn = scaling == "yarn" && keys.family != "gemma3";
+        let is_yarn = scaling == "yarn" && !keys.family.starts_with("gemma");
+        let is_known = is_yarn
+            || ["none", "linear"].contains(&scaling)
+            || (keys.family, scaling) == ("phi3", phi3::LONG);
         let refusals = [
             (differs("attention.value_length", head_size), "has keys and values of two sizes"),
             (differs("rope.dimension_count", head_size), "rotates only a part of each head"),
             (differs("attn_logit_softcapping", 0), "caps its attention scores"),
-            (differs("final_logit_softcapping", 0), "caps its logits"),
+            (!is_gemma4 && differs("final_logit_softcapping", 0), "caps its logits"),
             (differs("attention.causal", 1), "lets rows see later ones (`attention.causal`)"),
             (
                 !is_yarn && differs("rope.scaling.attn_factor", 1),
                 "has a `rope.scaling.attn_factor`",
             ),
-            (!is_yarn && !["none", "linear"].contains(&scaling), "has another `rope.scaling.type`"),
+            (!is_known, "has another `rope.scaling.type`"),
             (
                 file.metadata.integer("split.count") > Some(1),
                 "is one file of several; join them with `llama-gguf-split --merge`",
@@ -293,12 +378,20 @@ impl Architecture {
         frequencies.iter_mut().zip(&divisors).for_each(|(frequency, by)| *frequency /= by);
         global.scaling = divisors.into_iter().map(|it| it as f32).collect();
         if file.tensors.contains_key(ROTARY_FACTORS) {
-            let factors = file.tensor(ROTARY_FACTORS, 1, head_size / 2)?.to_f32();
+            let mut factors = file.tensor(ROTARY_FACTORS, 1, head_size / 2)?.to_f32();
+            factors.iter_mut().filter(|it| **it >= UNTURNED).for_each(|it| *it = f32::INFINITY);
             global.scaling.iter_mut().zip(&factors).for_each(|(it, factor)| *it *= factor);
             frequencies.iter_mut().zip(factors).for_each(|(it, factor)| *it /= f64::from(factor));
         }
         let first = file.metadata.integer(FIRST_LAYER_KEY).unwrap_or(0).min(SIZE_MAX) as usize;
-        let (hidden, context) = (keys.size("feed_forward_length")?, keys.size("context_length")?);
+        let has_only_experts =
+            experts::are_named(keys) && !file.metadata.has(&keys.full("feed_forward_length"));
+        let hidden = keys.size(if has_only_experts {
+            "expert_feed_forward_length"
+        } else {
+            "feed_forward_length"
+        })?;
+        let context = keys.size("context_length")?;
         // A window that holds the whole context is none. A family that has windows reads it again.
         if keys
             .metadata

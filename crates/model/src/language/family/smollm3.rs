@@ -5,7 +5,7 @@ use crate::ModelError;
 
 pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelError> {
     model.pairing = Pairing::Adjacent;
-    model.local = Some((keys.period("attention.rope_pattern", 4)?, model.global.clone()));
+    model.alternate(keys.period("attention.rope_pattern", 4)?);
     model.global.frequencies.fill(0.0);
     model.global.scaling.fill(f32::INFINITY);
     Ok(())

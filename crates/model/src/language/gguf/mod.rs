@@ -4,6 +4,7 @@
 //! and every tensor of a parsed file lies wholly inside it.
 
 mod blocks;
+mod layout;
 mod metadata;
 mod parts;
 mod scales;
@@ -22,6 +23,7 @@ use memmap2::Mmap;
 pub use metadata::Metadata;
 pub use tensor::Stored;
 
+pub(super) use self::layout::{ROTARY_FACTORS, UNTURNED, scores_by_merges};
 use crate::ModelError;
 
 const MAGIC: &[u8; 4] = b"GGUF";
@@ -43,7 +45,7 @@ pub struct Gguf {
 impl Gguf {
     /// Maps a file, and its other parts if it has any. None may change while it is in use.
     pub fn open(path: &Path) -> Result<Self, ModelError> {
-        scales::fold(parts::join(Self::map(path)?, path)?)
+        parts::join(Self::map(path)?, path)?.in_usual_layout()
     }
 
     fn map(path: &Path) -> Result<Self, ModelError> {
@@ -93,7 +95,7 @@ impl Gguf {
     pub fn parse_metadata(beginning: &Bytes) -> Result<Self, ModelError> {
         let mut metadata = Self::read_metadata(beginning)?.0;
         metadata.retain(|key| !key.starts_with("split."));
-        Ok(Self { metadata, ..Self::default() })
+        Self { metadata, ..Self::default() }.in_usual_layout()
     }
 
     /// With how many tensors are listed after it, and where.

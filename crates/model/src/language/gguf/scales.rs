@@ -3,7 +3,7 @@
 //! `NAME.scale` multiplies `NAME.weight`: all of it, or each expert's or each row's part.
 //! `NAME.input_scale` is only for kernels that round their inputs to four bits, which none here does.
 
-use super::{Gguf, Stored};
+use super::Gguf;
 use crate::ModelError;
 
 /// `file` with each such factor taken into its matrix.
@@ -18,11 +18,7 @@ pub(super) fn fold(mut file: Gguf) -> Result<Gguf, ModelError> {
             return Err(ModelError::Damaged(format!("`{stem}.scale` does not fit `{name}`")));
         }
         let rows_of_each = matrix.rows() / scales.len();
-        let scaled = Stored::computed(matrix.rows(), matrix.width(), move |row, to| {
-            matrix.dequantise(row..row + 1, to);
-            to.iter_mut().for_each(|value| *value *= scales[row / rows_of_each]);
-        });
-        file.tensors.insert(name, scaled);
+        file.tensors.insert(name, matrix.scaled(move |row| scales[row / rows_of_each]));
     }
     Ok(file)
 }

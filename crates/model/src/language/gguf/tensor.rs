@@ -139,6 +139,43 @@ impl Stored {
         })
     }
 
+    /// A view of some of its `rows`, stored as they are.
+    pub(crate) fn slice(&self, rows: Range<usize>) -> Self {
+        if self.computed.is_some() {
+            return self.picked(rows.len(), move |row| rows.start + row);
+        }
+        let each = self.bytes.len() / self.rows();
+        let bytes = Sealed::unchecked(self.bytes.slice(rows.start * each..rows.end * each));
+        Self { dimensions: vec![self.dimensions[0], rows.len() as u64], bytes, ..self.clone() }
+    }
+
+    /// A view in which each row is multiplied by the `factor` for its number.
+    pub(crate) fn scaled(
+        &self,
+        factor: impl Fn(usize) -> f32 + Send + Sync + RefUnwindSafe + 'static,
+    ) -> Self {
+        let whole = self.clone();
+        Self::computed(self.rows(), self.width(), move |row, to| {
+            let factor = factor(row);
+            whole.dequantise(row..row + 1, to);
+            to.iter_mut().for_each(|value| *value *= factor);
+        })
+    }
+
+    /// What `change` makes of a matrix's rows. A vector's values are taken as its rows, and come back in `F32`.
+    pub(crate) fn by_rows(&self, change: impl FnOnce(&Self) -> Self) -> Self {
+        if self.rows() > 1 {
+            return change(self);
+        }
+        let values = change(&Self::quantise(&self.to_f32(), 1, Quantisation::F32)).to_f32();
+        Self::quantise(&values, values.len(), Quantisation::F32)
+    }
+
+    /// How many rows that would see.
+    pub(crate) fn results(&self) -> usize {
+        if self.rows() > 1 { self.rows() } else { self.width() }
+    }
+
     /// A copy of its plain bytes, if it is of those. Panics if they are damaged.
     pub(crate) fn to_bytes(&self) -> Option<Vec<u8>> {
         let copy = (self.quantisation == Quantisation::I8).then(|| self.bytes.to_vec());

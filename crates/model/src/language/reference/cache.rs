@@ -9,6 +9,7 @@ use super::{
     machine::{Machine, Op},
     operators::softmax,
     product::{LANES, Lanes, Rows, multiply},
+    recurrence::Recurrent,
 };
 use crate::language::family::{Architecture, Attention};
 
@@ -34,6 +35,8 @@ pub(super) struct Cached {
     keys: Vec<Rows>,
     /// For each channel, a finite value at each position.
     values: Vec<Vec<Lanes>>,
+    /// What a layer with a recurrence has in place of those.
+    pub recurrent: Recurrent,
 }
 
 impl Cache {

@@ -12,6 +12,7 @@ mod cache;
 mod machine;
 mod operators;
 mod product;
+mod recurrence;
 mod routing;
 
 use std::{iter::once, ops::Range};
@@ -21,16 +22,20 @@ pub use self::{
     machine::{Exact, Machine, Op, Threads},
     operators::{activate, softmax},
 };
-use self::{cache::Cached, machine::share, operators::CLAMP};
+use self::{
+    cache::Cached,
+    machine::share,
+    operators::{CLAMP, sigmoid},
+};
 pub(super) use self::{
-    operators::{canonise, combine, mean_squares},
+    operators::{canonise, cap, combine, mean_squares},
     product::project,
     routing::ranked,
 };
 use super::{
     family::{Activation, Architecture, Attention, Pairing},
     gguf::{Gguf, Stored},
-    layer::{Chain, Operator, ROUTER, SINKS},
+    layer::{Chain, HEAD_GATE, Operator, RATES, ROUTER, SINKS, TAPS},
     weights::LayerWeights,
 };
 use crate::{Matrix, ModelError};
@@ -129,7 +134,8 @@ impl Layers {
         let (mut rows, mut turns) = (x.to_vec(), None);
         for (index, weights) in self.layers.iter().enumerate() {
             if machine.runs(index) {
-                let how = model.attention(model.layers.start + index);
+                let number = model.layers.start + index;
+                let (model, how) = (model.at(number), model.attention(number));
                 let cached = caches.iter_mut().map(|layers| &mut layers[index]).collect();
                 let (positions, turns) = (&positions[..], &mut turns);
                 let mut pass = Pass { model, weights, how, machine, positions, cached, turns };
@@ -171,6 +177,24 @@ impl Pass<'_, '_> {
                 let parts = chains.map(|chain| self.chain(chain, x.clone()));
                 (Op::Product, self.attend(parts))
             }
+            Operator::Recur(chains) => {
+                let parts = chains.map(|chain| self.chain(chain, x.clone()));
+                (Op::Product, self.recur(parts))
+            }
+            Operator::Damp(chain) => {
+                let mut results = self.chain(chain, x.clone());
+                let mut gates = self.apply(Operator::Product(HEAD_GATE), x);
+                match self.model.taps {
+                    Some(_) => self.machine.activate(&mut gates, Activation::Silu),
+                    None => gates.iter_mut().for_each(|gate| *gate = sigmoid(*gate)),
+                }
+                combine(&mut results, &gates, |result, gate| result * gate);
+                (Op::Elementwise, results)
+            }
+            Operator::Scale(name) => {
+                let scale = self.weights.vectors[name].to_f32()[0];
+                (Op::Elementwise, x.into_iter().map(|value| value * scale).collect())
+            }
             Operator::Gate([gate, up]) => {
                 let mut gate = self.chain(gate, x.clone());
                 self.machine.activate(&mut gate, self.model.activation);
@@ -183,6 +207,11 @@ impl Pass<'_, '_> {
                 (Op::Elementwise, gate)
             }
             Operator::Experts(chain) => (Op::Elementwise, self.mix_experts(chain, x)),
+            Operator::Sum(chains) => {
+                let [mut sum, other] = chains.map(|chain| self.chain(chain, x.clone()));
+                combine(&mut sum, &other, |first, second| first + second);
+                (Op::Elementwise, sum)
+            }
             Operator::Residual(branch) => {
                 let mut sum = self.chain(branch, x.clone());
                 combine(&mut sum, &x, |branch, x| x + branch);
@@ -261,6 +290,25 @@ impl Pass<'_, '_> {
             }
         }
         x
+    }
+
+    /// Each session's rows go through its states.
+    fn recur(&mut self, [mut channels, strengths, steps]: [Vec<f32>; 3]) -> Vec<f32> {
+        self.machine.alter(Op::Cached, &mut channels);
+        let [taps, rates] = [TAPS, RATES].map(|name| self.weights.vectors[name].to_f32());
+        let (model, mut results) = (self.model, Vec::new());
+        let gates = strengths.chunks(model.heads).zip(steps.chunks(model.heads));
+        let mut rows =
+            channels.chunks(taps.len() / model.taps.expect("it has a recurrence")).zip(gates);
+        for (runs, cached) in self.positions.iter().zip(&mut self.cached) {
+            for (position, (channels, (strengths, steps))) in
+                runs.iter().cloned().flatten().zip(&mut rows)
+            {
+                let row = [channels, strengths, steps].concat();
+                results.extend(cached.recurrent.take(model, [&taps, &rates], position, row));
+            }
+        }
+        results
     }
 
     /// Each session's keys and values join its cache, and its queries attend to that.

@@ -59,6 +59,19 @@ pub fn activate(values: &mut [f32], activation: Activation) {
     values.iter_mut().for_each(|x| *x /= 1.0 + exp(-*x * (linear + cubic * *x * *x)));
 }
 
+/// `1 / (1 + exp(-x))`.
+#[inline(always)]
+pub fn sigmoid(x: f32) -> f32 {
+    1.0 / (1.0 + exp(-x))
+}
+
+/// Bends `logits` by a hyperbolic tangent, so that they stay below the `limit` in size, if there is one.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
+pub fn cap(logits: &mut [f32], limit: Option<f32>) {
+    let Some(limit) = limit else { return };
+    logits.iter_mut().for_each(|x| *x = limit * (2.0 * sigmoid(*x * (2.0 / limit)) - 1.0));
+}
+
 /// Good to about one last bit. The standard library's is a call, which keeps loops from vectorising.
 /// What would be below 1e-26 is 0, which keeps slow denormals out of the products.
 #[inline(always)]

@@ -1,6 +1,6 @@
 //! Which rows go to which experts.
 
-use super::operators::softmax;
+use super::operators::{sigmoid, softmax};
 use crate::language::family::Experts;
 
 /// The experts by a row's `logits`, the best first. Of equal ones, the lower number is the better.
@@ -15,6 +15,10 @@ pub fn ranked(logits: &[f32]) -> Vec<usize> {
 pub(super) fn visits(logits: &[f32], experts: Experts) -> Vec<Vec<(usize, f32)>> {
     let mut visits = vec![Vec::new(); experts.count];
     for (row, logits) in logits.chunks(experts.count).enumerate() {
+        let (logits, shared) = logits.split_at(experts.offered());
+        if let [logit] = shared {
+            visits[logits.len()].push((row, sigmoid(*logit)));
+        }
         let chosen = &ranked(logits)[..experts.chosen];
         let mut weights = Vec::from_iter(chosen.iter().map(|expert| logits[*expert]));
         softmax(&mut weights);

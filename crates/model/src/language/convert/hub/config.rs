@@ -4,16 +4,14 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::{
-    CONFIG,
+    CONFIG, fp8,
     keys::{Ignorable, Unread},
-    kinds::{FAMILIES, defaults, for_text, own_keys},
+    kinds::{FAMILIES, defaults, family_of, for_text},
+    own::Own,
     rope::Rope,
     unsupported,
 };
-use crate::{
-    ModelError,
-    language::{Gguf, Metadata},
-};
+use crate::{ModelError, language::Gguf};
 
 /// These say where a model came from or how it was trained, bear on what is switched off, or repeat what
 /// the tensors or other keys show.
@@ -67,13 +65,13 @@ pub(super) struct Config {
     swiglu_alpha: Option<f64>,
     /// These name code of the model's own, and weights that are stored in some other way.
     auto_map: Option<Value>,
-    quantization_config: Option<Value>,
+    pub quantization_config: Option<Value>,
     pub eos_token_id: Option<Ids>,
     #[serde(flatten)]
     unread: Unread,
     /// What only its family has.
     #[serde(skip)]
-    own: Metadata,
+    own: Own,
 }
 
 /// One token's id, or a list of them.
@@ -96,7 +94,8 @@ impl Ids {
 impl Config {
     pub fn of(whole: Map<String, Value>) -> serde_json::Result<Self> {
         let given = for_text(whole)?;
-        let mut keys = defaults(given.get("model_type").and_then(Value::as_str).unwrap_or(""));
+        let kind = given.get("model_type").and_then(Value::as_str).unwrap_or("");
+        let (family, mut keys) = (family_of(kind), Map::deserialize(defaults(kind))?);
         for (key, value) in given {
             // For most keys a null is a choice, such as to have no window. For these it is none.
             let is_unsaid = match &*key {
@@ -105,15 +104,15 @@ impl Config {
                 _ => false,
             };
             if !is_unsaid {
-                keys[key] = value;
+                keys.insert(key, value);
             }
         }
-        let mut config = Self::deserialize(keys)?;
-        config.own = own_keys(config.family(), &mut config.unread)?;
+        let own = Own::take(family, &mut keys)?;
+        let mut config = Self { own, ..Self::deserialize(keys)? };
         // The older keys prevail, since they are the ones that people add by hand.
         config.rope_parameters = config.rope_scaling.take().or(config.rope_parameters);
         if let Some(rope) = &mut config.rope_parameters
-            && ["yarn", "llama3"].contains(&rope.kind())
+            && ["yarn", "llama3", "longrope"].contains(&rope.kind())
         {
             let context = &mut rope.original_max_position_embeddings;
             *context = config.original_max_position_embeddings.or(*context);
@@ -141,7 +140,7 @@ impl Config {
 
     /// GGUF's name for it, or an empty one if it is not known.
     pub fn family(&self) -> &'static str {
-        FAMILIES.iter().find(|(theirs, _)| *theirs == self.model_type).map_or("", |(_, ours)| ours)
+        family_of(&self.model_type)
     }
 
     pub fn head_size(&self) -> usize {
@@ -153,12 +152,11 @@ impl Config {
     pub fn check(&self) -> Result<(), ModelError> {
         let (kind, family) = (&self.model_type, self.family());
         let swiglu = (self.swiglu_limit.unwrap_or(7.0), self.swiglu_alpha.unwrap_or(1.702));
-        let is_unread = |quantisation: &Value| quantisation["quant_method"] != "mxfp4";
-        let served = FAMILIES.map(|(name, _)| name).join(", ");
-        let is_unknown = match kind.starts_with("gemma3") && !kind.starts_with("gemma3n") {
-            true => "is served only as a GGUF file".into(),
-            false => format!("is of none of the kinds that are served: {served}"),
+        let is_unread = |quantisation: &Value| {
+            quantisation["quant_method"] != "mxfp4" && !fp8::is_named(quantisation)
         };
+        let served = FAMILIES.map(|(name, _)| name).join(", ");
+        let is_unknown = format!("is of none of the kinds that are served: {served}");
         let refusals = [
             (family.is_empty(), &*is_unknown),
             (!self.has_usual_layers(), "has other `layer_types`"),
@@ -171,7 +169,7 @@ impl Config {
                 self.quantization_config.as_ref().is_some_and(is_unread),
                 "has a `quantization_config`; give the model that it was made from, or a GGUF file of that",
             ),
-            (self.head_size() < 2, "has no heads"),
+            (self.head_size() < 2 || self.num_attention_heads == 0, "has no heads"),
         ];
         if let Some((_, why)) = refusals.iter().find(|(holds, _)| *holds) {
             return Err(unsupported(format!("by its config.json, this `{kind:.40}` model {why}")));
@@ -182,7 +180,7 @@ impl Config {
     /// Sets the family's keys in `file`. Whoever reads those refuses absurd sizes.
     pub fn describe(&self, file: &mut Gguf) -> Result<(), ModelError> {
         let (kind, family) = (&self.model_type, self.family());
-        file.metadata = self.own.clone();
+        file.metadata = self.own.metadata.clone();
         file.metadata.set_text("general.architecture", family);
         for (key, size) in [
             ("embedding_length", self.hidden_size),
@@ -196,9 +194,14 @@ impl Config {
             ),
             ("attention.key_length", self.head_size() as u32),
         ] {
-            file.metadata.set_integer(&format!("{family}.{key}"), size as usize);
+            let key = format!("{family}.{key}");
+            if size > 0 && !file.metadata.has(&key) {
+                file.metadata.set_integer(&key, size as usize);
+            }
         }
+        let turned = self.own.rotated_part.map(|part| (part * self.head_size() as f64) as u32);
         for (key, size) in [
+            ("rope.dimension_count", turned),
             ("expert_count", self.num_experts.or(self.num_local_experts)),
             ("expert_used_count", self.num_experts_per_tok),
             ("expert_feed_forward_length", self.moe_intermediate_size),
@@ -219,7 +222,12 @@ impl Config {
         file.metadata.set_number(&format!("{family}.rope.freq_base"), base as f32);
         let epsilon = self.rms_norm_eps.unwrap_or(1e-6);
         file.metadata.set_number(&format!("{family}.attention.layer_norm_rms_epsilon"), epsilon);
-        rope.unwrap_or(&Rope::default()).describe(family, base, self.head_size(), file)
+        rope.unwrap_or(&Rope::default()).describe(
+            family,
+            base,
+            self.head_size().min(turned.map_or(usize::MAX, |it| it as usize)),
+            file,
+        )
     }
 
     /// Whether each layer has a window just where its family has.

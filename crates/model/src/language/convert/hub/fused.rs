@@ -6,7 +6,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use safetensors::Dtype;
 
-use crate::{Element, format::decode, language::Stored};
+use crate::{
+    Element,
+    format::decode,
+    language::{Quantisation, Stored},
+};
 
 /// What MXFP4's codes stand for, before their sign and their block's scale.
 const SIZES: [f32; 8] = [0.0, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0];
@@ -19,6 +23,20 @@ pub(super) struct Mapped {
     pub bytes: Bytes,
     pub kind: Dtype,
     pub shape: Vec<usize>,
+}
+
+impl Mapped {
+    /// Its rows, if it is of floats. A vector is a column, so that its values can be picked as rows are.
+    pub fn floats(&self) -> Option<Stored> {
+        let quantisation = match self.kind {
+            Dtype::F32 => Quantisation::F32,
+            Dtype::F16 => Quantisation::F16,
+            Dtype::BF16 => Quantisation::BF16,
+            _ => return None,
+        };
+        let width = if let [_, .., width] = self.shape[..] { width } else { 1 };
+        (!self.bytes.is_empty()).then(|| Stored::unchecked(self.bytes.clone(), width, quantisation))
+    }
 }
 
 /// The layer's number and the rest of the name, if `name` is such a tensor's.

@@ -4,10 +4,13 @@
 //! nothing later would notice a misreading.
 
 mod config;
+mod fp8;
 mod fused;
 mod generation;
 mod keys;
 mod kinds;
+mod own;
+mod qwen35;
 mod rope;
 mod settings;
 mod tensors;
@@ -34,13 +37,13 @@ pub fn is_hub_folder(path: &Path) -> bool {
 pub fn open_hub_folder(folder: &Path) -> Result<Gguf, ModelError> {
     let (config, mut file) = read_settings(folder)?;
     tensors::add(folder, &config, &mut file)?;
-    Ok(file)
+    file.in_usual_layout()
 }
 
 /// Refuses whatever [`open_hub_folder`] or conversion would for the settings in `folder`, which need not
 /// have its weights yet.
 pub fn judge_hub_folder(folder: &Path) -> Result<(), ModelError> {
-    let model = Architecture::of(&read_settings(folder)?.1);
+    let model = Architecture::of(&read_settings(folder)?.1.in_usual_layout()?);
     model
         .and_then(|it| super::check_shape(&it))
         .map_err(|it| unsupported(format!("by its {CONFIG}, {it}")))

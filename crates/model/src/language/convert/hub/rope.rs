@@ -3,7 +3,7 @@
 use std::f64::consts::TAU;
 
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{
     CONFIG,
@@ -18,8 +18,11 @@ use crate::{
             ROTARY_FACTORS,
             yarn::{ROUNDS, lengthening, rounds_by_default},
         },
+        gguf::UNTURNED,
     },
 };
+
+const PART: &str = "partial_rotary_factor";
 
 #[derive(Default, Deserialize)]
 pub(super) struct Rope {
@@ -39,6 +42,8 @@ pub(super) struct Rope {
     mscale_all_dim: Option<f64>,
     truncate: Option<bool>,
     llama_4_scaling_beta: Option<f64>,
+    /// Phi's.
+    short_factor: Option<Vec<f32>>,
     #[serde(flatten)]
     unread: Unread,
 }
@@ -50,8 +55,9 @@ impl Rope {
 
     pub fn refuse_unread(&self) -> Result<(), ModelError> {
         // `transformers` does not read `attn_factor`, which is not its `attention_factor`.
-        let harmless = "max_position_embeddings finetuned attn_factor";
-        let neutral = json!({"partial_rotary_factor": 1});
+        let harmless = "max_position_embeddings finetuned attn_factor long_factor";
+        let part = self.unread.get(PART).filter(|_| self.kind() == "proportional");
+        let neutral = json!({ PART: part.unwrap_or(&1.into()) });
         Ignorable { harmless, neutral }.refuse_others(CONFIG, &self.unread)
     }
 
@@ -64,6 +70,7 @@ impl Rope {
         file: &mut Gguf,
     ) -> Result<(), ModelError> {
         let context = self.original_max_position_embeddings;
+        let published = file.metadata.number(&format!("{family}.context_length"));
         let mut set = |key: &str, number: Option<f64>| {
             if let Some(number) = number {
                 file.metadata.set_number(&format!("{family}.{key}"), number as f32);
@@ -87,6 +94,28 @@ impl Rope {
                 };
                 (0..head_size / 2).map(of_pair).collect()
             }
+            ("proportional", factor, ..) => {
+                let part = self.unread.get(PART).and_then(Value::as_f64).unwrap_or(1.0);
+                let turns = |pair: usize| (2 * pair + 2) as f64 <= part * head_size as f64;
+                (0..head_size / 2)
+                    .map(|pair| if turns(pair) { factor.unwrap_or(1.0) as f32 } else { UNTURNED })
+                    .collect()
+            }
+            ("longrope", factor, _, Some(context)) if family == "phi3" => {
+                let stretch = factor.or(published.map(|it| it / context)).unwrap_or(1.0).max(1.0);
+                let usual = (1.0 + libm::log(stretch) / libm::log(context)).sqrt();
+                set("rope.scaling.attn_factor", self.attention_factor.or(Some(usual)));
+                set("rope.dimension_count", Some(head_size as f64));
+                let short = self
+                    .short_factor
+                    .as_ref()
+                    .filter(|it| it.len() == head_size / 2 && !it.is_empty());
+                let short = short
+                    .ok_or_else(|| unsupported("its `short_factor` does not fit its heads"))?;
+                let stored = Stored::quantise(short, short.len(), Quantisation::F32);
+                file.tensors.insert("rope_factors_short.weight".into(), stored);
+                return Ok(());
+            }
             ("yarn", Some(factor), ..) => {
                 let strengths = self.mscale.zip(self.mscale_all_dim).filter(|(a, b)| a * b != 0.0);
                 let ratio = strengths.map(|(a, b)| lengthening(factor, a) / lengthening(factor, b));
@@ -108,6 +137,9 @@ impl Rope {
                 )));
             }
         };
+        if divisors.is_empty() {
+            return Err(unsupported("no part of its heads turns"));
+        }
         let stored = Stored::quantise(&divisors, divisors.len(), Quantisation::F32);
         file.tensors.insert(ROTARY_FACTORS.into(), stored);
         Ok(())

@@ -21,7 +21,7 @@ const HARMLESS: &str = "tokenizer_class processor_class backend is_local local_f
     truncation_side truncation_strategy return_tensors errors legacy sp_model_kwargs add_bos_token \
     add_eos_token add_prefix_space trim_offsets clean_up_tokenization_spaces spaces_between_special_tokens \
     use_default_system_prompt response_schema response_template fix_mistral_regex vocab_file merges_file \
-    tool_parser_type fast";
+    tool_parser_type fast pretokenize_regex";
 
 /// A token that is found in a text before the rest is cut up.
 #[derive(Default, Deserialize)]
@@ -46,7 +46,8 @@ impl Settings {
     pub fn refuse_unread(&self) -> Result<(), ModelError> {
         let mut unread: Unread = self.0.clone();
         unread.retain(|key, value| !names_tokens(key, value) && key != BY_ID && key != TEMPLATE);
-        let neutral = json!({"split_special_tokens": false, "do_lower_case": false});
+        let neutral =
+            json!({"split_special_tokens": false, "do_lower_case": false, "remove_space": false});
         Ignorable { harmless: HARMLESS, neutral }.refuse_others(FILE, &unread)
     }
 

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     ModelError,
-    language::{Metadata, splitters::splitter_with},
+    language::{Metadata, gguf::scores_by_merges, splitters::splitter_with},
 };
 
 /// GGUF's numbers for the kinds of token.
@@ -101,6 +101,8 @@ impl Tokenizer {
                 });
             }
         }
+        // The smallest Gemma 3 reads no pictures, and has no row for this.
+        self.added_tokens.retain(|it| it.id < count || it.content != "<image_soft_token>");
         Ok(())
     }
 
@@ -161,14 +163,16 @@ impl Tokenizer {
         let spaces = &self.pre_tokenizer;
         if self.normalizer.is_null() && spaces["type"] == "Metaspace" && spaces["split"] == false {
             to.set_text(&key("metaspace.prepend_scheme"), spaces["prepend_scheme"].as_str()?);
+        } else if self.normalizer == space_before_each["normalizers"][1]
+            && (spaces.is_null() || spaces["pattern"] == json!({"String": " "}))
+        {
+            // Gemma's cuts text at spaces only once none is left.
+            to.set_flag(&key("add_space_prefix"), false);
         } else if self.normalizer != space_before_each || !spaces.is_null() {
             return None;
         }
-        // Only the order of scores matters, and the merges are in that order.
-        let merged = self.model.merges.iter().map(|merge| merge.spaced().replace(' ', ""));
-        let ranks = BTreeMap::from_iter(merged.enumerate().rev().map(|(rank, it)| (it, rank)));
-        let score = |token| -(*ranks.get(token).unwrap_or(&self.model.merges.len()) as i32);
-        to.set_integers(&key("scores"), &Vec::from_iter(tokens.iter().map(score)));
+        let merges = Vec::from_iter(self.model.merges.iter().map(Merge::spaced));
+        to.set_integers(&key("scores"), &scores_by_merges(tokens, &merges));
         to.set_text(&key("model"), "llama");
         self.has_plain_tokens().then_some(())
     }
@@ -181,8 +185,11 @@ impl Tokenizer {
     fn splitter(&self) -> Option<&'static str> {
         let is_understood = self.has_plain_tokens()
             && [Value::Null, json!({"type": "NFC"})].contains(&self.normalizer);
-        let [first, bytes] = self.pre_tokenizer["pretokenizers"].as_array()?.as_slice() else {
-            return None;
+        let (first, bytes) = match self.pre_tokenizer["pretokenizers"].as_array().map(Vec::as_slice)
+        {
+            None => (&Value::Null, &self.pre_tokenizer),
+            Some([first, bytes]) => (first, bytes),
+            Some(_) => return None,
         };
         if !is_understood || bytes["type"] != "ByteLevel" || bytes["add_prefix_space"] != false {
             return None;
@@ -190,9 +197,12 @@ impl Tokenizer {
         let skips_merges = self.model.ignore_merges;
         if bytes["use_regex"] == true {
             let is_digits = *first == json!({"type": "Digits", "individual_digits": true});
-            return (is_digits && !skips_merges).then_some("smollm");
+            let name = if first.is_null() { "gpt-2" } else { "smollm" };
+            return ((is_digits || first.is_null()) && !skips_merges).then_some(name);
         }
-        let isolates = first["behavior"] == "Isolated" && first["invert"] == false;
+        // Each known pattern matches all of a text, so it is the same to drop what lies between its matches.
+        let isolates =
+            first["behavior"] == if first["invert"] == true { "Removed" } else { "Isolated" };
         splitter_with(first["pattern"]["Regex"].as_str()?, skips_merges).filter(|_| isolates)
     }
 
