@@ -257,6 +257,7 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [copied-tables](copied-tables.md) | One way to copy receipts, usage and stored responses, and 30 days of receipts in 23 bytes each. |
 | [editions](editions.md) | Each field of the pool file is fixed, read live, or restarts its node. |
 | [booking-caches](booking-caches.md) | Caches are booked at each volunteer, and a stream waits for room. |
+| [schemas-and-values](schemas-and-values.md) | A mask writes form and never a value; what does not fit is an error, unless the request asks to be coerced. |
 | [json-spellings](json-spellings.md) | Which spellings of JSON a grammar allows, and what allowing more cost. |
 | [more-families](more-families.md) | One layout for every family's files, and what the real SmolLM3 showed. |
 | [recurrent-layers](recurrent-layers.md) | A recurrent state is only a memo of the rows in the cache. |

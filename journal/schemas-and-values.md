@@ -27,7 +27,31 @@ It departs from the prototype in four ways, each so that a valid document or a v
 
 The schema is shown with `coerce` too, so that the switch changes nothing but the mask.
 
-RESULTS
+## What it gives
+
+Sixty tasks with model-labelled answers, on a pool of two stages in `w8`, at a temperature of 0. Each figure is of one run.
+
+| | right | loud | silently wrong | wrong with no schema too | other |
+| --- | --- | --- | --- | --- | --- |
+| 360M, f0800d93 | 35 | 1 | 6 | 16 | 2 missed calls |
+| 360M, the rule alone | 28 | 12 | 3 | 13 | 2 missed calls, 2 loose calls that do not fit |
+| 360M, with the new prompt for tools | 30 | 14 | 2 | 13 | 1 loose call that does not fit |
+| 1.7B, f0800d93 | 46 | 0 | 5 | 9 | |
+| 1.7B, with both | 43 | 5 | 2 | 10 | |
+
+Three of the loud ones are tasks whose true value the schema forbids. What stays silently wrong is the model's own, such as a low and a high that are swapped. So the rule costs a small model right answers: it is the price of not guessing.
+
+**Time,** in ms, by `tests/manual/schema_cost.py`: the first token, and then each later one. Each column is one run on three cores of a very busy machine, so compare within a column.
+
+| | f0800d93 | now |
+| --- | --- | --- |
+| no schema | 72, 2.3 | 46, 1.8 |
+| a small schema | 78, 2.3 | 56, 1.9 |
+| a schema of 120 fields | 104, 2.2 | 82, 2.8 |
+| 40 tools | 187, 6.0 | 95, 7.3 |
+| 40 strict tools | 230, 5.9 | 138, 7.4 |
+
+The tools, and now the schema too, make the prompt thousands of tokens longer, and that cost was not told apart from the grammar's. The process's reply is now waited for after each pick, where a mask used to be made while volunteers worked. The small schema bounds that wait at about 0.1 ms.
 
 ## The prompt for tools
 

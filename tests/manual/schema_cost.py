@@ -23,7 +23,7 @@ from pool import Pool
 
 ROUNDS, TOKENS = 9, 400
 OPENING, CYCLE = ["Go", '["'], ["the", "Ġriver", "Ġruns", "Ġthrough", "Ġa", "Ġvalley", '",', 'Ġ"']
-# It shows only the names of tools.
+# It writes no calls, so tools are spelt out in the prompt, and their cost includes its length.
 TEMPLATE = (
     "{% for t in tools or [] %}{{ t.function.name }}{% endfor %}{% for m in messages %}{{ m.content }}{% endfor %}"
 )
