@@ -184,7 +184,7 @@ def test_an_answer_is_validated_as_it_is_written_whatever_its_keys(pool, as_call
 
 
 def test_a_stream_that_broke_its_schema_ends_with_an_error(pool):
-    assert finished(pool, wrap(KNOWN[-1][0]), favour("9"), stream=True)[0] == 400
+    assert finished(pool, wrap(KNOWN[-1][0]), favour("9"), stream=True, seed=1)[0] == 400
 
 
 def test_schemas_as_clients_write_them_are_still_kept(pool):

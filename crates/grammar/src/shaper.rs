@@ -155,7 +155,9 @@ impl<'a> Shaper<'a> {
         let (subject, document) = reading.map(|it| (it.subject, &it.document)).unzip();
         let is_in_a_value = was_in_a_value && document.is_some_and(Document::is_in_a_value);
         let is_in_a_key = document.is_some_and(Document::is_in_a_key);
-        if !was_in_a_value && says_nothing(fitting) {
+        // A model is used to a blank and a brace as one token, and to no lone blank before that.
+        let has_its_blank = !fitting.is_empty() && matches!(misfit.remedy, Remedy::Text(_));
+        if !was_in_a_value && says_nothing(fitting) && !has_its_blank {
             // The template may have more to write before a value.
             self.take_back();
             if self.next_mark(self.state.plainest)?.is_none() {
