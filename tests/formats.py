@@ -23,7 +23,7 @@ from pool import Pool, own_loopback_address
 
 FORMATS = ROOT / "formats"
 # Not shipped, or in formats that are others'.
-LEFT_OUT = re.compile(r"crates/(lab|emulator|fuzz|engine|text)/|/api/(inference|language)/|tests\.rs$")
+LEFT_OUT = re.compile(r"crates/(lab|emulator|fuzz|engine|text)/|crates/dialects/src/(?!reach|given)|/api/(inference|language)/|tests\.rs$")
 # rustfmt ends a top-level item in the first column.
 BODY = r"[^;{]*(?:;.*?$|\{\}$|\{.*?^\})"
 SHAPES = [

@@ -3,8 +3,9 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use hearthmesh_dialects::Endpoint;
 use hearthmesh_engine::read_backend_answer;
-use hearthmesh_gateway::api::{Endpoint, inference_request};
+use hearthmesh_gateway::api::inference_request;
 use hearthmesh_host::operator::{Grant, Rights};
 use hearthmesh_ledger::Head;
 use hearthmesh_model::{WIDTH_MIN, language::tiny};

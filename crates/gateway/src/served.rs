@@ -5,13 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hearthmesh_dialects::{Declared, reach::Thread};
 use hearthmesh_dispatch::{Carried, Payload};
 use hearthmesh_host::operator::UserId;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::Name;
 use hearthmesh_transport::Traffic;
 
-use crate::{answers::Entry, reach::Thread};
+use crate::answers::Entry;
 
 /// Who sends a request, and how it is to be served.
 #[derive(Clone, Copy, Debug)]
@@ -38,15 +39,6 @@ pub(crate) struct Prompt {
     pub rows: Tensor,
     pub tokens: Arc<[u32]>,
     pub thread: Thread,
-}
-
-/// A request's word that others of its user will begin as it does.
-#[derive(Clone, Copy, Debug)]
-pub struct Declared {
-    /// For so many tokens.
-    pub tokens: usize,
-    /// They are to be made ready now, and not only once a second conversation has begun with them.
-    pub is_urgent: bool,
 }
 
 impl From<Caller> for Payload {

@@ -16,6 +16,7 @@ mod sealing;
 use std::{collections::HashMap, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::Result;
+use futures::future::BoxFuture;
 use hearthmesh_host::{
     Trusted,
     copies::{Key, Kind, Row, Table},
@@ -254,6 +255,12 @@ impl Store {
             Ok(keys)
         })?;
         self.table.remove(&keys)
+    }
+}
+
+impl hearthmesh_dialects::Shelf for Shelf {
+    fn keep(&self, id: String, input: String, output: Vec<Value>) -> BoxFuture<'static, bool> {
+        Box::pin(self.clone().store(id, input, output))
     }
 }
 

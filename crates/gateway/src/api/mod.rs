@@ -39,6 +39,7 @@ use axum::{
     http::header::RETRY_AFTER,
     middleware::{from_fn_with_state, map_request},
 };
+use hearthmesh_dialects::RECEIPT;
 use hearthmesh_host::http::{monitoring, no_such_method};
 use tower_http::cors::{AllowHeaders, CorsLayer};
 
@@ -46,7 +47,6 @@ pub(super) use self::state::Api;
 pub use self::{
     files::Files,
     inference::request as inference_request,
-    language::Endpoint,
     look_up::List,
     peers::{Briefing, CheckRefusal, Question},
     usage::{Report as UsageReport, UserUsage},
@@ -60,7 +60,7 @@ pub(super) fn router(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Ro
     // Any page may call: there are no cookies, so it can do only what its own token allows.
     // Headers are mirrored, since browsers do not take `*` to cover `Authorization`.
     let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
-    let exposed = Vec::from_iter(limits::header_names().chain([state::RECEIPT, RETRY_AFTER]));
+    let exposed = Vec::from_iter(limits::header_names().chain([RECEIPT, RETRY_AFTER]));
     let files = Files::new(&api.node);
     let admit = from_fn_with_state(api.clone(), draining::admit);
     let hold_back = from_fn_with_state(api.clone(), catch_up::hold_back);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     extract::{Request, State},
-    http::{HeaderMap, HeaderName, StatusCode, header},
+    http::{HeaderMap, StatusCode, header},
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -32,8 +32,6 @@ use super::{
 };
 use crate::{answers::AnswerBook, core::Gateway, served::Served};
 
-/// An answer's receipt is in this header too, for clients that drop fields they do not know.
-pub const RECEIPT: HeaderName = HeaderName::from_static("hearthmesh-receipt");
 /// Every pool's model goes by this name.
 pub const MODEL: &str = "hearthmesh";
 /// The `served_by` of an answer whose place a canary took.

@@ -8,6 +8,7 @@
 use std::{future::pending, ops::Range, pin::pin, sync::Arc};
 
 use async_trait::async_trait;
+use hearthmesh_dialects::reach::Thread;
 use hearthmesh_dispatch::{Action, Departure, Event, Payload, Session, SessionError, Steps};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{RequestId, Stage, message::Failure};
@@ -28,7 +29,6 @@ use super::{
 use crate::{
     answers::Entry,
     generator::{Generator, Trip},
-    reach::Thread,
 };
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
+use hearthmesh_dialects::reach::{Guard, Reach};
 use hearthmesh_dispatch::{
     CLAIMS_EVERY_MS, CacheClaim, Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Unmoved,
 };
@@ -41,10 +42,7 @@ use super::{
     state::{Core, State},
     turns::{Fingerprint, Owner, Parked, fingerprint_index, rows_to_match},
 };
-use crate::{
-    answers::AnswerBook,
-    reach::{Guard, Reach},
-};
+use crate::answers::AnswerBook;
 
 /// Another gateway has so long to answer, and the time that a turn's tensor takes on a slow line.
 const CALL_TIMEOUT: Duration = Duration::from_millis(750);

@@ -6,6 +6,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use hearthmesh_dialects::{Declared, reach::Reach};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -16,9 +17,7 @@ use super::{
 };
 use crate::{
     language::{Completions, openings},
-    reach::Reach,
     reference::{Kept, Reference},
-    served::Declared,
 };
 
 /// A user has so many, and none makes way for another before it is this old.

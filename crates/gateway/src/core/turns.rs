@@ -17,17 +17,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hearthmesh_dialects::{
+    common_start,
+    reach::{Guard, Reach},
+};
 use hearthmesh_dispatch::{Dispatcher, canary::TURNS_MAX};
 use hearthmesh_engine::Booking;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::message::ToVolunteer;
 
 use super::exchange::{Exchange, REUSED_ROWS_MIN};
-use crate::{
-    language::common_start,
-    reach::{Guard, Reach},
-    reference::Kept,
-};
+use crate::reference::Kept;
 
 /// A user may have so many attempts parked, however little room the volunteers have.
 const OWN_MIN: usize = 32;

@@ -12,6 +12,7 @@ use std::{sync::Arc, thread, time::Duration};
 
 use async_trait::async_trait;
 use futures::FutureExt;
+use hearthmesh_dialects::Piece;
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_grammar::Grammar;
 use hearthmesh_model::Tensor;
@@ -27,7 +28,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{Completion, Completions, Piece, ShortPrompts, head::Picked};
+use super::{Completion, Completions, ShortPrompts, head::Picked};
 use crate::{
     answers::Entry,
     generator::{Generator, Trip},
@@ -423,7 +424,8 @@ mod tests {
     use hearthmesh_model::Model;
 
     use super::*;
-    use crate::{language::Settings, reference::tests::open};
+    use crate::reference::tests::open;
+    use hearthmesh_dialects::Settings;
 
     /// Here volunteers take no time, and a clock that is paused lets the reference take none either.
     #[tokio::test(start_paused = true)]

@@ -11,8 +11,6 @@ mod guessing;
 mod head;
 mod look_up;
 mod openings;
-#[cfg(test)]
-pub(crate) mod published;
 mod scores;
 mod short_prompts;
 mod template;
@@ -23,22 +21,21 @@ use std::{
 };
 
 use anyhow::Result;
+use hearthmesh_dialects::TextModel;
 use hearthmesh_dispatch::canary::Prompts;
 use hearthmesh_grammar::Grammars;
 pub use hearthmesh_grammar::serve_grammars;
-use hearthmesh_model::{Language, Model, Tensor};
-use hearthmesh_text::Text;
+use hearthmesh_model::Model;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 pub(super) use self::canary::Displaced;
 use self::head::Head;
 pub use self::{
     canary::Paced,
-    comparison::Given,
-    completion::{Completion, Finish, Piece, Reader, Settings},
+    completion::{Completion, Reader},
     drafts::Drafter,
     guessing::Guessing,
-    openings::{common_start, openings},
+    openings::openings,
     short_prompts::ShortPrompts,
     template::{run_template, serve_templates},
 };
@@ -61,19 +58,10 @@ pub struct Completions {
     prompts: Arc<Prompts>,
 }
 
-/// A language model, as far as a gateway runs it.
-pub struct TextModel {
-    model: Model,
-    /// Its tokenizer and chat template.
-    pub text: Text,
-}
-
 impl Completions {
     /// Canaries' words come from `corpus`. None for the stand-in.
     pub fn open(model: &Model, context: usize, corpus: &str) -> Result<Option<Arc<Self>>> {
-        let Some(language) = model.language() else { return Ok(None) };
-        let text = Text::load(language)?;
-        let model = Arc::new(TextModel { text, model: model.clone() });
+        let Some(model) = TextModel::open(model)?.map(Arc::new) else { return Ok(None) };
         // One core is left to the links.
         let head = Head::start(&model, (available_parallelism()?.get() - 1).max(1))?;
         let prompts = Prompts::new(corpus, &model.text)?.into();
@@ -101,27 +89,5 @@ impl Completions {
             spawn_blocking(move || work(&model)).await
         });
         done.await.flatten().expect("a panic ends the process")
-    }
-}
-
-impl AsRef<Text> for TextModel {
-    fn as_ref(&self) -> &Text {
-        &self.text
-    }
-}
-
-impl TextModel {
-    /// The name that its file gives it.
-    pub fn name(&self) -> &str {
-        &self.language().manifest().name
-    }
-
-    fn language(&self) -> &Language {
-        self.model.language().expect("checked when it was opened")
-    }
-
-    /// What the first stage takes for `tokens`.
-    pub fn embed(&self, tokens: &[u32]) -> Tensor {
-        self.language().input(tokens)
     }
 }

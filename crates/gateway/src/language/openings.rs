@@ -1,5 +1,6 @@
 //! The tokens with which prompts begin, if they begin with a given text. No I/O.
 
+use hearthmesh_dialects::common_start;
 use hearthmesh_host::date_ms;
 use hearthmesh_text::Text;
 use serde_json::json;
@@ -29,9 +30,4 @@ fn opening(words: &str, prompt: impl Fn(String) -> Option<Vec<u32>>) -> Option<V
         common.truncate(common_start(&common, &tokenize(sequel)?));
     }
     Some(common)
-}
-
-/// How many first tokens two prompts have in common.
-pub fn common_start(one: &[u32], other: &[u32]) -> usize {
-    one.iter().zip(other).take_while(|(a, b)| a == b).count()
 }

@@ -14,6 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{any, get, post},
 };
+use hearthmesh_dialects::RECEIPT;
 use hearthmesh_host::http::{Monitored, Problem, hold_until_read, keep_open};
 use hearthmesh_model::Tensor;
 use serde_json::{Value, json};
@@ -21,7 +22,7 @@ use serde_json::{Value, json};
 use self::request::{Form, Shape};
 use super::{
     admission::{LARGEST_WORK, Needs, Resource},
-    state::{About, Api, EXACT_PRICE, MODEL, RECEIPT, Shared},
+    state::{About, Api, EXACT_PRICE, MODEL, Shared},
 };
 use crate::served::Caller;
 

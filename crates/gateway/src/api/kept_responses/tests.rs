@@ -17,12 +17,6 @@ impl Store {
     }
 }
 
-impl Default for Store {
-    fn default() -> Self {
-        Self::for_tests(Path::new("never written"), 0)
-    }
-}
-
 fn started(dir: &Path, bytes_max: u64) -> Arc<Store> {
     let store = Arc::new(Store::for_tests(dir, bytes_max));
     store.start();

@@ -16,19 +16,18 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
+use hearthmesh_dialects::{Endpoint, Event, RECEIPT, Token};
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_host::http::{Problem, hold_until_read, keep_open, note_streaming};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    Endpoint, Service,
-    answer::Token,
-    endpoint::Event,
+    Service,
     prepare::Purpose,
     running::{Made, Running, Update},
     streams::Streams,
 };
-use crate::api::{admission::Slot, state::RECEIPT};
+use crate::api::admission::Slot;
 
 /// A stream's head waits so long for its first token, from the request's arrival.
 const HEAD_WAIT_MAX: Duration = Duration::from_secs(14);

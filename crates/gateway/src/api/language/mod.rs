@@ -1,39 +1,21 @@
 //! OpenAI's and Anthropic's APIs, for a pool that serves a language model.
 //!
-//! Each API has a folder, with a reader that makes the one [`request::Request`], and a writer for
-//! the one [`answer::Answer`]. Everything between the two is shared: `prepare` has a request paid
-//! for, `running` runs its sessions, and `delivery` hands its answer over.
+//! Their readers and writers are in [`hearthmesh_dialects`]. Everything between the two is shared: `prepare` has
+//! a request paid for, `running` runs its sessions, and `delivery` hands its answer over.
 //!
 //! Invariants:
 //! - A request's sessions run in a task of their own, to their end. Its [`Slot`] is held until both
 //!   they and their reader are done, which bounds what slow readers can pile up.
 //! - Every token of a prompt or an answer is paid for, however the request ends.
 
-mod answer;
 mod checked;
 mod comparers;
-mod completions;
-mod conversation;
 mod delivery;
-mod dialects;
-mod endpoint;
-mod extent;
-mod fields;
-mod form;
+mod earlier_responses;
 mod further_routes;
-mod long_integers;
-mod messages;
-mod plain;
 mod prepare;
-mod request;
-mod responses;
 mod running;
-mod shown_schema;
-mod signs;
 mod streams;
-#[cfg(test)]
-mod tests;
-mod wishes;
 
 use std::{sync::Arc, time::Instant};
 
@@ -44,27 +26,26 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{any, delete, get, post},
 };
+use hearthmesh_dialects::{BODY_BYTES, Endpoint, TextModel, now_s};
 use hearthmesh_host::http::{Path, Problem};
 use serde_json::{Value, json};
 
 pub(super) use self::delivery::note_arrival;
-pub use self::endpoint::Endpoint;
 use self::{
     comparers::Comparers,
     prepare::{CHECK_PRICE, Prepared, Purpose, finish, in_tokens},
-    responses::Store,
 };
 use super::{
     admission::{Slot, Turn},
+    kept_responses::Store,
     state::{Api, MODEL},
 };
 use crate::{
-    language::{Completion, Completions, TextModel},
+    language::{Completion, Completions},
     strands::Strands,
 };
 
-/// A body may be this large, or have this much for each token of the context.
-const BODY_BYTES: usize = 4 << 20;
+/// A body may have [`BODY_BYTES`], or this much for each token of the context.
 const BODY_BYTES_A_TOKEN: usize = 32;
 
 const ANSWERS: [(&str, Endpoint); 4] = [
@@ -131,7 +112,7 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         reply(MODELS, this.describe(&headers, &id).map(Json))
     };
     let forget = async |this: State<Service>, Path(id): Path<String>, headers: HeaderMap| {
-        reply(ONE_RESPONSE, responses::delete(&this.api, &headers, &id).await)
+        reply(ONE_RESPONSE, earlier_responses::delete(&this.api, &headers, &id).await)
     };
     let why = "this call is not supported; /v1/chat/completions and /v1/responses give text";
     let not_kept = "a response cannot be fetched again, changed or compacted; GET /v1/receipts/{id} gives its label";
@@ -149,7 +130,7 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
             completions,
             comparers: Arc::default(),
             strands: Strands::start(),
-            started_s: request::now_s(),
+            started_s: now_s(),
         })
         .route("/v1/embeddings", absent(why))
 }
@@ -193,8 +174,13 @@ impl Service {
         let count = async move |this: Self, slot: Slot, _turn: Turn, body: bytes::Bytes| {
             let (context, shelf) = (this.completions.context, this.store.shelf(slot.user));
             if endpoint == Endpoint::Responses {
-                responses::fetch((&this.api, &this.completions), &shelf, body.clone(), BODY_BYTES)
-                    .await?;
+                earlier_responses::fetch(
+                    (&this.api, &this.completions),
+                    &shelf,
+                    body.clone(),
+                    BODY_BYTES,
+                )
+                .await?;
             }
             let (count, took) = this
                 .completions

@@ -4,25 +4,22 @@ use std::time::{Duration, Instant};
 
 use axum::{extract, http::StatusCode};
 use bytes::Bytes;
+use hearthmesh_dialects::{
+    BODY_BYTES, Endpoint, Extent, Fitted, ONE_PERSON, Request, Settings, TextModel,
+};
 use hearthmesh_grammar::{Failure, Grammar, Rules, Unfit, Wishes};
 use hearthmesh_host::http::{Problem, keep_open};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::STEP_ROWS_MAX;
 
 use super::{
-    BODY_BYTES, BODY_BYTES_A_TOKEN, Endpoint, Service, check_model,
-    extent::Extent,
-    further_routes::FurtherRoutes,
-    request::{Fitted, ONE_PERSON, Request},
-    responses::{self, Shelf},
+    BODY_BYTES_A_TOKEN, Service, check_model, earlier_responses, further_routes::FurtherRoutes,
     streams::Streams,
 };
-use crate::{
-    api::{
-        admission::{Growth, Needs, Resource, Slot, Turn},
-        state::MODEL,
-    },
-    language::{Settings, TextModel},
+use crate::api::{
+    admission::{Growth, Needs, Resource, Slot, Turn},
+    kept_responses::Shelf,
+    state::MODEL,
 };
 
 /// Each token of an answer that is checked costs so many more, since an auditor runs it again.
@@ -119,7 +116,8 @@ impl Service {
         let (context, compares) = (completions.context, matches!(purpose, Purpose::Comparison));
         let fine = context.min(body.len() / REFUSED_BYTES_A_TOKEN);
         if endpoint == Endpoint::Responses {
-            responses::fetch((&self.api, completions), &shelf, body.clone(), BODY_BYTES).await?;
+            earlier_responses::fetch((&self.api, completions), &shelf, body.clone(), BODY_BYTES)
+                .await?;
         }
         let is_one_person = slot.is_one_person;
         let fitted = completions.aside(move |model| -> Result<_, Problem> {

@@ -3,6 +3,9 @@
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use futures::FutureExt;
+use hearthmesh_dialects::{
+    Answer, CACHED, Fitted, Listener, Settings, Stretch, Token, Writer, reach::Thread,
+};
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_grammar::Grammar;
 use hearthmesh_host::http::{Problem, keep_open};
@@ -11,13 +14,8 @@ use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
 use super::{
-    Service,
-    answer::{Answer, CACHED, Stretch, Token},
-    checked,
-    endpoint::Writer,
+    Service, checked,
     prepare::{CHECK_PRICE, Prepared, finish},
-    request::Fitted,
-    signs::Listener,
 };
 use crate::{
     api::{
@@ -26,8 +24,7 @@ use crate::{
         shown::{explain_check, failure},
         state::{About, EXACT_PRICE},
     },
-    language::{Completion, Reader, Settings},
-    reach::Thread,
+    language::{Completion, Reader},
     served::{Caller, Prompt, Served},
 };
 

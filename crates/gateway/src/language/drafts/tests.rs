@@ -1,10 +1,11 @@
+use hearthmesh_dialects::{Piece, Settings};
 use hearthmesh_model::language::tiny;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
 use crate::{
     generator::Generator,
-    language::{Completion, Completions, Guessing, Piece, Settings},
+    language::{Completion, Completions, Guessing},
 };
 
 const SEEDS: u64 = 24;
