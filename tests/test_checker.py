@@ -18,7 +18,7 @@ from rows import Reference  # noqa: E402
 
 
 def judge_the_sample(*options: str) -> list[list[str]]:
-    """The words of each line that it prints. The sample is cut down from a real pool's record."""
+    """The words of each line that it prints. The sample is a real record, cut down and mended in one request."""
     command = [sys.executable, CHECKER / "record.py", "--again", CHECKER / "sample", *options]
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -6,6 +6,7 @@ from itertools import pairwise, product
 import jsonschema
 from blake3 import blake3
 
+from agent_errands import KEYS as AGENT_KEYS
 from customers import KEYS as CUSTOMER_KEYS
 from errands import KEYS
 from guests import ALTERING
@@ -19,7 +20,7 @@ SLACK_S, START_S = .2, 2
 LOSSES = (*SWAPS, "damaged")
 RESTARTS = ("kill", *LOSSES)
 # The node runs, and may or may not get its work done. A wrong date and a flood are not among these: they excuse nothing.
-AILMENTS = ("hang", "full", "slow", "stolen", "hostile")
+AILMENTS = ("hang", "full", "slow", "stolen", "hostile", "stall")
 CHECKS = []
 
 
@@ -38,7 +39,7 @@ class History:
     """A record, with what follows from it."""
 
     def __init__(self, record):
-        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", "roster", "sights", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)} | {"diaries": {}} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", "roster", "sights", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS, *AGENT_KEYS)} | {"diaries": {}} | record
         use_cells(2 if "cells" in self.more else 1)
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
@@ -233,6 +234,19 @@ def a_stream_begins_or_is_refused_within_30_s(h):
             yield waited - it["began"] - frozen > 30 + SLACK_S and f"{h.tell(it)} had no reply for {waited - it['began']:.1f} s"
 
 
+def must_pass(h, request):
+    """Whether it has to pass its check before any of it is handed over."""
+    return request["check"] and "tools" in h.catalogue[request["entry"]]["body"]
+
+
+def may_fail_its_check(h, it):
+    """It ends with `check_failed` and its receipt if no auditor may have been able to check it, or if a cheater served it."""
+    auditors = in_cell(AUDITORS, cell_of(it["gateway"]))
+    def is_away(name): return h.hurt([name], it["began"] - 5, it["ended"]) or any(name in (f["apart"] or [name]) for f in h.hurt([it["gateway"]], it["began"] - 5, it["ended"], ("cut",)))
+    is_unchecked = (any if "parts" in h.more else all)(map(is_away, auditors))
+    return must_pass(h, it) and all(word in (it["error"] or "") for word in ("check_failed", '"receipt"')) and (is_unchecked or it["cheaters"])
+
+
 def failures(h, requests):
     for it in requests:
         began, ended = it["began"] - 2, it["ended"]
@@ -243,7 +257,7 @@ def failures(h, requests):
         is_astray = is_hard(h.catalogue[it["entry"]]["body"]) and it["status"] not in (429, 503)
         if not own and not is_astray and not any(all(h.hurt([name], began, ended) for name in stage) for stage in stages):
             is_shed = it["end"] == "refused" and h.hurt(h.everybody, it["began"] - 5, it["began"], ("crowd",))
-            yield it["end"] in ("refused", "broke") and not is_shed and not h.may_refuse(it["gateway"], began, ended) and f"{h.tell(it)}: {it['error']}"
+            yield it["end"] in ("refused", "broke") and not is_shed and not may_fail_its_check(h, it) and not h.may_refuse(it["gateway"], began, ended) and f"{h.tell(it)}: {it['error']}"
 
 
 @check("F1 F5 F7 O2")

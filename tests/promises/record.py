@@ -22,10 +22,12 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     turns    the same, but far enough apart for each to be judged alone
     cells    with `--more cells`: a whole cell, or all of one role in it, is lost, or it is cut off from the other
     regions  a third of each stage falls silent at once, with or without the leader
+    stalls   the threads of one auditor, or of all in a cell, hang while it goes on answering
     roll     each trusted node and some volunteers are restarted in turn, as in scripts/roll-upgrade
 `--more` adds to that, with commas between; nothing by default:
     errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks
     customers with errands: streams of taints, signed receipts, tokens that expire or have a budget, and Responses and Messages
+    agents   with a language model: checked calls, stored responses, recent lists, schemas with no coercion, pasted marks and guesses at a message
     guests   stock volunteers that join, leave, crash, are revoked, keep hours, are invited back, or have no right to join
     oddities stock volunteers behind a link that breaks or lies, with a cap on their upload, or with a backend that gives no finite result
     mishaps  weights that are damaged in memory, a second Ctrl-C, daily backups, and requests that cannot be honoured
@@ -33,7 +35,8 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     guesses  the second gateway sends guesses on every route
     drafts   with guesses: the pool has its own model as its draft model
     canaries the first gateway displaces a fifth of its answers
-    exact    every volunteer is in class `exact`, as in a new pool
+    exact    every volunteer is in class `exact`
+    strict   with exact: the pool takes no other class, like a new one
     cells    two cells, each with 2 gateways, 2 auditors and 16 volunteers; not with guests or parts
     prefixes most prompts begin with a prefix that the operator or their token declares, and one cheater spoils it
     roaming  each later turn goes to either gateway

@@ -6,6 +6,7 @@ from pathlib import Path
 import aiohttp
 from blake3 import blake3
 
+from agent_errands import KEYS as AGENT_KEYS, Agents
 from backends import Backends
 from customers import KEYS as CUSTOMER_KEYS, Customers
 from diaries import read_diary
@@ -32,10 +33,11 @@ class Recorder:
 
     def __init__(self, rig, zero, rng, catalogue, rate, rows, more):
         self.rig, self.zero, self.rng, self.catalogue, self.rate = rig, zero, rng, catalogue, rate
+        self.unix_zero = time.time() - time.monotonic() + zero
         self.rows, self.flooder, self.floods, self.free_bytes = rows, rig.new_token("flooder"), floods(), 1 << 62
         self.tokens = [[rig.new_token(f"user{user}") for _ in range(2)] for user in range(self.USERS)]
         self.operator = rig.new_token("watcher", "--operator")
-        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits cheaters".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS} | {"diaries": {}}
+        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits cheaters".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS + AGENT_KEYS} | {"diaries": {}}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
         # The stand-in has no /v1/models, and says so to any token.
         self.needs_token = "/v1/tainted" if rows else "/v1/models"
@@ -279,7 +281,7 @@ class Recorder:
         if not self.rows:
             doors += [("POST", path, user, short | it, [400]) for it in ({"n": 0}, {"temperature": -1}, {"best_of": 3}, {"prompt": [1 << 30]})]
             doors += [("POST", path, user, short | {"user": json.loads("[" * 65 + "]" * 65)}, [400, 413])]
-            doors += [("GET", "/v1/verdicts/1/evidence", token, None, [401, 403]) for token in (None, user) if self.verdicts]
+        doors += [("GET", "/v1/verdicts/1/evidence", token, None, [401, 403]) for token in (None, user) if self.verdicts]
         method, path, token, body, due = self.rng.choice(doors)
         began, ended, code, _ = await self.call(method, node, path, token, raw=True, json=body)
         self.record["doors"].append(dict(gateway=node, path=path, body=body, has_token=token == user, due=due, began=began, ended=ended, code=code))
@@ -340,6 +342,9 @@ class Recorder:
                 await asyncio.to_thread(self.rig.copy_disk, name)
         elif do == "pause":
             list(map(self.rig.pause, targets))
+        elif do == "stall":
+            stalls = [self.rig.spawn([sys.executable, Path(__file__).with_name("stall.py"), str(self.rig.nodes[name]["pid"]), str(for_s + .3)], "stall") for name in targets]
+            await asyncio.sleep(.3)
         else:
             self.dead.update(targets)
             if how == "drain":
@@ -354,6 +359,9 @@ class Recorder:
         note["undoing"] = self.now()
         if do == "pause":
             list(map(self.rig.resume, targets))
+        elif do == "stall":
+            if any([await asyncio.to_thread(it.wait) for it in stalls]):
+                raise RuntimeError(f"the threads of {targets} could not be held")
         elif do != "copy":
             await asyncio.to_thread(self.rig.start, *targets)
             self.dead.difference_update(targets)
@@ -484,6 +492,8 @@ class Recorder:
             loops += [(.1, lambda it=it: self.try_revoked(it)) for it in GATEWAYS]
             loops += [(8, lambda it=it: self.list_tainted(it, self.rng.choice(GATEWAYS))) for it in range(self.USERS)]
             loops += Customers(self, random.Random(self.rng.random())).loops() if "customers" in self.more else []
+            self.agents = Agents(self, random.Random(self.rng.random())) if "agents" in self.more else None
+            loops += self.agents.loops() if self.agents else []
             for loop in loops + (self.errands.loops() if self.errands else []):
                 self.spawn(self.every(*loop))
             injuries = [self.spawn(self.injure(**it | {"at_s": start + it["at_s"]})) for it in faults + copies if it["at_s"] > 0]
@@ -540,7 +550,7 @@ class Recorder:
                 self.record["rechecks"].append([verdict["index"], checked.returncode, checked.stderr[-200:]])
         if self.mishaps:
             await self.mishaps.back_up("backup")
-        for more in filter(None, (self.errands, self.mishaps)):
+        for more in filter(None, (self.agents, self.errands, self.mishaps)):
             await more.close()
 
 
@@ -583,6 +593,8 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
             for auditor, stages in zip(AUDITORS, ("1,2", "3,4")):
                 rig.nodes[auditor]["command"] += ["--stages", stages] * ("parts" in more)
             rig.wire()
+            if "strict" in more:
+                rig.take_only_exact()
             rig.spawn([sys.executable, "-c", SLEEPER], "stalls")
             busy = [cpu_times()]
             made = asyncio.run(Recorder(rig, zero, rngs[4], catalogue, rate, rows, more).play(faults, duration, rngs[3]))

@@ -198,6 +198,14 @@ class Rig(Pool):
         for node in self.nodes.values():
             node["command"][0] = str(PROGRAMS / Path(node["command"][0]).name)
 
+    def take_only_exact(self):
+        """A scenario's pool is made as with `init --coarse`."""
+        file = Path(self.cluster["pool"])
+        file.write_text(file.read_text().replace("exact = false", "exact = true"))
+        def is_taken(): return all("exact = true" in self.call("GET", "/v1/pool.toml", name).text for name in GATEWAYS) and self.is_whole()
+        if not (self.operate("publish") and eventually(is_taken, 60)):
+            unproved("the pool did not come to take only exact")
+
     def pin(self, names, cores):
         for thread in (it for name in names for it in Path(f"/proc/{self.nodes[name]['pid']}").glob("task/*")):
             with contextlib.suppress(ProcessLookupError):

@@ -294,12 +294,13 @@ def draw_faults(rng, duration, per_stage, decks):
     def parted(): return [f("cut", side := cell(GATEWAYS, AUDITORS, volunteers), 14, 18, apart=[it for it in GATEWAYS + AUDITORS + volunteers if it not in side])]
     cells = [lambda do=do: [f(do, cell(GATEWAYS, AUDITORS, volunteers), 12, 16)] for do in ("kill", "pause", "cut")] + [parted]
     cells += [lambda role=role: [f("kill", cell(role), 12, 16)] for role in (GATEWAYS, AUDITORS, volunteers)] + [lambda: [f("bare", cell(GATEWAYS, AUDITORS), 2, 6)]]
+    stalls = [lambda pick=pick: [f("stall", pick(), 12, 18)] for pick in (lambda: cell(AUDITORS), lambda: cell(AUDITORS), lambda: one(AUDITORS))]
     def region(): return [name for stage in range(1, STAGES + 1) for name in rng.sample(stage_of(stage), per_stage // 3)]
     regions = [lambda do=do, more=more: [f(do, region() + more, 12, 16, how="region")] for do in ("pause", "cut", "kill") for more in ([], ["leader"])]
     # One after another, and at last all that was saved has to reach an empty disk.
     in_turn = [*VERIFIERS, *GATEWAYS, *AUDITORS, *(f"s{stage}-2" for stage in range(1, STAGES + 1))]
     roll = [lambda: [*(f("kill", [name], 1, 1, 10 * at) for at, name in enumerate(in_turn)), f("empty", VERIFIERS[2:3], 1, 1, 10 * len(in_turn))]]
-    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, roll=roll, drains=drains, turns=turns, cells=cells, regions=regions)[name]]
+    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, roll=roll, drains=drains, turns=turns, cells=cells, regions=regions, stalls=stalls)[name]]
     faults, at, hand = [], 8, []
     while at < duration - 8 and (hand or not faults or duration < math.inf):
         hand = hand or rng.sample(deck, len(deck))
