@@ -14,6 +14,8 @@ from workload import is_hard
 from checks import HEAD_TOKENS_MAX, LOSSES, SLACK_S, check, must_pass, taints
 
 HANG_SEEN_S, COPIED_WITHIN_S = 5, 5
+# What a check says that has passed in an outage, which is no reason to refuse a request.
+UNSAVED = "cannot save this check's result yet"
 
 
 @check("R15")
@@ -39,7 +41,8 @@ def no_call_leaves_before_it_has_passed_its_check(h: History) -> Findings:
     """Nor any part of one. It has not passed if it is wrong, if its response says so, or if no auditor could be reached."""
     for it in h.requests:
         if must_pass(h, it) and any(choice["calls"] for choice in it["choices"].values()):
-            has_failed = it["moved"] > 0.31 or (it["about"] or {}).get("check") or it["end"] == "broke"
+            reason = ((it["about"] or {}).get("check") or {}).get("reason", UNSAVED)
+            has_failed = it["moved"] > 0.31 or UNSAVED not in reason or it["end"] == "broke"
             is_unseen = h.surely_lacks(it["gateway"], "auditor", it["began"], it["ended"])
             yield (has_failed or is_unseen) and f"{h.tell(it)} differs in {it['wrong']}: {it['about']} {it['error']}"
 

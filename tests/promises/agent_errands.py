@@ -84,12 +84,18 @@ class Agents:
     async def count(self) -> None:
         """Biases leave the model one digit and then a closing brace, so its own value is known whatever its weights."""
         digit, maximum = self.rng.choice("6789"), self.rng.choice([5, 10**12])
+        _, spelt = await self.post(
+            "/v1/completions", {"prompt": digit + "}", "max_tokens": 1, "return_token_ids": True}
+        )
+        if "choices" not in (spelt or {}):
+            return
+        *_, digit_id, brace_id = spelt["choices"][0]["prompt_token_ids"]
         value = {"type": "integer", "minimum": 0, "maximum": maximum}
         schema = {"type": "object", "properties": {"n": value}, "required": ["n"], "additionalProperties": False}
         body = {
             "messages": [{"role": "user", "content": "How many?"}],
             "max_tokens": 24,
-            "logit_bias": {str(ord(digit)): 100, str(ord("}")): 92},
+            "logit_bias": {digit_id: 100, brace_id: 92},
             "frequency_penalty": 2,
             "response_format": {"type": "json_schema", "json_schema": {"name": "count", "schema": schema}},
         }
