@@ -60,7 +60,7 @@ class Handler(BaseHTTPRequestHandler):
             revision, name = url.path.split("/resolve/")[1].split("/", 1)
             whole = (hub.files | (hub.later if revision == "main" else {}))[name]
             first, last = self.headers["Range"].removeprefix("bytes=").split("-")
-            self.reply(whole[int(first) : int(last) + 1][: hub.range_max], 206)
+            self.reply(whole[int(first) : int(last or len(whole)) + 1][: hub.range_max], 206)
 
     def list_from(self, first: int) -> None:
         files, end = self.server.files, first + self.server.page_size
