@@ -21,6 +21,8 @@ From the folder and from that file, the reference's log-probabilities lie within
 
 With the real vocabularies in llama.cpp's source, Gemma 4's ids are llama.cpp's on 45 of 45 texts, and Qwen 3.5's on 47 of 50. The two of the other three that were read have a loose accent, which `transformers` and we compose.
 
+Through a pool, the real Granite 3.3 2B had `transformers`' prompt and all 40 tokens of its greedy answer, with log-probabilities 0.023 nats off on average and 0.26 at worst.
+
 The four earlier folders and `tiny` convert to the same bytes as under f0800d93.
 
 ## What the real SmolLM3 showed
