@@ -213,6 +213,15 @@ impl Book {
         self.unknown_to_givers.remove(&(number, caches));
     }
 
+    /// It will not, so the ledger has to.
+    pub fn name_caches(&mut self, now_ms: u64, number: u64, caches: RunId) {
+        if self.unknown_to_givers.remove(&(number, caches)) {
+            self.own.rows.add_caches(number, caches);
+            self.bad_news.insert(number);
+            self.note_change(number, now_ms + LINGER_MS);
+        }
+    }
+
     /// Each hop of an answer whose volunteer was stopped while it was open is being audited, so those stops do not
     /// doubt it.
     pub fn outlive_stops(&mut self, receipt: &Receipt) {

@@ -1,9 +1,12 @@
 //! What all attempts on one conversation's KV caches share at one gateway: whether those are spoilt, and which other
 //! gateways' answers that would reach.
 //!
-//! Invariant: a gateway that has given a turn away hears of every later answer on its caches. So it taints those
-//! together with its own, whatever has become of the gateways that gave them. If it cannot be told in time,
-//! the ledger is, and does the same.
+//! Invariants:
+//! - A gateway that has given a turn away hears of every later answer on its caches. So it taints those together with
+//!   its own, whatever has become of the gateways that gave them. If it cannot be told in time, the ledger is, and
+//!   does the same.
+//! - It takes such an heir only while any audit that could taint it has yet to reopen it. Otherwise it leaves that to
+//!   the ledger too, or it might warn of an answer that others call `audited`.
 
 use std::sync::{
     OnceLock,
@@ -78,8 +81,8 @@ impl CachesTaint {
         }
     }
 
-    /// An `answer` has been made on the caches after they were given away.
-    pub(super) fn add_heir(&self, book: &AnswerBook, answer: AnswerId) {
+    /// An `answer` has been made on the caches after they were given away. Says whether there was room for it.
+    pub(super) fn add_heir(&self, book: &AnswerBook, answer: AnswerId) -> bool {
         let mut heirs = self.heirs.lock();
         if heirs.len() < TURNS_MAX as usize && !heirs.contains(&answer) {
             heirs.push(answer);
@@ -88,6 +91,7 @@ impl CachesTaint {
         if self.is_set() {
             book.taint(answer);
         }
+        heirs.contains(&answer)
     }
 
     pub(super) fn heirs(&self) -> Vec<AnswerId> {

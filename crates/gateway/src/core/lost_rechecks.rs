@@ -9,6 +9,7 @@ use hearthmesh_protocol::{
     Findings, LostRecheck, StageSet, decode, encode,
     message::{AuditJob, Scope, ToVerifier, Vouchers},
 };
+use hearthmesh_trust::{AnswerId, RunId};
 use tokio::time::sleep;
 
 pub(super) use self::first_input::job_for_log;
@@ -74,7 +75,11 @@ impl Ledger {
             let Some(hops) = dispatcher.begin_takeover(request) else { continue };
             job.scope = Scope { hops, answer: false, ..job.scope };
             tokio::spawn(async move {
-                let (core, stakes) = (&this.core, Stakes::of(&job));
+                let (core, mut stakes) = (&this.core, Stakes::of(&job));
+                // Its caches may have gone to another gateway since the draw.
+                let caches =
+                    |it: &AnswerId| AnswerId { run: RunId::of_caches(request), number: 0, ..*it };
+                stakes.answers.extend(stakes.answers.first().map(caches));
                 let findings =
                     confirm::audit(&core.node, &core.auditors, request.0[0].into(), job).await;
                 findings.iter().for_each(|it| this.report_inherited_hits(it, &stakes));

@@ -68,7 +68,7 @@ enum Call {
     /// `Result<Given, Unmoved>`.
     Give(Owner, Vec<u32>, Reach, f64),
     /// It has made each of these answers on the caches of that turn, which the other gave away. The reply is the
-    /// other's [`RunId`].
+    /// other's [`RunId`], and whether it takes each.
     Heirs(Vec<(RequestId, AnswerId)>),
     /// Its answers are waiting for these rows of volunteers' caches.
     Claims(Vec<CacheClaim>),
@@ -212,13 +212,13 @@ impl Moves {
                 self.note(Holder { gateway: gateway as u16, silences }, fingerprints);
                 for turn in tainted {
                     let taint = self.taints.lock().of(turn);
-                    self.core.lock().records.taint_caches(&taint, 0);
+                    self.core.lock().records.taint_moved_caches(turn, &taint);
                 }
                 Some(Bytes::new())
             }
             Call::Heirs(heirs) => {
-                heirs.into_iter().for_each(|(turn, heir)| self.note_heir(turn, heir));
-                Some(encode(&self.core.book.run))
+                let taken = heirs.into_iter().map(|(turn, heir)| self.take_heir(turn, heir));
+                Some(encode(&(self.core.book.run, Vec::from_iter(taken))))
             }
             Call::Claims(claims) => {
                 let now_ms = self.core.now_ms();
@@ -228,11 +228,16 @@ impl Moves {
         }
     }
 
-    fn note_heir(&self, turn: RequestId, heir: AnswerId) {
+    /// Says whether the ledger need not be told that an `heir` stands on the caches of `turn`.
+    fn take_heir(&self, turn: RequestId, heir: AnswerId) -> bool {
         let taint = self.given_taints.lock().get(&turn).and_then(Weak::upgrade);
-        if let Some(taint) = taint {
-            taint.add_heir(&self.core.book, heir);
-        }
+        taint.is_none_or(|taint| {
+            let (serials, State { dispatcher, .. }) = (taint.attempts_since(0), &*self.core.lock());
+            !taint.is_set()
+                && serials.iter().all(|it| *it < dispatcher.finished_below())
+                && !dispatcher.second_looks().any(|it| serials.contains(&it))
+                && taint.add_heir(&self.core.book, heir)
+        })
     }
 
     /// Sorts the answers on moved caches by who has to hear of them, for ever.
@@ -240,8 +245,8 @@ impl Moves {
         let mut for_givers = self.for_givers.lock().await;
         while let Some((giver @ Giver { gateway, turn, .. }, heir)) = for_givers.recv().await {
             if gateway == self.core.index {
-                self.note_heir(turn, heir);
-                note_told(&self.core.book, self.core.book.run, &[(giver, heir)]);
+                let reply = (self.core.book.run, vec![self.take_heir(turn, heir)]);
+                note_told(&self.core.book, reply, &[(giver, heir)]);
             } else if let Some(peer) = self.peers.get(usize::from(gateway)) {
                 let heirs = &mut peer.outbox.lock().heirs;
                 heirs.truncate(UNTOLD_MAX);
@@ -390,10 +395,14 @@ impl Moves {
     }
 }
 
-/// This `run` has been told of these `heirs`. That is of use only if it gave their caches itself.
-fn note_told(book: &AnswerBook, run: RunId, heirs: &[(Giver, AnswerId)]) {
-    for (giver, heir) in heirs.iter().filter(|(giver, _)| giver.run == run) {
-        book.with(|book, _| book.handle_giver_knows(heir.number, RunId::of_caches(giver.turn)));
+/// This `run` has been told of these `heirs`, and has `taken` some. That is of use only if it gave their caches itself.
+fn note_told(book: &AnswerBook, (run, taken): (RunId, Vec<bool>), heirs: &[(Giver, AnswerId)]) {
+    for ((giver, heir), is_taken) in heirs.iter().zip(taken) {
+        let caches = RunId::of_caches(giver.turn);
+        book.with(|book, now_ms| match is_taken && giver.run == run {
+            true => book.handle_giver_knows(heir.number, caches),
+            false => book.name_caches(now_ms, heir.number, caches),
+        });
     }
 }
 
@@ -406,10 +415,10 @@ impl Peer {
         let heirs = Vec::from_iter(self.outbox.lock().heirs.iter().copied().take(HEIRS_IN_A_CALL));
         let call = Call::Heirs(heirs.iter().map(|(giver, heir)| (giver.turn, *heir)).collect());
         if !heirs.is_empty()
-            && let Some(Ok(run)) = self.call(&call, CALL_TIMEOUT).await.map(|it| decode(&it))
+            && let Some(Ok(reply)) = self.call(&call, CALL_TIMEOUT).await.map(|it| decode(&it))
         {
             self.outbox.lock().heirs.drain(..heirs.len());
-            note_told(book, run, &heirs);
+            note_told(book, reply, &heirs);
         }
     }
 

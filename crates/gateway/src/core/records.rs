@@ -22,10 +22,10 @@ use hearthmesh_dispatch::{
 use hearthmesh_host::operator::UserId;
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{
-    Cause, Digest, Holder, Roster, decode, encode,
+    Cause, Digest, Holder, RequestId, Roster, decode, encode,
     message::{AuditJob, Scope},
 };
-use hearthmesh_trust::{AnswerId, Attempts, Fact, Label, Links, Tidying};
+use hearthmesh_trust::{AnswerId, Attempts, Fact, Label, Links, RunId, Tidying};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -186,21 +186,35 @@ impl Records {
         }
     }
 
-    /// Taints an attempt, and those that have taken over its rows.
+    /// Taints an attempt, those that have taken over its rows, ended or not, and their heirs.
     fn taint(&mut self, serial: u64) -> Option<()> {
         let taint = self.log.get(serial)?.transcript.taint.clone();
-        self.taint_caches(&taint, serial);
+        taint.set();
+        taint.heirs().into_iter().for_each(|heir| self.book.taint(heir));
+        self.on_caches(&taint, serial).into_iter().for_each(|it| self.mark(it, Fact::Tainted));
         Some(())
     }
 
-    /// Taints the attempts from `serial` on that share this `taint`, ended or not, and its heirs.
-    pub(super) fn taint_caches(&mut self, taint: &Arc<CachesTaint>, serial: u64) {
+    /// The giver of the caches of `turn`, which have this `taint`, has found them spoilt. The answers on them that
+    /// have settled here are left to the ledger, which learns of them from the giver or from their rows.
+    pub(super) fn taint_moved_caches(&mut self, turn: RequestId, taint: &Arc<CachesTaint>) {
         taint.set();
-        taint.heirs().into_iter().for_each(|heir| self.book.taint(heir));
+        self.book.taint(self.book.with(|book, _| book.id_of_caches(RunId::of_caches(turn))));
+        for serial in self.on_caches(taint, 0) {
+            let answer = self.links.answer_at_stake(serial);
+            let is_open =
+                |it| self.book.with(|book, now_ms| book.reopen(now_ms, &[book.id_of(it)]));
+            if answer.is_none_or(is_open) {
+                self.mark(serial, Fact::Tainted);
+            }
+        }
+    }
+
+    /// The attempts from `serial` on that share this `taint`.
+    fn on_caches(&self, taint: &Arc<CachesTaint>, serial: u64) -> Vec<u64> {
         let later =
             self.log.since(serial).filter(|(_, it)| Arc::ptr_eq(&it.transcript.taint, taint));
-        let later: Vec<_> = later.map(|(serial, _)| serial).collect();
-        later.into_iter().for_each(|serial| self.mark(serial, Fact::Tainted));
+        later.map(|(serial, _)| serial).collect()
     }
 
     /// See [`Links::mark`].
