@@ -50,11 +50,30 @@ def test_neighbours_that_lost_their_hops_excuse_no_taint(kind: str) -> None:
 def test_only_a_first_stop_with_no_proof_may_go_unpublished(
     attack: str, has_other: bool, is_tainted: bool, held: list[bool], is_excused: bool
 ) -> None:
-    cases = [dict(began=10 + at, held=["s2-0"] * is_held) for at, is_held in enumerate(held)]
+    cases = [dict(began=10 + at, held=["s2-0"] * is_held, due=[]) for at, is_held in enumerate(held)]
     answer = dict(wrong="words", last="tainted", ended=9, cheaters=["s2-0"], route={"s1-1", "s2-0", "s3-0"})
     cheats_from = dict.fromkeys(["s2-0", "s3-0"] + ["s1-0"] * has_other, 0)
     cheaters = [dict(volunteer="s2-0", partner="s3-0", attack=attack)]
     made = history(cheaters=cheaters, cheats_from=cheats_from, cases=cases, answers=[answer] * is_tainted, flagged={})
+    assert checks.may_go_unpublished(made, "s2-0") == is_excused
+
+
+@pytest.mark.parametrize(
+    ("other", "flagged_at", "is_undone", "is_excused"),
+    [
+        ("s1-0", 99, False, True),
+        ("s1-0", 99, True, False),
+        ("s1-0", 9, False, False),
+        ("s2-1", 99, False, False),
+        ("s3-1", 99, False, False),
+    ],
+)
+def test_neither_an_undone_term_nor_a_cheater_on_other_routes_excuses_a_pair(
+    other: str, flagged_at: float, is_undone: bool, is_excused: bool
+) -> None:
+    cases = [dict(began=100, held=["s2-0"], due=[]), dict(began=105, held=["s2-0"] * (not is_undone), due=[])]
+    cheaters, cheats_from = [dict(volunteer="s2-0", partner="s3-0", attack="skip")], {"s2-0": 0, "s3-0": 0, other: 0}
+    made = history(cheaters=cheaters, cheats_from=cheats_from, cases=cases, answers=[], flagged={other: flagged_at})
     assert checks.may_go_unpublished(made, "s2-0") == is_excused
 
 

@@ -773,7 +773,12 @@ def may_go_unpublished(h, name):
     own, terms = next(it for it in h.cheaters if it["volunteer"] == name), terms_for_silence(h, name)
     if len(terms) != 1:
         return False
-    others = {other for other, at in h.cheats_from.items() if at < terms[0]} - {name, own["partner"]}
+    # A term that was undone is no stop.
+    ended = min((it["began"] for it in h.cases if it["began"] > terms[0] and name not in it["held"] and name not in it["due"]), default=math.inf)
+    if ended < h.flagged.get(name, math.inf) and sum(name in it["route"] and terms[0] - 5 < it["ended"] < ended for it in h.answers) < 1000:
+        return False
+    # Another's hit explains nothing unless it can have been on the same route.
+    others = {other for other, at in h.cheats_from.items() if at < terms[0] < h.flagged.get(other, math.inf) + 60 and other[1] not in (name[1], own["partner"][1])}
     is_proved = any(it["wrong"] and it["last"] == "tainted" and it["ended"] < terms[0] and name in it["cheaters"] and not it["route"] & {*others, *h.flagged} for it in h.answers)
     return not is_proved and (bool(others) or own.get("attack") != "skip")
 
