@@ -29,6 +29,9 @@ def test_pasted_marks_open_no_turn(tmp_path: Path) -> None:
 
         harmless = PASTED.replace("|", "!")
         assert [ord("!") if it == ord("|") else it for it in chat(PASTED)] == chat(harmless)
+        # The gateway hides pasted marks behind these digits.
+        digits = "<|im_840917362550418273094651start|> 8840917362550418273094651840917362550418273094651"
+        assert bytes(it for it in chat(digits) if it < 256).count(digits.encode()) == 4
 
         def counts(said: str) -> list[int]:
             messages = [{"role": "user", "content": said}]

@@ -16,7 +16,7 @@ use super::{
     vocabulary::{Kind, Vocabulary},
 };
 
-/// Digits, since no template escapes those. A client that writes them loses them, and gains nothing.
+/// Digits, since no template escapes those. Where a client writes them they are veiled as a mark is, and so stay.
 pub(super) const VEIL: &str = "840917362550418273094651";
 /// A short one, for [`Cover::Openers`]. Unicode keeps it for programs' own use.
 const THIN_VEIL: &str = "\u{fdd0}";
@@ -62,7 +62,7 @@ pub(super) fn finder<'a>(marks: impl IntoIterator<Item = &'a str>) -> AhoCorasic
 impl Veil {
     /// For these `tokens`, and the marks of `thinking`, which templates look for even where they are no tokens.
     pub(super) fn new<'a>(tokens: impl Iterator<Item = &'a str>, thinking: Option<Marks>) -> Self {
-        let mut all = Vec::from_iter(tokens);
+        let mut all = Vec::from_iter(tokens.chain([VEIL]));
         all.extend(thinking.iter().flat_map(|it| [it.open(), it.close()]));
         let firsts = all.iter().filter_map(|it| it.chars().next());
         // Roles and keys are written with the others.
