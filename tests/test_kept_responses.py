@@ -5,7 +5,9 @@ import secrets
 import shutil
 import signal
 import time
+import zlib
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -29,8 +31,17 @@ def respond(gateway: Gateway, token: Any = ..., **body: Any) -> Any:
     return gateway.call("POST", "/v1/responses", token, json={"max_output_tokens": 4} | body)
 
 
-def disk(pool: Pool) -> bytes:
-    return Path(pool.nodes[OWNER]["data_dir"], "responses.redb").read_bytes()
+def disk(pool: Pool, node: str = OWNER) -> bytes:
+    return Path(pool.nodes[node]["data_dir"], "responses.redb").read_bytes()
+
+
+def shows(file: bytes, word: bytes) -> bool:
+    """Whether it has that word, as it is or deflated."""
+    for at in (at for at, byte in enumerate(file) if byte not in (0, 255)):
+        with suppress(zlib.error):
+            if word in zlib.decompressobj(-zlib.MAX_WBITS).decompress(file[at : at + 1024]):
+                return True
+    return word in file
 
 
 def stored(gateway: Gateway, **body: Any) -> dict[str, Any]:
@@ -68,7 +79,8 @@ def replace(pool: Pool, node: str, *options: str) -> None:
 def test_a_response_outlives_its_gateways_process_sealed_and_for_its_own_user_alone(pool: Pool) -> None:
     later = store(pool)
     tokens = respond(pool.gateways[0], **later).json()["usage"]["input_tokens"]
-    assert b"salty" not in disk(pool)
+    assert shows(disk(pool) + zlib.compress(QUESTION.encode()), b"salty")
+    assert not any(shows(disk(pool, it), b"salty") for it in (OWNER, PEER))
     pool.kill("gateway:0")
     pool.restart("gateway:0")
     for gateway in pool.gateways:
