@@ -19,6 +19,9 @@ An older term, a row's output held beside each cached row, was dropped: those ro
 A wrong guess: the first version kept 64 MiB for the program and 512 rows of scratch. On a stage of 25 MB it asked for 155 MiB, and the volunteer peaked at 67 after one long prompt.
 With 40 MiB and 320 rows, and a second turn in the test, it is within 1.5 times. Both changes were made together.
 
+At Llama 3.3 70B's width, heads and context, with a feed-forward block a quarter of its size, a stage's file has 312 MiB. It was then asked for 665 MiB, peaked at 714 while it loaded, and held 449 after a prompt of 1,900 tokens.
+So the cap was passed, probably by Vulkan's libraries and what the self-tests left. Loading now has a margin of a quarter of the file, up to 64 MiB, which makes it 729.
+
 Not done: loading layer by layer, which would halve the need of a large stage. The file is hashed whole and then unpacked whole, and `Device::load_stage` borrows all of it.
 
 ## Cards

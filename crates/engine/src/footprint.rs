@@ -17,6 +17,8 @@ use crate::{PLANNED_ROWS, room::Room};
 pub const CACHE_PARTS: usize = 3;
 /// What the program takes beside weights, caches and tensors on their way.
 const BASE_BYTES: usize = 40 << 20;
+/// While it loads, the libraries of GPUs' drivers and what the self-tests left are in memory too.
+const LOADING_BYTES_MAX: usize = 64 << 20;
 /// A session's input and output are read, joined and encoded, when it is opened or its next turn takes it over.
 const COPIES_OF_A_ROW: usize = 2 * 3;
 /// The rows for which the processor keeps room between its kernels, and a card.
@@ -167,7 +169,10 @@ impl Footprint {
     pub fn fixed_mib(&self, setup: Setup) -> usize {
         // A converted file is unpacked before the device takes its copies, and then both go.
         let unpacking_bytes = match self.is_converted {
-            true => self.file_bytes * if self.own_copies(setup) == 0 { 2 } else { 1 },
+            true => {
+                let files = if self.own_copies(setup) == 0 { 2 } else { 1 };
+                files * self.file_bytes + LOADING_BYTES_MAX.min(self.file_bytes / 4)
+            }
             false => 0,
         };
         let passing_bytes = unpacking_bytes.max(self.ends_bytes + self.ends_bytes / 2);
