@@ -113,6 +113,7 @@ def test_the_stand_ins_user_waits_as_long_for_a_real_answer_as_for_a_displaced_o
 
 
 @pytest.mark.xfail(strict=False, reason="bug 531: the hold does not follow the gateway's load")
+@pytest.mark.own_cores
 def test_the_stand_ins_user_waits_as_long_for_either_if_the_gateway_alone_is_busy(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool, contextlib.ExitStack() as rivals:
         restart(pool, 0, "--canary-share", "0.5")
@@ -324,6 +325,7 @@ def converse(pool, gateway, first, more):
     return (pool.stage.seen.copy(), pool.stage.last) if metric(pool, gateway, "attempts") == attempts + 4 else None
 
 
+@pytest.mark.own_cores
 def test_a_canary_has_the_steps_guesses_ending_and_later_turns_of_the_session_that_it_displaced(unconverted_pool):
     pool = unconverted_pool
 
@@ -462,6 +464,7 @@ def crowded(count, *pids):
             it.kill(), it.wait()
 
 
+@pytest.mark.own_cores
 def test_the_pace_is_the_same_with_and_without_a_canary_on_a_machine_that_has_become_busy(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2], gateways=2) as pool:
         for number, share in enumerate(["0.15", "1e-12"]):
@@ -484,6 +487,7 @@ def test_the_pace_is_the_same_with_and_without_a_canary_on_a_machine_that_has_be
         assert metric(pool, pool.gateways[1], "canaries") == 0
 
 
+@pytest.mark.own_cores
 def test_a_gateway_on_a_busy_machine_serves_a_users_long_prompts_late_and_refuses_none(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         restart(pool, 0, "--canary-share", "0.02")

@@ -77,6 +77,7 @@ def ask(pool, prompt, max_tokens=60, assurance={"check": True, "exact": False}, 
     return from_volunteers(ask_once, lambda it: it.hearthmesh)
 
 
+@pytest.mark.own_cores
 def test_guesses_save_round_trips_where_those_are_slow_and_pass_a_full_check(pool, near):
     for each in pool, near:
         answer = ask(each, tokens(20), 90, seed=1)
