@@ -1,7 +1,6 @@
 # `exact` on NVIDIA's cards
 
-**These kernels have not run on a real GPU.** None was to be had. Their bits were checked under emulation, and every
-speed below is calculated or guessed. `scripts/check-gpu` is the one command that settles both.
+These kernels were written with no card to be had, and checked under emulation. [Their first run](#the-first-real-card) came later, and all other speeds here are calculated or guessed.
 
 ## The problem
 
@@ -72,15 +71,35 @@ copies and multiplications happen at their worst legal moment, and memory past a
   passed with `HEARTHMESH_DEVICE=cuda`: a volunteer on the emulated kernels served beside one on the processor, and cheaters were flagged.
   The rival's script ran once on a processor, without its timing.
 
-**Not checked by any of this:** the inline PTX itself, Turing's smaller `mma`, the order of memory between blocks, and all speed.
+**Not checked by emulation:** the inline PTX itself, Turing's smaller `mma`, the order of memory between blocks, and all speed.
 
 **A wrong guess:** that conformance's seeds would do as a volunteer's self-test. Which kernel runs depends on how far a batch fills the card, and on a real one small samples seldom
 fill it, and never share a row between blocks. So `Cuda::open` has a self-test of its own, which also treats the card as a tiny one. A test holds it to launching every kernel in the PTX.
 A signal that never comes traps, so that a fault there fails the self-test and does not hang the card.
 
+## The first real card
+
+The kernels of f0800d93 ran unchanged on an H200 with driver 580.178, once.
+
+**Every bit was right.** The kernels for Turing, Ampere and Hopper each passed 300 seeds, and a layer and the head of a 135M, a 1.7B and a 70B. The first two are compiled for this card by its driver, so that says nothing of a real Turing's own faults.
+`self-test` gave one hash on CUDA, on Vulkan and on two processors. A pool of the tiny model with `HEARTHMESH_DEVICE=cuda` gave ten answers, all `checked`. No cheater was in it.
+
+[The times](../docs/integers.md#figures) came close to the forecast:
+
+| times bf16's speed, with no guard | forecast | measured | goal |
+| --- | --- | --- | --- |
+| W8, prompts of 512 and 2,048 rows | 1.3 | 1.42 and 1.39 | 1, met |
+| W8, 1 to 16 streams | 1.8 | 1.62 to 1.72 | 2, **missed** |
+| W4, prompts | | 1.28 and 1.30 | 1, met |
+| W4, 1 to 16 streams | 2.6 | 2.11 to 2.35 | 2, met |
+
+- **The guard doubles every time, so by default a card is slower than bf16:** 0.85 times for a stream, and 0.67 for a prompt. That costs more than tuning the kernels could gain, so it comes first.
+- One stream in W8 reads 3.0 TB/s, where cuBLAS read 3.9. W4 reads 2.2. Prompts reach 820 TOP/s, of the 1,356 that twice cuBLAS's rate would be.
+- The script put W8 at 110% of its roofline. It had taken the bandwidth from a copy of half a gigabyte, which gave 2.7 TB/s. It now times a long read.
+
 ## What is left
 
-1. Run `scripts/check-gpu`, on a home card too.
+1. Run `scripts/check-gpu` on a home card, and its pools with cheaters on any card.
 2. One stream's attention has one block for each head of keys: 8 for a 70B. At 8,000 positions that may add a quarter to a layer on an H200. The cure is to split positions between blocks, at a further launch.
 3. Graphs, or launches that overlap, for the gaps between ten kernels a layer. That is W8's only way to twice bf16.
 4. Rows are copied from and to ordinary memory, and all stages on a card share one stream.

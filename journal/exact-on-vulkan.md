@@ -1,6 +1,6 @@
 # `exact` on Vulkan
 
-**It has never run on a real GPU, so there is no measured speed.** It has run on lavapipe, Mesa's driver for processors, and has been
+**On an H200 it gave the definition's bits at the first try,** for 60 seeds with and without packed dot products, and for a layer and the head of a 70B in W8 and W4. Its speed is not measured. It has also run on lavapipe, Mesa's driver for processors, and has been
 compiled, but not run, by Mesa's driver for AMD's cards. `scripts/check-gpu --devices vulkan` checks the bits and times a card.
 
 ## The problem
