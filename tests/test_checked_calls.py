@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterator
-from itertools import product
+from itertools import pairwise, product
 from pathlib import Path
 from secrets import token_hex
 from typing import Any
@@ -11,6 +11,7 @@ import pytest
 import requests
 from attacks.hostile import join
 from common import eventually
+from models import small
 from models.llama import Llama
 from pool import Pool
 
@@ -118,6 +119,25 @@ def test_a_call_waits_for_an_auditor_but_not_for_the_ledger_and_words_for_neithe
         assert not has_call(response) and "has not passed its check" in ending(response)["error"]["message"]
     words = {"tool_choice": "auto", "max_tokens": 2, "logprobs": False, "temperature": 0}
     assert ending(ask(pool, "/v1/chat/completions", True, **words))["hearthmesh"]["integrity"] == "unverified"
+
+
+def test_no_part_of_an_unchecked_call_leaves_in_an_answer_that_is_cut_short_or_in_an_error(tmp_path: Path) -> None:
+    pieces = ["<tool_call>", '\n{"name": "pay', '", "arguments": {"sum": ', "777", "}}\n</tool_call>"]
+    script = [ord("\n"), *range(257, 257 + len(pieces)), 258 + len(pieces)]
+    model = small.write(
+        tmp_path / "model.gguf", vocabulary=small.byte_vocabulary(pieces), follows=dict(pairwise(script))
+    )
+    with Pool.up(tmp_path, small.scenario(model)) as pool:
+
+        def endings(tokens: int, **more: Any) -> list[dict[str, Any]]:
+            asked = {"max_tokens": tokens, "temperature": 0, "hearthmesh": {"check": True}} | more
+            return [ending(ask(pool, "/v1/chat/completions", stream, **asked)) for stream in (False, True)]
+
+        assert [(it["error"]["code"], it["error"]["value"]) for it in endings(9)] == [("invalid_schema", 777)] * 2
+        pool.kill("auditor:0")
+        for tokens, choice in product([2, 9], ["auto", "required"]):
+            for it in endings(tokens, tool_choice=choice):
+                assert "error" in it and it["error"]["code"] == "check_failed" and "value" not in it["error"]
 
 
 def test_a_spoilt_canary_is_made_again_as_a_real_answer_is(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -167,12 +167,11 @@ impl Answer {
         stretch
     }
 
-    /// Whether a choice that has these `tokens` calls a tool, or begins to. Nothing is read by this.
+    /// Whether a choice that has these `tokens` calls a tool, begins to or has to. Nothing is read by this.
     pub fn calls_in(&self, tokens: &[Token]) -> bool {
         let mut reader = CallReader::new(self.model.text.calls(), &self.allowed);
-        let mut parts =
-            tokens.iter().flat_map(|it| reader.push(&it.piece.text, it.piece.finish.is_some()));
-        parts.any(|it| matches!(it, Part::Call(_)))
+        tokens.iter().for_each(|it| _ = reader.push(&it.piece.text, it.piece.finish.is_some()));
+        self.allowed.must_call || reader.has_opened_a_call()
     }
 
     /// So far. What was cached is known once there is the `hearthmesh` object to say so.

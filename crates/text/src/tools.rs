@@ -534,6 +534,11 @@ impl CallReader {
         self.splitter.is_thinking()
     }
 
+    /// Whether the text so far has opened a call. Its name may be yet to come.
+    pub fn has_opened_a_call(&self) -> bool {
+        matches!(self.state, State::Name { .. } | State::Arguments { .. })
+    }
+
     /// What can be told with so much more `text`, which may be the answer's last.
     pub fn push(&mut self, text: &str, is_last: bool) -> Vec<Part> {
         let mut parts = Vec::new();

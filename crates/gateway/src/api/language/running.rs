@@ -123,6 +123,10 @@ impl Running {
             routes.settle(&api.admission, served.as_ref().map_or(picked, further));
             let (served, found) = served?;
             if let Err(mut problem) = kept {
+                if awaits_check {
+                    // It quotes the answer.
+                    checked::vet(&api, &served, found.as_ref().unwrap_or(&Value::Null), true)?;
+                }
                 // It blames the model, and a cheater can bring it about.
                 let (id, label) = (&served.entry.id, api.core.hand_over(&served.entry));
                 problem.message += &format!(". Its receipt is {id}");
