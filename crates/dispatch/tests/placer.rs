@@ -168,19 +168,47 @@ fn nobody_is_moved_for_a_short_absence_but_a_long_one_is_evened_out() {
 }
 
 #[test]
-fn a_rescuer_whose_download_gets_on_is_the_only_one_until_it_stalls_or_takes_too_long() {
-    // Its stage would take some 430 s at 100 Mbit/s.
+fn two_rescuers_whose_downloads_get_on_are_the_only_ones_until_they_stall_or_take_too_long() {
+    // Their stage would take some 430 s at 100 Mbit/s.
     for (arriving_s, stalled_s) in [(600, 35), (780, 0)] {
         let mut pool = Pool::new(2, 12);
         (1..12).step_by(2).for_each(|machine| pool.crash(machine));
         let left = [0, 2, 4, 6, 8, 10];
         pool.are_arriving = true;
-        assert_eq!(pool.wait(590, &left), [0, 0, 0, 0, 0, 1]);
+        assert_eq!(pool.wait(590, &left), [0, 0, 0, 0, 1, 1]);
         pool.wait(arriving_s - 590, &left);
         pool.are_arriving = stalled_s == 0;
         let sent = pool.wait(stalled_s + 1, &left).iter().filter(|it| **it == 1).count();
-        assert!(sent >= 2, "{sent}");
+        assert!(sent >= 3, "{sent}");
     }
+}
+
+#[test]
+fn one_rescuer_that_says_it_is_coming_delays_the_next_no_more_than_one_that_is_silent() {
+    for are_arriving in [false, true] {
+        let mut pool = Pool::new(2, 8);
+        (1..8).step_by(2).for_each(|machine| pool.crash(machine));
+        pool.are_arriving = are_arriving;
+        assert_eq!(pool.wait(12, &[0, 2, 4, 6]), [0, 0, 0, 1]);
+        assert_eq!(pool.wait(20, &[0, 2, 4, 6]), [0, 0, 1, 1]);
+    }
+}
+
+#[test]
+fn made_up_machines_with_many_stages_on_one_large_link_keep_out_nobody_of_another() {
+    let (mut placer, roster) = (Placer::new(vec![SMALL; 16]), Roster::default());
+    let view = View { roster: &roster, online: &HashSet::new, has_majority: true, now_ms: 0 };
+    let mut offer = |claim: LinkUse| {
+        let (last, size) = (Stage::at(claim.offset()), Size::of(20 << 30));
+        let applicant = Applicant { claim, last, size, stages: 16, is_arriving: false };
+        placer.handle_offer(view, applicant, |_, _| Ok(()))
+    };
+    let large = LinkTerms::new(7, 2_048);
+    for number in 0..large.uses {
+        let machine = large.claim(std::array::from_fn(|at| number.to_le_bytes()[at % 2]));
+        (0..16).for_each(|offset| _ = offer(machine.at_offset(offset)));
+    }
+    assert!(offer(LinkTerms::new(1 << 20, 1).claim([1; 32])).unwrap().is_some());
 }
 
 #[test]

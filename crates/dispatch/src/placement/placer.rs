@@ -18,7 +18,7 @@ use super::{Demand, Help, Layout, Machine, Move, Size};
 
 const PLAN_EVERY_MS: u64 = 1_000;
 /// A stage with nobody online gets help after this long, which lets a volunteer restart. If that help does not
-/// arrive, and gets no further with its download, more is sent at doubling intervals.
+/// arrive, more is sent at doubling intervals.
 const RESCUE_AFTER_MS: u64 = 10_000;
 const RESCUE_WAIT_MS_MAX: u64 = 600_000;
 /// A move that empties a further stage first waits about as long as its download takes, since the gap's own machine
@@ -28,8 +28,10 @@ const DOWNLOAD_BYTES_PER_MS: u64 = 12_500;
 const IMPROVE_EVERY_MS: u64 = 5_000;
 /// A machine that has not asked for so long cannot be told to move. If it is offline too, it is gone.
 const SILENCE_MS: u64 = 15_000;
-/// A rescuer that says it is getting on has the gateway's line to itself. That is only its own word, so it holds for
-/// the first time at a stretch, and in all for the second and for what [`DOWNLOAD_BYTES_PER_MS`] gives.
+/// No more are sent to an empty stage while so many rescuers say that they are getting on. One could be lying, or slow.
+const RESCUERS_ENOUGH: usize = 2;
+/// A rescuer's word holds for the first time at a stretch, and in all for the second and for what
+/// [`DOWNLOAD_BYTES_PER_MS`] gives.
 const STALL_MS: u64 = 30_000;
 const PATIENCE_MS: u64 = 300_000;
 /// Longer than a reboot, or a short game.
@@ -62,7 +64,7 @@ struct Known {
     counts_until_ms: u64,
     /// For the first of several stages that have come back: when to see whether others need their machine more.
     review_ms: Option<u64>,
-    /// If it was sent to an empty stage: until when it may keep others from being sent, and until when it does.
+    /// If it was sent to an empty stage: until when its word that it is coming may count, and until when it does.
     patience_ms: u64,
     holds_ms: u64,
 }
@@ -139,7 +141,9 @@ impl Placer {
             Err(refusal) => return Err(refusal),
         }
         let before = self.machines.get(&machine);
-        if before.is_none() && self.machines.len() >= MACHINES_MAX {
+        // One large link has enough further stages to fill the list, so those get only half of it.
+        let machines_max = if own.offset() == 0 { MACHINES_MAX } else { MACHINES_MAX / 2 };
+        if before.is_none() && self.machines.len() >= machines_max {
             self.plan(view);
             return Err(Refusal::NotYet);
         }
@@ -392,7 +396,9 @@ impl Placer {
             self.rescues[stage] = None;
             return;
         }
-        if self.machines.values().any(|it| it.stage.position() == stage && now_ms < it.holds_ms) {
+        let is_coming = |it: &Known| it.stage.position() == stage && now_ms < it.holds_ms;
+        let coming = self.machines.iter().filter(|it| is_coming(it.1)).map(|it| it.0.at_offset(0));
+        if BTreeSet::from_iter(coming).len() >= RESCUERS_ENOUGH {
             return;
         }
         let single = layout.rescue(stage).map(|it| Help { moves: vec![it], stopped_for_bytes: 0 });
