@@ -9,8 +9,8 @@ from common import BINARY, Process, eventually
 from models import small
 from pool import Pool
 from pool.cards import Cards
+from pool.gateway import from_volunteers
 from pool.machines import JOINED, by_link, by_word, complete, tiny_pool
-from test_exact import checked_answer
 
 
 @pytest.fixture(scope="module")
@@ -75,7 +75,13 @@ def test_an_auditor_spreads_its_stages_over_its_cards(tmp_path: Path) -> None:
         pool.start(name).says("Computing on vulkan .* and vulkan", 300)
         for stage in (1, 2):
             by_word(pool, f"stage-{stage}", stage).says(JOINED)
-        checked_answer(pool)
+        # A short one, since these cards are far slower than the processor.
+        eventually(lambda: complete(pool).ok and pool.get("/v1/status").get("auditing"), "it audits", 120)
+        asked = {"prompt": "Once upon a time", "max_tokens": 2, "hearthmesh": {"check": True}}
+        answer = from_volunteers(
+            lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json(), lambda it: it["hearthmesh"]
+        )
+        assert answer["hearthmesh"]["integrity"] == "checked"
         first, second = cards.used_mib()
         assert first == pytest.approx(second, rel=0.1)
 

@@ -110,15 +110,6 @@ impl DeviceChoice {
             failure.map(|it| it.why.to_string())
         };
         unseen::explain(Path::new("/"), absence).iter().for_each(|it| tracing::warn!("{it}"));
-        passed.sort_by(|a, b| b.speed().total_cmp(&a.speed()));
-        if let Some(processor) = passed.iter().position(|it| it.card_memory().is_none()) {
-            for slow in passed.split_off(processor + 1) {
-                let (name, times) = (slow.name(), passed[processor].speed() / slow.speed());
-                tracing::info!(
-                    "{name} is not used, since the processor is {times:.1} times as fast."
-                );
-            }
-        }
         Ok(Arc::new(Ranked::new(passed)))
     }
 
@@ -258,7 +249,7 @@ mod tests {
     /// Cards of one speed, and then the processor.
     fn machine(cards: &[Arc<FastCard>], is_guarded: bool) -> Ranked {
         let cards = cards.iter().map(|it| Tested::new(it.clone(), is_guarded).timed(1e12));
-        Ranked::new(cards.chain([Tested::new(open_cpu(1).unwrap(), false)]).collect())
+        Ranked::new(cards.chain([Tested::new(open_cpu(1).unwrap(), false).timed(1e9)]).collect())
     }
 
     #[test]
@@ -307,6 +298,17 @@ mod tests {
         let pages =
             [(); 3].map(|()| volunteer.load_stage(&stage(), 1 << 20).unwrap().fewer_pages());
         assert!(pages.iter().all(|it| (900..1400).contains(&it.unwrap())), "{pages:?}");
+    }
+
+    #[test]
+    fn a_card_that_was_timed_in_a_busy_moment_gets_as_much_as_its_twin() {
+        let cards = [(); 2].map(|()| FastCard::opened(64 << 20, usize::MAX));
+        let timed = cards.iter().zip([1e12, 1e11]);
+        let both = Ranked::new(
+            timed.map(|(it, speed)| Tested::new(it.clone(), false).timed(speed)).collect(),
+        );
+        assert!((0..2).all(|_| both.load_stage(&stage(), 100).is_ok()));
+        assert!(cards.iter().all(|it| it.taken_bytes.load(Relaxed) > 0));
     }
 
     #[test]

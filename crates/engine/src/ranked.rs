@@ -82,7 +82,21 @@ struct Seat {
 }
 
 impl Ranked {
-    pub(crate) fn new(all: Vec<Tested>) -> Self {
+    /// Cards of one make all get the best speed of any, or a moment's load while one was timed would leave it unused.
+    pub(crate) fn new(mut all: Vec<Tested>) -> Self {
+        for at in 0..all.len() {
+            let name = all[at].name();
+            let others = all.iter().enumerate().filter(|it| it.0 != at && it.1.name() == name);
+            if let Some(best) = others.map(|(_, it)| it.speed()).reduce(f64::max) {
+                all[at].speed = best.max(all[at].speed()).into();
+            }
+        }
+        all.sort_by(|a, b| b.speed().total_cmp(&a.speed()));
+        let processor = all.iter().position(|it| it.card_memory().is_none());
+        for slow in all.split_off(processor.map_or(all.len(), |it| it + 1)) {
+            let (name, times) = (slow.name(), all[all.len() - 1].speed() / slow.speed());
+            tracing::info!("{name} is not used, since the processor is {times:.1} times as fast.");
+        }
         let plan = Plan { held: vec![0; all.len()], coming: 1, least_pages: None };
         Self { all, plan: plan.into() }
     }
