@@ -1,6 +1,9 @@
 //! Whether a person or another program is using the machine, for `--when-idle`.
 
+mod kin;
+
 use std::{
+    path::Path,
     thread::available_parallelism,
     time::{Duration, Instant},
 };
@@ -8,6 +11,9 @@ use std::{
 use hearthmesh_engine::cards_held_by_others;
 use hearthmesh_system::{Input, processor_times};
 
+use self::kin::Kin;
+
+const PROCESSES: &str = "/proc";
 const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 /// Leaving costs a new load of the weights, so a short burst is let pass.
 const BUSY_SAMPLES: u32 = 3;
@@ -33,6 +39,7 @@ pub struct Signs {
     input: Input,
     sampled: Instant,
     times: Option<[u64; 2]>,
+    kin: Kin,
     busy_samples: u32,
     /// What others held of each card when it began to serve. A driver may count this program's own memory among that.
     card_shares: Option<Vec<f64>>,
@@ -42,12 +49,14 @@ impl Signs {
     /// Blocks until there is a first sample to look at.
     pub fn new() -> Self {
         let (mut input, sampled, times) = (Input::default(), Instant::now(), processor_times());
+        let mut kin = Kin::default();
+        kin.ticks_since(Path::new(PROCESSES));
         input.idle_time();
         if let Some(advice) = input.advice() {
             tracing::warn!("--when-idle notices no keyboard or mouse outside terminals; {advice}");
         }
         std::thread::sleep(SAMPLE_EVERY);
-        Self { input, sampled, times, busy_samples: BUSY_SAMPLES - 1, card_shares: None }
+        Self { input, sampled, times, kin, busy_samples: BUSY_SAMPLES - 1, card_shares: None }
     }
 
     /// Who is using the machine, or has typed on it within the `quiet` time; and how long ago that was.
@@ -61,9 +70,10 @@ impl Signs {
     fn program(&mut self, phase: Phase) -> Option<String> {
         self.sampled = Instant::now();
         let before = std::mem::replace(&mut self.times, processor_times());
+        let pools = self.kin.ticks_since(Path::new(PROCESSES));
         let is_busy = before.zip(self.times).is_some_and(|([all, others], now)| {
-            let share =
-                now[1].saturating_sub(others) as f64 / now[0].saturating_sub(all).max(1) as f64;
+            let share = now[1].saturating_sub(others + pools) as f64
+                / now[0].saturating_sub(all).max(1) as f64;
             let processors = available_parallelism().map_or(1, usize::from) as f64;
             share > PROCESSORS_SHARE_MAX || share * processors > PROCESSORS_MAX
         });
