@@ -47,4 +47,4 @@ So a row that is taken in again costs a tenth of a new one.
 On the test's model, in four stages with links of 10 ms, 80 tokens took 7.5 s, and 5.6 s with looked-up guesses, which gave the same bits. In W4 with its W8 as a draft model they took 1.9 s. All passed a full check.
 
 On small random weights, the integers' error in a recurrent layer is 1.3 times that in one that attends (2.1% against 1.6% in a first layer). But three such layers in a row multiply any error: W8 ended 0.088 nats from `transformers`, where SmolLM3's four layers end 0.020 from it.
-W4 was off by nearly the same factor (0.48 against 0.13), which points to the random model and not to the state's arithmetic. The test's model has its recurrences' outputs at a quarter for that reason. Whether a trained one converts as well as others is open; `init` measures it.
+W4 was off by nearly the same factor (0.48 against 0.13), which points to the random model and not to the state's arithmetic. The test's model has its recurrences' outputs at a quarter for that reason. At full size the four layers' output is 7.3% off (7.9% with experts). Floats that take in each layer's own error, moved to other channels, end 7.7% and 8.5% off, so the model does the multiplying. Whether a trained one converts as well as others is open; `init` measures it.

@@ -1,6 +1,6 @@
 //! What the ledger allows the machines that join by a link.
 
-use hearthmesh_model::Class;
+use hearthmesh_model::{Class, STAGES_DEFAULT};
 use hearthmesh_protocol::{
     Address, Cause, Enrolment, Holder, Identity, Invitation, Mark, Member, Name, Notice, Pool,
     Report, Serial, Stage, Standing, Terms, VolunteerId,
@@ -114,6 +114,19 @@ fn one_use_of_a_shared_link_holds_a_machines_stages_but_gives_no_second_seat_and
     let personal = LinkTerms::new(1 << 20, 1).claim([1; 32]);
     assert!(join(&mut bench, personal.numbered(1)).is_some());
     assert_eq!(join(&mut bench, personal.at_offset(1).numbered(1)), None);
+}
+
+#[test]
+#[should_panic(expected = "names in one stage")]
+fn known_issue_3180_one_use_of_a_shared_link_gives_fresh_names_in_a_stage_that_it_has_left() {
+    let mut bench = Bench::new(Class::Exact);
+    let mut names = 0;
+    for offset in 0..16 {
+        let Some(id) = join(&mut bench, machine(1).at_offset(offset).numbered(1)) else { break };
+        bench.submit(vec![Report::Leave(id)]);
+        names += 1;
+    }
+    assert!(names <= STAGES_DEFAULT, "it has had several names in one stage");
 }
 
 #[test]

@@ -136,7 +136,7 @@ fn a_scale_beside_a_matrix_multiplies_it_or_each_experts_part() {
 fn the_integers_lie_near_transformers() {
     for name in MIXTURES.into_iter().chain(OTHERS) {
         let (source, recorded) = open(name);
-        for (weights, most_per_layer) in [(Weights::W8, 0.02), (Weights::W4, 0.125)] {
+        for (weights, most) in [(Weights::W8, 0.04), (Weights::W4, 0.25)] {
             let stages =
                 Vec::from_iter(Architecture::of(&source).unwrap().layers.map(|it| it..it + 1));
             let (files, quality) = converted_in(&source, &stages, &to(weights)).unwrap();
@@ -166,7 +166,58 @@ fn the_integers_lie_near_transformers() {
             let errors = recorded.errors(&logits);
             let median = errors[errors.len() / 2];
             println!("{name}, {weights}: usually off by {median} nats; {quality}");
-            assert!(median < most_per_layer * stages.len() as f32, "{name}, {weights}");
+            // Its three recurrences multiply any error, and some rows then go to other experts.
+            let times = if name == "qwen3.5-moe" { 2.0 } else { 1.0 };
+            assert!(median < times * most, "{name}, {weights}");
+        }
+    }
+}
+
+/// The folders have them at a quarter, since three in a row multiply any error. So this holds each layer by itself,
+/// and holds the whole against floats that take in errors of the same sizes, in other directions.
+#[test]
+fn recurrences_at_full_size_are_off_by_no_more_than_rounding_explains() {
+    for name in ["qwen3.5", "qwen3.5-moe"] {
+        let (mut source, recorded) = open(name);
+        for layer in 0..3 {
+            let output = format!("blk.{layer}.attn_output.weight");
+            crate::change(&mut source, &output, |all| all.iter_mut().for_each(|it| *it *= 4.0));
+        }
+        let stages = Vec::from_iter((0..4).map(|it| it..it + 1));
+        let (files, _) = converted_in(&source, &stages, &to(Weights::W8)).unwrap();
+        let floats =
+            |file: &Gguf| Layers::new(&ordinary(file, Quantisation::F32).unwrap()).unwrap();
+        let table = read_embedding(files.last().unwrap()).unwrap();
+        let mut rows = Rows::new(table.width);
+        recorded
+            .tokens
+            .iter()
+            .for_each(|it| rows.append(&table.slice(*it as usize..*it as usize + 1)));
+        let decoded = |rows: &Rows| Matrix::new(rows.width, rows.decode()).unwrap();
+        let errors = |found: &Matrix, right: &Matrix| {
+            let mut all =
+                Vec::from_iter((0..right.rows()).map(|it| error(found.row(it), right.row(it))));
+            all.sort_by(f32::total_cmp);
+            [all[all.len() / 2], all[all.len() * 9 / 10]]
+        };
+        let (mut clean, mut noisy) = (decoded(&rows), decoded(&rows));
+        for file in &files[..4] {
+            let layer = floats(file);
+            let right = layer.reference(&decoded(&rows));
+            rows = definition::run_stage(&read_stage(file).unwrap(), &rows);
+            let found = decoded(&rows);
+            let own = errors(&found, &right);
+            // Each row's own error, moved to other channels.
+            let (width, next) = (found.width(), layer.reference(&noisy));
+            let shaken = next.values().iter().enumerate().map(|(at, value)| {
+                let other = at - at % width + (7 * at + 3) % width;
+                value + found.values()[other] - right.values()[other]
+            });
+            noisy = Matrix::new(width, shaken.collect()).unwrap();
+            clean = layer.reference(&clean);
+            let [whole, explained] = [&found, &noisy].map(|it| errors(it, &clean)[0]);
+            println!("{name}: a layer is off by {own:?}; so far {whole}, and floats {explained}");
+            assert!(own[1] < 0.04 && whole < 1.2 * explained, "{name}");
         }
     }
 }
