@@ -1,7 +1,7 @@
 # Measurements
 
 Everything here ran on CPUs. The real models are SmolLM2 (135 million parameters) and Gemma 3 (270 million). A *drill* runs a scenario on real processes and checks each promise: `hearthmesh-lab drill FILE`.
-**But for promise 5 and the row on hits, the figures here are from 2d87b90 or earlier, before the [fixes](what-the-fixes-cost.md), which made a language model's pool several times slower.** [promise-list.md](../docs/promise-list.md) has what was seen after them.
+**But for promise 5 and the row on hits, the figures here are from 2d87b90 or earlier, before the [fixes](what-the-fixes-cost.md), which made a language model's pool several times slower.** docs/promise-list.md, as of ca79087a, has what was seen after them.
 Figures marked * are from [an earlier version](earlier-measurements.md), and have not been repeated.
 
 ## The promises

@@ -60,6 +60,9 @@ def test_a_draft_model_needs_the_same_tokenizer_and_stays_with_its_model(tmp_pat
     hearthmesh(*init, "tiny", cwd=tmp_path)
     change = ["change-model", "tiny", "--pool", "pool/pool.toml", "--offline"]
     hearthmesh(*change, cwd=tmp_path)
-    assert [it.parent.name for it in tmp_path.glob("pool/*/draft")] == ["model"]
-    hearthmesh(*change, "--draft-model", "tiny", cwd=tmp_path)
     assert len(list(tmp_path.glob("pool/*/draft/manifest.json"))) == 2
+    change[1] = str(OTHER_TOKENIZER)
+    assert "left behind" in hearthmesh(*change, cwd=tmp_path).stdout
+    assert len(list(tmp_path.glob("pool/*/draft"))) == 2
+    hearthmesh(*change, "--draft-model", OTHER_TOKENIZER, cwd=tmp_path)
+    assert len(list(tmp_path.glob("pool/*/draft/manifest.json"))) == 3

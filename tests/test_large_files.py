@@ -113,3 +113,15 @@ def test_a_terminal_shows_each_step(tmp_path):
 def test_a_folder_that_is_taken_is_refused_before_the_model_is_read(tmp_path):
     init("tiny", tmp_path)
     assert "already holds a pool" in init(tmp_path / "absent.gguf", tmp_path, expect=2).stderr
+
+
+@pytest.mark.parametrize("weights", ["w8", "original"])
+def test_init_first_says_what_each_role_will_need(tmp_path, weights):
+    model = ggufs.write(tmp_path / "m.gguf", ["F16"], layers=4, width=512, hidden=4096)
+    said = init(model, tmp_path / "pool", "--weights", weights).stdout
+    assert said.startswith("In 2 stages, and for one request of 64 tokens")
+    disk_mb = dict(re.findall(r"^ +(a \w+|an \w+) +\d+ MB +(\d+) MB", said, re.M))
+    files_mb = {it.name: it.stat().st_size / 1e6 for it in (tmp_path / "pool/model").glob("*.gguf")}
+    assert disk_mb.keys() == {"a volunteer", "a gateway", "an auditor", "a verifier"}
+    assert int(disk_mb["a volunteer"]) == pytest.approx(max(files_mb.values()), rel=0.1)
+    assert int(disk_mb["a gateway"]) == pytest.approx(sum(files_mb.values()), rel=0.1)

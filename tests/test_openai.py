@@ -266,6 +266,10 @@ def test_the_openapi_document_and_the_guide_are_true(pool):
         gateway.call("POST", "/v1/chat/comparisons", token, json={"messages": HELLO, "seed": 1, "answer": {"token_ids": [5]}})
     ends = gateway.call("GET", "/v1/join/embedding", pool.command("invite", "--stage", 1))
     assert ends.content.startswith(b"GGUF")
+    # No change of model is under way. test_stage_sources.py has one.
+    invitation = pool.command("invite", "--stage", 1)
+    assert gateway.call("GET", "/v1/join/next", invitation).status_code == 404
+    assert gateway.call("PUT", "/v1/join/next", invitation, data=b"nonsense").status_code == 400
     assert gateway.called >= {(method, path) for path, calls in SPEC["paths"].items() for method in calls if "tags" in calls[method]}
     [code] = re.findall(r"```python\n(import os\nfrom openai.*?)```", (ROOT / "docs" / "using.md").read_text(), re.S)
     given = {"GATEWAY": gateway.url, "TOKEN": gateway.token, "no_proxy": "*"}

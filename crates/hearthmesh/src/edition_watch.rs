@@ -2,12 +2,13 @@
 //!
 //! Invariant: it does so only once a start would find all that it needs, and would then not be outdated again.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use hearthmesh_host::{Trusted, draft_model, http, operator::Role};
 use hearthmesh_model::Language;
 use hearthmesh_protocol::{Peer, Pool, SignedPool};
+use serde_json::Value;
 use tokio::{
     net::TcpStream,
     task::spawn_blocking,
@@ -23,6 +24,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_secs(6);
 /// By then a gateway that was given the new model together with an auditor has begun to drain.
 const GATEWAYS_FIRST: Duration = Duration::from_secs(2);
+/// Longer than a busy gateway stays silent.
+const UNANSWERED_MAX: Duration = Duration::from_secs(15);
 
 /// A running node, and what it was started with.
 #[derive(Clone)]
@@ -45,6 +48,11 @@ impl EditionWatch {
                     tracing::warn!(
                         "this node needs the new pool file, and the folder of that file's model beside the old one"
                     );
+                }
+            } else if latest.manifest != started.manifest {
+                tokio::select! {
+                    () = self.until_volunteers_have(&latest) => return self.let_gateways_drain().await,
+                    _ = keyring.until(|it| it.manifest != latest.manifest) => {}
                 }
             } else if latest.present_model() != started.present_model() {
                 return self.let_gateways_drain().await;
@@ -108,7 +116,9 @@ impl EditionWatch {
         let is_saved = self.args.public.load().is_ok_and(|it| it.text == latest.text);
         let needs_no_folder = latest.manifest == self.node.pool.manifest;
         is_saved
-            && self.own_entry(&latest).is_some_and(|it| self.args.certificate(&it.url).is_ok())
+            && self
+                .own_entry(&latest)
+                .is_some_and(|it| self.args.certificate(&latest, &it.url).is_ok())
             && (needs_no_folder || self.has_model_of(&latest))
     }
 
@@ -137,6 +147,40 @@ impl EditionWatch {
             || join_all(self.added_peers(latest).into_iter().map(is_up)).await.contains(&true)
     }
 
+    /// Returns once its cell should stop serving the old model: a gateway finds that enough volunteers have the
+    /// `latest`, and all other nodes follow the first that does.
+    async fn until_volunteers_have(&self, latest: &Pool) {
+        let own = self.node.identity.public_key();
+        let gateways = latest.gateways_in(self.node.cell()).map(|it| it.1);
+        let others = Vec::from_iter(gateways.filter(|it| it.key != own));
+        let until_another_begins = async {
+            let mut answered = Instant::now();
+            loop {
+                let words = join_all(others.iter().map(|it| has_begun(it, &latest.manifest))).await;
+                if words.iter().any(Option::is_some) {
+                    answered = Instant::now();
+                }
+                // An auditor that cannot ask must not stay behind for ever.
+                let is_alone = self.role == Role::Auditor && answered.elapsed() > UNANSWERED_MAX;
+                if is_alone || words.contains(&Some(true)) {
+                    return;
+                }
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        if self.role != Role::Gateway {
+            return until_another_begins.await;
+        }
+        let (args, manifest) = (self.args.clone(), latest.manifest.clone());
+        let open =
+            move || Language::open(&args.public.folder_of(&manifest, args.model.as_ref())?).ok();
+        let Ok(Some(next)) = spawn_blocking(open).await else { return };
+        tokio::select! {
+            () = hearthmesh_gateway::api::hand_out(next) => {}
+            () = until_another_begins => {}
+        }
+    }
+
     /// Gateways change models all at once, since volunteers serve only one. Their last answers need auditors.
     async fn let_gateways_drain(&self) {
         if self.role == Role::Auditor {
@@ -162,6 +206,19 @@ impl EditionWatch {
 
 async fn is_up(peer: &Peer) -> bool {
     matches!(timeout(DIAL_TIMEOUT, TcpStream::connect(&peer.address)).await, Ok(Ok(_)))
+}
+
+/// Whether `gateway` serves the model with this `manifest`, or is stopping, after which it will. None if it does not say.
+async fn has_begun(gateway: &Peer, manifest: &[u8]) -> Option<bool> {
+    let (url, manifest) = (gateway.url.trim_end_matches('/').to_owned(), hex::encode(manifest));
+    let ask = move || {
+        if http::get(&format!("{url}/readyz")).is_err_and(|it| http::is_stopping(&it)) {
+            return Some(true);
+        }
+        let status = http::get(&format!("{url}/v1/status")).ok()?.read_to_vec().ok()?;
+        Some(serde_json::from_slice::<Value>(&status).ok()?["manifest"].as_str()? == manifest)
+    };
+    timeout(DIAL_TIMEOUT, spawn_blocking(ask)).await.ok()?.ok()?
 }
 
 /// Returns once `peer` does not say that it is stopping.

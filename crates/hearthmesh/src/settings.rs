@@ -20,6 +20,8 @@ use hearthmesh_protocol::{Identity, Peer, Pool, RoleSecret, SignedPool};
 use hearthmesh_transport::Wire;
 use hearthmesh_volunteer::Home;
 
+const ACME_PORT: u16 = 443;
+
 /// The pool's public files.
 #[derive(Clone, clap::Args)]
 pub struct PoolArgs {
@@ -160,6 +162,9 @@ pub struct TrustedArgs {
     /// The certificate's private key (PEM)
     #[arg(long, env = "HEARTHMESH_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// Where to show ACME's challenge, in a pool made with `init --acme`. Authorities ask on port 443 [default: that port]
+    #[arg(long, env = "HEARTHMESH_ACME_LISTEN", value_name = "IP:PORT")]
+    acme_listen: Option<SocketAddr>,
     /// After SIGTERM, how long answers under way may take. The node has exited 20 s later at most
     #[arg(long, env = "HEARTHMESH_DRAIN_S", value_name = "SECONDS", default_value_t = 300)]
     drain_s: u32,
@@ -175,7 +180,19 @@ impl TrustedArgs {
         let identity = Identity::from_seed(seed);
         let peer = self.entry_of(&pool, role, &identity)?;
         let (listen, http) = self.sockets(peer)?;
-        let certificate = self.certificate(&peer.url)?.or(Some(Certificate::of_node(&identity)?));
+        let certificate = match (self.certificate(&pool, &peer.url)?, &pool.acme) {
+            (Some(given), _) => Some(given),
+            (None, Some(directory)) if peer.url.starts_with("https:") => {
+                // Its keys are kept there.
+                fs::create_dir_all(&self.data_dir)?;
+                disk::make_private(&self.data_dir);
+                let challenges = self.acme_listen.unwrap_or((http.ip(), ACME_PORT).into());
+                let challenges = Some(challenges).filter(|it| it.port() != http.port());
+                let folder = self.data_dir.join("acme");
+                Some(Certificate::by_acme((&peer.url, directory), &folder, challenges)?)
+            }
+            (None, _) => Some(Certificate::of_node(&identity)?),
+        };
         let port = ReservedPort::take(http, certificate.clone());
         disk::claim(&self.data_dir)?;
         disk::check_pool(&self.data_dir, pool.root)?;
@@ -234,11 +251,12 @@ impl TrustedArgs {
         Ok((listen, http))
     }
 
-    pub(crate) fn certificate(&self, url: &str) -> Result<Option<Certificate>> {
+    /// The one that it was given. Fails if it has none, and no other way to serve `url`.
+    pub(crate) fn certificate(&self, pool: &Pool, url: &str) -> Result<Option<Certificate>> {
         let https = url.starts_with("https:");
         let Some((chain, key)) = self.tls_cert.as_ref().zip(self.tls_key.as_ref()) else {
             ensure!(
-                !https || self.http.is_some(),
+                !https || self.http.is_some() || pool.acme.is_some(),
                 "the pool file promises {url}; give --tls-cert and --tls-key, or, behind a proxy \
                  that does TLS, say where to listen with --http"
             );

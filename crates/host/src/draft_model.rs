@@ -1,7 +1,7 @@
 //! The small model that drafts for a pool's own: where it is kept, and which will do.
 //!
-//! Invariant: it lies inside the folder of the model that it drafts for, so a pool that changes its model
-//! leaves it behind. No pool file names it, since no answer depends on it.
+//! Invariant: it lies inside the folder of the model that it drafts for, so each model has
+//! its own. No pool file names it, since no answer depends on it.
 
 use std::path::{Path, PathBuf};
 

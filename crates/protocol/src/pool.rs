@@ -67,6 +67,16 @@ pub struct Pool {
     // it gains, why it is off and when to turn it on, and names the journal entry.
     #[serde(default)]
     pub two_auditors: bool,
+    /// A site with copies of the model's folders, from which volunteers fetch their stages.
+    // Off by default. `init --mirror`, in crates/hearthmesh/src/commands/init.rs, says what it
+    // gains, why it is off and when to turn it on, and names the journal entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror: Option<String>,
+    /// The directory of the authority from which gateways get their certificates.
+    // Off by default. `init --acme`, in crates/hearthmesh/src/commands/init.rs, says what it
+    // gains, why it is off and when to turn it on, and names the journal entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acme: Option<String>,
     /// The keys that auditors had before. They count only on a silence, which nobody can sign for again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_auditors: Vec<PublicKey>,

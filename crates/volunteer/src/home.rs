@@ -4,12 +4,16 @@
 //! root's key, the root signs the pool file, and that holds the hashes of the model and of a language
 //! model's manifest, which holds each stage's hash.
 
-use std::{fs, io, path::PathBuf, thread};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    thread,
+};
 
 use anyhow::{Context, Error, Result, ensure};
 use hearthmesh_host::{
     disk::replace,
-    http::{Channel, get, is_forbidden, is_unavailable},
+    http::{Channel, download_part, get, is_forbidden, is_unavailable},
     operator::PoolDir,
 };
 use hearthmesh_model::{
@@ -23,12 +27,19 @@ use hearthmesh_protocol::{
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Setback, download, membership::WAITING};
+use super::{
+    Setback,
+    download::{self, Sources},
+    membership::WAITING,
+};
 
 /// A stand-in stage has three matrices, each of the width by twice that.
 const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = (STAGES_MAX * 3 * 2 * size_of::<f32>()) as u64;
 const MODEL_HEADER_BYTES_MAX: u64 = 1 << 20;
+const JOIN_PATH: &str = "v1/join";
 const PAUSED_FILE: &str = "paused";
+/// Has an empty file for each stage's file that the volunteer itself has put into its model's folder.
+const FETCHED_FOLDER: &str = "fetched";
 const AT_WORK_FILE: &str = "at-work";
 
 /// The folder. All of it may be lost; the key lives elsewhere.
@@ -69,12 +80,13 @@ impl Home {
     }
 
     /// Brings the pool file and the model up to date from the gateway at `url`, or else from another that it
-    /// knows of, and gives the path of the former. If that fails, earlier copies will do. Blocks.
-    pub fn fetch(&self, url: &str, pass: &Pass) -> Result<PathBuf, Setback> {
+    /// knows of, and gives the path of the former. If that fails, earlier copies will do. The model's files are
+    /// first looked for in the folders that are named as `copies`. Blocks.
+    pub fn fetch(&self, url: &str, pass: &Pass, copies: &[PathBuf]) -> Result<PathBuf, Setback> {
         let (dir, invitation) = (PoolDir(self.0.clone()), pass.invitation);
         let mut failures = Vec::new();
         for url in self.gateway_urls(url, &invitation) {
-            match update(&dir, &url, pass) {
+            match self.update(&url, pass, copies) {
                 Ok(()) => return Ok(dir.pool_file()),
                 Err(error) => failures.push(error.context(format!("cannot join through {url}"))),
             }
@@ -96,13 +108,66 @@ impl Home {
         }
     }
 
-    /// Deletes the weights of every stage but this one, so that moves do not fill the disk.
+    /// Where the files of the pool's next model wait.
+    pub(super) fn next_model_folder(&self) -> PathBuf {
+        self.0.join("next-model")
+    }
+
+    fn update(&self, url: &str, pass: &Pass, copies: &[PathBuf]) -> Result<()> {
+        let status = get(&format!("{url}/v1/status")).context(NoGateway)?.read_to_vec()?;
+        let oldest = serde_json::from_slice::<Value>(&status)?["oldest_version"].as_u64();
+        ensure!(oldest <= Some(VERSION.into()), Refusal::Outdated);
+        let (dir, Invitation { root, terms, .. }) = (PoolDir(self.0.clone()), pass.invitation);
+        let held = held_pool(&dir).filter(|it| it.root == root);
+        let gateway = Channel::to_gateway(url, Some(root), held.as_ref())?;
+        let first = &gateway.showing(pass.to_string()).at(JOIN_PATH);
+        fetch_with(&dir, first, Some(root), |pool, manifest, folder| {
+            let mut others = gateway_files(pool, pass);
+            // An address that the pool file lacks may be the only way that this machine has to the pool.
+            let is_listed = others.iter().any(|it| it.url() == first.url());
+            others.retain(|it| is_listed && it.url() != first.url());
+            let sources = Sources { pool, copies, first, others, is_next: false };
+            self.take_next_model(pool, folder)?;
+            for part in parts_of(manifest, terms.stage)? {
+                sources.get(part, folder, || self.note_fetched(&part.0.file))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Moves what it has fetched in advance for `pool` to `folder`, whole or not.
+    fn take_next_model(&self, pool: &Pool, folder: &Path) -> Result<()> {
+        let next = self.next_model_folder();
+        if fs::read(next.join(Manifest::FILE)).is_ok_and(|it| blake3::hash(&it) == *pool.manifest) {
+            for file in fs::read_dir(&next)? {
+                let name = file?.file_name();
+                if name != Manifest::FILE {
+                    self.note_fetched(&name.to_string_lossy())?;
+                    fs::rename(next.join(&name), folder.join(&name))?;
+                }
+            }
+        }
+        _ = fs::remove_dir_all(next);
+        Ok(())
+    }
+
+    fn note_fetched(&self, file: &str) -> Result<()> {
+        let folder = self.0.join(FETCHED_FOLDER);
+        fs::create_dir_all(&folder)?;
+        Ok(fs::write(folder.join(file), "")?)
+    }
+
+    /// Deletes the other stages that it has fetched, so that moves do not fill the disk. What its owner has copied
+    /// there stays.
     pub fn keep_only(&self, part: &Part) {
-        let files = fs::read_dir(PoolDir(self.0.clone()).model_folder()).into_iter().flatten();
-        for file in files.flatten() {
-            let name = file.file_name();
+        let folder = PoolDir(self.0.clone()).model_folder();
+        for note in fs::read_dir(self.0.join(FETCHED_FOLDER)).into_iter().flatten().flatten() {
+            let name = note.file_name();
             if name.to_string_lossy().starts_with("stage-") && name != *part.file {
-                _ = fs::remove_file(file.path());
+                let file = folder.join(name);
+                for path in [file.with_extension("partial"), file, note.path()] {
+                    _ = fs::remove_file(path);
+                }
             }
         }
     }
@@ -197,29 +262,22 @@ fn is_wrong_address(error: &Error) -> bool {
     is_forbidden(error) || error.downcast_ref().is_some_and(is_invalid)
 }
 
-fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
-    let status = get(&format!("{url}/v1/status")).context(NoGateway)?.read_to_vec()?;
-    let oldest = serde_json::from_slice::<Value>(&status)?["oldest_version"].as_u64();
-    ensure!(oldest <= Some(VERSION.into()), Refusal::Outdated);
-    let Invitation { root, terms, .. } = pass.invitation;
-    let held = held_pool(dir).filter(|it| it.root == root);
-    let gateway = Channel::to_gateway(url, Some(root), held.as_ref())?;
-    let files = gateway.showing(pass.to_string()).at("v1/join");
-    fetch_stage(dir, &files, terms.stage, Some(root))?;
-    if terms.stage == Stage::FIRST { fetch_embedding(dir, &files) } else { Ok(()) }
+/// Where each gateway of its cell has files for the holder of `pass`.
+pub(super) fn gateway_files(pool: &Pool, pass: &Pass) -> Vec<Channel> {
+    let gateways = pool.gateways_in(pass.invitation.terms.cell());
+    gateways.map(|(_, it)| Channel::to(it).showing(pass.to_string()).at(JOIN_PATH)).collect()
 }
 
-/// Adds a converted model's ends to `dir`, with which a first stage is sent token ids in place of rows.
-fn fetch_embedding(dir: &PoolDir, files: &Channel) -> Result<()> {
-    let folder = dir.model_folder();
-    // The stand-in has none.
-    let Ok(manifest) = fs::read(folder.join(Manifest::FILE)) else { return Ok(()) };
-    match Manifest::parse(&manifest)? {
-        Manifest { weights: Some(_), ends, .. } => {
-            download::stage(&files.at("embedding"), &ends, &folder)
-        }
-        _ => Ok(()),
-    }
+/// The files that it takes to serve `stage`, each with its name at a gateway. With a converted model's ends, a first
+/// stage is sent token ids in place of rows.
+pub(super) fn parts_of(manifest: &Manifest, stage: Stage) -> Result<Vec<(&Part, &'static str)>> {
+    let own = manifest.stages.get(stage.position());
+    let own = own.context("the invitation's stage is not the pool's")?;
+    let embeds = stage == Stage::FIRST && manifest.weights.is_some();
+    Ok([(own, "model")]
+        .into_iter()
+        .chain(embeds.then_some((&manifest.ends, "embedding")))
+        .collect())
 }
 
 fn held_pool(dir: &PoolDir) -> Option<Pool> {
@@ -247,6 +305,18 @@ pub fn fetch_stage(
     stage: Stage,
     root: Option<PublicKey>,
 ) -> Result<()> {
+    fetch_with(dir, files, root, |_, manifest, folder| {
+        download_part(&[files.at("model").resource()], parts_of(manifest, stage)?[0].0, folder)
+    })
+}
+
+/// The same, where `get_parts` brings a language model's files to its folder.
+fn fetch_with(
+    dir: &PoolDir,
+    files: &Channel,
+    root: Option<PublicKey>,
+    get_parts: impl FnOnce(&Pool, &Manifest, &Path) -> Result<()>,
+) -> Result<()> {
     let reply = files.at("pool").get()?.read_to_vec()?;
     let (pool, manifest): (SignedPool, Option<Vec<u8>>) = decode(&reply)?;
     let hash = manifest.as_ref().map(|it| blake3::hash(it).as_bytes().to_vec());
@@ -259,20 +329,16 @@ pub fn fetch_stage(
     );
     let is_outdated = held_pool(dir).is_some_and(|held| held.is_later_than(&pool));
     ensure!(!is_outdated, "its pool file is out of date");
-    let model = files.at("model");
     fs::create_dir_all(&dir.0)?;
     if let Some(manifest) = manifest {
         let folder = dir.model_folder();
-        let stages = Manifest::parse(&manifest)?.stages;
-        let part =
-            stages.get(stage.position()).context("the invitation's stage is not the pool's")?;
         fs::create_dir_all(&folder)?;
-        download::stage(&model, part, &folder)?;
+        get_parts(&pool, &Manifest::parse(&manifest)?, &folder)?;
         replace(&folder.join(Manifest::FILE), &[&manifest])?;
     } else {
         let weights_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2);
         let limit_bytes = 2 * weights_bytes + MODEL_HEADER_BYTES_MAX;
-        download::stand_in(&model, pool.model, limit_bytes, &dir.model_file())?;
+        download::stand_in(&files.at("model"), pool.model, limit_bytes, &dir.model_file())?;
     }
     Ok(replace(&dir.pool_file(), &[pool.text.as_bytes()])?)
 }

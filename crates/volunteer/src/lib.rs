@@ -10,6 +10,7 @@ mod handler;
 mod home;
 mod lessons;
 mod membership;
+mod next_model;
 mod placing;
 mod prefixes;
 mod ram_folder;

@@ -5,73 +5,162 @@ use std::{io, sync::Arc, time::Duration};
 use axum::{
     Router,
     body::Body,
-    extract::{Request, State},
+    extract::{DefaultBodyLimit, Request, State},
     http::{
         HeaderMap, StatusCode,
-        header::{CONTENT_RANGE, RANGE},
+        header::{CONTENT_LENGTH, CONTENT_RANGE, RANGE},
     },
     response::{IntoResponse, Response},
     routing::get,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use hearthmesh_host::{
-    Keyring, Trusted,
-    http::{Problem, invited},
-};
+use hearthmesh_host::http::{NOT_ITS_TURN, Problem, Query, invited};
 use hearthmesh_model::{Language, Model, language::Part};
-use hearthmesh_protocol::{Stage, encode};
+use hearthmesh_protocol::{Stage, Terms, decode, encode};
+use parking_lot::Mutex;
+use serde::Deserialize;
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::timeout,
 };
 use tower_http::services::ServeFile;
 
+use super::{
+    Api,
+    handover::{Handover, RUNNING},
+    turns::Turns,
+};
+
 /// A volunteer whose download breaks off asks for the rest.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A smaller file is sent in less time than it takes to wait for a turn.
+const WAITS_FROM_BYTES: u64 = 4 << 20;
+const WORD_BYTES_MAX: usize = 256;
+const NO_NEXT_MODEL: &str = "this gateway hands out no such model";
+
 /// What a gateway hands out.
 pub struct Files {
-    keyring: Arc<Keyring>,
+    pub(super) api: Arc<Api>,
     manifest: Option<Vec<u8>>,
     model: Model,
     /// Made for the first who asks, so that a pool whose volunteers bring the file pays nothing.
     model_file: OnceCell<Bytes>,
+    pub(super) handover: Mutex<Option<Handover>>,
+    turns: Turns,
 }
 
+#[derive(Deserialize)]
+struct Which {
+    /// The file's hash. Without it, the file is that of the model which this gateway serves.
+    blake3: Option<String>,
+}
+
+/// Picks a stage's file, or the ends.
+type Pick = fn(&Language, Stage) -> Option<&Part>;
+
 impl Files {
-    /// Those of `trusted`.
-    pub fn new(trusted: &Trusted) -> Arc<Self> {
-        Arc::new(Self {
-            keyring: trusted.keyring.clone(),
-            manifest: trusted.model.language().map(|language| language.manifest().to_json()),
-            model: trusted.model.clone(),
+    pub(super) fn new(api: Arc<Api>) -> Arc<Self> {
+        let model = api.node.model.clone();
+        let files = Arc::new(Self {
+            api,
+            manifest: model.language().map(|language| language.manifest().to_json()),
+            model,
             model_file: OnceCell::new(),
-        })
+            handover: Mutex::default(),
+            turns: Turns::default(),
+        });
+        *RUNNING.lock() = Arc::downgrade(&files);
+        files
     }
 
-    /// `GET /v1/join/pool`, `/model` and `/embedding`, for anyone who shows an invitation that is good.
-    pub fn for_joiners(self: Arc<Self>) -> Router {
-        let pool = async |State(files): State<Arc<Self>>, headers: HeaderMap| {
-            invited(&headers, &files.keyring).and_then(|_| files.pool())
+    /// `/v1/join/pool`, `/model`, `/embedding` and `/next`, for anyone who shows an invitation that is good.
+    pub(super) fn for_joiners(self: Arc<Self>) -> Router {
+        type This = State<Arc<Files>>;
+        let pool = async |State(files): This, headers: HeaderMap| {
+            files.invited(&headers).and_then(|_| files.pool())
         };
-        let model = async |State(files): State<Arc<Self>>, request: Request| {
-            files.stage(invited(request.headers(), &files.keyring)?.stage, request).await
+        let model = async |State(files): This, Query(which): Query<Which>, request: Request| {
+            if files.model.language().is_none() {
+                return files.stage(files.invited(request.headers())?.stage, request).await;
+            }
+            files
+                .in_turn(|it, stage| it.manifest().stages.get(stage.position()), which, request)
+                .await
         };
-        let embedding = async |State(files): State<Arc<Self>>, request: Request| {
-            invited(request.headers(), &files.keyring)?;
-            let language =
-                files.model.language().ok_or(Problem::not_found("the stand-in has none"))?;
-            part_file(language, Some(&language.manifest().ends), request).await
+        let embedding = async |State(files): This, Query(which): Query<Which>, request: Request| {
+            files.in_turn(|it, _| Some(&it.manifest().ends), which, request).await
         };
-        let router = Router::new().route("/v1/join/pool", get(pool));
-        let router = router.route("/v1/join/embedding", get(embedding));
-        router.route("/v1/join/model", get(model)).with_state(self)
+        let next = async |State(files): This, headers: HeaderMap| {
+            files.invited(&headers)?;
+            let manifest = files.handover.lock().as_ref().map(|it| it.next.manifest().to_json());
+            manifest.ok_or(Problem::not_found(NO_NEXT_MODEL))
+        };
+        let word = async |State(files): This, headers: HeaderMap, body: Bytes| {
+            let terms = files.invited(&headers)?;
+            let (hash, has_files): (Vec<u8>, bool) = decode(&body)
+                .map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why.to_string()))?;
+            let mut handover = files.handover.lock();
+            let handover = handover.as_mut().filter(|it| it.hash[..] == hash);
+            handover.ok_or(Problem::not_found(NO_NEXT_MODEL))?.handle_word(terms, has_files);
+            Ok::<_, Problem>(StatusCode::NO_CONTENT)
+        };
+        Router::new()
+            .route("/v1/join/pool", get(pool))
+            .route("/v1/join/model", get(model))
+            .route("/v1/join/embedding", get(embedding))
+            .route(
+                "/v1/join/next",
+                get(next).put(word).layer(DefaultBodyLimit::max(WORD_BYTES_MAX)),
+            )
+            .with_state(self)
+    }
+
+    fn invited(&self, headers: &HeaderMap) -> Result<Terms, Problem> {
+        invited(headers, &self.api.node.keyring)
+    }
+
+    /// A file of the model that it serves or of the next, unless the asker has to wait.
+    async fn in_turn(
+        &self,
+        pick: Pick,
+        which: Which,
+        request: Request,
+    ) -> Result<Response, Problem> {
+        let Terms { serial, stage, .. } = self.invited(request.headers())?;
+        let served = self.model.language().ok_or(Problem::not_found("the stand-in has none"))?;
+        let has_it = |language: &Language| {
+            let hash = pick(language, stage).map(|it| hex::encode(it.blake3));
+            which.blake3.is_none() || hash == which.blake3
+        };
+        let next = self.handover.lock().as_ref().map(|it| (it.next.clone(), it.holders()));
+        let (language, staff, is_next) = match &next {
+            _ if has_it(served) => (served, self.api.core.at_work(), false),
+            Some((next, holders)) if has_it(next) => (&**next, holders.clone(), true),
+            _ => return Err(Problem::unavailable(NO_NEXT_MODEL)),
+        };
+        let part = pick(language, stage);
+        if part.is_none_or(|it| it.bytes < WAITS_FROM_BYTES) {
+            return part_file(language, part, request).await;
+        }
+        let has_nobody = staff.get(stage.position()) == Some(&0);
+        let turn = self.turns.take(serial, (stage, is_next), has_nobody);
+        let mut turn = turn.ok_or(Problem::unavailable(NOT_ITS_TURN))?;
+        let response = part_file(language, part, request).await?;
+        let length = response.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok());
+        turn.bytes_left = length.and_then(|it| it.parse().ok()).unwrap_or_default();
+        Ok(response.map(|body| {
+            let note = move |piece: &Result<Bytes, _>| {
+                turn.note_sent(piece.as_ref().map_or(0, Bytes::len))
+            };
+            Body::from_stream(body.into_data_stream().inspect(note))
+        }))
     }
 
     /// The pool file's text, and a language model's manifest.
     pub(super) fn pool(&self) -> Result<Bytes, Problem> {
-        let pool = self.keyring.pool_to_pass_on();
+        let pool = self.api.node.keyring.pool_to_pass_on();
         if self.manifest.as_ref().is_some_and(|it| blake3::hash(it) != *pool.manifest) {
             return Err(Problem::unavailable("this gateway has yet to take the pool's new model"));
         }

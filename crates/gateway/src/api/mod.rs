@@ -11,6 +11,7 @@ mod dashboard;
 mod draining;
 mod feed;
 mod files;
+mod handover;
 mod inference;
 mod joining;
 mod kept_responses;
@@ -29,6 +30,7 @@ mod shown;
 mod state;
 mod taint_stream;
 mod totals;
+mod turns;
 mod usage;
 mod verdicts;
 
@@ -46,6 +48,7 @@ use tower_http::cors::{AllowHeaders, CorsLayer};
 pub(super) use self::state::Api;
 pub use self::{
     files::Files,
+    handover::hand_out,
     inference::request as inference_request,
     look_up::List,
     peers::{Briefing, CheckRefusal, Question},
@@ -61,7 +64,7 @@ pub(super) fn router(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Ro
     // Headers are mirrored, since browsers do not take `*` to cover `Authorization`.
     let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
     let exposed = Vec::from_iter(limits::header_names().chain([RECEIPT, RETRY_AFTER]));
-    let files = Files::new(&api.node);
+    let files = Files::new(api.clone());
     let admit = from_fn_with_state(api.clone(), draining::admit);
     let hold_back = from_fn_with_state(api.clone(), catch_up::hold_back);
     Router::new()

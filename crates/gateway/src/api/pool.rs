@@ -73,6 +73,7 @@ async fn status(api: Shared) -> Json<Value> {
         "cell": api.node.cell(),
         "stages": pool.stages,
         "language_model": api.node.model.language().map(|it| &it.manifest().name),
+        "manifest": hex::encode(&pool.manifest),
         "width": pool.width,
         "max_rows": pool.max_rows,
         "retention_s": api.book.retention.as_secs(),

@@ -5,7 +5,7 @@ use std::{fs, io, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{
     disk,
-    http::Channel,
+    http::{Channel, download_part},
     operator::{PoolDir, read_secret},
 };
 use hearthmesh_judge::{BadEvidence, Evidence, Grounds, Summary};
@@ -137,10 +137,8 @@ fn fetch_former_models(dir: &PoolDir, verdict: &Channel, evidence: &[u8]) -> Res
         let folder = dir.later_model_folder(&hash);
         fs::create_dir_all(&folder)?;
         let part = manifest.stages.get(evidence.summary().volunteer.stage.position());
-        former
-            .at("model")
-            .resource()
-            .download_part(part.context("the accused has no stage of that model")?, &folder)?;
+        let part = part.context("the accused has no stage of that model")?;
+        download_part(&[former.at("model").resource()], part, &folder)?;
         fs::write(folder.join(Manifest::FILE), manifest.to_json())?;
     }
     Ok(())

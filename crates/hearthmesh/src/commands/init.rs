@@ -1,17 +1,20 @@
 //! `hearthmesh init`: the files of a new pool.
 
+mod needs;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_audit::{Form, Formed};
 use hearthmesh_host::{
     draft_model,
-    http::is_in_the_clear,
+    http::{certified_name, is_in_the_clear},
     operator::{Addresses, Plan, PoolDir, Role},
 };
 use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
-use hearthmesh_protocol::{CELLS_MAX, Peer};
+use hearthmesh_protocol::{CELLS_MAX, Peer, Pool};
 
+pub(super) use self::needs::Needs;
 use super::Outcome;
 
 const STAND_IN_WIDTH: usize = 256;
@@ -88,6 +91,16 @@ pub struct Args {
     // journal/links.md.
     #[arg(long, value_name = "HOST:PORT,..")]
     relay: Option<String>,
+    /// A web site to which you will copy the folder `model`. Volunteers fetch their stages there, and not from gateways
+    // Spares the gateways' uplinks a stage for each volunteer. Off, since it needs a site. Turn it on if that
+    // is more than they can send in an hour or so. See journal/handing-out-stages.md.
+    #[arg(long, value_name = "URL", requires = "model", value_parser = web_address)]
+    mirror: Option<String>,
+    /// Gateways serve HTTPS, with certificates from the authority that has this ACME directory, whose terms you accept
+    // Spares fetching and renewing them by hand. Off, since it calls a third party, and needs a public name and
+    // port 443. Turn it on if gateways have both. See journal/handing-out-stages.md.
+    #[arg(long, value_name = "URL", conflicts_with = "plain_http", value_parser = web_address)]
+    acme: Option<String>,
 }
 
 /// How users reach new gateways.
@@ -129,7 +142,11 @@ pub fn run(args: Args) -> Result<Outcome> {
     // Splitting a large model takes minutes, so what can be refused without it is refused first.
     let dir = PoolDir(args.dir);
     dir.check_vacant()?;
-    let gateways = place(Role::Gateway, &args.gateways, &[], args.scheme.https)?;
+    let gateways =
+        place(Role::Gateway, &args.gateways, &[], args.scheme.https || args.acme.is_some())?;
+    if args.acme.is_some() {
+        gateways.iter().try_for_each(|it| certified_name(&it.url).map(drop))?;
+    }
     args.scheme.check(&gateways)?;
     let auditors = place(Role::Auditor, &args.auditors, &[], false)?;
     let verifiers = place(Role::Verifier, &args.verifiers, &[], false)?;
@@ -140,8 +157,12 @@ pub fn run(args: Args) -> Result<Outcome> {
     );
     let draft = args.draft_model.as_deref().map(open_draft).transpose()?;
     let model = match &args.model {
-        Some(path) => open(&crate::find_model(path)?, stages, args.weights, &dir)
-            .with_context(|| format!("cannot use {}", path.display()))?,
+        Some(named) => {
+            let path = crate::find_model(named)?;
+            Needs::of(&path, stages, args.weights, args.max_rows).inspect(|it| println!("{it}"));
+            open(&path, stages, args.weights, &dir)
+                .with_context(|| format!("cannot use {}", named.display()))?
+        }
         None => Model::generate_stages(rand::random(), STAND_IN_WIDTH, stages),
     };
     let held = model.stages();
@@ -156,6 +177,8 @@ pub fn run(args: Args) -> Result<Outcome> {
         plain_http: args.scheme.plain_http,
         two_auditors: args.two_auditors,
         relay: args.relay,
+        mirror: args.mirror,
+        acme: args.acme,
         cells: args.cells,
         gateways,
         auditors,
@@ -179,12 +202,33 @@ pub fn run(args: Args) -> Result<Outcome> {
             println!("relay:             {}  at {address}", dir.relay_key_file().display());
         }
     }
+    ask_to_mirror(&pool, &dir.model_folder());
     println!("To change a port, edit the pool file, and `hearthmesh publish --offline`.");
     println!(
         "Next: `hearthmesh run {}` for this machine, or docs/operating.md for several.",
         dir.0.display()
     );
     Ok(Outcome::Fine)
+}
+
+/// It goes into the public pool file.
+fn web_address(url: &str) -> Result<String> {
+    let rest = url.strip_prefix("https://").or(url.strip_prefix("http://"));
+    let host = rest.context("it must start with https:// or http://")?.split('/').next();
+    ensure!(
+        host.is_some_and(|it| !it.is_empty() && !it.contains('@'))
+            && !url.contains(['?', '#', ' ']),
+        "it needs a host, and may have no password, query or space"
+    );
+    Ok(url.into())
+}
+
+/// Says what the mirror of `pool` needs, if it has one.
+pub(super) fn ask_to_mirror(pool: &Pool, folder: &Path) {
+    if let Some((mirror, name)) = pool.mirror.as_ref().zip(folder.file_name()) {
+        let (mirror, name) = (mirror.trim_end_matches('/'), name.display());
+        println!("Copy {}, and none of the keys, to {mirror}/{name}", folder.display());
+    }
 }
 
 /// Says where a node's key is, and where the node is to run.

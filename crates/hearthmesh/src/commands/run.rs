@@ -21,6 +21,7 @@ use serde_json::Value;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Outcome, stop_signal};
+use crate::settings::PoolArgs;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Then a node is killed, which it survives.
@@ -32,6 +33,9 @@ const TOKEN_FILE: &str = "token";
 pub struct Args {
     /// The folder that `init` made. The nodes' disks and logs go to DIR/run, from where it resumes
     dir: PathBuf,
+    /// Only the pool's own nodes, with their logs on this command's output. It needs no issuer's key
+    #[arg(long, conflicts_with = "for_volunteers")]
+    no_volunteers: bool,
     /// Options for each volunteer, such as --class q8
     #[arg(trailing_var_arg = true, allow_hyphen_values = true, value_name = "OPTIONS")]
     for_volunteers: Vec<OsString>,
@@ -48,6 +52,8 @@ struct LocalPool {
     dir: PoolDir,
     /// Holds all that a run writes.
     folder: PathBuf,
+    /// Whether nodes write to this command's own output.
+    shows_logs: bool,
     trusted: Vec<Node>,
     volunteers: Vec<Node>,
 }
@@ -55,13 +61,29 @@ struct LocalPool {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<Outcome> {
     let (folder, dir) = (args.dir.join("run"), PoolDir(args.dir));
-    let (pool, _) = dir.open().context("give the folder that `hearthmesh init` made")?;
+    let pool = match args.no_volunteers {
+        true => PoolArgs { pool: dir.pool_file() }.load(),
+        false => dir.open().map(|it| it.0),
+    };
+    let pool = pool.context("give the folder that `hearthmesh init` made")?;
     disk::claim(&folder)?;
     disk::make_private(&folder);
-    let mut local = LocalPool { dir, folder, trusted: Vec::new(), volunteers: Vec::new() };
+    let mut local = LocalPool {
+        dir,
+        folder,
+        shows_logs: args.no_volunteers,
+        trusted: Vec::new(),
+        volunteers: Vec::new(),
+    };
     let serve = async {
+        if args.no_volunteers {
+            local.start_trusted(&pool)?;
+            eprintln!("{}", local.first_failure().await);
+            return Ok(Outcome::Failed);
+        }
         let token = local.token()?;
-        local.start(&pool, &args.for_volunteers)?;
+        local.start_trusted(&pool)?;
+        local.start_volunteers(&pool, &args.for_volunteers)?;
         say!("Starting {} stages. The logs are in {}.", pool.stages, local.folder.display());
         let url = pool.gateways[0].url.trim_end_matches('/');
         let failure = tokio::select! {
@@ -114,7 +136,7 @@ fn is_up(url: &str) -> Result<bool> {
 }
 
 impl LocalPool {
-    fn start(&mut self, pool: &Pool, for_volunteers: &[OsString]) -> Result<()> {
+    fn start_trusted(&mut self, pool: &Pool) -> Result<()> {
         for role in Role::ALL {
             for seat in 0..role.peers(pool).len() {
                 let mut command = self.command(&[&role.to_string()])?;
@@ -127,6 +149,10 @@ impl LocalPool {
             command.arg("--key").arg(self.dir.relay_key_file());
             self.trusted.push(self.spawn("relay".into(), command)?);
         }
+        Ok(())
+    }
+
+    fn start_volunteers(&mut self, pool: &Pool, for_volunteers: &[OsString]) -> Result<()> {
         let stages = 1..=pool.stages;
         for (cell, stage) in
             pool.cells().flat_map(|it| stages.clone().map(move |stage| (it, stage)))
@@ -176,7 +202,9 @@ impl LocalPool {
         fs::create_dir_all(&home)?;
         let file = File::create(&log)?;
         command.env("HEARTHMESH_DATA_DIR", home.join("data"));
-        command.stdout(file.try_clone()?).stderr(file);
+        if !self.shows_logs {
+            command.stdout(file.try_clone()?).stderr(file);
+        }
         let child =
             spawn_dependent(&mut command).with_context(|| format!("cannot start {name}"))?;
         Ok(Node { name, child, log })

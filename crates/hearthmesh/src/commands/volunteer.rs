@@ -69,7 +69,7 @@ pub struct Args {
     join: Option<String>,
     #[command(flatten)]
     pool: PoolArgs,
-    /// The model's folder or file [default: model or model.safetensors, beside the pool file]
+    /// The model's folder or file [default: model or model.safetensors, beside the pool file]. With --join, a copy that saves a download
     #[arg(long, env = "HEARTHMESH_MODEL", value_name = "FILE")]
     model: Option<PathBuf>,
     /// This node's key file; made if missing. The invitation is bound to it, so keep it
@@ -130,6 +130,11 @@ pub struct Args {
 }
 
 impl Args {
+    /// Where its owner may have put the model's files.
+    fn copies(&self) -> Vec<PathBuf> {
+        self.model.iter().cloned().chain([self.home.home().0]).collect()
+    }
+
     /// How many it serves, once it has its places.
     fn stages(&self) -> usize {
         self.stages.map_or(1, |it| it.get().into())
@@ -268,7 +273,7 @@ fn open_files(args: &Args, invitation: Invitation) -> Result<(Arc<Pool>, Model)>
     loop {
         let pool = args.pool.load()?;
         ensure!(invitation.root == pool.root, Refusal::ForeignInvitation);
-        let model = args.pool.model(&pool, args.model.as_ref());
+        let model = args.pool.model(&pool, args.model.as_ref().filter(|_| args.join.is_none()));
         let is_copied_by_hand = args.join.is_none() && !pool.former_models.is_empty();
         if !is_copied_by_hand
             || model.as_ref().is_ok_and(|it| has_stage(it, invitation.terms.stage))
@@ -453,6 +458,7 @@ async fn serve(
         }
         volunteer.refused().await
     };
+    let copies = args.copies();
     let outcome = tokio::select! {
         stopped = stop_signal() => stopped.map(|()| Ending::Stopped)?,
         () = async { _ = has_ended.subscribe().wait_for(|it| *it).await } => Ending::StartAfresh,
@@ -473,6 +479,7 @@ async fn serve(
             Ending::StartAfresh
         }
         never = show_status(volunteer) => never,
+        never = volunteer.fetch_next_models(home, &copies), if args.join.is_some() => never,
         refusal = until_refused => {
             let cure = match refusal {
                 Refusal::OtherModel if args.join.is_some() => {

@@ -1,5 +1,6 @@
 //! What the HTTP side of every role shares: the server, errors, tokens, health and metrics.
 
+mod acme;
 mod capacity;
 mod client;
 mod download;
@@ -13,11 +14,12 @@ mod starting;
 mod timer;
 mod tls;
 
+pub use acme::certified_name;
 pub use capacity::kept_open_max;
 pub use client::{
     Channel, Resource, get, is_forbidden, is_in_the_clear, is_stopping, is_unavailable, put,
 };
-pub use download::Length;
+pub use download::{Length, NOT_ITS_TURN, download_part, is_part};
 pub use editions::{read_edition, take_edition, taking_editions, unproved};
 pub use long_bodies::{LazyJson, hold_until_read};
 pub use monitor::{Monitored, Registry, monitoring, publish};

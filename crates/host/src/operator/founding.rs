@@ -96,6 +96,10 @@ pub struct Plan {
     pub two_auditors: bool,
     /// The `host:port` of each of the pool's own relays, with commas between them.
     pub relay: Option<String>,
+    /// As [`Pool::mirror`].
+    pub mirror: Option<String>,
+    /// As [`Pool::acme`].
+    pub acme: Option<String>,
     /// Gateways and auditors are dealt over so many cells in turn.
     pub cells: usize,
     /// One for each gateway.
@@ -155,6 +159,8 @@ impl PoolDir {
             exact: plan.exact || plan.model.classes().is_empty(),
             plain_http: plan.plain_http,
             two_auditors: plan.two_auditors,
+            mirror: plan.mirror.clone(),
+            acme: plan.acme.clone(),
             reference: KnownAnswers::of(&plan.model)?,
             relay: plan.relay.as_ref().map(|addresses| Relay::new(relay.public_key(), addresses)),
             gateways: enlist(Role::Gateway, &plan.gateways),

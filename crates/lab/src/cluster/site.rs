@@ -112,6 +112,8 @@ impl Site {
                 plain_http: false,
                 two_auditors: scenario.pool.two_auditors,
                 relay: None,
+                mirror: None,
+                acme: None,
                 cells: scenario.pool.cells,
                 gateways: place(scenario.pool.gateways)?,
                 auditors: place(scenario.pool.auditors)?,

@@ -48,7 +48,7 @@ pub enum Command {
     HostileVolunteer(hostile::Args),
     /// The commands of `hearthmesh`, whose links a scenario can cut
     #[command(flatten)]
-    Shipped(hearthmesh::Command),
+    Shipped(Box<hearthmesh::Command>),
 }
 
 impl Command {

@@ -166,7 +166,7 @@ impl Joiner<'_> {
         let (args, identity) = (self.args, identity(self.seed, invitation.terms.serial));
         let files = PoolArgs {
             pool: match &args.join {
-                Some(url) => home.fetch(url, &Pass::new(invitation, &identity))?,
+                Some(url) => home.fetch(url, &Pass::new(invitation, &identity), &args.copies())?,
                 None => args.pool.pool.clone(),
             },
         };

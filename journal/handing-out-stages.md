@@ -1,0 +1,39 @@
+# Handing out stages, and changing the model
+
+## The problem
+
+Every volunteer fetched from the gateway of its link, all at once, and only after the gateways had changed models. With two gateways of 40 Mbit/s and stages of 12 MB, 16 volunteers meant 49 s with no answer, and the gateways sent 219 and 0 MB. For 4,000 volunteers of a 70B model that is 76 hours, by calculation.
+
+## What was built
+
+- **Sources.** A copy, then the pool's mirror, then the cell's gateways in a random order. A file is asked for by its hash, so a gateway with another model sends nothing wrong.
+- **Fetching ahead.** A gateway that has the next model hands it out while it serves the old one. Volunteers tell all gateways how far they are. The first gateway that finds half of each stage ready changes, and the others and the auditors follow it. The ledger has no part in this: it has the new pool file from the start, as it did while folders were being copied.
+- **Turns.** The first to ask for a stage that has nobody leads it. Others are let in by doubling, for as long as that makes the gateway send a quarter more.
+
+| the same lines and stages | no answer for | the gateways sent |
+| --- | --- | --- |
+| before, 16 volunteers | 49 s | 219 and 0 MB |
+| now, 16 | 7 s | 116 and 93 MB |
+| now, 32 | 14 s | 214 and 213 MB |
+
+These are single runs in network namespaces, with all processes on three cores that other tests were using too. The three changes were not measured apart.
+
+## Options that were not built
+
+| option | why not |
+| --- | --- |
+| Change once one pipeline is ready | 4,000 volunteers would become 8. |
+| Change once all are ready | The slowest line, or one liar, would decide. |
+| One download at a time for each empty stage | A leader on a slow line would leave a fast gateway idle for hours. |
+| Volunteers send stages to each other | Home uplinks are what answers need. A mirror is any web server. |
+| A gateway never sends a stage in a pool with a mirror | A dead mirror would then stop every rescue. Only for the next model is the mirror waited for, since the old one serves meanwhile. |
+
+While a change waits, no volunteer can join or start again for the old model. So it stops waiting once a stage has had nobody for 12 s.
+
+## Certificates
+
+`tokio-rustls-acme` answers TLS-ALPN-01, which authorities ask for on port 443 only. Moving gateways to that port would have changed every URL, so a gateway shows the challenge there and keeps its own. The authority is in the pool file and has no default, so no run calls one unasked.
+
+## What `init` estimates
+
+The factors come from two real-sized layers of Llama 3.3 70B: 8.4 GiB and 70 s a layer on four cores for `init`, 4.2 GiB for a gateway, and twice its file for a volunteer that loads. A test holds the disk's figures to a tenth. Those for memory and time were not checked on another model.
