@@ -11,6 +11,7 @@ import pytest
 import requests
 from common import BINARY, ROOT, eventually, hearthmesh
 from pool import Pool
+from pool.tls import trusted_context
 
 
 @pytest.fixture(scope="module")
@@ -39,10 +40,12 @@ def link(pool, carry, takes_ranges=True):
                 gateway.sendall(request[:-2] + b"Connection: close\r\n\r\n")
                 carry(request.split()[1].decode(), gateway.makefile("rb").read(), client)
 
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+    with socket.create_server(("127.0.0.1", 0)) as plain, pytest.MonkeyPatch.context() as patch:
+        listener = trusted_context(pool.folder, patch).wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
         threading.Thread(target=serve, args=[listener], daemon=True).start()
-        yield f"http://127.0.0.1:{listener.getsockname()[1]}", asked
+        yield f"https://127.0.0.1:{listener.getsockname()[1]}", asked
         listener.shutdown(socket.SHUT_RDWR)
+        listener.close()
 
 
 def join(pool, name, url, *options):
