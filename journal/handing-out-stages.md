@@ -37,3 +37,7 @@ While a change waits, no volunteer can join or start again for the old model. So
 ## What `init` estimates
 
 The factors come from two real-sized layers of Llama 3.3 70B: 8.4 GiB and 70 s a layer on four cores for `init`, 4.2 GiB for a gateway, and twice its file for a volunteer that loads. A test holds the disk's figures to a tenth. Those for memory and time were not checked on another model.
+
+## Resuming a conversion
+
+Each stage is rounded by the rows that the stages before it give, so those rows are saved beside its file. Both are hashed under a key made of the whole source and the options. Sizes and dates would be quicker than reading the source, but a wrong guess would mix two models. The noise bound's calibration is repeated, and so is the last copy into the pool's folder.

@@ -8,7 +8,7 @@ import subprocess
 import tomllib
 
 import pytest
-from common import BINARY, hearthmesh
+from common import BINARY, Process, eventually, hearthmesh
 from models import ggufs
 
 
@@ -125,3 +125,28 @@ def test_init_first_says_what_each_role_will_need(tmp_path, weights):
     assert disk_mb.keys() == {"a volunteer", "a gateway", "an auditor", "a verifier"}
     assert int(disk_mb["a volunteer"]) == pytest.approx(max(files_mb.values()), rel=0.1)
     assert int(disk_mb["a gateway"]) == pytest.approx(sum(files_mb.values()), rel=0.1)
+
+
+@pytest.mark.parametrize("change", ["none", "damage", "source"])
+def test_a_conversion_that_was_stopped_goes_on_to_the_same_bytes(tmp_path, change):
+    shape = dict(layers=4, hidden=1024)
+    model, pool = ggufs.write(tmp_path / "m.gguf", ["F16"], **shape), tmp_path / "pool"
+    kept = pool / "conversion.unfinished"
+    kept.mkdir(parents=True)
+    # The conversion cannot get past this pipe, and opening it waits until it is there.
+    os.mkfifo(kept / "stage-2.gguf")
+    stopped = Process(tmp_path, BINARY, "init", pool, "--model", model, "--stages", 2)
+    try:
+        rows = kept / "stage-1.rows"
+        eventually(lambda: rows.exists() and rows.stat().st_size, "the first stage is done", 120)
+        os.close(os.open(kept / "stage-2.gguf", os.O_RDONLY))
+    finally:
+        stopped.stop()
+    (kept / "stage-2.gguf").unlink()
+    if change == "damage":
+        (kept / "stage-1.gguf").write_bytes((kept / "stage-1.gguf").read_bytes()[:-1] + b"?")
+    if change == "source":
+        ggufs.write(model, ["Q8_0"], **shape)
+    assert ("Stage 1 was converted before" in init(model, pool).stderr) == (change == "none")
+    assert tomllib.loads((pool / "pool.toml").read_text())["manifest"] == pool_file(model, tmp_path / "fresh")["manifest"]
+    assert not kept.exists()

@@ -79,8 +79,9 @@ pub(super) fn converted(
         let part = describe(&file, position.map_or(0..0, |at| cuts[at].clone()), position)?;
         parts.push(Part { file: Part::converted_name(position), ..part });
         let file = match &options.scratch {
-            Some(folder) => file.moved_to_disk(folder)?,
-            None => file,
+            // The stages are there already.
+            Some(folder) if position.is_none() => file.moved_to_disk(folder)?,
+            _ => file,
         };
         files.insert(Part::converted_name(position), file);
         Ok(())

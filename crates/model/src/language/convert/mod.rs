@@ -8,6 +8,7 @@
 //! - No more than one matrix is in memory as `f32`, and no more than one stage as integers.
 //! - To [`Weights::W8`], a source gives the same bytes on every machine.
 
+mod checkpoints;
 mod experts;
 mod feedback;
 mod file;
@@ -23,6 +24,12 @@ use std::{fmt, ops::Range, path::PathBuf, str::FromStr};
 use hearthmesh_exact::{BLOCK, Rows};
 use serde::{Deserialize, Serialize};
 
+use self::{
+    checkpoints::{Carried, Checkpoints},
+    observe::Inputs,
+    projection::Plan,
+    quality::Trial,
+};
 pub use self::{
     file::{is_converted, read_embedding, read_head, read_stage},
     hub::{
@@ -32,7 +39,6 @@ pub use self::{
     ordinary::ordinary,
     quality::{Comparison, Quality},
 };
-use self::{observe::Inputs, projection::Plan, quality::Trial};
 use super::{Architecture, Ends, Gguf, Layers, stage_of, usual_input};
 use crate::{Matrix, ModelError, progress::Progress};
 
@@ -56,7 +62,7 @@ pub struct Options {
     /// What the matrices become.
     pub weights: Weights,
     /// A folder, which need not exist yet, on whose disk each converted file waits until the model is
-    /// saved. Without one they all wait in memory.
+    /// saved, and from which a conversion that was stopped goes on. Without one they all wait in memory.
     pub scratch: Option<PathBuf>,
     /// The text to use in place of the built-in one.
     pub sessions: Option<Sessions>,
@@ -122,7 +128,19 @@ pub fn convert(
         sessions.calibration.iter().map(|tokens| ends.embed(tokens)).collect();
     let mut trial = Trial::new(&ends, &embedding, &sessions.held_out)?;
     let first_spared = model.layers.len() - SPARED_LAYERS.min(model.layers.len() / 4).max(1);
+    let open = |it: &PathBuf| Checkpoints::open(it, (source, stages), (options, &sessions));
+    let (checkpoints, mut may_resume) = (options.scratch.as_ref().map(open).transpose()?, true);
     for (position, layers) in stages.iter().enumerate() {
+        let rows = Carried { calibration: &mut calibration, trial: &mut trial };
+        let finished = checkpoints.as_ref().filter(|_| may_resume);
+        if let Some(converted) = finished.and_then(|it| it.resume(position, rows)) {
+            progress.bar.suspend(|| {
+                tracing::info!(target: "hearthmesh", "Stage {} was converted before.", position + 1);
+            });
+            keep(Some(position), converted)?;
+            continue;
+        }
+        may_resume = false;
         let original = stage_of(source, layers.clone())?;
         let mut converted = file::begin(&original, options.weights);
         for (index, number) in layers.clone().enumerate() {
@@ -134,12 +152,17 @@ pub fn convert(
             layer::convert(&layer, &seen, weights, options, &mut converted, index)?;
         }
         trial.pass(&Layers::new(&original)?, &read_stage(&converted)?)?;
+        if let Some(checkpoints) = &checkpoints {
+            let rows = Carried { calibration: &mut calibration, trial: &mut trial };
+            converted = checkpoints.save(position, converted, rows)?;
+        }
         keep(Some(position), converted)?;
     }
 
     progress.reach(model.layers.len(), "the head");
     let converted = convert_ends(source, &model, &embedding, &calibration, options)?;
     let quality = trial.finish(&ends, &read_head(&converted)?)?;
+    checkpoints.into_iter().for_each(Checkpoints::clear);
     quality.check(options.weights)?;
     keep(None, converted)?;
     Ok(quality)

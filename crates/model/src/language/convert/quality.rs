@@ -74,7 +74,7 @@ impl fmt::Display for Quality {
 /// The held-out sessions on their way through both models.
 pub(super) struct Trial {
     device: Cpu,
-    sessions: Vec<(Matrix, Rows)>,
+    pub sessions: Vec<(Matrix, Rows)>,
 }
 
 impl Trial {

@@ -48,7 +48,7 @@ impl Gguf {
         parts::join(Self::map(path)?, path)?.in_usual_layout()
     }
 
-    fn map(path: &Path) -> Result<Self, ModelError> {
+    pub(super) fn map(path: &Path) -> Result<Self, ModelError> {
         Self::map_file(&File::open(path)?)
     }
 
