@@ -1,6 +1,6 @@
 //! The pool file and a stage's weights, which it takes to serve that stage or to recheck a verdict on it.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{future::ready, io, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -151,10 +151,10 @@ impl Files {
         let length = response.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok());
         turn.bytes_left = length.and_then(|it| it.parse().ok()).unwrap_or_default();
         Ok(response.map(|body| {
-            let note = move |piece: &Result<Bytes, _>| {
-                turn.note_sent(piece.as_ref().map_or(0, Bytes::len))
+            let goes_on = move |piece: &Result<Bytes, _>| {
+                ready(turn.may_send(piece.as_ref().map_or(0, Bytes::len)))
             };
-            Body::from_stream(body.into_data_stream().inspect(note))
+            Body::from_stream(body.into_data_stream().take_while(goes_on))
         }))
     }
 

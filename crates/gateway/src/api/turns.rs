@@ -99,11 +99,18 @@ impl Trial {
 }
 
 impl Turn {
-    pub fn note_sent(&mut self, bytes: usize) {
-        self.bytes_left = self.bytes_left.saturating_sub(bytes as u64);
-        if let Some(trial) = &mut self.turns.0.lock().trial {
+    /// Whether it may send so many more `bytes`. Otherwise the reply ends, and its volunteer asks for the rest.
+    pub fn may_send(&mut self, bytes: usize) -> bool {
+        let Line { leaders, open, trial } = &mut *self.turns.0.lock();
+        if let Some(trial) = trial {
+            let follows = self.leads.is_none() && leaders.values().any(|it| it.open > 0);
+            if follows && *open > trial.review(*open, Instant::now()) {
+                return false;
+            }
             trial.sent_bytes += bytes as u64;
         }
+        self.bytes_left = self.bytes_left.saturating_sub(bytes as u64);
+        true
     }
 }
 
@@ -135,7 +142,7 @@ mod tests {
             let more = (open.len() as u64..100).map_while(|serial| turns.take(serial, FIRST, true));
             open.extend(more);
             let sent = line.min(own * open.len());
-            open[0].note_sent(sent);
+            assert!(open[0].may_send(sent));
             tokio::time::advance(Duration::from_secs(1)).await;
             // The review comes while they are all open.
             drop(turns.take(100, FIRST, true));
@@ -153,8 +160,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn each_stage_that_has_nobody_goes_before_those_that_have() {
         let (turns, next) = (Turns::default(), (Stage::FIRST, true));
-        let staffed = [1, 2].map(|serial| turns.take(serial, FIRST, false).unwrap());
+        let mut staffed = [1, 2].map(|serial| turns.take(serial, FIRST, false).unwrap());
+        assert!(staffed[0].may_send(1));
         let mut leader = turns.take(3, next, true).unwrap();
+        assert!(leader.may_send(1) && !staffed[0].may_send(1));
         assert!(turns.take(4, next, true).is_none() && turns.take(1, FIRST, false).is_none());
         assert!(turns.take(5, FIRST, true).is_some());
         leader.bytes_left = 1;
