@@ -18,7 +18,6 @@ use futures::{StreamExt, stream};
 use hearthmesh_host::http::{NOT_ITS_TURN, Problem, Query, invited};
 use hearthmesh_model::{Language, Model, language::Part};
 use hearthmesh_protocol::{Stage, Terms, decode, encode};
-use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::{
     sync::{OnceCell, Semaphore},
@@ -26,11 +25,7 @@ use tokio::{
 };
 use tower_http::services::ServeFile;
 
-use super::{
-    Api,
-    handover::{Handover, RUNNING},
-    turns::Turns,
-};
+use super::{handover::NextModel, state::Api, turns::Turns};
 
 /// A volunteer whose download breaks off asks for the rest.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,12 +37,12 @@ const NO_NEXT_MODEL: &str = "this gateway hands out no such model";
 
 /// What a gateway hands out.
 pub struct Files {
-    pub(super) api: Arc<Api>,
+    api: Arc<Api>,
     manifest: Option<Vec<u8>>,
     model: Model,
     /// Made for the first who asks, so that a pool whose volunteers bring the file pays nothing.
     model_file: OnceCell<Bytes>,
-    pub(super) handover: Mutex<Option<Handover>>,
+    next: Arc<NextModel>,
     turns: Turns,
 }
 
@@ -63,16 +58,14 @@ type Pick = fn(&Language, Stage) -> Option<&Part>;
 impl Files {
     pub(super) fn new(api: Arc<Api>) -> Arc<Self> {
         let model = api.node.model.clone();
-        let files = Arc::new(Self {
+        Arc::new(Self {
+            next: NextModel::new(api.clone()),
             api,
             manifest: model.language().map(|language| language.manifest().to_json()),
             model,
             model_file: OnceCell::new(),
-            handover: Mutex::default(),
             turns: Turns::default(),
-        });
-        *RUNNING.lock() = Arc::downgrade(&files);
-        files
+        })
     }
 
     /// `/v1/join/pool`, `/model`, `/embedding` and `/next`, for anyone who shows an invitation that is good.
@@ -94,14 +87,15 @@ impl Files {
         };
         let next = async |State(files): This, headers: HeaderMap| {
             files.invited(&headers)?;
-            let manifest = files.handover.lock().as_ref().map(|it| it.next.manifest().to_json());
+            let manifest =
+                files.next.handover.lock().as_ref().map(|it| it.next.manifest().to_json());
             manifest.ok_or(Problem::not_found(NO_NEXT_MODEL))
         };
         let word = async |State(files): This, headers: HeaderMap, body: Bytes| {
             let terms = files.invited(&headers)?;
             let (hash, has_files): (Vec<u8>, bool) = decode(&body)
                 .map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why.to_string()))?;
-            let mut handover = files.handover.lock();
+            let mut handover = files.next.handover.lock();
             let handover = handover.as_mut().filter(|it| it.hash[..] == hash);
             handover.ok_or(Problem::not_found(NO_NEXT_MODEL))?.handle_word(terms, has_files);
             Ok::<_, Problem>(StatusCode::NO_CONTENT)
@@ -134,7 +128,7 @@ impl Files {
             let hash = pick(language, stage).map(|it| hex::encode(it.blake3));
             which.blake3.is_none() || hash == which.blake3
         };
-        let next = self.handover.lock().as_ref().map(|it| (it.next.clone(), it.holders()));
+        let next = self.next.handover.lock().as_ref().map(|it| (it.next.clone(), it.holders()));
         let (language, staff, is_next) = match &next {
             _ if has_it(served) => (served, self.api.core.at_work(), false),
             Some((next, holders)) if has_it(next) => (&**next, holders.clone(), true),

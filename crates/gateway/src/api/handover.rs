@@ -14,7 +14,7 @@ use hearthmesh_protocol::Terms;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::Files;
+use super::state::Api;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LOOKS_PER_REPORT: usize = 240;
@@ -23,8 +23,22 @@ const PATIENCE: Duration = Duration::from_secs(12);
 /// More than a cell has in one stage.
 const HOLDERS_MAX: usize = 4096;
 
-/// Those of this process's gateway. It is the process that starts afresh.
-pub(super) static RUNNING: Mutex<Weak<Files>> = Mutex::new(Weak::new());
+/// That of this process's gateway. It is the process that starts afresh.
+static RUNNING: Mutex<Weak<NextModel>> = Mutex::new(Weak::new());
+
+/// Where [`hand_out`] and a gateway's routes meet.
+pub(super) struct NextModel {
+    api: Arc<Api>,
+    pub handover: Mutex<Option<Handover>>,
+}
+
+impl NextModel {
+    pub fn new(api: Arc<Api>) -> Arc<Self> {
+        let this = Arc::new(Self { api, handover: Mutex::default() });
+        *RUNNING.lock() = Arc::downgrade(&this);
+        this
+    }
+}
 
 /// A change of model that is under way.
 pub(super) struct Handover {
@@ -67,7 +81,7 @@ impl Handover {
 
 /// Has this process's gateway hand out the `next` model's stages, and returns once it should change to that.
 pub async fn hand_out(next: Language) {
-    struct UnderWay(Arc<Files>);
+    struct UnderWay(Arc<NextModel>);
     impl Drop for UnderWay {
         fn drop(&mut self) {
             // It may be dropped for yet another model. Otherwise volunteers go on fetching while the gateway drains.
@@ -76,8 +90,8 @@ pub async fn hand_out(next: Language) {
             handover.take_if(|it| it.hash[..] != pool.manifest);
         }
     }
-    let Some(files) = RUNNING.lock().upgrade().map(UnderWay) else { return };
-    *files.0.handover.lock() = Some(Handover {
+    let Some(running) = RUNNING.lock().upgrade().map(UnderWay) else { return };
+    *running.0.handover.lock() = Some(Handover {
         holders: vec![HashSet::new(); next.manifest().stages.len()],
         hash: next.manifest().hash(),
         next: Arc::new(next),
@@ -85,8 +99,9 @@ pub async fn hand_out(next: Language) {
         last_whole: None,
     });
     for look in 0.. {
-        let at_work = files.0.api.core.at_work();
-        let state = files.0.handover.lock().as_mut().map(|it| (it.is_due(&at_work), it.holders()));
+        let at_work = running.0.api.core.at_work();
+        let state =
+            running.0.handover.lock().as_mut().map(|it| (it.is_due(&at_work), it.holders()));
         let Some((false, have_it)) = state else { return };
         if look % LOOKS_PER_REPORT == 0 {
             tracing::info!(
