@@ -49,7 +49,4 @@ It removed the witnesses of `audited`, an outbox's age, and the 503 after an out
 
 ## What is left
 
-Both concern later turns, which are tainted for their caches and not by an audit of their own. The simulation has no turns, and these were found by reading.
-
-- A doubt does not lower `checked`. So a later turn that has passed its own check stays so until the taint is committed.
-- A turn that has moved to another gateway is reopened only once the first has heard of it, and not at all for a due audit of the earlier turn. If the first gateway is cut off just then, it can warn of a turn that the other has settled.
+A doubt does not lower `checked`. So a later turn that has passed its own check, and is tainted for its caches, stays `checked` elsewhere until the taint is committed (3120). The simulation has no turns. A like gap for turns that move [has been closed](trying-labels-and-silence.md).

@@ -81,8 +81,8 @@ class LineThatCanBeCut(ailments.Line):
                 end.shutdown(socket.SHUT_RDWR)
 
 
-def lay_lines_around(pool: Pool, side: set[str]) -> threading.Event:
-    """Gives what has to be set for the trusted nodes on this `side` to reach the others."""
+def lay_lines_around(pool: Pool, side: set[str], ailment: str = "") -> threading.Event:
+    """Gives what has to be set for the trusted nodes on this `side` to reach the others. All get that `ailment`."""
     listed, is_whole = tomllib.loads((pool.files / "pool.toml").read_text()), threading.Event()
     is_whole.set()
     pool.callback(is_whole.set)
@@ -91,7 +91,7 @@ def lay_lines_around(pool: Pool, side: set[str]) -> threading.Event:
     ports = {it: pool.enter_context(LineThatCanBeCut(it, is_whole)).port for it in addresses.values()}
     for name in trusted:
         beyond = [addresses[it] for it in trusted if (it in side) != (name in side)]
-        ailments.restart_with(pool, name, ailments.detours({it: ports[it] for it in beyond}))
+        ailments.restart_with(pool, name, ailment + ailments.detours({it: ports[it] for it in beyond}))
 
     def is_back(gateway: Gateway) -> bool:
         status = gateway.get("/v1/status")
