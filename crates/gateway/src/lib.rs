@@ -2,14 +2,20 @@
 
 pub mod answers;
 pub mod api;
+mod audits;
 mod bookkeeping;
+mod caches;
 mod core;
 mod editions;
 pub mod generator;
+mod handler;
 pub mod language;
+mod ledger;
+mod members;
 mod pace;
 mod reference;
 mod served;
+mod shard;
 pub mod signed_receipt;
 mod strands;
 mod trips;

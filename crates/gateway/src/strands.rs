@@ -17,6 +17,7 @@ use std::{
 
 use async_task::Runnable;
 use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_transport::{Cork, Link, LinkError};
 use tokio::{
     sync::{
@@ -102,6 +103,16 @@ async fn run(mut woken: UnboundedReceiver<Runnable>) {
         if !woken.is_empty() {
             yield_now().await;
         }
+    }
+}
+
+/// Something that runs to its end by itself.
+pub(super) type Work = BoxFuture<'static, ()>;
+
+/// Does `work` up to its first wait here and now, and the rest in a task of its own.
+pub(super) fn start_now(mut work: Work) {
+    if (&mut work).now_or_never().is_none() {
+        tokio::spawn(work);
     }
 }
 

@@ -124,7 +124,7 @@ impl Peers {
                 self.book.with(|book, now_ms| book.handle_peers_time(now_ms, time));
             }
             self.book.with(|book, _| taints.iter().for_each(|it| book.hear(it)));
-            self.core.adopt(roster);
+            self.core.ledger.adopt(roster);
             self.core.ledger.believe_roster();
         }
     }
@@ -150,7 +150,7 @@ impl Peers {
             own.retain(|serial, _| listed.contains_key(serial));
             **listed = own;
         }
-        self.core.adopt(None);
+        self.core.ledger.adopt(None);
         are_checked
     }
 
@@ -174,7 +174,7 @@ impl Peers {
             });
             if let Ok(Some(roster)) = advanced.await {
                 self.book.add_flags(&roster.flags);
-                self.core.adopt(Some(roster));
+                self.core.ledger.adopt(Some(roster));
             }
         }
     }

@@ -97,7 +97,7 @@ impl Feed {
         loop {
             if !self.catch_up(Instant::now()).await {
                 // The majority may have gone between a verdict and the roster that shows it.
-                self.core.adopt(None);
+                self.core.ledger.adopt(None);
             }
             sleep(REFRESH_EVERY).await;
         }

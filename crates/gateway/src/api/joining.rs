@@ -25,7 +25,7 @@ pub fn routes() -> Router<Arc<Api>> {
             decode(&body).map_err(|_| Problem::bad_request(garbled))?;
         // A ledger that has lost its name would refuse it, or give it another.
         if let Some(binding) = binding
-            && !api.core.recover(&offer.invitation.with_terms(binding.terms), binding).await
+            && !api.core.members.recover(&offer.invitation.with_terms(binding.terms), binding).await
         {
             return Ok(encode(&Placed::Err(Refusal::NotYet.into())));
         }
@@ -90,7 +90,7 @@ fn place(api: &Api, Offer { invitation, stages, means, is_arriving }: Offer) -> 
     let placed = placer.lock().handle_offer(view, applicant, admit)?;
     let (own, stage) = placed.ok_or_else(|| api.offers.lack_of(means, applicant.stages))?;
     if applicant.last == Some(stage) {
-        api.core.leave_other_names(own.terms(stage));
+        api.core.members.leave_other_names(own.terms(stage));
     }
     Ok(invitation.with_terms(own.terms(stage)))
 }

@@ -36,9 +36,9 @@ pub fn routes() -> Router<Arc<Api>> {
 async fn revoke(api: Shared, body: Bytes) -> Result<String, Problem> {
     let signed = api.node.keyring.check_revocation(&body).map_err(Problem::bad_request)?;
     api.node.keyring.revocations.extend(&[signed].into());
-    api.peers.core.adopt(None);
+    api.peers.core.ledger.adopt(None);
     // In an outage these copies are what brings it to the ledger later. No confirmation rests on them.
-    let copied = api.core.spread_revocations();
+    let copied = api.core.ledger.spread_revocations();
     tokio::join!(api.node.keyring.revocations.are_saved(), copied);
     Ok(api.peers.run.to_string())
 }

@@ -1,37 +1,35 @@
 //! Sees one audit through, from the dispatcher's order to its findings.
 
-mod recheck_inputs;
-
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{Finding, Outcome};
 
-pub(super) use self::recheck_inputs::RecheckInputs;
-use super::{
-    confirm, liveness,
-    lost_rechecks::job_for_log,
-    records::Job,
-    state::{Core, State, Work},
+use super::state::{Core, State};
+use crate::{
+    audits::{confirm, first_input::job_for_log, records::Job},
+    members::{
+        Crew,
+        liveness::{self, ABSENT_AFTER},
+    },
+    strands::Work,
 };
-
-/// Half of the time for which a recheck or a full check waits.
-pub(super) const ABSENT_AFTER: Duration = Duration::from_secs(10);
 
 impl Core {
     pub(super) fn audit(self: Arc<Self>, order: AuditOrder, job: Option<Job>) -> Work {
         Box::pin(async move {
             loop {
-                let reported = self.reported.notified();
-                if self.lock().dispatcher.may_ask(self.now_ms(), &order) {
+                let reported = self.signals.reported.notified();
+                if self.lock().crew.dispatcher.may_ask(self.now_ms(), &order) {
                     break;
                 }
                 reported.await;
             }
             // Silence means less of one that is away, and only a ping tells that of an idle volunteer.
-            let route = order.scope.patient.then(|| self.lock().dispatcher.route_of(order.serial));
+            let route =
+                order.scope.patient.then(|| self.lock().crew.dispatcher.route_of(order.serial));
             if let Some(route) = route.flatten() {
-                liveness::ping(&self, &route, ABSENT_AFTER);
+                liveness::ping(&self.members(), &route, ABSENT_AFTER);
             }
             let findings = match job {
                 Some(job) => {
@@ -47,20 +45,25 @@ impl Core {
                     tracing::debug!(%key, request = %hex::encode(request), "a hit is confirmed");
                 }
             }
-            self.decide(|State { dispatcher, records, counters, recheck_inputs, .. }, now_ms| {
-                counters.hops_recomputed +=
-                    findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
-                records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
-                let mut input = None;
-                dispatcher.keep_recheck(now_ms, &order, |is_canary, ends| {
-                    let job = records.job_for_recheck(&order, ends)?;
-                    input = job.input.clone().filter(|_| self.node.model.language().is_none());
-                    Some(job_for_log(&self.node, job, is_canary))
-                });
-                if let Some(input) = input {
-                    recheck_inputs.keep(order.serial, &input, |it| dispatcher.remembers(it));
-                }
-            });
+            self.decide(
+                |State {
+                     crew: Crew { dispatcher, .. }, records, counters, recheck_inputs, ..
+                 },
+                 now_ms| {
+                    counters.hops_recomputed +=
+                        findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
+                    records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
+                    let mut input = None;
+                    dispatcher.keep_recheck(now_ms, &order, |is_canary, ends| {
+                        let job = records.job_for_recheck(&order, ends)?;
+                        input = job.input.clone().filter(|_| self.node.model.language().is_none());
+                        Some(job_for_log(&self.node, job, is_canary))
+                    });
+                    if let Some(input) = input {
+                        recheck_inputs.keep(order.serial, &input, |it| dispatcher.remembers(it));
+                    }
+                },
+            );
         })
     }
 }

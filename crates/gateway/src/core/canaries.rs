@@ -40,12 +40,13 @@ use super::{
     Gateway,
     driver::{Output, Request, carry},
     held::StandIn,
-    second_computing,
     state::{Core, State},
 };
 use crate::{
+    audits::second_computing,
     generator::Generator,
     language::{Completion, Completions, Displaced, Paced, ShortPrompts},
+    members::Crew,
     pace::{self, Floor},
     reference::{Earlier, Reference, Seat, Stages},
 };
@@ -326,7 +327,7 @@ impl Canaries {
 impl Gateway {
     /// Whether a canary that took the place of this checked `answer` would have been made again, were it real.
     pub(crate) fn has_spoilt_canary(&self, answer: u64) -> bool {
-        let State { dispatcher, records, .. } = &*self.core.lock();
+        let State { crew: Crew { dispatcher, .. }, records, .. } = &*self.core.lock();
         records.canaries_of(answer).iter().any(|it| dispatcher.release_of(*it) == Release::Never)
     }
 }

@@ -17,18 +17,21 @@ use tokio::{
     time::{sleep_until, timeout_at},
 };
 
-use super::{
-    exchange::Exchange,
-    flights::{Listener, News, Passage},
-    liveness,
-    prefixes::Found,
-    records::Draft,
-    state::{Core, State, start_now},
-    turns::{Owner, Parked, rows_to_match},
-};
+use super::state::{Core, State};
 use crate::{
     answers::Entry,
+    audits::records::Draft,
+    caches::{
+        prefixes::Found,
+        turns::{Owner, Parked, rows_to_match},
+    },
     generator::{Generator, Trip},
+    members::liveness,
+    shard::{
+        exchange::Exchange,
+        flights::{Listener, News, Passage},
+    },
+    strands::start_now,
 };
 
 #[cfg(test)]
@@ -97,7 +100,7 @@ pub(super) async fn carry(
         shared_rows: prefixes.shared_rows(),
         ..payload
     };
-    let mut session = Session::new(core.now_ms(), &core.lock().dispatcher, payload, steps);
+    let mut session = Session::new(core.now_ms(), &core.lock().crew.dispatcher, payload, steps);
     draft
         .waited()
         .into_iter()
@@ -252,7 +255,7 @@ impl Driver<'_> {
         if !self.exchanges.is_empty() {
             return true;
         }
-        let dispatcher = &self.core.lock().dispatcher;
+        let dispatcher = &self.core.lock().crew.dispatcher;
         self.session.is_over_share(dispatcher) || self.session.keeps_its_place(dispatcher)
     }
 
@@ -269,9 +272,9 @@ impl Driver<'_> {
         let mut actions = Vec::with_capacity(2);
         let ((), audits) = self.core.decide_and_order(|state, now_ms| {
             if let Some(Passage { sent_ms, back_ms }) = self.passage.take() {
-                state.dispatcher.handle_passage(back_ms, sent_ms);
+                state.crew.dispatcher.handle_passage(back_ms, sent_ms);
             }
-            self.session.handle(now_ms, &mut state.dispatcher, event);
+            self.session.handle(now_ms, &mut state.crew.dispatcher, event);
             actions.extend(std::iter::from_fn(|| self.session.poll()));
             actions.retain(|action| !self.was_guessed(action));
             actions.iter().for_each(|action| self.record(state, now_ms, action));
@@ -292,10 +295,16 @@ impl Driver<'_> {
     fn record(&mut self, state: &mut State, now_ms: u64, action: &Action) {
         match *action {
             Action::Open(departure) => {
-                let contacts = state.presences.contacts(state.dispatcher.roster(), &departure);
+                let contacts =
+                    state.crew.presences.contacts(state.crew.dispatcher.roster(), &departure);
                 let last = contacts.last().expect("a route has stages").waypoint.key;
                 self.exchanges.push(Exchange::new(departure, contacts));
-                state.flights.open(departure.request, departure.route, last, self.listener.clone());
+                state.crew.flights.open(
+                    departure.request,
+                    departure.route,
+                    last,
+                    self.listener.clone(),
+                );
                 state.counters.attempts += 1;
                 if let Some(released_ms) = self.released_ms {
                     state.counters.replays += 1;
@@ -305,9 +314,10 @@ impl Driver<'_> {
             Action::Send(request, _) => {
                 // An attempt's first step is ordered as it opens, so a call to resume has this too.
                 let exchange = self.exchange(request);
-                exchange.begun = state.dispatcher.volunteers().begun(&exchange.departure.route);
+                exchange.begun =
+                    state.crew.dispatcher.volunteers().begun(&exchange.departure.route);
             }
-            Action::Close(request) => state.flights.close(request),
+            Action::Close(request) => state.crew.flights.close(request),
             Action::Ended(request, serial) => {
                 let (listener, exchange) = (self.listener.clone(), self.exchange(request));
                 exchange.serial = Some(serial);
@@ -322,7 +332,7 @@ impl Driver<'_> {
                 if !std::mem::replace(&mut exchange.has_released, true) {
                     match is_canary {
                         true => draft.enter_displaced(exchange.departure.reused),
-                        false => draft.enter(state.dispatcher.roster(), &exchange.departure),
+                        false => draft.enter(state.crew.dispatcher.roster(), &exchange.departure),
                     }
                     self.link(state, now_ms, request);
                 }
@@ -338,7 +348,7 @@ impl Driver<'_> {
     fn link(&mut self, state: &mut State, now_ms: u64, request: RequestId) {
         let exchange = self.exchange(request);
         let Some(serial) = exchange.serial.filter(|_| exchange.has_released) else { return };
-        let audited = state.dispatcher.is_audited(now_ms, serial);
+        let audited = state.crew.dispatcher.is_audited(now_ms, serial);
         match self.is_canary {
             true => self.draft.note_canary(serial, audited),
             false => self.draft.link(&mut state.records, serial, audited),
@@ -349,11 +359,11 @@ impl Driver<'_> {
     fn trip_for_guesses(&mut self, request: RequestId, row: &Tensor) -> Option<Trip> {
         let (core, ping_timeout) = (self.core, self.session.ping_timeout());
         let exchange = self.exchange(request);
-        let audit_lag_ms = core.lock().dispatcher.audit_lag_ms(core.now_ms());
+        let audit_lag_ms = core.lock().crew.dispatcher.audit_lag_ms(core.now_ms());
         if exchange.has_guessed(row) || audit_lag_ms > GUESSING_AUDIT_LAG_MAX_MS {
             return None;
         }
-        let delays = liveness::delays(core, &exchange.departure.route, ping_timeout);
+        let delays = liveness::delays(&core.members(), &exchange.departure.route, ping_timeout);
         exchange.trip_for_guesses(&core.node.pool, delays)
     }
 
@@ -376,10 +386,10 @@ impl Driver<'_> {
     fn act(&mut self, action: Action) {
         let (core, steps) = (self.core, self.steps);
         match action {
-            Action::Ping(route, limit) => liveness::ping(core, &route, limit),
+            Action::Ping(route, limit) => liveness::ping(&core.members(), &route, limit),
             Action::Trace(attempt, rows, limit) => {
                 let rows = self.exchange(attempt.request).rows_awaited().unwrap_or(rows);
-                tokio::spawn(liveness::trace(core.clone(), attempt, rows, limit));
+                tokio::spawn(liveness::trace(core.members(), attempt, rows, limit));
             }
             Action::Close(request) => {
                 self.close(request);
@@ -415,7 +425,11 @@ impl Driver<'_> {
                 self.exchange(returned.request).take_return(&core.node.pool, from, returned)
             }
             News::Failed(request, stage, Failure::NextUnreachable) => {
-                liveness::ping(core, &self.exchange(request).departure.route, ping_timeout);
+                liveness::ping(
+                    &core.members(),
+                    &self.exchange(request).departure.route,
+                    ping_timeout,
+                );
                 Some(Event::Failed(request, Some(stage)))
             }
             News::Failed(request, stage, Failure::Full) if self.steps == Steps::Many => {
@@ -439,8 +453,8 @@ impl Drop for Driver<'_> {
         if !self.exchanges.is_empty() || self.session.lacks_route() {
             self.close_all();
             self.core.decide(|state, _| {
-                self.session.abandon(&mut state.dispatcher);
-                self.exchanges.iter().for_each(|it| state.flights.close(it.departure.request));
+                self.session.abandon(&mut state.crew.dispatcher);
+                self.exchanges.iter().for_each(|it| state.crew.flights.close(it.departure.request));
             });
         }
     }

@@ -11,8 +11,8 @@ use tokio::{
     time::sleep,
 };
 
-use super::{driver::Output, second_computing::run_stand_in};
-use crate::{answers::Entry, generator::Generator};
+use super::driver::Output;
+use crate::{answers::Entry, audits::second_computing::run_stand_in, generator::Generator};
 
 /// An answer is held back for so many times what the reference needs for it, and so much more.
 const HELD_FOR: (u32, Duration) = (3, Duration::from_millis(1));

@@ -5,10 +5,12 @@ use std::sync::OnceLock;
 use futures::{FutureExt, StreamExt, stream};
 use hearthmesh_dispatch::SessionError;
 
-use super::{Gateway, MAKINGS_MAX, driver::Request, records::Draft, state::State};
+use super::{Gateway, MAKINGS_MAX, driver::Request};
 use crate::{
+    audits::records::Draft,
     generator::Generator,
     language::Completion,
+    members::Crew,
     served::{Caller, Prompt, Served},
 };
 
@@ -23,8 +25,8 @@ impl Gateway {
         generators: &mut [Completion],
         at_once: usize,
     ) -> Result<Served, SessionError> {
-        let keep = |it: &State| it.presences.keep_for_choices(&it.dispatcher);
-        let kept = (generators.len() > 1).then(|| keep(&self.core.lock()));
+        let keep = |it: &Crew| it.presences.keep_for_choices(&it.dispatcher);
+        let kept = (generators.len() > 1).then(|| keep(&self.members.lock()));
         let _kept = kept.map(|it| it.ok_or(SessionError::NoRoute)).transpose()?;
         let (book, mut cached_tokens) = (&self.core.book, None);
         for making in 0..MAKINGS_MAX {

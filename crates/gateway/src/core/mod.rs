@@ -1,41 +1,18 @@
 //! The shell around a gateway's [`Dispatcher`](hearthmesh_dispatch::Dispatcher): links, timers and disk.
 //!
-//! A [`Core`] holds the dispatcher, and what is known of volunteers, attempts and answers. Three kinds
-//! of caller drive it: sessions (`driver`), volunteers (`handler`) and the verifiers (`ledger`).
+//! A [`Core`] holds the dispatcher, and what is known of volunteers, attempts and answers. Sessions (`driver`) drive
+//! it directly. The other parts are wired here: each gets only the handles that it needs, and none imports this module.
 
-mod absences;
 mod auditing;
-mod auditors;
-mod bans;
-mod caches_taint;
 mod canaries;
-mod confirm;
 mod driver;
-mod exchange;
-mod flights;
-mod format_1;
-mod handler;
 mod held;
-mod leader;
-mod ledger;
-mod liveness;
-mod lost_bindings;
-mod lost_rechecks;
 mod making;
-mod moved_taints;
-mod moves;
-mod prefix;
-mod prefixes;
-mod presence;
-mod records;
-mod reporting;
-mod second_computing;
 mod state;
 mod stopping;
-mod turns;
-mod updates;
 
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -50,8 +27,7 @@ use hearthmesh_host::{
 };
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Digest, GATEWAYS_MAX, Member, PublicKey, Roster, RosterUpdate, Standing, encode,
-    message::ToGateway,
+    Digest, GATEWAYS_MAX, PublicKey, Roster, VolunteerId, encode, message::ToGateway,
 };
 use hearthmesh_transport::Endpoint;
 use hearthmesh_trust::{AnswerId, Commit, Label, RunId};
@@ -60,17 +36,21 @@ use parking_lot::Mutex;
 use self::{
     canaries::Canaries,
     driver::{Output, Request},
-    handler::{GatewayHandler, Replier},
-    ledger::Ledger,
-    moves::Moves,
-    prefixes::Prefixes,
-    records::Draft,
     state::{Core, State},
 };
 use super::{
     answers::{AnswerBook, Entry},
+    audits::records::Draft,
+    caches::{
+        self,
+        moves::{Moves, Spoil},
+        prefixes::Prefixes,
+    },
     generator::Generator,
+    handler::{GatewayHandler, Replier},
     language::Completions,
+    ledger::{self, Ledger},
+    members::{Crew, Members},
     served::{Caller, Counters, Health, Served},
 };
 
@@ -81,6 +61,7 @@ const MAKINGS_MAX: usize = 6;
 /// What the HTTP API asks of a gateway. Any of its futures but `generate` may be dropped.
 pub(super) struct Gateway {
     pub(super) ledger: Arc<Ledger>,
+    pub(super) members: Members,
     core: Arc<Core>,
     canaries: Canaries,
     moves: Arc<Moves>,
@@ -101,11 +82,34 @@ impl Gateway {
     ) -> Result<Arc<Self>> {
         let core = Core::new(node, (index, incarnation), Roster::default(), &endpoint, book);
         let canaries = Canaries::new(core.clone(), (canary_share, bursts), completions.clone())?;
+        let (members, to_tidy, to_spoil) = (core.members(), core.clone(), core.clone());
+        let for_ledger = ledger::Handles {
+            node: core.node.clone(),
+            book: core.book.clone(),
+            members: members.clone(),
+            auditors: core.auditors.clone(),
+            signals: core.signals.clone(),
+            tidy: Box::new(move || to_tidy.tidy()),
+        };
+        let for_caches = Arc::new(caches::Handles {
+            node: core.node.clone(),
+            members: members.clone(),
+            auditors: core.auditors.clone(),
+            turns: core.turns.clone(),
+        });
+        let spoil: Spoil =
+            Box::new(move |turn, taint| to_spoil.lock().records.taint_moved_caches(turn, taint));
         let gateway = Arc::new(Self {
-            ledger: Ledger::new(core.clone(), incarnation, &endpoint)?,
-            prefixes: Prefixes::new(core.clone(), completions, canaries.reference.clone()),
+            ledger: Ledger::new(for_ledger, (index, incarnation), &endpoint)?,
+            members,
+            prefixes: Prefixes::new(for_caches.clone(), completions, canaries.reference.clone()),
             canaries,
-            moves: Moves::new(core.clone(), &endpoint, canary_share),
+            moves: Moves::new(
+                for_caches,
+                (index, core.book.clone(), spoil),
+                &endpoint,
+                canary_share,
+            ),
             recent: Mutex::default(),
             gateways: (0..GATEWAYS_MAX)
                 .map(|seat| Client::new(&endpoint, &core.node, Role::Gateway, seat))
@@ -113,7 +117,7 @@ impl Gateway {
             endpoint,
             core,
         });
-        gateway.adopt(None);
+        gateway.ledger.adopt(None);
         Ok(gateway)
     }
 
@@ -121,18 +125,23 @@ impl Gateway {
     pub(super) fn start(self: &Arc<Self>, replier: Replier) -> Result<()> {
         let (core, ledger) = (self.core.clone(), self.ledger.clone());
         let this = self.clone();
-        let handler =
-            GatewayHandler::new(core.clone(), ledger.clone(), self.moves.clone(), replier);
+        let handler = GatewayHandler {
+            node: core.node.clone().into(),
+            book: core.book.clone(),
+            members: self.members.clone(),
+            flights: core.flights.clone(),
+            ledger: ledger.clone(),
+            moves: self.moves.clone(),
+            replier,
+        };
         self.endpoint.serve(Arc::new(handler));
         tokio::spawn(async move {
             tokio::join!(
                 ledger.keep(),
-                this.keep_bans(),
                 this.canaries.keep_calling_rolls(),
                 this.moves.keep_telling(),
                 core.watch_auditors(),
-                core.node.keyring.keep_telling(|| core.lock().presences.links()),
-                absences::report(&core, &ledger)
+                core.node.keyring.keep_telling(|| core.lock().crew.presences.links())
             )
         });
         Ok(())
@@ -177,7 +186,7 @@ impl Gateway {
     /// Whether `draft` may be handed over. Nothing is made again for a `user` who has hung up.
     async fn await_fitness(&self, draft: &Draft<'_>, user: &dyn Generator) -> bool {
         loop {
-            if let Some(is_fit) = draft.is_fit(&self.core.lock().dispatcher) {
+            if let Some(is_fit) = draft.is_fit(&self.core.lock().crew.dispatcher) {
                 return is_fit;
             }
             if tokio::time::timeout(CHECK_POLL, user.cancelled()).await.is_ok() {
@@ -192,8 +201,9 @@ impl Gateway {
         draft: &Draft<'_>,
         sessions: impl IntoIterator<Item = Result<(), SessionError>>,
     ) -> Result<Served, SessionError> {
-        let served =
-            self.core.decide(|it, now_ms| draft.close(&mut it.records, &mut it.dispatcher, now_ms));
+        let served = self
+            .core
+            .decide(|it, now_ms| draft.close(&mut it.records, &mut it.crew.dispatcher, now_ms));
         match sessions
             .into_iter()
             .filter_map(Result::err)
@@ -215,7 +225,7 @@ impl Gateway {
     /// for it in an outage, which nothing else may have noticed yet if the gateway has stalled.
     pub(super) fn hand_over(&self, entry: &Entry) -> Label {
         entry.reveal();
-        self.core.decide(|State { dispatcher, .. }, now_ms| {
+        self.members.decide(|Crew { dispatcher, .. }, now_ms| {
             let is_auditing = dispatcher.is_auditing(now_ms);
             match self
                 .core
@@ -233,7 +243,7 @@ impl Gateway {
     /// The ledger has all that the answer book knew `at` that moment.
     pub(super) fn note_committed(&self, at: Instant, commit: Commit) {
         let at_ms = at.saturating_duration_since(self.core.started.into_std()).as_millis() as u64;
-        self.core.decide(|State { dispatcher, .. }, _| {
+        self.members.decide(|Crew { dispatcher, .. }, _| {
             dispatcher.handle_labels_committed(at_ms, commit == Commit::Overruled);
             dispatcher.handle_reopened();
         });
@@ -243,7 +253,7 @@ impl Gateway {
     /// See [`Book::vouches_for`](hearthmesh_trust::Book::vouches_for).
     pub(super) fn vouches_for(&self, run: RunId, answer: AnswerId) -> bool {
         // A gateway that has stalled may have yet to notice that its draws have gone to others.
-        self.core.decide(|state, now_ms| state.dispatcher.is_auditing(now_ms));
+        self.core.decide(|state, now_ms| state.crew.dispatcher.is_auditing(now_ms));
         self.core.book.with(|book, _| book.vouches_for(run, answer))
     }
 
@@ -251,7 +261,7 @@ impl Gateway {
     /// What canaries displaced is computed again. They are checked too, and it waits for that, whatever is found of them.
     pub(super) fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
         let (core, asked) = (self.core.clone(), Instant::now());
-        let begun = core.decide(|State { dispatcher, records, .. }, _| {
+        let begun = core.decide(|State { crew: Crew { dispatcher, .. }, records, .. }, _| {
             let serials = records.attempts_of(answer).ok_or(CheckError::TooOld)?.to_vec();
             core.auditors.suffice().then_some(()).ok_or(CheckError::Unable)?;
             let mut canaries = records.canaries_of(answer).to_vec();
@@ -266,14 +276,14 @@ impl Gateway {
         let (serials, canaries, again) = begun?;
         tokio::spawn(async move {
             let (book, computers) =
-                ((&*core.book, &core.committed), (&core.node.model, &core.auditors));
+                ((&*core.book, &core.committed), (&core.node.model, &*core.auditors));
             let is_right = OptionFuture::from(again.map(|it| it.run(book, computers))).await;
             let endings = loop {
                 // An audit marks a real answer as it ends. A displaced one is marked here, and must be no later.
                 let pause = if canaries.is_empty() { CHECK_POLL } else { asked.elapsed() / 200 };
                 tokio::time::sleep(pause.min(CHECK_POLL)).await;
                 let (dispatcher, waited_ms) =
-                    (&core.lock().dispatcher, asked.elapsed().as_millis() as u64);
+                    (&core.lock().crew.dispatcher, asked.elapsed().as_millis() as u64);
                 if canaries.iter().all(|it| dispatcher.has_canarys_check_ended(*it, waited_ms))
                     && let Some(all) = serials.iter().map(|it| dispatcher.full_check(*it)).collect()
                 {
@@ -311,53 +321,48 @@ impl Gateway {
         peer.call(encode(&ToGateway::Question(question)), limit).await
     }
 
-    /// While there is no lease: takes a peer's `later` roster, and the flags that only the answer book has.
-    /// With or without one, sends away the volunteers that it knows to be revoked.
-    pub(super) fn adopt(&self, later: Option<Roster>) {
-        let core = &self.core;
-        core.decide(|State { dispatcher, presences, has_ledgers_roster, .. }, now_ms| {
-            let own = dispatcher.roster().clone();
-            let mut roster =
-                later.filter(|it| it.version > own.version).map_or(own.clone(), Arc::new);
-            for flag in core.book.flags() {
-                let lags = |it: &Member| it.has(&flag) && it.standing != Standing::Flagged;
-                if roster.members.values().any(lags) {
-                    let members = Arc::make_mut(&mut roster).members.values_mut();
-                    members.filter(|it| lags(it)).for_each(|it| it.standing = Standing::Flagged);
-                }
-            }
-            if !dispatcher.has_lease(now_ms) && !Arc::ptr_eq(&roster, &own) {
-                core.node.keyring.follow(&roster.register);
-                *has_ledgers_roster &= roster.version == own.version;
-                let whole = RosterUpdate::Whole(Arc::unwrap_or_clone(roster).into());
-                presences.adopt(dispatcher, now_ms, whole);
-            }
-            presences.dismiss_revoked(dispatcher, &core.node.keyring.revocations);
-        });
-        core.room.notify_waiters();
-    }
-
     /// The ledger's verdict blames `volunteer`, which gets no work from now on, whatever the roster says.
     pub(super) fn bar(&self, volunteer: PublicKey) {
-        self.core.decide(|state, _| state.dispatcher.handle_flag(volunteer));
+        self.core.decide(|state, _| state.crew.dispatcher.handle_flag(volunteer));
     }
 
     pub(super) fn has_lease(&self) -> bool {
-        self.core.lock().dispatcher.has_lease(self.core.now_ms())
+        self.members.has_lease()
     }
 
     pub(super) fn roster(&self) -> Arc<Roster> {
-        self.core.lock().dispatcher.roster().clone()
+        self.members.roster()
+    }
+
+    /// See [`Members::online`].
+    pub(super) fn online(
+        &self,
+        ids: impl IntoIterator<Item = VolunteerId>,
+    ) -> HashSet<VolunteerId> {
+        self.members.online(ids)
+    }
+
+    /// See [`Members::unreachable`].
+    pub(super) fn unreachable(
+        &self,
+        ids: impl IntoIterator<Item = VolunteerId>,
+    ) -> HashSet<VolunteerId> {
+        self.members.unreachable(ids)
+    }
+
+    /// See [`Members::at_work`].
+    pub(super) fn at_work(&self) -> Vec<usize> {
+        self.members.at_work(self.core.node.pool.stages)
     }
 
     pub(super) fn uptime(&self, volunteer: &PublicKey) -> Option<Duration> {
-        self.core.lock().presences.uptime(volunteer)
+        self.core.lock().crew.presences.uptime(volunteer)
     }
 
     pub(super) fn health(&self) -> Health {
         // That takes the reporter's lock, whose holder may be waiting for the core's.
         let batches_waiting = self.ledger.batches_waiting();
-        let (dispatcher, now_ms) = (&self.core.lock().dispatcher, self.core.now_ms());
+        let (dispatcher, now_ms) = (&self.core.lock().crew.dispatcher, self.core.now_ms());
         Health {
             lease: dispatcher.has_lease(now_ms),
             auditors: self.core.auditors.ready(),
@@ -373,8 +378,8 @@ impl Gateway {
 
     pub(super) fn counters(&self) -> Counters {
         let (state, traffic) = (self.core.lock(), self.endpoint.traffic());
-        let unsent = usize::from(state.dispatcher.next_batch_ms().is_some());
-        let (backlog, counters) = (state.dispatcher.audit_backlog(), state.counters);
+        let unsent = usize::from(state.crew.dispatcher.next_batch_ms().is_some());
+        let (backlog, counters) = (state.crew.dispatcher.audit_backlog(), state.counters);
         // The reporter's lock is never taken under the core's.
         drop(state);
         let pending = backlog + unsent + self.ledger.batches_waiting();

@@ -1,12 +1,11 @@
-//! What all parts of a gateway share.
+//! The owner of the dispatcher, and of what is kept of its attempts.
 //!
-//! Invariant: all state sits behind one lock, which is never held across an await or arithmetic.
+//! Invariant: its [`State`] sits behind one lock, which is never held across an await or arithmetic.
 //! Whoever changes the dispatcher does so through [`Core::decide`], so that the audits, batches and
 //! marks that follow from the change are acted on.
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_dispatch::{CacheSizes, Config, Dispatcher, Keep};
 use hearthmesh_engine::Booking;
 use hearthmesh_host::Trusted;
@@ -14,14 +13,20 @@ use hearthmesh_judge::Budget;
 use hearthmesh_protocol::{Roster, encode, message::ToVolunteer};
 use hearthmesh_transport::{Endpoint, Link};
 use hearthmesh_trust::Fact;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
-use super::{
-    auditing::RecheckInputs, auditors::Auditors, flights::Flights, presence::Presences,
-    records::Records, turns::Turns,
+use crate::{
+    answers::AnswerBook,
+    audits::{auditors::Auditors, recheck_inputs::RecheckInputs, records::Records},
+    caches::turns::Turns,
+    date_ms,
+    ledger::Signals,
+    members::{self, Crew, Members, presence::Presences},
+    served::Counters,
+    shard::flights::Flights,
+    strands::Work,
 };
-use crate::{answers::AnswerBook, date_ms, served::Counters};
 
 /// Of the memory that is spare at the start, for the tensors that audits need. A job copies its own twice.
 /// All gateways together take that part of an auditor's.
@@ -35,8 +40,8 @@ pub(super) struct Core {
     pub(super) node: Trusted,
     pub(super) index: u16,
     pub(super) book: Arc<AnswerBook>,
-    pub(super) auditors: Auditors,
-    pub(super) turns: Mutex<Turns>,
+    pub(super) auditors: Arc<Auditors>,
+    pub(super) turns: Arc<Mutex<Turns>>,
     /// The same as in the state, for use without its lock.
     pub(super) flights: Arc<Flights>,
     /// Held by the one new session that may look for a route, so that they start in order.
@@ -44,18 +49,12 @@ pub(super) struct Core {
     /// The same for short ones, which fit where a long one has to wait.
     pub(super) short_turn: tokio::sync::Mutex<()>,
     /// Some volunteer may have room, or may have come back.
-    pub(super) room: Notify,
+    pub(super) room: Arc<Notify>,
     /// An attempt has freed its KV caches. One that lacks a route is woken: thousands may be waiting.
     pub(super) vacancy: Notify,
-    pub(super) batch_due: Notify,
-    /// A turn waits for the leader's leave.
-    pub(super) progress_due: Notify,
-    /// Draws have been committed, or a progress report has been answered or has failed.
-    pub(super) reported: Notify,
+    pub(super) signals: Arc<Signals>,
     /// The ledger has all that the answer book knew at some moment.
     pub(super) committed: Notify,
-    /// There may be a numbered batch to submit.
-    pub(super) submit_due: Notify,
     pub(super) started: Instant,
     /// The date at `started`, so that tickets' times never step back.
     pub(super) started_ms: u64,
@@ -63,17 +62,11 @@ pub(super) struct Core {
 }
 
 pub(super) struct State {
-    pub(super) dispatcher: Dispatcher,
-    pub(super) presences: Presences,
+    pub(super) crew: Crew,
     pub(super) records: Records,
     pub(super) recheck_inputs: RecheckInputs,
-    pub(super) flights: Arc<Flights>,
     pub(super) counters: Counters,
-    /// Not after a start, nor once it has taken a peer's: changes would leave what is false in those.
-    pub(super) has_ledgers_roster: bool,
 }
-
-pub(super) type Work = BoxFuture<'static, ()>;
 
 impl Core {
     pub(super) fn new(
@@ -93,7 +86,7 @@ impl Core {
             slow_row_time: node.model.slow_row_time(),
             seed: rand::random(),
         };
-        let (turn, room, vacancy, batch_due, submit_due, counters) = Default::default();
+        let (turn, room, vacancy, signals, counters) = Default::default();
         let flights = Arc::new(Flights::default());
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow(&roster);
@@ -108,23 +101,27 @@ impl Core {
             dispatcher.keep_classes_apart();
         }
         let state = Mutex::new(State {
-            dispatcher,
-            presences,
+            crew: Crew {
+                dispatcher,
+                presences,
+                flights: flights.clone(),
+                has_ledgers_roster: false,
+            },
             records,
             recheck_inputs: RecheckInputs::default(),
-            flights: flights.clone(),
             counters,
-            has_ledgers_roster: false,
         });
         let (auditors, started, started_ms) =
-            (Auditors::new(endpoint, &node), Instant::now(), date_ms());
+            (Arc::new(Auditors::new(endpoint, &node)), Instant::now(), date_ms());
         Arc::new(Self {
-            turns: Turns::new(
-                hearthmesh_system::spare_memory_bytes(),
-                booking,
-                node.secrets().first().derive("hearthmesh fingerprints"),
-            )
-            .into(),
+            turns: Arc::new(
+                Turns::new(
+                    hearthmesh_system::spare_memory_bytes(),
+                    booking,
+                    node.secrets().first().derive("hearthmesh fingerprints"),
+                )
+                .into(),
+            ),
             node,
             index,
             book,
@@ -134,15 +131,27 @@ impl Core {
             short_turn: Default::default(),
             room,
             vacancy,
-            batch_due,
-            progress_due: Notify::new(),
-            reported: Notify::new(),
+            signals,
             committed: Notify::new(),
-            submit_due,
             started,
             started_ms,
             state,
         })
+    }
+
+    /// A handle on its [`Crew`] alone.
+    pub(super) fn members(self: &Arc<Self>) -> Members {
+        let (keyring, room) = (self.node.keyring.clone(), self.room.clone());
+        Members { owner: self.clone(), keyring, room, started: self.started }
+    }
+
+    /// Lets go of what the dispatcher no longer needs.
+    pub(super) fn tidy(self: &Arc<Self>) {
+        self.decide(|State { crew, records, .. }, now_ms| {
+            records.tidy(&crew.dispatcher);
+            crew.flights.tidy(now_ms);
+            self.turns.lock().tidy(&crew.dispatcher);
+        });
     }
 
     /// For reading, and for changes from which no work can follow.
@@ -169,11 +178,11 @@ impl Core {
         change: impl FnOnce(&mut State, u64) -> T,
     ) -> (T, Vec<Work>) {
         let (mut state, now_ms, mut audits) = (self.lock(), self.now_ms(), Vec::new());
-        let batch_was_due = state.dispatcher.next_batch_ms();
-        let draws_were_due = state.dispatcher.next_draws_ms();
-        state.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
+        let batch_was_due = state.crew.dispatcher.next_batch_ms();
+        let draws_were_due = state.crew.dispatcher.next_draws_ms();
+        state.crew.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
         let result = change(&mut state, now_ms);
-        let State { dispatcher, records, presences, counters, .. } = &mut *state;
+        let State { crew: Crew { dispatcher, presences, .. }, records, counters, .. } = &mut *state;
         while let Some(order) = dispatcher.poll_audit_if(|serial| records.reopen(serial)) {
             audits.push(self.clone().audit(order, records.job(&order)));
         }
@@ -187,13 +196,13 @@ impl Core {
             counters.written_off += 1;
         }
         if dispatcher.next_batch_ms() != batch_was_due {
-            self.batch_due.notify_one();
+            self.signals.batch_due.notify_one();
         }
         if dispatcher.next_draws_ms() != draws_were_due {
-            self.submit_due.notify_one();
+            self.signals.submit_due.notify_one();
         }
         if dispatcher.wants_leave() {
-            self.progress_due.notify_one();
+            self.signals.progress_due.notify_one();
         }
         (result, audits)
     }
@@ -202,7 +211,7 @@ impl Core {
         Box::pin(async move {
             let call = encode(&ToVolunteer::Keep(keep.begun, keep.requests()));
             if link.call(call, KEEP_TIMEOUT).await.is_ok() {
-                self.lock().dispatcher.handle_kept(&keep);
+                self.lock().crew.dispatcher.handle_kept(&keep);
             }
         })
     }
@@ -214,7 +223,7 @@ impl Core {
         let on_change = || {
             let [own_rows, their_rows] = [own_bytes, self.auditors.spare_bytes()]
                 .map(|bytes| bytes / AUDITS_MEMORY_PART / row_bytes);
-            self.decide(|State { dispatcher, .. }, _| {
+            self.decide(|State { crew: Crew { dispatcher, .. }, .. }, _| {
                 dispatcher.handle_memory(own_rows);
                 dispatcher.handle_auditors_memory(their_rows);
             });
@@ -234,9 +243,12 @@ impl Core {
     }
 }
 
-/// Does `work` up to its first wait here and now, and the rest in a task of its own.
-pub(super) fn start_now(mut work: Work) {
-    if (&mut work).now_or_never().is_none() {
-        tokio::spawn(work);
+impl members::Owner for Core {
+    fn lock(&self) -> MappedMutexGuard<'_, Crew> {
+        MutexGuard::map(Core::lock(self), |it| &mut it.crew)
+    }
+
+    fn decide(self: Arc<Self>, change: &mut dyn FnMut(&mut Crew, u64)) {
+        Core::decide(&self, |it, now_ms| change(&mut it.crew, now_ms));
     }
 }

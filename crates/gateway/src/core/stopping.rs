@@ -13,7 +13,7 @@ const OUTAGE_AFTER: Duration = Duration::from_secs(3);
 impl Gateway {
     /// Ends every session, with an error that tells its user to try again.
     pub(crate) fn stop_sessions(&self) {
-        self.core.lock().dispatcher.stop_sessions();
+        self.core.lock().crew.dispatcher.stop_sessions();
         self.core.room.notify_waiters();
     }
 
@@ -21,7 +21,7 @@ impl Gateway {
     pub(crate) async fn is_settled(&self) -> bool {
         let (mut had_lease, mut was_drained) = (Instant::now(), false);
         while had_lease.elapsed() < OUTAGE_AFTER {
-            let is_drained = self.core.lock().dispatcher.is_drained();
+            let is_drained = self.core.lock().crew.dispatcher.is_drained();
             let is_committed = self.core.book.with(|book, _| book.next_record_ms().is_none())
                 && self.ledger.batches_waiting() == 0;
             // The book hears that an answer has settled just after the dispatcher does.

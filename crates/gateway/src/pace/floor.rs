@@ -14,8 +14,8 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
+use super::Costs;
 use super::Places;
-use crate::reference::Costs;
 
 /// One session's.
 pub(crate) struct Floor {

@@ -14,6 +14,7 @@
 //! - Only a crowd is an [overload](Pace::is_overloaded). A busy machine and long prompts cost time alone.
 
 mod choosers;
+mod costs;
 mod displacement;
 mod floor;
 
@@ -29,9 +30,9 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::costs::Costs;
 pub(super) use self::floor::Floor;
 use self::{choosers::Choosers, displacement::Displacement};
-use crate::reference::Costs;
 
 /// The chance that more answers are displaced at once than the number of sessions allows for.
 const RISK: f64 = 0.001;

@@ -6,7 +6,6 @@
 //! - No one user books much over half of its room for KV caches, and one who has little never waits to book.
 //! - It takes any number of answers, so no coin is ever ignored.
 
-mod costs;
 mod kept;
 mod seat;
 #[cfg(test)]
@@ -34,15 +33,12 @@ use tokio::{
 };
 
 use self::kept::{Leg, Rows, Wanted};
-pub(super) use self::{
-    costs::Costs,
-    seat::{Earlier, Seat},
-};
+pub(super) use self::seat::{Earlier, Seat};
 pub use self::{
     kept::Kept,
     trace::{LastRows, Trace},
 };
-use super::pace::{Pace, Places};
+use super::pace::{Costs, Pace, Places};
 
 /// The room for KV caches is so many rows, or so many whole contexts if that is more.
 const ROOM_ROWS: usize = 1 << 18;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use hearthmesh_model::Tensor;
 use tokio::sync::SetOnce;
 
-use super::{Costs, Kept, Reference, Taken, Trace, kept::Rows};
-use crate::pace::Places;
+use super::{Kept, Reference, Taken, Trace, kept::Rows};
+use crate::pace::{Costs, Places};
 
 /// Where auditors have the first rows of a prompt.
 pub(crate) enum Earlier {

@@ -12,7 +12,7 @@ use hearthmesh_protocol::{
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
 
 use super::*;
-use crate::{answers::AnswerBook, core::presence::Contact};
+use crate::{answers::AnswerBook, shard::contact::Contact};
 
 struct Volunteer(mpsc::Sender<Bytes>);
 
@@ -67,7 +67,7 @@ fn core(identity: Identity, endpoint: &Endpoint, waypoint: &Waypoint) -> Arc<Cor
     roster.apply(Change::Member(id, member));
     roster.apply(Change::Seat(Stage::FIRST, Pipeline::new(Cell::FIRST, 0), Some(id)));
     let core = Core::new(node, (0, 1), roster, endpoint, AnswerBook::for_tests());
-    core.lock().dispatcher.handle_reachable(id, true);
+    core.lock().crew.dispatcher.handle_reachable(id, true);
     core
 }
 
@@ -91,8 +91,8 @@ async fn volunteers_hear_of_a_sessions_end_before_its_draw_is_made() {
     let core = &core(own, &endpoint, &contact.waypoint);
     let (mut payload, steps) =
         (Payload { rows: 1, canary: true, ..Payload::default() }, Steps::Many);
-    let departure = core.lock().dispatcher.start(0, &mut payload, &[]).unwrap();
-    let session = Session::new(0, &core.lock().dispatcher, payload, steps);
+    let departure = core.lock().crew.dispatcher.start(0, &mut payload, &[]).unwrap();
+    let session = Session::new(0, &core.lock().crew.dispatcher, payload, steps);
     let (input, closed, guesses, passage, released_ms) = Default::default();
     let mut driver = Driver {
         core,

@@ -1,0 +1,8 @@
+//! The volunteers that have links here, and whether they are still there.
+
+mod handle;
+pub(crate) mod liveness;
+mod lost_bindings;
+pub(crate) mod presence;
+
+pub(crate) use self::handle::{Crew, Members, Owner};

@@ -1,0 +1,373 @@
+//! One attempt's tensors and signed hops: what a gateway sends, and how it checks what comes back.
+//!
+//! Invariant: the transcript holds only steps that came back in order, with every MAC and signature right and with
+//! the output that the last hop signed for. A step that was refused ends it, with the input of all before.
+//! Rows taken over from an earlier turn are its first step, and
+//! the digests of every later one run over them.
+//!
+//! A token's step may carry guesses of the next rows. The session sees none of that: it asks for one row
+//! at a time, and a guess stands in for a row only if it has the very same bytes.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::future::join_all;
+use hearthmesh_dispatch::{Departure, Event, Steps};
+use hearthmesh_model::{Class, Rewind, Rewinds, Tensor, Tokens};
+use hearthmesh_protocol::{
+    Digest, GUESSES_MAX, MacKey, PerStage, Pool, REWINDS_MAX, RequestId, RunningDigest, Stage,
+    Ticket, Trail, encode,
+    message::{AuditJob, Job, Part, Resume, Return, Scope, ToVolunteer},
+};
+use hearthmesh_transport::Link;
+
+use super::{caches_taint::CachesTaint, contact::Contact};
+use crate::{
+    strands,
+    trips::{Trip, Trips},
+};
+
+/// Fewer rows take less time to compute than to ask for.
+pub(crate) const REUSED_ROWS_MIN: usize = 32;
+/// Enough to read and hash a long conversation's tensors.
+pub(crate) const RESUME_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What an attempt's volunteers have signed, and the two tensors of which the gateway is a holder.
+#[derive(Clone, Default)]
+pub(crate) struct Transcript {
+    /// That of the latest step to come back.
+    trail: Option<Trail>,
+    mac_keys: Vec<MacKey>,
+    /// For each stage, the seed that the attempt which began its KV caches has chosen.
+    dithers: Vec<u64>,
+    /// Shared by all attempts on those caches, and set once any of them is tainted.
+    pub(crate) taint: Arc<CachesTaint>,
+    /// Step by step.
+    input: Vec<Tensor>,
+    output: Vec<Tensor>,
+    /// What is left of the input once it has been dropped, if it was made of tokens. Wrong guesses are among them.
+    tokens: Option<Tokens>,
+    /// Its first row may then be no token's.
+    is_canary: bool,
+    /// The first row from which a token was picked.
+    answer_from: Option<u32>,
+}
+
+impl Transcript {
+    /// None if nothing was signed.
+    pub(crate) fn job(&self, scope: Scope) -> Option<AuditJob> {
+        let trail = self.trail.clone()?;
+        let (last, rows) = (Stage::at(trail.signed_hops.len().checked_sub(1)?)?, trail.ticket.rows);
+        let join = |steps| Tensor::join(steps, 0..rows as usize);
+        let needs_output = !scope.from_tokens && (scope.answer || scope.hops.contains(last));
+        Some(AuditJob {
+            dithers: self.dithers.clone(),
+            trail,
+            scope,
+            part: Part { tokens: self.tokens.clone(), ..Part::default() },
+            answer_from: self.answer_from.unwrap_or(rows),
+            input: join(&self.input),
+            output: needs_output.then(|| join(&self.output)).flatten(),
+            stakes: Default::default(),
+        })
+    }
+
+    pub(crate) fn tensor_bytes(&self) -> usize {
+        self.input.iter().chain(&self.output).map(|step| step.bytes().len()).sum()
+    }
+
+    pub(crate) fn drop_tensors(&mut self) {
+        let rows = self.trail.as_ref().map_or(0, |trail| trail.ticket.rows as usize);
+        if self.input.first().is_some_and(|step| step.tokens().is_some()) {
+            let all = Tensor::join(&self.input, 0..rows);
+            self.tokens = all.and_then(|all| Tokens::of(&all, self.is_canary));
+        }
+        (self.input, self.output) = Default::default();
+    }
+}
+
+/// An attempt's exchange with its volunteers.
+pub(crate) struct Exchange {
+    pub(crate) departure: Departure,
+    pub(crate) transcript: Transcript,
+    /// Once it has ended at the dispatcher.
+    pub(crate) serial: Option<u64>,
+    /// Some of the answer came of it.
+    pub(crate) has_released: bool,
+    /// The attempts that had been begun with each of its volunteers when its latest step was ordered.
+    pub(crate) begun: PerStage<u64>,
+    contacts: Vec<Contact>,
+    input_digest: RunningDigest,
+    output_digest: RunningDigest,
+    /// The steps that are out, oldest first. None once it is closed.
+    out: VecDeque<(Ticket, Tensor, Instant)>,
+    /// The rows sent so far, and where it went back over some.
+    rows: u32,
+    rewinds: Rewinds,
+    /// How many of the last of those are guesses that the session has not asked for.
+    guessed: usize,
+    /// What came back last was of no use to a next stage.
+    has_overflowed: bool,
+    trips: Trips,
+}
+
+impl Exchange {
+    pub(crate) fn new(departure: Departure, contacts: Vec<Contact>) -> Self {
+        let mac_keys = contacts.iter().map(|contact| contact.mac_key).collect();
+        let dithers = contacts.iter().map(|it| it.mac_key.dither(departure.first)).collect();
+        let is_canary = departure.is_canary();
+        let transcript = Transcript { mac_keys, dithers, is_canary, ..Transcript::default() };
+        let (serial, has_released, begun, input_digest, output_digest, out) = Default::default();
+        Self {
+            departure,
+            transcript,
+            serial,
+            has_released,
+            begun,
+            contacts,
+            input_digest,
+            output_digest,
+            out,
+            rows: departure.reused,
+            rewinds: Rewinds::default(),
+            guessed: 0,
+            has_overflowed: false,
+            trips: Trips::default(),
+        }
+    }
+
+    /// Makes it another gateway's parked attempt, which the dispatcher knows by this `number`.
+    pub(crate) fn adopted(mut self, number: u64, output: Tensor, dithers: Vec<u64>) -> Self {
+        self.serial = Some(number);
+        (self.transcript.output, self.transcript.dithers) = (vec![output], dithers);
+        self
+    }
+
+    /// Leaves its parked caches to another gateway, and gives their dithers.
+    pub(crate) fn give_away(&mut self) -> Vec<u64> {
+        self.contacts.clear();
+        std::mem::take(&mut self.transcript.dithers)
+    }
+
+    /// Has every stage begin with the rows that an `earlier` attempt has in common with `prompt`. One
+    /// that could not fails the first step.
+    pub(crate) async fn resume(&mut self, earlier: &Self, prompt: Tensor) {
+        let (Departure { request, reused: rows, .. }, kept) = (self.departure, &earlier.transcript);
+        let calls = self.contacts.iter().zip(self.begun).map(|(contact, begun)| {
+            let resume = Resume { earlier: earlier.departure.request, request, rows, begun };
+            contact.link.call(encode(&ToVolunteer::Resume(resume)), RESUME_TIMEOUT)
+        });
+        join_all(calls).await;
+        self.take_over(&prompt, &kept.output);
+        self.transcript.taint = kept.taint.clone();
+        self.transcript.dithers = kept.dithers.clone();
+    }
+
+    /// Makes the reused rows of `prompt`, and of the last stage's `output` for it, its first step.
+    pub(crate) fn take_over(&mut self, prompt: &Tensor, output: &[Tensor]) {
+        let rows = self.departure.reused as usize;
+        let cut = |all| Tensor::join(all, 0..rows).expect("each token has its row");
+        let (input, output) = (cut(std::slice::from_ref(prompt)), cut(output));
+        self.input_digest.add(&input);
+        self.output_digest.add(&output);
+        (self.transcript.input, self.transcript.output) = (vec![input], vec![output]);
+    }
+
+    /// To its volunteers, from the first stage on.
+    pub(crate) fn links(&self) -> impl Iterator<Item = &Link> {
+        self.contacts.iter().map(|contact| &contact.link)
+    }
+
+    /// Its rows, if it gave a token and they are enough to keep for a later turn.
+    pub(crate) fn rows_to_park(&self) -> Option<usize> {
+        let Transcript { trail, answer_from, .. } = &self.transcript;
+        let rows = answer_from.and(trail.as_ref())?.ticket.rows as usize;
+        let rows = rows.min(self.rewinds.unbroken(self.rows as usize - self.guessed));
+        (rows >= REUSED_ROWS_MIN && !self.has_overflowed).then_some(rows)
+    }
+
+    /// Gives up its transcript, but for what a later turn needs: the gateway holds the output again then.
+    pub(crate) fn hand_over(&mut self) -> Transcript {
+        let input = std::mem::take(&mut self.transcript.input);
+        Transcript { input, ..self.transcript.clone() }
+    }
+
+    /// What the last stage has given, step by step.
+    pub(crate) fn outputs(&self) -> &[Tensor] {
+        &self.transcript.output
+    }
+
+    /// The output of the row that the session asked for last, for a token to be picked from.
+    pub(crate) fn pick(&mut self) -> Option<Tensor> {
+        self.transcript.answer_from.get_or_insert(self.rows - 1);
+        let step = self.transcript.output.last()?;
+        // The stand-in's answer is its whole step.
+        if self.guessed == 0 { Some(step.clone()) } else { row_before(step, self.guessed) }
+    }
+
+    /// Whether `input` is the next of the guesses that came back.
+    pub(crate) fn has_guessed(&self, input: &Tensor) -> bool {
+        let Some(later) = self.guessed.checked_sub(1) else { return false };
+        let guess = self.transcript.input.last().and_then(|step| row_before(step, later));
+        guess.as_ref() == Some(input)
+    }
+
+    /// The same, and that guess is used up. If it was wrong, they are all forgotten.
+    pub(crate) fn take_guess(&mut self, input: &Tensor) -> bool {
+        if self.guessed == 0 {
+            return false;
+        }
+        if self.has_guessed(input) {
+            self.guessed -= 1;
+            return true;
+        }
+        self.rewinds
+            .0
+            .push(Rewind { row: self.rows, back: std::mem::take(&mut self.guessed) as u32 });
+        false
+    }
+
+    /// What its next step takes on links with these `delays`, if it may carry guesses. Wrong ones stay
+    /// in the transcript, so the last quarter of its room is kept for real rows.
+    pub(crate) fn trip_for_guesses(&self, pool: &Pool, delays: Duration) -> Option<Trip> {
+        let has_room = self.rewinds.0.len() < REWINDS_MAX
+            && self.rows as usize + GUESSES_MAX < pool.max_rows * 3 / 4;
+        let sending = self.contacts.iter().map(|it| it.line.row_time).sum();
+        let is_coarse = self.contacts.iter().any(|it| it.waypoint.class != Class::Exact);
+        self.trips.next(delays, sending).filter(|_| has_room).map(|it| Trip { is_coarse, ..it })
+    }
+
+    /// Whether wrong guesses have left the transcript no room for another row.
+    pub(crate) fn is_full(&self, pool: &Pool) -> bool {
+        !self.rewinds.0.is_empty() && self.rows as usize >= pool.max_rows
+    }
+
+    /// The rows that the transcript has with the oldest step that is out.
+    pub(crate) fn rows_awaited(&self) -> Option<u32> {
+        Some(self.out.front()?.0.rows)
+    }
+
+    /// Sends `input` and `guesses` as the next step. False if the first stage cannot be reached.
+    pub(crate) fn send(
+        &mut self,
+        pool: &Pool,
+        (gateway, started_ms, now_ms): (u16, u64, u64),
+        steps: Steps,
+        (input, guesses): (Tensor, Option<Tensor>),
+    ) -> bool {
+        self.guessed = guesses.as_ref().map_or(0, Tensor::rows);
+        let (position, rows) = (self.rows, input.rows() + self.guessed);
+        let parts: Vec<_> = [input].into_iter().chain(guesses).collect();
+        let input = Tensor::join(&parts, 0..rows).expect("guesses are rows like any other");
+        self.rows += rows as u32;
+        let ticket = Ticket {
+            request: self.departure.request,
+            first: Some(self.departure.first).filter(|first| *first != self.departure.request),
+            gateway,
+            issued_ms: started_ms + now_ms,
+            needed_ms: started_ms + self.departure.needed_ms,
+            begun: self.begun,
+            position,
+            rows: self.rows,
+            rewinds: self.rewinds.clone(),
+            is_only_step: steps == Steps::One,
+            is_replay: self.departure.is_replay,
+            width: input.width() as u32,
+            input: pool.verification.then(|| self.input_digest.add(&input)).flatten(),
+            route: self.contacts.iter().map(|contact| contact.waypoint.clone()).collect(),
+        };
+        self.out.push_back((ticket.clone(), input.clone(), Instant::now()));
+        let (mut ticket, first) = (ticket.mac(&self.transcript.mac_keys), &self.contacts[0]);
+        if position > self.departure.reused {
+            ticket = ticket.abridged_for(Stage::FIRST);
+        }
+        let message = match Tokens::of(&input, position == 0).filter(|_| first.line.takes_tokens) {
+            Some(tokens) => ToVolunteer::Tokens((ticket, tokens).into()),
+            None => ToVolunteer::Job(Job { ticket, signed_hops: Vec::new(), input }.into()),
+        };
+        strands::send_step(&first.link, encode(&message)).is_ok()
+    }
+
+    /// Checks what came back `from` a stage. None if nothing is awaited.
+    pub(crate) fn take_return(
+        &mut self,
+        pool: &Pool,
+        from: Stage,
+        returned: Return,
+    ) -> Option<Event> {
+        let (Return { request, signed_hops, output }, stages) = (returned, self.contacts.len());
+        let failed = |stage| Some(Event::Failed(request, Some(stage)));
+        let is_too_large = || {
+            signed_hops.len() < stages
+                && pool.verification
+                && self.contacts[from.position()].waypoint.class.may_overflow_on(&output)
+        };
+        let is_finite = output.is_finite() && !is_too_large();
+        // A refusal overtakes the steps that are still further on. It has all rows up to its own step's end.
+        let may_be_refusal = !is_finite && signed_hops.len() < stages;
+        let overtaken = self.out.iter().position(|it| may_be_refusal && it.0.fits(&output));
+        let overtaken: Vec<_> = self.out.drain(..overtaken.unwrap_or(0)).map(|it| it.1).collect();
+        let ((ticket, input, sent), transcript) = (self.out.pop_front()?, &mut self.transcript);
+        match transcript.answer_from {
+            Some(_) => self.trips.handle_step(self.guessed, sent.elapsed()),
+            None => self.trips.handle_chunk(sent.elapsed()),
+        }
+        if !is_finite && !pool.verification {
+            // No audit will find who made it.
+            return failed(from.previous().unwrap_or(from));
+        }
+        let ran = if pool.verification { signed_hops.len() } else { stages };
+        let is_whole = ran == stages && from.position() + 1 == stages && ticket.fits_step(&output);
+        // Only a tensor that is not finite, or too large, may come back early, from the stage that refused it.
+        let is_refused = !is_finite && ran == from.position() && ticket.fits(&output);
+        if !is_whole && !is_refused {
+            return failed(from);
+        }
+        if pool.verification {
+            let volunteers = self.contacts.iter().map(|it| (&it.mac_key, &*it.signer));
+            if let Err(stage) = ticket.check_trail(pool.model, volunteers, &signed_hops) {
+                return failed(stage);
+            }
+            let digest =
+                if is_whole { self.output_digest.add(&output) } else { Some(Digest::of(&output)) };
+            if signed_hops.last().is_none_or(|last| Some(last.output) != digest) {
+                return failed(from);
+            }
+        }
+        if is_refused {
+            transcript.output.clear();
+        }
+        transcript.input.extend(overtaken.into_iter().chain([input]));
+        transcript.output.push(output);
+        transcript.trail = Some(Trail { ticket, signed_hops });
+        self.has_overflowed = !is_finite;
+        Some(if is_finite { Event::Returned(request) } else { Event::NotFinite(request, ran) })
+    }
+
+    /// Has its volunteers park or free their KV caches.
+    pub(crate) fn close(&mut self, steps: Steps) {
+        self.out.clear();
+        if steps == Steps::Many {
+            self.tell(if self.rows_to_park().is_some() {
+                ToVolunteer::Park
+            } else {
+                ToVolunteer::Close
+            });
+        }
+    }
+
+    /// Each volunteer is told directly, since the chain may be broken.
+    pub(crate) fn tell(&self, message: fn(RequestId) -> ToVolunteer) {
+        let message = encode(&message(self.departure.request));
+        self.contacts.iter().for_each(|contact| _ = contact.link.send(message.clone()));
+    }
+}
+
+/// The row of `step` that has so many after it.
+fn row_before(step: &Tensor, later: usize) -> Option<Tensor> {
+    let end = step.rows() - later;
+    Tensor::join(std::slice::from_ref(step), end - 1..end)
+}
