@@ -132,6 +132,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [cells](cells.md) | Cells, shares by load, and 40,000 volunteers in simulation. |
 | [signing-batches](signing-batches.md) | One signature for a batch of hops, and one check for a trail. |
 | [gateway-throughput](gateway-throughput.md) | A token's roofline at the gateway, and each bottleneck in turn. |
+| [cutting-the-core](cutting-the-core.md) | Why the gateway's parts get handles, and not its core. |
 | [mass-failure](mass-failure.md) | What losing a fifth of the pool costs, and each cause. |
 | [draining](draining.md) | How each trusted role stops without losing work. |
 | [moving-turns](moving-turns.md) | A parked turn moves to the gateway that gets the request. |

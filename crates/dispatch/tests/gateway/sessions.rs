@@ -3,6 +3,7 @@
 mod caches;
 mod long_prompts;
 mod mass_failure;
+mod mending;
 mod uplinks;
 
 use std::collections::{BTreeMap, VecDeque};
