@@ -346,6 +346,10 @@ def test_no_part_of_a_barred_call_is_given_out(slipping: Pool) -> None:
     [cut] = chat(slipping, asking("O") | more | {"max_tokens": len(SLIPS["O"]) - 1}).json()["choices"]
     assert (cut["finish_reason"], cut["message"].get("tool_calls")) == ("length", None)
     assert "tool_calls" not in chat(slipping, asking("O") | more | {"stream": True}).text
+    whole = asking("O") | more | {"max_tokens": len(SLIPS["O"])}
+    reply = slipping.gateways[0].call("POST", "/v1/chat/completions", json=whole)
+    assert reply.status_code == 400 and "/a" not in reply.json()["error"]["message"]
+    assert "tool_calls" not in chat(slipping, whole | {"stream": True}).text
 
 
 @pytest.mark.parametrize("opening", [SLIP_ID["<tool_call>"], ord("<")])
@@ -447,6 +451,9 @@ GROUPED = {
     "f": ['{"a": [100', ",200", ",300", "]}"],
     "g": ['{"a":6,', "01", " or so"],
     "h": [CALL + '{"a": 54,', "074", "}}\n</tool_call>"],
+    # It has to be led to its JSON.
+    "i": ["Everest"],
+    ":": [" 8,", "849", "\n}"],
 }
 
 
@@ -472,6 +479,8 @@ def grouping(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
         ("d", {"a": {"type": "number"}}, "19,99"),
         ("d", {"a": {"type": "number"}, "b": INTEGER}, "19,99"),
         ("g", {"a": INTEGER, "b": INTEGER}, "6,01 or so"),
+        ("c", {"a": INTEGER}, "1_250,300"),
+        ("i", {"a": INTEGER}, "8,849"),
     ],
 )
 def test_a_number_is_not_cut_at_a_separator(
@@ -544,13 +553,14 @@ def led(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
     yield from serving(tmp_path_factory, LED, list(ids_of(LED))[:-2], ids_of(LED))
 
 
-def test_a_model_whose_own_key_is_banned_is_led_in_the_schemas_order(led: Pool) -> None:
-    asked = closed(asking("r", min=INTEGER, max=INTEGER)) | {"logit_bias": {}, "logprobs": True}
+@pytest.mark.parametrize("keys", ["min max", "winner loser", "mix all max"])
+def test_a_model_whose_own_key_is_banned_is_led_in_the_schemas_order(led: Pool, keys: str) -> None:
+    asked = closed(asking("r", **dict.fromkeys(keys.split(), INTEGER))) | {"logit_bias": {}, "logprobs": True}
     asked["response_format"]["json_schema"]["schema"]["required"].reverse()
     # Some of these sessions are canaries.
     for _ in range(8):
         [answer] = chat(led, asked).json()["choices"]
-        assert list(json.loads(answer["message"]["content"]).items()) == [("min", -3), ("max", -3)]
+        assert list(json.loads(answer["message"]["content"]).items()) == [(it, -3) for it in keys.split()]
         assert streamed(led, asked)[0] == answer["message"]["content"]
     assert compared(led, asked, answer["token_ids"]) == "matches"
 
@@ -578,3 +588,69 @@ def test_a_model_that_is_led_to_a_number_chooses_its_sign(
     asked = asking(script, a={"type": "array", "items": INTEGER})
     answer = chat(indenting, asked | {"logit_bias": {ord(" "): space, ids_of(INDENTING)[" -"]: 30}} | COERCE).json()
     assert json.loads(answer["choices"][0]["message"]["content"]) == {"a": [wanted]}
+
+
+UNMET = {
+    "s": ['{"a": "red"', ', "blue"', " }"],
+    "t": ["85", " 000"],
+    "u": [CALL + '{"a": "', '4"}}\n</tool_call>'],
+    "v": ['{"a": [1, 2]}'],
+    "w": ['{"a": {"x": 1}}'],
+    "x": ['{"a": "a@b.org"}'],
+    "y": ['{"a": "123e4567-e89b-42d3-a456-426614174000"}'],
+}
+
+
+@pytest.fixture(scope="module")
+def unmet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    """It shows the known issues."""
+    yield from serving(tmp_path_factory, UNMET, list(ids_of(UNMET))[:-2], ids_of(UNMET))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3160: the stock grammar has to take each schema")
+@pytest.mark.parametrize(
+    ("script", "schema"),
+    [
+        ("v", {"type": "array", "uniqueItems": True}),
+        ("w", {"type": "object", "propertyNames": {"type": "string"}}),
+        ("x", {"type": "string", "format": "email", "pattern": r"^(?!\.)[a-z.]+@[a-z.]+$"}),
+        ("y", {"type": "string", "format": "uuid4"}),
+    ],
+)
+def test_a_schema_that_only_the_validator_can_follow_is_served(unmet: Pool, script: str, schema: Any) -> None:
+    assert chat(unmet, asking(script, a=schema)).json()["choices"][0]["message"]["content"] == UNMET[script][0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3161: the object is closed after its last key")
+def test_a_value_in_two_strings_is_not_cut_to_its_first(unmet: Pool) -> None:
+    reply = unmet.gateways[0].call("POST", "/v1/chat/completions", json=closed(asking("s", a={"type": "string"})))
+    assert not reply.ok or "blue" in reply.json()["choices"][0]["message"]["content"]
+
+
+@pytest.mark.parametrize(
+    "root",
+    [
+        {"properties": {"a": INTEGER}},
+        pytest.param(
+            {"$ref": "#/$defs/node", "$defs": {"node": {"properties": {"a": INTEGER}}}},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3162: it is taken for any object"),
+        ),
+    ],
+)
+def test_a_strict_tools_number_loses_its_quotation_marks(unmet: Pool, root: dict[str, Any]) -> None:
+    [answer] = chat(unmet, asking("u") | {"tools": offering("go", parameters=root, strict=True)}).json()["choices"]
+    assert [it["function"]["arguments"] for it in answer["message"]["tool_calls"]] == ['{"a": 4}']
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3163: a blank is taken to end the number")
+def test_a_bare_number_that_a_mask_has_cut_at_a_blank_is_listed(unmet: Pool) -> None:
+    form = {"type": "json_schema", "json_schema": {"name": "it", "schema": INTEGER}}
+    answer = chat(unmet, asking("t") | {"response_format": form} | COERCE).json()
+    assert answer["choices"][0]["message"]["content"] == "85000" or answer["hearthmesh"]["coerced"] == [""]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3164: it is led to the first key that is due")
+def test_a_value_that_was_meant_for_another_key_is_not_given_in_silence(led: Pool) -> None:
+    asked = closed(asking("r", price=INTEGER)) | {"logit_bias": {}}
+    reply = led.gateways[0].call("POST", "/v1/chat/completions", json=asked)
+    assert not reply.ok or reply.json()["hearthmesh"].get("coerced") == ["/price"]

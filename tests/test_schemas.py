@@ -184,7 +184,17 @@ def test_an_answer_is_validated_as_it_is_written_whatever_its_keys(pool, as_call
 
 
 def test_a_stream_that_broke_its_schema_ends_with_an_error(pool):
-    assert finished(pool, wrap(KNOWN[-1][0]), favour("9"), stream=True, seed=1)[0] == 400
+    # The grammar allows this one text, and the calendar does not, so no draw can make it fit.
+    leap_day = {"type": "string", "format": "date", "pattern": "^2023-02-29"}
+    assert finished(pool, wrap(leap_day), favour("9"), stream=True)[0] == 400
+
+
+def test_a_template_that_knows_no_tools_is_given_examples_with_real_names_only(pool):
+    tools = [{"type": "function", "function": {"name": it}} for it in ("go", "stay")]
+    asked = {"messages": [{"role": "user", "content": "Hi"}], "tools": tools, "max_tokens": 1, "return_token_ids": True}
+    tokens = pool.gateways[0].call("POST", "/v1/chat/completions", json=asked).json()["prompt_token_ids"]
+    prompt = bytes(it for it in tokens if it < 256).decode()
+    assert set(re.findall(r'"name": ?"([^"]*)", ?"arguments"', prompt)) == {"go", "stay"}
 
 
 def test_schemas_as_clients_write_them_are_still_kept(pool):

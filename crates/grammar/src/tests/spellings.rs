@@ -9,6 +9,7 @@ use super::{
     TEXT, TOKENS, given,
     maker::{Maker, as_doubles},
     plan, tokens_in, under,
+    values::says_the_same,
 };
 use crate::{Choice, Verdict, plan::Plan, shaper::Shaper};
 
@@ -20,9 +21,13 @@ fn plan_of(schema: &Value) -> anyhow::Result<Plan<'static>> {
     plan_for(under(schema))
 }
 
-/// Whether a model may write `said` of its own accord, and its user gets just that.
+/// Whether a model may write `said` of its own accord, and its user gets just that. Panics if the user gets
+/// another value, which is no way of refusing it.
 fn passes(plan: &Plan, said: &str) -> bool {
-    given(plan, said).is_ok_and(|got| got == said || as_doubles(&got) == as_doubles(said))
+    let Ok(got) = given(plan, said) else { return false };
+    let read = |text| serde_json::from_str(text).expect(text);
+    assert!(got == said || says_the_same(&read(&got), &read(said)), "{said} became {got}");
+    got == said || as_doubles(&got) == as_doubles(said)
 }
 
 #[test]

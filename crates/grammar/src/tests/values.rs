@@ -196,7 +196,7 @@ fn types() -> Vec<Value> {
 }
 
 /// Whether `got` says what was `meant`. Quotation marks may go, and so may a key whose value is `null`.
-fn says_the_same(got: &Value, meant: &Value) -> bool {
+pub(super) fn says_the_same(got: &Value, meant: &Value) -> bool {
     match (got, meant) {
         (Value::Object(got), Value::Object(meant)) => {
             let of = |key| got.get(key).unwrap_or(&Value::Null);
