@@ -259,6 +259,7 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [editions](editions.md) | Each field of the pool file is fixed, read live, or restarts its node. |
 | [booking-caches](booking-caches.md) | Caches are booked at each volunteer, and a stream waits for room. |
 | [schemas-and-values](schemas-and-values.md) | A mask writes form and never a value; what does not fit is an error, unless the request asks to be coerced. |
+| [schemas-tried-independently](schemas-tried-independently.md) | Other schemas found no broken answer, but a led key can get the value of another. |
 | [json-spellings](json-spellings.md) | Which spellings of JSON a grammar allows, and what allowing more cost. |
 | [more-families](more-families.md) | One layout for every family's files, and what the real SmolLM3 showed. |
 | [recurrent-layers](recurrent-layers.md) | A recurrent state is only a memo of the rows in the cache. |
