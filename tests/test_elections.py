@@ -30,6 +30,22 @@ def test_answers_that_were_audited_stay_so_through_an_election(tmp_path: Path) -
         assert any(costs_no_label() for _ in range(8))
 
 
+@pytest.mark.xfail(strict=False, reason="bug 3140: it gives 503 at once, if an election outlasts the lease")
+def test_the_look_up_of_an_id_that_a_gateway_cannot_read_waits_out_an_election(tmp_path: Path) -> None:
+    """To a gateway, an id that was made with a secret that it has yet to get looks like one that is mistyped."""
+    with Pool.up(tmp_path, small(3)) as pool:
+        gateway = pool.gateways[0]
+        path = "/v1/receipts/" + gateway.answer()["receipt"][::-1]
+        for _ in range(3):
+            pool.await_audits()
+            pool.kill(leader := pool.leader())
+            until = time.monotonic() + 2
+            while time.monotonic() < until:
+                assert gateway.call("GET", path).status_code == 404
+                time.sleep(0.05)
+            pool.restart(leader)
+
+
 def lines_to_the_verifiers(pool: Pool) -> dict[tuple[str, str], ailments.Line]:
     """One for each caller and each verifier."""
     verifiers, lines = tomllib.loads((pool.files / "pool.toml").read_text())["verifiers"], {}
