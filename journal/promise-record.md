@@ -695,7 +695,7 @@ The recorder's slow links lose packets but add no delay, it cuts only volunteers
 ## Labels from the ledger, outboxes, cells and draining
 
 All gateways had their default settings, but in 5002 and 5004, where the first displaced a fifth of its answers, and where an option such as `prefixes` or `guesses` names another. Runs shared a busy machine, two to four at a time.
-The tables below have only the last commit's runs. These came before:
+The last commit's runs are at this section's end. These came before:
 
 | commit | seed | requests | faults | result |
 | --- | --- | --- | --- | --- |
@@ -724,7 +724,7 @@ The tables below have only the last commit's runs. These came before:
 6. **A verdict on a later volunteer does not taint an answer** whose gateway lost its disk or key before the ledger had its whole route (R3). That met one answer in each of 5008 and 5017, and one in the last run of 5006.
 7. **Another gateway said `unverified`** just after an answer's own had told of an uncommitted taint (R4). That met two answers in the last run of 5006.
 
-The checks of 5 to 7 were left as they are, so the table calls those promises broken.
+The checks of 5 to 7 were left as they are.
 
 **Open.**
 
@@ -744,10 +744,42 @@ And the simulation replaces twelve orders of faults, but in 300 schedules it cat
 
 **Not recorded:** more than one cell, a rolling upgrade, a GPU, `campaign.py`, `labels.py`, `interruptions.py` and `named.py`.
 
+The last commit's runs broke the checks of 6 and 7 in run 2, of 6 and R9 in run 9, of 8 in run 7, and of T5 in run 2:
+
+| run | commit | `python tests/promises/record.py` | requests | faults |
+| --- | --- | --- | --- | --- |
+| 1 | 66739e28 | `--seed 5005 --duration 200 --faults power,partial,nodes --rate 5.0 --pace 1.5 --cheaters none --more errands,customers,exact,prefixes,roaming,mishaps,oddities` | 1,810 | 80 |
+| 2 | 66739e28 | `--seed 5006 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial,drains --rate 5.0 --pace 3.0 --more errands,customers,guests,exact,prefixes,roaming` | 1,568 | 125 |
+| 3 | 66739e28 | `--seed 5011 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --cheaters hiding --more errands,customers,hostile,prefixes,roaming` | 1,495 | 106 |
+| 4 | 66739e28 | `--seed 5012 --duration 200 --model stand-in --faults nodes,disks,keys,machines,power --rate 30.0 --rarer 20.0 --pace 4.0 --more errands,customers,mishaps` | 6,853 | 162 |
+| 5 | 66739e28 | `--seed 5013 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 15.0 --rarer 4.0 --pace 2.0 --more errands,customers,exact` | 4,768 | 63 |
+| 6 | 66739e28 | `--seed 5014 --duration 200 --model smol --faults nodes,power,partial --rate 1.0 --pace 2.0 --more errands,exact,roaming` | 307 | 80 |
+| 7 | 66739e28 | `--seed 5015 --duration 200 --faults drains --rate 15.0 --cheaters none --more exact` | 4,034 | 24 |
+| 8 | 66739e28 | `--seed 5016 --duration 170 --model stand-in --faults overloads --rate 150.0 --more backends` | 28,735 | 13 |
+| 9 | 66739e28 | `--seed 5017 --duration 200 --faults nodes,disks,machines --rate 5.0 --pace 2.0 --more errands,exact,parts,guesses,drafts` | 1,578 | 68 |
+
 ## Latest results
 
-The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and the section above explains each break.
+The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
 The last table names the tests that hold what no client can see.
+
+Runs 1, 4 and 5 are of a pool that takes only `exact`, run 2 of a mixed one with a withholding pair, and run 3 of two cells. Each had three cores, and its load was chosen beforehand. From run 3 on, other tests shared those cores.
+
+**No run lost data, or gave a wrong answer or label.** These checks broke:
+
+1. **Run 3: one look-up in 24,368 got a 503 during an election** (R11), after 0.13 s, while those beside it waited and were answered. A gateway's key had been replaced as stolen a second before, and the receipt was made with the new secret, which the asked gateway had yet to get.
+   An id that cannot be read is refused at once when there is no lease. That rests on the logs' times, on reading, and on a test that gets the same 503 for a mistyped id. It is known issue 3140.
+2. **Runs 1 and 4: a gateway refused calls in the first seconds** (3 and 23 findings, in one check and five). The recorder's own setup was the cause: it publishes `exact = true`, and gateways then start afresh, one after another, which it did not wait for.
+   The first mending, a wait of 5 s, was a wrong guess, since the second gateway took its turn after 6.5 s. It now waits for each. Run 5 is run 4 again with that setup.
+3. **Run 1, as first judged: nine calls seemed to leave unchecked** (R8). Each had passed in an outage of the ledger, where its response says `"state": "failed"` with the reason that the result cannot be saved yet. The new check took that for a failure, and was mended. The table has the mended check.
+
+**New checks,** each with a planted error, are in `agent_checks.py`: no good label after a warning, no taint for silence, no call before its check, no `audited` 5 s after auditors hang, `store: true` and deletion, recent lists that say `complete`, values under a schema, pasted marks, guesses at a message, and routine rotations.
+The check of calls found one that left unchecked in the checker's own sample, which is older than the fix. That request now asks for no check. The check of schemas saw nothing in run 1, since it favoured the wrong tokens.
+
+**Newly allowed:** a request with `check` and tools may end with `check_failed` and its receipt, if every auditor of its cell may have been away, or if a cheater served it. Auditors whose threads hang are a new fault, which excuses what a hung disk does.
+
+**Seen too seldom to say much:** answers during a hang of all auditors in runs 1 and 3, and recent complete lists with a taint in the same two. **Not recorded:** the stand-in, overloads, machines with two stages, a real model, and `named.py`.
+The workload's `hard` schemas favour tokens by their characters' codes, which are not the small model's ids, so they lead astray less than was meant. That is not mended.
 
 <!-- table.py writes what follows -->
 

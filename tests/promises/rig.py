@@ -202,9 +202,10 @@ class Rig(Pool):
         """A scenario's pool is made as with `init --coarse`."""
         file = Path(self.cluster["pool"])
         file.write_text(file.read_text().replace("exact = false", "exact = true"))
-        def is_taken(): return all("exact = true" in self.call("GET", "/v1/pool.toml", name).text for name in GATEWAYS) and self.is_whole()
-        # Nodes start afresh for it, a moment after they have it.
-        if not (self.operate("publish") and not time.sleep(5) and eventually(is_taken, 60)):
+        def is_back(name): return "a majority of verifiers is reachable" in (self.folder / f"{name.replace(':', '-')}.log").read_text().partition("starting afresh")[2]
+        # Gateways start afresh for it, one after another.
+        def is_taken(): return all(is_back(name) and "exact = true" in self.call("GET", "/v1/pool.toml", name).text for name in GATEWAYS) and self.is_whole()
+        if not (self.operate("publish") and eventually(is_taken, 60)):
             unproved("the pool did not come to take only exact")
 
     def pin(self, names, cores):
