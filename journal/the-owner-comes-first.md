@@ -33,3 +33,5 @@ At first one such word kept all others away. With the same six spares and downlo
 But one liar, or one slow line, could then keep a stage empty for all that time while spares stood by, where it had been 20 s. So one node could stop the pool.
 Counting the bytes that were sent would not mend that: a liar can read slowly, and only a second download shows whether the gateway's line is the limit.
 Now it takes the word of two machines, and the second is sent after 20 s as before. Sharing the line between them is left to the gateway that sends the files.
+
+With that, the outage was 86 s in one run. Three machines were sent: one that waits for its turn does not say that it is getting on, so more follow at the doubling intervals, and wait too.
