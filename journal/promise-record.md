@@ -765,13 +765,17 @@ The last table names the tests that hold what no client can see.
 
 Runs 1, 4 and 5 are of a pool that takes only `exact`, run 2 of a mixed one with a withholding pair, and run 3 of two cells. Each had three cores, and its load was chosen beforehand. From run 3 on, other tests shared those cores.
 
-**No run lost data, or gave a wrong answer or label.** These checks broke:
+**Only run 2 held whole.** None lost data, gave a wrong answer, or called a warned-of answer good. These checks broke:
 
 1. **Run 3: one look-up in 24,368 got a 503 during an election** (R11), after 0.13 s, while those beside it waited and were answered. A gateway's key had been replaced as stolen a second before, and the receipt was made with the new secret, which the asked gateway had yet to get.
    An id that cannot be read is refused at once when there is no lease. That rests on the logs' times, on reading, and on a test that gets the same 503 for a mistyped id. It is known issue 3140.
 2. **Runs 1 and 4: a gateway refused calls in the first seconds** (3 and 23 findings, in one check and five). The recorder's own setup was the cause: it publishes `exact = true`, and gateways then start afresh, one after another, which it did not wait for.
    The first mending, a wait of 5 s, was a wrong guess, since the second gateway took its turn after 6.5 s. It now waits for each. Run 5 is run 4 again with that setup.
 3. **Run 1, as first judged: nine calls seemed to leave unchecked** (R8). Each had passed in an outage of the ledger, where its response says `"state": "failed"` with the reason that the result cannot be saved yet. The new check took that for a failure, and was mended. The table has the mended check.
+4. **Run 5: a deleted response could be referred to once more** (A26, F2). Its gateway came back with a disk from before the deletion, while the other gateway was down. It was gone again once that one was back. It is known issue 3141.
+5. **Run 5: two streams had only keep-alives for over 30 s** (F13). One had a prompt of 3,262 tokens, and began after 30.9 s, which is a known issue. The other had `check` and tools, and so is held until its check ends.
+   It waited for 46 s, until its gateway was killed. The auditors hung for 12 s of those; the rest was not traced. The check still counts such a stream.
+6. **Run 5: another gateway said `unverified`** of an answer whose response had just said `tainted`, in an outage (R4). That is limit 7 of the section above.
 
 **New checks,** each with a planted error, are in `agent_checks.py`: no good label after a warning, no taint for silence, no call before its check, no `audited` 5 s after auditors hang, `store: true` and deletion, recent lists that say `complete`, values under a schema, pasted marks, guesses at a message, and routine rotations.
 The check of calls found one that left unchecked in the checker's own sample, which is older than the fix. That request now asks for no check. The check of schemas saw nothing in run 1, since it favoured the wrong tokens.
@@ -785,206 +789,202 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 
 | run | commit | `python tests/promises/record.py` | requests | faults |
 | --- | --- | --- | --- | --- |
-| 1 | 66739e28 | `--seed 5005 --duration 200 --faults power,partial,nodes --rate 5.0 --pace 1.5 --cheaters none --more errands,customers,exact,prefixes,roaming,mishaps,oddities` | 1,810 | 80 |
-| 2 | 66739e28 | `--seed 5006 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial,drains --rate 5.0 --pace 3.0 --more errands,customers,guests,exact,prefixes,roaming` | 1,568 | 125 |
-| 3 | 66739e28 | `--seed 5011 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 5.0 --pace 3.0 --cheaters hiding --more errands,customers,hostile,prefixes,roaming` | 1,495 | 106 |
-| 4 | 66739e28 | `--seed 5012 --duration 200 --model stand-in --faults nodes,disks,keys,machines,power --rate 30.0 --rarer 20.0 --pace 4.0 --more errands,customers,mishaps` | 6,853 | 162 |
-| 5 | 66739e28 | `--seed 5013 --duration 200 --faults nodes,disks,keys,machines,power,links,floods,partial --rate 15.0 --rarer 4.0 --pace 2.0 --more errands,customers,exact` | 4,768 | 63 |
-| 6 | 66739e28 | `--seed 5014 --duration 200 --model smol --faults nodes,power,partial --rate 1.0 --pace 2.0 --more errands,exact,roaming` | 307 | 80 |
-| 7 | 66739e28 | `--seed 5015 --duration 200 --faults drains --rate 15.0 --cheaters none --more exact` | 4,034 | 24 |
-| 8 | 66739e28 | `--seed 5016 --duration 170 --model stand-in --faults overloads --rate 150.0 --more backends` | 28,735 | 13 |
-| 9 | 66739e28 | `--seed 5017 --duration 200 --faults nodes,disks,machines --rate 5.0 --pace 2.0 --more errands,exact,parts,guesses,drafts` | 1,578 | 68 |
+| 1 | b3dfe6a0 | `--seed 7801 --duration 170 --faults nodes,disks,keys,machines,power,stalls --rate 5.0 --pace 2.0 --more errands,customers,agents,exact,strict,prefixes,roaming` | 1,374 | 71 |
+| 2 | b3dfe6a0 | `--seed 7802 --duration 170 --faults nodes,power,partial,stalls,machines --rate 5.0 --pace 1.5 --cheaters hiding --more errands,customers,agents,roaming` | 1,481 | 42 |
+| 3 | b3dfe6a0 | `--seed 7803 --duration 170 --faults cells,regions,stalls,machines,keys --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,cells,roaming` | 1,314 | 35 |
+| 4 | 3d5f314d | `--seed 7804 --duration 140 --faults nodes,disks,keys,machines,stalls --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming` | 964 | 30 |
+| 5 | 3d5f314d | `--seed 7804 --duration 140 --faults nodes,disks,keys,machines,stalls --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming` | 971 | 32 |
 
 | promise | latest result | commit | tested in runs | broke in runs |
 | --- | --- | --- | --- | --- |
-| F1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F3 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `a_taint_is_never_taken_back_by_a_current_receipt` in 2; `answers_through_the_flagged_say_tainted_from_the_verdict_on` in 2, 9 |
-| F4 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
-| F5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F6 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
-| F7 | held, but for a known issue | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F8 | held | 66739e28 | 2, 4, 5, 9 |  |
-| F9 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| F10 | held | 66739e28 | 3, 4, 5, 9 |  |
-| F11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
-| F12 | held | 66739e28 | 1 |  |
-| F13 | held, but for a known issue | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| F14 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| F15 | held | 66739e28 | 1 |  |
+| F1 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 4 |
+| F2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| F3 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_response_that_says_store_true_is_kept` in 4; `a_taint_is_never_taken_back_by_a_current_receipt` in 5 |
+| F4 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_stream_begins_or_is_refused_within_30_s` in 5 |
+| F5 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 4 |
+| F6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| F7 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 4 |
+| F8 | held | 3d5f314d | 1, 5 |  |
+| F9 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `reads_succeed_from_5_s_after_the_faults` in 1, 4 |
+| F10 | held | 3d5f314d | 1, 2, 4, 5 |  |
+| F11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| F12 | see below |  |  |  |
+| F13 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_stream_begins_or_is_refused_within_30_s` in 5 |
+| F14 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| F15 | see below |  |  |  |
 | F16 | see below |  |  |  |
 | F17 | see below |  |  |  |
 | F18 | see below |  |  |  |
-| F19 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| F20 | held | 66739e28 | 1, 2, 4, 5, 6, 7 |  |
-| F21 | not tested |  |  |  |
-| F22 | not tested |  |  |  |
-| H1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| H2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| H3 | held, but for a known issue | 66739e28 | 1, 2, 3, 4, 5, 7, 8, 9 |  |
-| H4 | held, but for a known issue | 66739e28 | 1 |  |
-| H5 | held | 66739e28 | 2 |  |
-| H6 | held | 66739e28 | 2 |  |
-| H7 | held | 66739e28 | 2 |  |
-| H8 | held | 66739e28 | 2 |  |
+| F19 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| F20 | held | b3dfe6a0 | 1, 2 |  |
+| F21 | held | b3dfe6a0 | 3 |  |
+| F22 | held | b3dfe6a0 | 3 |  |
+| H1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| H2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| H3 | held, but for a known issue | b3dfe6a0 | 2 |  |
+| H4 | see below |  |  |  |
+| H5 | not tested |  |  |  |
+| H6 | not tested |  |  |  |
+| H7 | not tested |  |  |  |
+| H8 | see below |  |  |  |
 | H9 | see below |  |  |  |
-| H10 | held | 66739e28 | 3 |  |
-| H11 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| H12 | held | 66739e28 | 1, 4 |  |
+| H10 | not tested |  |  |  |
+| H11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| H12 | see below |  |  |  |
 | H13 | see below |  |  |  |
 | H14 | see below |  |  |  |
 | H15 | see below |  |  |  |
-| C1 | held, but for a known issue | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| C2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| C1 | held, but for a known issue | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| C2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | C3 | see below |  |  |  |
-| C4 | held, but for a known issue | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| C5 | held | 66739e28 | 3 |  |
-| C6 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| C7 | held | 66739e28 | 3, 4, 5, 6, 9 |  |
+| C4 | held, but for a known issue | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| C5 | held, but for a known issue | b3dfe6a0 | 2 |  |
+| C6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| C7 | held | 3d5f314d | 1, 2, 4, 5 |  |
 | C8 | see below |  |  |  |
-| C9 | held | 66739e28 | 2, 3, 9 |  |
+| C9 | held | 3d5f314d | 2, 3, 4, 5 |  |
 | C10 | see below |  |  |  |
-| C11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
+| C11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | C12 | see below |  |  |  |
 | C13 | see below |  |  |  |
 | C14 | see below |  |  |  |
 | C15 | see below |  |  |  |
 | C16 | not tested |  |  |  |
-| C17 | not tested |  |  |  |
-| L1 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| L2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| L3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| L4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| L5 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
-| L6 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| L7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| L8 | held | 66739e28 | 2, 3, 4 |  |
-| L9 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| L10 | held | 66739e28 | 1, 4 |  |
-| L11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| C17 | see below |  |  |  |
+| L1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L4 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L7 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L8 | held | b3dfe6a0 | 1 |  |
+| L9 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L10 | see below |  |  |  |
+| L11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | L12 | see below |  |  |  |
 | L13 | see below |  |  |  |
 | L14 | see below |  |  |  |
 | L15 | see below |  |  |  |
 | L16 | see below |  |  |  |
 | L17 | not tested |  |  |  |
-| O1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| O2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| O4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O6 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| O7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O8 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| A1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A4 | held | 66739e28 | 3 |  |
-| A5 | held | 66739e28 | 2, 3, 5, 9 |  |
-| A6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A7 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
-| A8 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| A9 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| A10 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| A11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A12 | held | 66739e28 | 2, 3, 5, 9 |  |
-| A13 | held | 66739e28 | 2, 3, 4, 5, 6, 7, 9 |  |
-| A14 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| O1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| O2 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 4 |
+| O3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| O4 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| O5 | held, but for a known issue | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| O6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| O7 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `reads_succeed_from_5_s_after_the_faults` in 1, 4 |
+| O8 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A4 | held | b3dfe6a0 | 2 |  |
+| A5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A7 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
+| A8 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A9 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A10 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A12 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A13 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A14 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | A15 | see below |  |  |  |
-| A16 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| A17 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| A18 | held, but for a known issue | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
+| A16 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
+| A17 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A18 | held, but for a known issue | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | A19 | see below |  |  |  |
-| A20 | held | 66739e28 | 1 |  |
-| A21 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| A20 | not tested |  |  |  |
+| A21 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | A22 | see below |  |  |  |
 | A23 | see below |  |  |  |
-| A24 | held | 66739e28 | 1, 2, 3, 5 |  |
+| A24 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `each_api_gives_the_same_exact_answer_and_a_label` in 4 |
 | A25 | see below |  |  |  |
-| A26 | see below |  |  |  |
-| A27 | see below |  |  |  |
-| A28 | not tested |  |  |  |
-| R1 | **broken** | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 | `each_request_gets_one_whole_answer_or_one_clear_error` in 7 |
-| R2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R3 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `answers_through_the_flagged_say_tainted_from_the_verdict_on` in 2, 9 |
-| R4 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `a_taint_is_never_taken_back_by_a_current_receipt` in 2 |
-| R5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
-| R8 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R9 | **broken** | 66739e28 | 4, 5, 6, 8, 9 | `a_complete_list_has_every_tainted_answer` in 9 |
-| R10 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R11 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| R12 | **broken** | 66739e28 | 2, 3, 4, 5, 6, 8, 9 | `a_complete_list_has_every_tainted_answer` in 9 |
-| R13 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| R14 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 9 |  |
-| R15 | see below |  |  |  |
-| R16 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
-| R17 | held | 66739e28 | 2, 3, 4, 5 |  |
+| A26 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_response_that_says_store_true_is_kept` in 4; `nobody_can_refer_to_a_deleted_response_or_to_anothers` in 5 |
+| A27 | held | b3dfe6a0 | 3 |  |
+| A28 | see below |  |  |  |
+| R1 | held | 3d5f314d | 1, 2, 3, 4, 5 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
+| R2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R4 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_taint_is_never_taken_back_by_a_current_receipt` in 5 |
+| R5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R7 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R8 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R9 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R10 | held | 3d5f314d | 1, 2, 3, 4, 5 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
+| R11 | held | 3d5f314d | 1, 2, 3, 4, 5 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
+| R12 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R13 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R14 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R15 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R16 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R17 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | R18 | see below |  |  |  |
 | R19 | see below |  |  |  |
-| S1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| S2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| S3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| S4 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| S5 | held | 66739e28 | 1 |  |
-| S6 | held | 66739e28 | 1, 2, 4, 8 |  |
-| S7 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| S1 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
+| S2 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
+| S3 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
+| S4 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| S5 | see below |  |  |  |
+| S6 | see below |  |  |  |
+| S7 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | S8 | see below |  |  |  |
 | S9 | see below |  |  |  |
-| S10 | held | 66739e28 | 3, 5, 6, 9 |  |
+| S10 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | S11 | see below |  |  |  |
 | S12 | not tested |  |  |  |
-| S13 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
-| S14 | held | 66739e28 | 1, 2, 3, 4, 5 |  |
-| T1 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| T2 | held | 66739e28 | 1, 2, 3, 5, 6, 7, 9 |  |
-| T3 | held | 66739e28 | 2, 3, 5, 6, 9 |  |
-| T4 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| T5 | **broken** | 66739e28 | 1, 2, 5, 9 | `one_users_many_conversations_push_out_nobody_elses` in 2 |
-| T6 | held | 66739e28 | 1, 2, 3, 5, 6, 9 |  |
-| T7 | held | 66739e28 | 1, 2, 3 |  |
+| S13 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| S14 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| T1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| T2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| T3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| T4 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| T5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| T6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| T7 | held | b3dfe6a0 | 1 |  |
 | T8 | not tested |  |  |  |
-| G1 | held | 66739e28 | 9 |  |
-| G2 | held | 66739e28 | 9 |  |
-| K1 | not tested |  |  |  |
-| K2 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| K3 | held | 66739e28 | 2, 3, 4, 5, 6, 8, 9 |  |
-| K4 | held | 66739e28 | 2 |  |
-| K5 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
-| K6 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| G1 | not tested |  |  |  |
+| G2 | see below |  |  |  |
+| K1 | held | 3d5f314d | 2, 3, 4, 5 |  |
+| K2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| K3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| K4 | not tested |  |  |  |
+| K5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| K6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | K7 | see below |  |  |  |
 | K8 | see below |  |  |  |
 | K9 | see below |  |  |  |
 | K10 | see below |  |  |  |
 | K11 | see below |  |  |  |
-| K12 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| K12 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | K13 | see below |  |  |  |
 | K14 | see below |  |  |  |
 | K15 | see below |  |  |  |
 | U1 | see below |  |  |  |
 | U2 | see below |  |  |  |
-| U3 | held | 66739e28 | 1, 2, 3, 4, 5, 6, 9 |  |
+| U3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
 | U4 | see below |  |  |  |
 | U5 | see below |  |  |  |
-| U6 | not tested |  |  |  |
+| U6 | see below |  |  |  |
 | U7 | see below |  |  |  |
 | U8 | see below |  |  |  |
 | U9 | not tested |  |  |  |
-| U10 | held | 66739e28 | 7 |  |
-| U11 | not tested |  |  |  |
-| V1 | held | 66739e28 | 2 |  |
-| V2 | held | 66739e28 | 1 |  |
-| V3 | held | 66739e28 | 2 |  |
+| U10 | not tested |  |  |  |
+| U11 | see below |  |  |  |
+| V1 | not tested |  |  |  |
+| V2 | see below |  |  |  |
+| V3 | not tested |  |  |  |
 | V4 | see below |  |  |  |
-| V5 | held | 66739e28 | 2 |  |
-| V6 | held | 66739e28 | 2 |  |
-| V7 | not tested |  |  |  |
+| V5 | see below |  |  |  |
+| V6 | not tested |  |  |  |
+| V7 | see below |  |  |  |
 | V8 | not tested |  |  |  |
-| V9 | not tested |  |  |  |
-| E1 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
-| E2 | held | 66739e28 | 2, 3, 4, 5, 6, 9 |  |
-| E3 | held | 66739e28 | 2 |  |
+| V9 | see below |  |  |  |
+| E1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| E2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| E3 | not tested |  |  |  |
 
 | promise | test or command | latest result | commit |
 | --- | --- | --- | --- |
@@ -997,6 +997,8 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 | F14 | `outage::hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gateway` | not run |  |
 | F15 | `a_bit_that_flips_in_any_tensor_in_memory_stops_whoever_uses_it` | not run |  |
 | F15 | `damaged_weights::a_bit_that_flips_in_memory_stops_that_node_alone` | not run |  |
+| F15 | `damaged_weights::an_auditor_whose_file_is_bad_at_its_first_coarse_audit_is_unready_until_that_is_mended` | not run |  |
+| F15 | `damaged_weights::a_gateway_that_cannot_read_a_stage_is_unready_sooner_than_call_a_hit_false` | not run |  |
 | F16 | `audits_that_do_not_fit_in_memory_together_take_turns` | not run |  |
 | F16 | `hostile_template::a_template_cannot_take_all_of_a_gateways_memory` | not run |  |
 | F17 | `hangs::a_volunteer_whose_disk_hangs_serves_and_leaves` | not run |  |
@@ -1025,6 +1027,7 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 | C14 | `tickets_that_were_held_back_push_no_later_hop_off_the_disk` | not run |  |
 | C14 | `afterwards_sessions_of_that_size_are_unverified_before_any_draw_and_hold_nobody_up` | not run |  |
 | C15 | `cheaters_who_are_told_which_requests_are_canaries_are_flagged_within_2000` | not run |  |
+| C17 | `audits_from_tokens::an_auditors_cache_is_not_shared_between_cache_keys` | not run |  |
 | L5 | `a_wiped_majority_stops_and_founds_no_second_history` | not run |  |
 | L5 | `verifiers_that_all_go_back_together_refuse_to_show_fewer_verdicts` | not run |  |
 | L9 | `tensors_that_no_verdict_can_need_are_deleted_and_the_others_are_not` | not run |  |
@@ -1048,6 +1051,7 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 | A25 | `apis::an_echoed_prompt_has_the_scores_that_its_tokens_had_as_an_answer` | not run |  |
 | A26 | `apis::an_earlier_response_can_be_referred_to_by_its_own_user_if_it_was_stored` | not run |  |
 | A27 | `displaced::an_answer_is_the_same_if_its_auditor_fails_in_the_middle` | not run |  |
+| A28 | `integer_pools::a_backend_serves_only_among_coarse_volunteers_and_one_exact_hop_makes_a_route_exact` | not run |  |
 | R15 | `a_gateway_that_holds_another_runs_bad_news_warns_of_it_and_commits_it_before_it_shows_a_label` | not run |  |
 | R18 | `power_cuts::the_check_of_an_exact_answer_needs_no_volunteer` | not run |  |
 | R19 | `pages::a_chat_and_its_draft_survive_a_reload_until_it_is_cleared` | not run |  |
@@ -1090,12 +1094,16 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 | U4 | `formats::the_log_of_each_known_version_gives_the_same_verdicts_and_state_and_its_evidence_holds` | not run |  |
 | U4 | `scripts/roll-upgrade` | not run | |
 | U5 | `scripts/try-release` | not run | |
+| U6 | `added_nodes::running_volunteers_open_their_hops_to_a_new_auditor` | not run |  |
 | U7 | `upgrade::every_receipt_reads_the_same` | not run |  |
 | U7 | `upgrade::saved_verdicts_stay_and_the_hits_that_waited_give_the_same_one` | not run |  |
 | U8 | `change_model::a_running_pool_takes_a_new_model_and_volunteers_fetch_it` | not run |  |
 | U8 | `change_model::a_pool_of_format_1_is_converted_and_loses_nothing` | not run |  |
+| U11 | `cells::a_cell_is_added_with_no_restart_and_its_receipts_are_known_in_the_others` | not run |  |
 | V2 | `volunteer_limits::upload_is_capped_without_failing_a_request_and_the_status_says_so` | not run |  |
 | V4 | `this_machine_is_dialled_under_no_name_unless_the_pool_is_on_it` | not run |  |
 | V4 | `nat::a_volunteer_dials_no_address_that_is_more_private_than_its_pool` | not run |  |
 | V5 | `hops_in_memory_survive_a_crash_and_reach_the_disk_only_at_a_clean_stop` | not run |  |
+| V7 | `joining::unequal_machines_fill_the_stages_evenly` | not run |  |
+| V9 | `joining::an_owner_pauses_a_machine_and_sees_what_it_gave_over_its_life` | not run |  |
 | E1 | `evidence::an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict` | not run |  |
