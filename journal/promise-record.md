@@ -768,7 +768,7 @@ Runs 1, 4 and 5 are of a pool that takes only `exact`, run 2 of a mixed one with
 **Only run 2 held whole.** None lost data, gave a wrong answer, or called a warned-of answer good. These checks broke:
 
 1. **Run 3: one look-up in 24,368 got a 503 during an election** (R11), after 0.13 s, while those beside it waited and were answered. A gateway's key had been replaced as stolen a second before, and the receipt was made with the new secret, which the asked gateway had yet to get.
-   An id that cannot be read is refused at once when there is no lease. That rests on the logs' times, on reading, and on a test that gets the same 503 for a mistyped id. It is known issue 3140.
+   An id that cannot be read is refused at once when there is no lease. That rests on the logs' times, on reading, and on a test that gets the same 503 for a mistyped id. That test failed once on b3dfe6a0, on a very busy machine, and passed twice on 3d5f314d, so it shows the bug only now and then. It is known issue 3140.
 2. **Runs 1 and 4: a gateway refused calls in the first seconds** (3 and 23 findings, in one check and five). The recorder's own setup was the cause: it publishes `exact = true`, and gateways then start afresh, one after another, which it did not wait for.
    The first mending, a wait of 5 s, was a wrong guess, since the second gateway took its turn after 6.5 s. It now waits for each. Run 5 is run 4 again with that setup.
 3. **Run 1, as first judged: nine calls seemed to leave unchecked** (R8). Each had passed in an outage of the ledger, where its response says `"state": "failed"` with the reason that the result cannot be saved yet. The new check took that for a failure, and was mended. The table has the mended check.
