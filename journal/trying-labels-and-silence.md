@@ -18,7 +18,9 @@ The giver had taken the later answer as its own to taint, though no audit would 
 | Name the caches of every moved turn in the ledger | A record in the outbox for each. |
 | **Name them only if an audit may be under way** | The way exists already, for a giver that cannot be told. Nobody then knows of the later turn's taint before the ledger does. |
 
-Such a turn gets no warning in an outage, where it sometimes had one. The heir of a draw now taints that turn's caches too. It misses a moved turn if another came in between at the dead gateway (3121): no audit of that turn has failed, and nobody has warned of it.
+Such a turn gets no warning in an outage, where it sometimes had one. The heir of a draw now taints that turn's caches too.
+
+At first it missed a moved turn if another had come in between at the dead gateway (3121). The moved turn named its caches by the giver's last turn, and the heir knows them only by the one that was drawn. So a giver now names them by each of its turns that may still be in an audit, and the heir of a recheck taints them too. One name for the whole conversation would be simpler, but a hit would then taint the right turns that came before it. The turn in between has not settled, and is doubted with its gateway's run.
 
 A later turn that has passed its own check can still be warned of while it reads `checked` elsewhere (3120). All its rows were recomputed, so that label is true of it. To spare it the taint would narrow what is promised of caches, and to doubt it would take back a `checked` after any crash.
 

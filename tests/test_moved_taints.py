@@ -90,10 +90,7 @@ def move_a_drawn_turn(
     return first, later["hearthmesh"]
 
 
-IS_MISSED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="3121: an heir knows of one turn")
-
-
-@pytest.mark.parametrize("between", [0, pytest.param(1, marks=IS_MISSED)])
+@pytest.mark.parametrize("between", [0, 1])
 def test_the_hit_of_a_draw_that_is_taken_over_taints_the_turn_that_has_moved(tmp_path: Path, between: int) -> None:
     with pool_with_a_spoiler(tmp_path) as (pool, is_spoiling):
         ailments.restart_with(pool, GIVER, HUNG_STAGE)
@@ -102,10 +99,7 @@ def test_the_hit_of_a_draw_that_is_taken_over_taints_the_turn_that_has_moved(tmp
         first, later = move_a_drawn_turn(pool, is_spoiling, between=between)
         pool.kill(GIVER)
         eventually(lambda: first_word(pool.gateways[1], first)["status"] == "tainted", "the first is tainted", 60)
-        try:
-            eventually(lambda: first_word(pool.gateways[1], later)["status"] == "tainted", "the later is tainted", 15)
-        except AssertionError as error:
-            pytest.fail(str(error))
+        eventually(lambda: first_word(pool.gateways[1], later)["status"] == "tainted", "the later is tainted", 15)
         assert pool.gateways[1].get("/v1/verdicts")["verdicts"] == []
 
 

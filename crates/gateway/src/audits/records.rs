@@ -136,7 +136,7 @@ impl Records {
         if transcript.taint.is_set() {
             self.mark(self.log.serials().end, Fact::Tainted);
         }
-        transcript.taint.add_attempt(self.log.serials().end);
+        transcript.taint.add_attempt(self.log.serials().end, transcript.request());
         let bytes = PINNED_BYTES + transcript.tensor_bytes();
         self.unfinished.insert(self.log.serials().end, bytes);
         self.unfinished_bytes += bytes;

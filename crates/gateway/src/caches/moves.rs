@@ -256,11 +256,9 @@ impl Moves {
     fn take_heir(&self, turn: RequestId, heir: AnswerId) -> bool {
         let taint = self.given_taints.lock().get(&turn).and_then(Weak::upgrade);
         taint.is_none_or(|taint| {
-            let (serials, Crew { dispatcher, .. }) =
-                (taint.attempts_since(0), &*self.handles.members.lock());
+            let Crew { dispatcher, .. } = &*self.handles.members.lock();
             !taint.is_set()
-                && serials.iter().all(|it| *it < dispatcher.finished_below())
-                && !dispatcher.second_looks().any(|it| serials.contains(&it))
+                && taint.turns_in_audit(dispatcher).is_empty()
                 && taint.add_heir(&self.book, heir)
         })
     }
@@ -405,8 +403,12 @@ impl Moves {
         let own = Giver { gateway, run: book.run, turn: exchange.departure.request };
         let caches = book.with(|book, _| book.id_of_caches(RunId::of_caches(own.turn)));
         taint.add_heir(book, caches);
-        let givers = [taint.givers(), &[own]].concat();
-        self.given_taints.lock().insert(own.turn, Arc::downgrade(&taint));
+        // Whoever takes over an audit of this gateway knows the caches only by that audit's turn.
+        let earlier = taint.turns_in_audit(dispatcher).into_iter().filter(|it| *it != own.turn);
+        let names = Vec::from_iter(earlier.chain([own.turn]));
+        let mut givers = taint.givers().to_vec();
+        givers.extend(names.iter().map(|&turn| Giver { turn, ..own }));
+        self.given_taints.lock().extend(names.iter().map(|it| (*it, Arc::downgrade(&taint))));
         peer.outbox.lock().given.push((own.turn, taint));
         let dithers = exchange.give_away();
         Ok(Given {

@@ -48,7 +48,7 @@ impl Ledger {
 
     async fn recheck(&self, lost: &LostRecheck, mut job: AuditJob) {
         let hops = lost.recheck.hops;
-        let stakes = Stakes::of(&job);
+        let stakes = inherited_stakes(&job);
         let answer = stakes.ends.is_to_be_tested();
         job.scope = Scope { patient: true, answer, ..Scope::new(hops, hops, false) };
         liveness::ping(&self.members, &lost.route, ABSENT_AFTER);
@@ -70,11 +70,7 @@ impl Ledger {
             let Some(hops) = dispatcher.begin_takeover(request) else { continue };
             job.scope = Scope { hops, answer: false, ..job.scope };
             tokio::spawn(async move {
-                let mut stakes = Stakes::of(&job);
-                // Its caches may have gone to another gateway since the draw.
-                let caches =
-                    |it: &AnswerId| AnswerId { run: RunId::of_caches(request), number: 0, ..*it };
-                stakes.answers.extend(stakes.answers.first().map(caches));
+                let stakes = inherited_stakes(&job);
                 let findings =
                     confirm::audit(&this.node, &this.auditors, request.0[0].into(), job).await;
                 findings.iter().for_each(|it| this.report_inherited_hits(it, &stakes));
@@ -96,6 +92,13 @@ impl Ledger {
             });
         }
     }
+}
+
+/// Those that a `job` names, and its caches, which may have gone to another gateway since it was made.
+fn inherited_stakes(job: &AuditJob) -> Stakes {
+    let (mut stakes, run) = (Stakes::of(job), RunId::of_caches(job.trail.ticket.request));
+    stakes.answers.extend(stakes.answers.first().map(|it| AnswerId { run, number: 0, ..*it }));
+    stakes
 }
 
 /// A job that the log has kept. Format 2's ends before its stakes, and a zero encodes none.

@@ -13,7 +13,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use hearthmesh_dispatch::canary::TURNS_MAX;
+use hearthmesh_dispatch::{Dispatcher, canary::TURNS_MAX};
 use hearthmesh_protocol::RequestId;
 use hearthmesh_trust::{AnswerId, Book, RunId};
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::answers::AnswerBook;
 
-/// A gateway that has given the caches on, after its attempt `turn`.
+/// A gateway that has given the caches on, after its attempt `turn`: its last, or one that was still being audited.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Giver {
     pub(crate) gateway: u16,
@@ -36,8 +36,8 @@ pub(crate) type ToGivers = UnboundedSender<(Giver, AnswerId)>;
 #[derive(Debug, Default)]
 pub(crate) struct CachesTaint {
     is_set: AtomicBool,
-    /// Of the attempts on them that have ended here.
-    serials: Mutex<Vec<u64>>,
+    /// The serials of the attempts on them that have ended here, and their turns if anything was signed.
+    attempts: Mutex<Vec<(u64, Option<RequestId>)>>,
     /// Oldest first. None if the caches began here.
     givers: OnceLock<(Vec<Giver>, ToGivers)>,
     /// The answers that were made on them after they left this gateway, and the one that stands for the caches.
@@ -53,13 +53,22 @@ impl CachesTaint {
         self.is_set.store(true, Relaxed);
     }
 
-    pub(crate) fn add_attempt(&self, serial: u64) {
-        self.serials.lock().push(serial);
+    pub(crate) fn add_attempt(&self, serial: u64, turn: Option<RequestId>) {
+        self.attempts.lock().push((serial, turn));
     }
 
     /// The attempt with this `serial`, and those that have taken over its rows.
     pub(crate) fn attempts_since(&self, serial: u64) -> Vec<u64> {
-        self.serials.lock().iter().copied().filter(|it| *it >= serial).collect()
+        self.attempts.lock().iter().map(|it| it.0).filter(|it| *it >= serial).collect()
+    }
+
+    /// The turns on them of which an audit may be under way here.
+    pub(crate) fn turns_in_audit(&self, dispatcher: &Dispatcher) -> Vec<RequestId> {
+        let is_in_audit = |serial| {
+            serial >= dispatcher.finished_below()
+                || dispatcher.second_looks().any(|it| it == serial)
+        };
+        self.attempts.lock().iter().filter(|it| is_in_audit(it.0)).filter_map(|it| it.1).collect()
     }
 
     /// The caches have come here by way of these `givers`.

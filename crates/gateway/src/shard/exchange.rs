@@ -75,6 +75,11 @@ impl Transcript {
         })
     }
 
+    /// None if nothing was signed.
+    pub(crate) fn request(&self) -> Option<RequestId> {
+        self.trail.as_ref().map(|trail| trail.ticket.request)
+    }
+
     pub(crate) fn tensor_bytes(&self) -> usize {
         self.input.iter().chain(&self.output).map(|step| step.bytes().len()).sum()
     }
