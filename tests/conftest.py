@@ -11,7 +11,6 @@ pytest_plugins = ["lanes"]
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "no_canaries(reason): the gateways that this test or file starts send no canaries")
-    config.addinivalue_line("markers", "long: it takes a minute or more, so it starts early")
 
 
 def with_canaries_as_marked(node):

@@ -35,7 +35,6 @@ def test_choices_that_do_not_fit_take_turns_and_leave_room_for_others(tmp_path):
         assert 1 < max(itertools.accumulate(map(change, range(len(tokens))))) <= ROOM * 4 // 5
 
 
-@pytest.mark.long
 def test_a_choice_may_wait_for_its_siblings_far_longer_than_a_step_may_take(tmp_path):
     """A volunteer in `fp32` has room for 4 sessions of this model. The links make each choice last over 13.5 s, however fast the machine is."""
     model = small.write(tmp_path / "model.gguf", layers=8, heads=32, kv_heads=32, head_size=128, context=4096)

@@ -45,7 +45,6 @@ def test_answers_that_outgrow_the_caches_together_are_the_same_as_alone(tmp_path
         assert pool.ledger() == []
 
 
-@pytest.mark.long
 def test_a_stream_that_needs_most_of_a_cache_ends_though_another_gateway_is_kept_busy(tmp_path: Path) -> None:
     has_ended = threading.Event()
 

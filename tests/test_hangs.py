@@ -60,7 +60,6 @@ def complete(pool, prompt="hello", timeout_s=40):
     return reply.json()["hearthmesh"] if reply else {}
 
 
-@pytest.mark.long
 def test_a_gateway_answers_through_900_abandoned_look_ups_on_a_hung_disk_and_says_what_is_wrong(tmp_path):
     cheater = '[[cheater]]\nvolunteer = "s1-0"\nshare = 1.0\nstrength = 50\n'
     with Pool.up(tmp_path, TINY + "pipelines = 2\nspares = 1\nverifiers = 3\n" + cheater) as pool:

@@ -210,7 +210,6 @@ HOARDS = {
     "hoard",
     pytest.param("hoard-sessions", marks=pytest.mark.no_canaries("their audits would mostly catch it before it has played its trick")),
 ])
-@pytest.mark.long
 def test_one_that_delivers_old_tickets_behind_altered_hops_is_flagged_and_nobody_else_is_doubted(trick, tmp_path):
     """Now and then an early audit catches it before it has its tickets together. Such a run must hold too, but does not count."""
     assert any(has_delivered(trick, tmp_path / str(run)) for run in range(4))

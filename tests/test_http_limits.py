@@ -69,7 +69,6 @@ def test_strangers_who_send_much_and_read_nothing_hold_little(pool):
             assert any(b"text/event-stream" in line for line in connection.makefile("rb"))
 
 
-@pytest.mark.long
 def test_a_gateway_gives_back_the_memory_of_conversations_that_are_too_old_to_go_on(tmp_path):
     with Pool.up(tmp_path, TINY) as pool, concurrent.futures.ThreadPoolExecutor(4) as threads:
         users, pid = [pool.new_token(f"user-{at}") for at in range(8)], pool.nodes["gateway:0"]["pid"]

@@ -9,7 +9,6 @@ CHANGES = {
 }
 
 
-@pytest.mark.long
 @pytest.mark.own_cores
 def test_no_run_loses_more_than_one_stream_in_a_thousand(tmp_path):
     scenario = (ROOT / "scenarios/slow/every-stage.toml").read_text()

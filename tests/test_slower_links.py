@@ -54,7 +54,6 @@ async def use(pool: Pool, lines: LateLines, tokens: list[str], delays_s: list[fl
         return statuses
 
 
-@pytest.mark.long
 @pytest.mark.parametrize("delays_s", [[0.4], pytest.param([0.35, 0.5], marks=CAN_FAIL)], ids=["steady", "varying"])
 def test_eighty_users_further_requests_are_served_once_links_are_slower(tmp_path: Path, delays_s: list[float]) -> None:
     with Pool.up(tmp_path, SMALL) as pool, LateLines() as lines:

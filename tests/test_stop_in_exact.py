@@ -3,7 +3,6 @@
 import json
 from pathlib import Path
 
-import pytest
 import requests
 from common import eventually
 from pool import Pool
@@ -25,7 +24,6 @@ def open_stream(pool: Pool, tokens: int) -> requests.Response:
     return requests.post(pool.url + "/v1/completions", json=asked, headers=headers, stream=True, timeout=60)
 
 
-@pytest.mark.long
 def test_a_stop_leaves_open_streams_audited_whose_audits_need_no_volunteer(tmp_path: Path) -> None:
     with Pool.up(tmp_path, SCENARIO) as pool:
         pool.kill("s1-0", "s2-1")

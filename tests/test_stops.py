@@ -64,7 +64,6 @@ def test_answers_that_their_gateway_no_longer_remembers_turn_unverified_too(tmp_
         eventually(lambda: ask() and statuses() <= {"unverified", "checked"}, "they are no longer audited", 60)
 
 
-@pytest.mark.long
 def test_pushers_that_behave_in_exact_and_then_go_on_are_published_as_stopped(tmp_path):
     pushers = PAIR.replace('"skip", share = 0.02', '"steer", share = 1, strength = 0.5, class = "bf16"').replace('"withhold", ', "")
     with Pool.up(tmp_path, "pool = { stages = 2, pipelines = 2, spares = 0, verifiers = 1, gateways = 1, auditors = 1 }" + pushers) as pool:
