@@ -84,6 +84,9 @@ The kernels of f0800d93 ran unchanged on an H200 with driver 580.178, once.
 **Every bit was right.** The kernels for Turing, Ampere and Hopper each passed 300 seeds, and a layer and the head of a 135M, a 1.7B and a 70B. The first two are compiled for this card by its driver, so that says nothing of a real Turing's own faults.
 `self-test` gave one hash on CUDA, on Vulkan and on two processors. A pool of the tiny model with `HEARTHMESH_DEVICE=cuda` gave ten answers, all `checked`. No cheater was in it.
 
+On a second H200, with the programs of 5b261744, one volunteer ran on CUDA and one on Vulkan, and the auditor on the processor. All 100 answers were `checked`. When another program took 60 GiB of the card, a volunteer with `--when-idle` left and freed its part, and it came back afterwards.
+A second timing, of three rounds, was cut off before it printed anything, so the times below stand on one round, and Vulkan has none.
+
 [The times](../docs/integers.md#figures) came close to the forecast:
 
 | times bf16's speed, with no guard | forecast | measured | goal |
@@ -95,7 +98,7 @@ The kernels of f0800d93 ran unchanged on an H200 with driver 580.178, once.
 
 - **The guard doubles every time, so by default a card is slower than bf16:** 0.85 times for a stream, and 0.67 for a prompt. That costs more than tuning the kernels could gain, so it comes first.
 - One stream in W8 reads 3.0 TB/s, where cuBLAS read 3.9. W4 reads 2.2. Prompts reach 820 TOP/s, of the 1,356 that twice cuBLAS's rate would be.
-- The script put W8 at 110% of its roofline. It had taken the bandwidth from a copy of half a gigabyte, which gave 2.7 TB/s. It now times a long read.
+- The script put W8 at 110% of its roofline. It had taken the bandwidth from a copy of half a gigabyte, which gave 2.7 TB/s. It now times a long read, which has not yet given a figure.
 
 ## What is left
 

@@ -82,6 +82,7 @@ def test_an_auditor_spreads_its_stages_over_its_cards(tmp_path: Path) -> None:
             lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json(), lambda it: it["hearthmesh"]
         )
         assert answer["hearthmesh"]["integrity"] == "checked"
+        assert pool.gateways[0].get(f"/v1/receipts/{answer['id']}")["exact"] == answer["hearthmesh"].get("exact", False)
         first, second = cards.used_mib()
         assert first == pytest.approx(second, rel=0.1)
 

@@ -242,7 +242,10 @@ def must_pass(h, request):
 def may_fail_its_check(h, it):
     """It ends with `check_failed` and its receipt if no auditor may have been able to check it, or if a cheater served it."""
     auditors = in_cell(AUDITORS, cell_of(it["gateway"]))
-    def is_away(name): return h.hurt([name], it["began"] - 5, it["ended"]) or any(name in (f["apart"] or [name]) for f in h.hurt([it["gateway"]], it["began"] - 5, it["ended"], ("cut",)))
+    def is_cut(a, b): return any(b in (f["apart"] or [b]) for f in h.hurt([a], it["began"] - 5, it["ended"], ("cut",)))
+    def is_away(name): return h.hurt([name], it["began"] - 5, it["ended"], (*RESTARTS, "pause", "stall", "stolen")) or is_cut(name, it["gateway"]) or is_cut(it["gateway"], name)
+    if it.get("end") == "refused" and it["status"] != 503:
+        return False
     is_unchecked = (any if "parts" in h.more else all)(map(is_away, auditors))
     return must_pass(h, it) and all(word in (it["error"] or "") for word in ("check_failed", '"receipt"')) and (is_unchecked or it["cheaters"])
 
