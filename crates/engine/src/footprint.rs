@@ -16,9 +16,9 @@ use crate::{PLANNED_ROWS, room::Room};
 /// cache in `f32` too, of up to twice the size.
 pub const CACHE_PARTS: usize = 3;
 /// What the program takes beside weights, caches and tensors on their way.
-const BASE_BYTES: usize = 40 << 20;
+const BASE_BYTES: usize = 36 << 20;
 /// While it loads, the libraries of GPUs' drivers and what the self-tests left are in memory too.
-const LOADING_BYTES_MAX: usize = 64 << 20;
+const LOADING_BYTES_MAX: usize = 68 << 20;
 /// A session's input and output are read, joined and encoded, when it is opened or its next turn takes it over.
 const COPIES_OF_A_ROW: usize = 2 * 3;
 /// The rows for which the processor keeps room between its kernels, and a card.
