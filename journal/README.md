@@ -268,6 +268,7 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [recording-format-2](recording-format-2.md) | The samples of the second release. |
 | [the-second-refusal](the-second-refusal.md) | What became of the work on speed that CI refused. |
 | [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md) | Their causes, two of them the product's. |
+| [lanes](lanes.md) | Cores for each test, phases side by side, and what that found. |
 | [reopening-settled-answers](reopening-settled-answers.md) | A check or a look-back waits until the ledger knows of it, so no answer that was warned of reads `audited`. |
 | [trying-labels-and-silence](trying-labels-and-silence.md) | A turn that moves during an audit of its caches is tainted by the ledger alone. |
 | [checking-displaced-answers](checking-displaced-answers.md) | A check computes a displaced answer again, and takes no longer for that. |
