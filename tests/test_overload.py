@@ -79,7 +79,7 @@ def starves(user: int, requests: list[Request]) -> bool:
     return not any(it.tokens for it in later) and any(it.ended > streams_until for it in later)
 
 
-@pytest.mark.own_cores
+@pytest.mark.whole_machine
 def test_each_request_gets_a_whole_answer_or_a_timely_refusal_and_no_user_starves(tmp_path: Path) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Pool.up(tmp_path, SCENARIO) as pool:
