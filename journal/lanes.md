@@ -22,6 +22,6 @@ The lanes, the order and running side by side came together, so their gains are 
 | test | cause | what was done |
 | --- | --- | --- |
 | `test_no_answer_is_audited_while_the_only_auditor_…[hung]` | The test. It waited for the gateway to notice. An auditor now watches its own probes too, and if it notices first it is sent no audit. A pause of 4 s before the first request shows that. | After 25 s it takes the auditor's own word. An independent reading found its demands the same. No test now shows that the gateway's watch alone ends `audited`. |
-| `test_no_wrong_answer_stays_audited_…` | Probably the test. Its pair alters 2% of requests, which is outside promise 2, and by calculation none of those is drawn in one run of 700. | It goes on until the pair has a case. **It was seen twice in some 150 runs, which is more than that explains,** once at a load of 150 and once with the verifier paused. Outages did not lower the draw: 16.2% before, and 16.1% after. |
+| `test_no_wrong_answer_stays_audited_…` | Probably the test. Its pair alters 2% of requests, which is outside promise 2, and by calculation none of those is drawn in one run of 700. | **Nothing.** Letting it go on until the pair has a case would also pass lost audits, so that was undone. **It was seen twice in some 150 runs, which is more than that explains,** once at a load of 150 and once with the verifier paused. Outages did not lower the draw: 16.2% before, and 16.1% after. |
 | `test_a_long_context_asks_for_no_more_than_…` | The product. It asked for 124 MiB, and one peak was 82.3; twelve more were 85 to 90. | The program's own part is now 36 MiB, and was 40. The test is unchanged. |
-| `test_overload.py`, with a first word after 31 s | [A known fault of the product](bugs/bug-2661-long-waits-in-an-overload-again.md), which lanes made likelier. The test pins the pool to one core, and a gateway that was started in a lane has 4 threads there, and not 32. In lanes on an otherwise idle machine, five runs gave 21 to 24 s, and three of f0800d93 gave 23. | **The fault is not mended;** that takes a new admission. The test's nodes start on all cores again, as before there were lanes, and it now runs alone. Its limits and load are the same. |
+| `test_overload.py`, with a first word after 31 s | [A known fault of the product](bugs/bug-2661-long-waits-in-an-overload-again.md), which lanes made likelier. The test pins the pool to one core, and a gateway that was started in a lane has 4 threads there, and not 32. In lanes on an otherwise idle machine, five runs gave 21 to 24 s, and three of f0800d93 gave 23. | **The fault is not mended;** that takes a new admission. The test's nodes start on all cores again, as before there were lanes. It still runs beside the other tests, with the same limits and load. Running it alone was tried, and an independent reading rejected that as an easing. |

@@ -36,7 +36,6 @@ def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line(
         "markers", "own_cores: it holds a pool to a time or a rate, so no other test shares its cores"
     )
-    config.addinivalue_line("markers", "whole_machine: its nodes need the threads that all cores give them")
     if hasattr(config, "workerinput"):
         cores = sorted(os.sched_getaffinity(0))
         lane = int(config.workerinput["workerid"].removeprefix("gw")) % max(1, len(cores) // LANE_CORES)

@@ -21,8 +21,7 @@ cheater = [
 def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tmp_path):
     with Pool.up(tmp_path, POOL + PAIR) as pool:
         gateway, right, wrong, earlier = pool.gateways[0], [], [], []
-        cases = lambda: pool.gateways[0].call("GET", "/v1/cases", pool.operator).json()["cases"]
-        for sent in range(1, 10_000):
+        for _ in range(2000):
             x = normal(1)
             y, answer = pool.infer(x)
             (right if np.allclose(y, pool.reference(x), atol=1e-2) else wrong).append(answer)
@@ -31,15 +30,12 @@ def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tm
                 earlier = right.copy()
             if len(right) % 20 == 0 and any(gateway.status(it) == "tainted" for it in wrong):
                 break
-            # A stop for a canary taints no answer. But with no case, the draw has yet to fall on what they alter:
-            # they do too little for promise 2, and about one pair in 700 gets this far.
-            if sent >= 2000 and {it["volunteer"] for it in cases()} >= {"s1-0", "s2-0"}:
-                break
         is_vouched_for = lambda answer: gateway.status(answer) in ("audited", "checked")
         eventually(lambda: not any(map(is_vouched_for, wrong)), "no wrong answer is vouched for")
         assert "tainted" not in map(gateway.status, right)
         eventually(lambda: pool.verdicts() == {"s1-0": "stopped", "s2-0": "stopped"}, "the ledger publishes both stops")
         # A verdict does not say what a stop is for. But a term in `exact` outlasts this test, and accounts for only one.
+        cases = lambda: pool.gateways[0].call("GET", "/v1/cases", pool.operator).json()["cases"]
         stops = lambda: Counter(it["volunteer"] for it in pool.ledger()) - Counter(it["volunteer"] for it in cases() if it["exact"])
         eventually(lambda: set(stops()) == {"s1-0", "s2-0"}, "each has a stop for withholding")
         assert {name for it in wrong for name in gateway.get(f"/v1/receipts/{it['receipt']}")["flagged"]} == set()
