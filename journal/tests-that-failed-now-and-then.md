@@ -60,3 +60,9 @@ e1b396e2 let two tests take a second outcome. An independent reader found that i
 ## Not yet brought back
 
 [The table of bugs](bugs/README.md) says which of K107 to K116 are still open.
+
+## The room that came free
+
+`test_once_displaced_answers_fill_a_users_room_…` failed once in CI: 5 of one wave were served, and then 11 of the next. It took the room to stay full for as long as its streams last, which is minutes.
+But a displaced answer is written ahead of its stream, and gives its room back when that is done. With eight waves in a row on busy cores, 24, 24, 9, 0, 0, 24, 12 and 0 were served, and the room came free after 75 s. An idle machine writes faster, and gets there within the two refusals of 20 s that the test waits for.
+So the gateway was right, and a quick machine failed the test. Its requests now go to a gateway that is 100 ms from the auditor and back, where writing takes 400 s at least. What it demands is unchanged.

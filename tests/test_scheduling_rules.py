@@ -21,8 +21,20 @@ from test_canaries import first_news
 from test_hostile_template import runs_templates
 from test_openai import ENDLESS, HELLO, TINY
 
-# Its links make a stream of 4,000 tokens last for minutes, on any machine.
-FAR = 'pool = { model = "tiny", stages = 2, pipelines = 10, verifiers = 1, gateways = 1, link_delay_ms = [20, 20] }\n'
+# A displaced answer gives its room back once it is written, which is long before its stream ends. The second gateway is
+# 100 ms from the only auditor and back, so there 4,000 tokens hold their room for 400 s, on any machine.
+FAR = """
+[pool]
+model = "tiny"
+stages = 2
+pipelines = 10
+verifiers = 1
+gateways = 2
+auditors = 1
+link_delay_ms = [20, 20]
+regions = 2
+region_delay_ms = 50
+"""
 WAVE = 24
 
 
@@ -34,7 +46,7 @@ def test_once_displaced_answers_fill_a_users_room_it_is_refused_whatever_the_coi
     with Pool.up(tmp_path, FAR) as pool, contextlib.ExitStack() as streams:
 
         def served_of_a_wave() -> int:
-            asked = [begin(pool, random.choices(range(40, 120), k=9), 4000) for _ in range(WAVE)]
+            asked = [begin(pool.gateways[1], random.choices(range(40, 120), k=9), 4000) for _ in range(WAVE)]
             news = [first_news(streams.enter_context(contextlib.closing(it))) for it in asked]
             assert set(news) <= {200, 429, 503}
             return news.count(200)
