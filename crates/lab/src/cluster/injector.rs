@@ -36,6 +36,8 @@ const OVERTIME_S: f64 = 60.0;
 const ELECTION_S: f64 = 3.0;
 /// Time for a process to stop, before its disk is copied.
 const FREEZE: Duration = Duration::from_millis(5);
+/// A squeezed process is frozen for so long, and then runs for so long.
+const SQUEEZE: (Duration, Duration) = (Duration::from_millis(30), Duration::from_millis(15));
 
 /// Puts faults in force when they are due, and lifts them.
 pub struct Injector<'a> {
@@ -110,6 +112,9 @@ impl<'a> Injector<'a> {
         let pool = &self.cluster.site.scenario.pool;
         faults::narrow(&mut nodes, fault.target, pool, leader.unwrap_or(Node::Verifier(0)));
         let hit_leader = hits_verifiers && leader.is_none_or(|leader| nodes.contains(&leader));
+        if fault.harm == Harm::Squeeze {
+            return self.squeeze(id, &nodes, fault).await;
+        }
         let harm = self.within_promise(fault.harm, &nodes);
         let fault = Fault { at_s: self.clock.now_s(), harm, ..fault };
         let applied = AppliedFault {
@@ -145,6 +150,21 @@ impl<'a> Injector<'a> {
         if harm.loses_state() && hits_verifiers {
             state.last_wiped = Some((nodes[0], back_s));
         }
+        Ok(())
+    }
+
+    /// It is left out of the record, since the nodes still count as up.
+    async fn squeeze(&self, id: usize, nodes: &[Node], fault: Fault) -> Result<()> {
+        let duration_s = self.cluster.site.scenario.duration_s;
+        let until_s = fault.for_s.map_or(duration_s, |it| duration_s.min(fault.at_s + it));
+        self.tell(fault, nodes, "");
+        while self.clock.now_s() < until_s {
+            self.set(id, nodes, Some(fault))?;
+            sleep(SQUEEZE.0).await;
+            self.set(id, nodes, None)?;
+            sleep(SQUEEZE.1).await;
+        }
+        self.tell(fault, nodes, " undone");
         Ok(())
     }
 
@@ -206,7 +226,7 @@ impl<'a> Injector<'a> {
             for fault in faults.values() {
                 match fault.harm {
                     Harm::Kill | Harm::Wipe | Harm::Rollback => condition.dead = true,
-                    Harm::Pause | Harm::PowerCut => condition.paused = true,
+                    Harm::Pause | Harm::Squeeze | Harm::PowerCut => condition.paused = true,
                     Harm::FullDisk => condition.disk_full = true,
                     Harm::CutOff => {
                         condition.cut.inbound |= fault.one_way != Some(OneWay::Out);

@@ -259,6 +259,8 @@ pub enum Harm {
     Kill,
     /// Frozen.
     Pause,
+    /// Frozen for 30 ms in every 45, as by a machine's other work. That excuses nothing.
+    Squeeze,
     /// Cut off from every other node, even those that the same fault hits. Clients still reach it.
     CutOff,
     /// Killed, back with an empty disk.
