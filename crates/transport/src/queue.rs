@@ -223,6 +223,12 @@ impl Seat {
         .await;
     }
 
+    /// Until it next [queues](Self::queue_in), it is a party by itself. That is for work which has been admitted:
+    /// with one party's turns for all its streams, a busy user's would be the first to starve.
+    pub fn take_own_turns(&self) {
+        self.0.lock().party = party_of(Arc::as_ptr(&self.0));
+    }
+
     /// Says whether the pool is working for it. From its next wake-up on, it runs in `lane`.
     pub fn set_served(&self, is_served: bool, lane: &Lane) {
         let mut standing = self.0.lock();
@@ -298,6 +304,26 @@ mod tests {
         go.send_replace(true);
         let before = done_before_a_user(dial, done).await;
         assert!(before < 500, "{before}");
+    }
+
+    #[tokio::test]
+    async fn a_busy_users_streams_each_get_as_many_turns_as_anothers_only_one() {
+        const STREAMS: usize = 100;
+        let lane = Lane::new(Duration::from_millis(1));
+        let stream = |user, chunks, sent: Arc<AtomicUsize>| {
+            let seat = Seat::new(&lane, user);
+            seat.take_own_turns();
+            seat.spawn(async move {
+                for _ in 0..chunks {
+                    handshake(&sent);
+                    tokio::task::yield_now().await;
+                }
+            })
+        };
+        let sent = Arc::new(AtomicUsize::new(0));
+        let _busy = Vec::from_iter((0..STREAMS).map(|_| stream(FLOODER, 1_000, sent.clone())));
+        stream(USER, 20, Arc::default()).await;
+        assert!(sent.load(Relaxed) > 20 * STREAMS / 10, "{sent:?}");
     }
 
     #[tokio::test]

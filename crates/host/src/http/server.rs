@@ -83,7 +83,7 @@ struct Site {
     requests: Lane,
     /// The same from then on. Finishing work goes before beginning more.
     answers: Lane,
-    /// The same once a stream has begun. A busy user's refusals and first tokens would wait behind all its streams.
+    /// That of streams that have begun. Each is a party, since admission has decided how many a user may have.
     streams: Lane,
     overload: Mutex<Overload>,
 }
@@ -184,7 +184,10 @@ pub async fn keep_open<T>(work: impl Future<Output = T>) -> T {
 
 /// The present request has had its first token.
 pub fn note_streaming() {
-    _ = CONNECTION.try_with(|it| it.is_streaming.store(true, Relaxed));
+    _ = CONNECTION.try_with(|it| {
+        it.is_streaming.store(true, Relaxed);
+        it.seat.take_own_turns();
+    });
 }
 
 impl Connection {
