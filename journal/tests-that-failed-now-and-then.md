@@ -66,3 +66,8 @@ e1b396e2 let two tests take a second outcome. An independent reader found that i
 `test_once_displaced_answers_fill_a_users_room_…` failed once in CI: 5 of one wave were served, and then 11 of the next. It took the room to stay full for as long as its streams last, which is minutes.
 But a displaced answer is written ahead of its stream, and gives its room back when that is done. With eight waves in a row on busy cores, 24, 24, 9, 0, 0, 24, 12 and 0 were served, and the room came free after 75 s. An idle machine writes faster, and gets there within the two refusals of 20 s that the test waits for.
 So the gateway was right, and a quick machine failed the test. Its requests now go to a gateway that is 100 ms from the auditor and back, where writing takes 400 s at least. What it demands is unchanged.
+
+## The pair that nobody stopped
+
+The first test of `test_stops.py` failed twice in about 150 runs, and we suspected more than chance. In 174 further runs on busy cores both were stopped every time, after 6.0 wrong answers on average.
+That is one in six, as the draw has it, and leaves one run in 800 in which none of 2,000 requests is both altered and drawn. Two in 324 is that bad or worse one time in sixteen. So nothing shows another cause, and the test is unchanged.
