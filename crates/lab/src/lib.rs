@@ -16,6 +16,7 @@ mod hostile;
 pub mod inputs;
 pub mod lines;
 pub mod machines;
+mod overload;
 pub mod progress;
 pub mod record;
 pub mod redteam;

@@ -2,6 +2,7 @@
 //! and so whether an answer was on time. Drills and simulations share it.
 
 use hearthmesh_model::{Class, Element};
+use hearthmesh_protocol::Stage;
 pub use hearthmesh_transport::frame::with_headers;
 
 use crate::{
@@ -65,6 +66,16 @@ impl<'a> Lines<'a> {
     pub fn row_bytes(&self, class: Class) -> usize {
         let is_integers = class == Class::Exact && self.pool.is_converted();
         if is_integers { Element::Int8 } else { class.element() }.row_bytes(self.width)
+    }
+
+    /// The most rows in `exact` that the uplinks of these `machines` carry in a second, at their narrowest stage.
+    pub fn rows_per_s(&self, machines: &[Machine]) -> f64 {
+        let bytes_per_s = |stage| {
+            let own = machines.iter().filter(|it| it.name.stage == stage);
+            own.map(|it| it.uplink_bytes_per_s.unwrap_or(f64::INFINITY)).sum::<f64>()
+        };
+        let served = Stage::all(self.pool.stages).map(bytes_per_s).filter(|speed| *speed > 0.0);
+        served.fold(f64::INFINITY, f64::min) / with_headers(self.row_bytes(Class::Exact)) as f64
     }
 
     /// What distance adds one way between two nodes, beyond their own lines.

@@ -11,7 +11,12 @@ use hearthmesh_host::{
 };
 use hearthmesh_protocol::{Identity, Name, Peer, Pool};
 use http_body_util::{BodyExt, Full};
-use hyper::{Request, Response, body::Incoming, header::AUTHORIZATION, http::request::Builder};
+use hyper::{
+    Request, Response, StatusCode,
+    body::Incoming,
+    header::{AUTHORIZATION, RETRY_AFTER},
+    http::request::Builder,
+};
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
@@ -53,6 +58,23 @@ pub struct ReceiptPage {
     pub exact: bool,
     /// Present if the gateway computed it.
     pub served_by: Option<String>,
+}
+
+/// A response with any status but success.
+#[derive(Debug, thiserror::Error)]
+#[error("{status}: {body:.200}")]
+pub(crate) struct Denied {
+    status: StatusCode,
+    has_retry_after: bool,
+    body: String,
+}
+
+impl Denied {
+    /// Whether it says that the pool is busy, and when to come back.
+    pub fn is_refusal(&self) -> bool {
+        let busy = [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE];
+        self.has_retry_after && busy.contains(&self.status)
+    }
 }
 
 impl Client {
@@ -182,7 +204,7 @@ impl Client {
         timeout(READ_TIMEOUT, read).await?
     }
 
-    /// Any status but success is an error that begins with that status.
+    /// Any status but success is the error [`Denied`].
     pub(super) async fn send(
         &self,
         mut request: Builder,
@@ -196,10 +218,9 @@ impl Client {
             self.http.request(request.body(Full::new(body))?).await.context("no connection")?;
         let status = response.status();
         if !status.is_success() {
-            bail!(
-                "{status}: {:.200}",
-                String::from_utf8_lossy(&response.collect().await?.to_bytes())
-            );
+            let has_retry_after = response.headers().contains_key(RETRY_AFTER);
+            let body = String::from_utf8_lossy(&response.collect().await?.to_bytes()).into();
+            bail!(Denied { status, has_retry_after, body });
         }
         Ok(response)
     }

@@ -4,9 +4,10 @@ mod api;
 pub mod checker;
 mod failover;
 pub mod load;
-mod question;
+pub(crate) mod question;
 pub(crate) mod readers;
 mod tally;
 pub mod tokens;
 
 pub use api::Client;
+pub(crate) use api::Denied;

@@ -208,7 +208,7 @@ impl Recipe {
 
 impl Usage {
     /// The operating system's figures for a living process.
-    fn of(pid: u32) -> Option<Self> {
+    pub fn of(pid: u32) -> Option<Self> {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         // User and system time are the 12th and 13th fields after the program's name.
         let ticks = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);

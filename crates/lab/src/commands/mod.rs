@@ -3,6 +3,7 @@
 mod demo;
 mod drill;
 mod hostile;
+mod overload;
 mod red_team;
 mod remote;
 mod reports;
@@ -31,6 +32,8 @@ pub enum Command {
     /// Run a drill, step by step, on a pool that is spread over several machines
     #[command(subcommand)]
     RemoteDrill(remote::Step),
+    /// Find a pool's capacity, offer it more and less, and print each figure beside its limit
+    Overload(overload::Args),
     /// Run a scenario in virtual time, with the same routing and deciding code
     Simulate(simulate::Args),
     /// Run a long experiment on the simulator, and print its tables
@@ -59,6 +62,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Drill(args) => drill::run(args),
             Self::RemoteDrill(step) => remote::run(step),
+            Self::Overload(args) => overload::run(args),
             Self::Simulate(args) => simulate::run(args),
             Self::Campaign(campaign) => campaign.run().map(Outcome::of),
             Self::RedTeam(args) => red_team::run(args),
