@@ -33,7 +33,7 @@ pub use crowding::Carried;
 pub use dispatcher::{Config, Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Release, Unmoved};
 pub use log::Log;
 pub use recent::RecentInputs;
-pub use routing::NoRoute;
+pub use routing::{NEAR, Nearness, NoRoute, Region, Survey};
 pub use session::{Action, Event, LIKELY_ANSWER_ROWS, SHORT_SESSION_ROWS, Session, SessionError};
 pub use settlement::{Asked, LEASE_MS, MAJORITY_LEASE_MS, QUICKEST_PACE_MS};
 pub use timeouts::Steps;

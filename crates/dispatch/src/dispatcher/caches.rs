@@ -46,7 +46,7 @@ impl Dispatcher {
         let all = &self.volunteers;
         let is_full = |id, it: &Volunteer| {
             let usable_rows = it
-                .sessions_in(all.share, id)
+                .sessions_in(all.share_of(id), id)
                 .map_or(u64::MAX, |count| all.cache_sizes.rows_of(count));
             !it.cache.lets_grow(own_rows, wanted_rows, all.cache_rows(it), usable_rows)
         };
@@ -124,7 +124,7 @@ impl Volunteers {
         is_retry: bool,
     ) -> bool {
         let (volunteer, sizes) = (&self[id], self.cache_sizes);
-        let usable_rows = match volunteer.sessions_in(self.share, id) {
+        let usable_rows = match volunteer.sessions_in(self.share_of(id), id) {
             Some(sessions) if is_retry => sizes.rows_of(sessions),
             Some(sessions) => sizes.rows_for_newcomers(sessions),
             None => u64::MAX,

@@ -138,8 +138,8 @@ impl Dispatcher {
         // A quarantined volunteer's hop is audited even then, so its tensors have to be kept.
         let is_audit_too_many =
             self.has_auditor && !self.holdings.has_room(payload.user, payload.rows);
-        let share = self.volunteers.share;
-        let has_room = &|id, it: &Volunteer| {
+        let has_room = &|all: &Volunteers, id| {
+            let (it, share) = (&all[id], all.share_of(id));
             let sessions_max = it.sessions_in(share, id);
             it.has_room(sessions_max, quota, || self.settlement.below(id), history.is_retry())
                 && (history.is_retry() || !it.uplink.is_full(share))

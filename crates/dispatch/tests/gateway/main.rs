@@ -15,6 +15,7 @@ mod overtaking;
 mod pool;
 mod power_cuts;
 mod quarantine;
+mod regions;
 mod routing;
 mod sequels;
 mod sessions;

@@ -4,6 +4,7 @@ mod caches;
 mod long_prompts;
 mod mass_failure;
 mod mending;
+mod survivors;
 mod uplinks;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -61,7 +61,7 @@ impl Dispatcher {
                 continue;
             }
             let place = Place { is_newcomer: false, number: self.next_number_in_line() };
-            let share = self.volunteers.share.size();
+            let share = self.volunteers.share_of(claim.volunteer).size();
             let Some(volunteer) = self.volunteers.get(claim.volunteer) else { continue };
             let rows = claim.rows.min(self.volunteers.cache_rows(volunteer)).min(u32::MAX.into());
             let rows = (rows as f64 * share).ceil() as u64;
