@@ -83,6 +83,7 @@ pub async fn run(
     gateway.start(Box::new(move |question| peers.clone().reply(question).boxed()))?;
     gateway.share_prefixes(shared_prefixes);
     tokio::spawn(api.peers.clone().keep());
+    tokio::spawn(api.peers.clone().keep_regions(node.clone()));
     tokio::spawn(api.feed.clone().keep());
     tokio::spawn(api.relays.clone().keep(node.keyring.clone()));
     tokio::spawn(editions::keep_to_the_ledgers(gateway.clone(), node.keyring.clone()));

@@ -50,6 +50,8 @@ pub enum ToVolunteer {
     Redo(Box<Redo>),
     /// From a gateway: its neighbours cannot dial it, or can again.
     Unreachable(bool),
+    /// A call that a gateway times, to learn how near it is. The reply is this number.
+    Echo(u64),
 }
 
 /// Asks a volunteer to compute a hop again, since both holders of its output have lost that. It signs nothing: the

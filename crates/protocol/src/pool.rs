@@ -4,6 +4,7 @@
 mod cells;
 mod lineage;
 mod models;
+mod regions;
 mod secrets;
 mod succession;
 
@@ -114,6 +115,11 @@ pub struct Pool {
     pub auditors: Vec<Peer>,
     /// The ledger's replicas.
     pub verifiers: Vec<Peer>,
+    /// Where the gateways are: for each region's name, the indices of its gateways. Each pipeline then lies in one.
+    // Empty by default. `init --regions`, in crates/hearthmesh/src/commands/init.rs, says what it
+    // gains, why it is off and when to turn it on, and names the journal entry.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub regions: BTreeMap<String, Vec<usize>>,
     /// By role, those that have replaced a stolen one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub secrets: BTreeMap<String, LaterSecrets>,
@@ -216,6 +222,11 @@ pub enum PoolError {
     /// A verifier was given a cell.
     #[error("verifiers serve all cells; take `cell` out of [[verifiers]]")]
     VerifierInCell,
+    /// The table of regions does not fit the gateways.
+    #[error(
+        "in [regions], {0:?} needs a name and the numbers of its gateways, which count from 0; each can be in one region only"
+    )]
+    Region(String),
     /// Its root's signature is missing or wrong.
     #[error("the pool file was changed after it was signed; run `hearthmesh publish --offline`")]
     Unsigned,
@@ -241,6 +252,7 @@ impl Pool {
             return Err(PoolError::OneAuditor);
         }
         pool.check_cells()?;
+        pool.check_regions()?;
         if pool.width < WIDTH_MIN || pool.max_rows == 0 {
             return Err(PoolError::SmallShape);
         }

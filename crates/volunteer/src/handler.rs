@@ -54,6 +54,9 @@ impl Handler for LinkHandler {
             (Ok(ToVolunteer::Ping), Some(reply)) if self.is_trusted(peer) => {
                 reply.send(Bytes::new());
             }
+            (Ok(ToVolunteer::Echo(word)), Some(reply)) if self.is_trusted(peer) => {
+                reply.send(encode(&word));
+            }
             (Ok(ToVolunteer::Trace(request, rows)), Some(reply)) if self.is_trusted(peer) => {
                 let passed_on = self.node.passed_on.lock().contains(&(request, rows));
                 reply.send(encode(&self.node.config.conduct.passed_on(passed_on)));

@@ -1,6 +1,7 @@
 //! What gateways ask each other about answers, since a user may turn to any of them.
 
 pub(super) mod question;
+mod regions;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -102,6 +103,9 @@ impl Peers {
                 }
                 Question::Delete(user, id) => encode(&self.responses.delete(user, &id).await?),
                 Question::Copies(kind, call) => encode(&self.answer_copies(kind, call).await?),
+                Question::Nearness(versions) => {
+                    encode(&self.core.members.lock().presences.nearness.news(&versions))
+                }
                 Question::Roster(version) => encode(&self.brief(version)),
                 Question::Updates(version) => {
                     encode(&self.core.ledger.updates.lock().after(version))

@@ -1,5 +1,6 @@
 //! The volunteers that have links here, and whether they are still there.
 
+pub(crate) mod distance;
 mod handle;
 pub(crate) mod liveness;
 mod lost_bindings;

@@ -7,7 +7,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use hearthmesh_dispatch::{Asked, Departure, Dispatcher};
+use hearthmesh_dispatch::{Asked, Departure, Dispatcher, Nearness};
 use hearthmesh_host::revocations::Revocations;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
@@ -31,6 +31,7 @@ pub(crate) struct Presence {
     pub(crate) ping: Ping,
     /// What its last ping took. One that is far from a quick pool would else seem gone on every attempt.
     pub(super) round_trip: Duration,
+    pub(super) distance: Distance,
     pub(crate) needs_exact: bool,
     pub(crate) probe: Option<Probe>,
     pub(super) misses: Misses,
@@ -72,6 +73,14 @@ pub(crate) struct Probe {
     pub(crate) is_answered: bool,
 }
 
+/// The quickest answer on a volunteer's link, and when it is next asked for one.
+#[derive(Default)]
+pub(super) struct Distance {
+    pub(super) quickest: Option<Duration>,
+    pub(super) due: Option<Instant>,
+    pub(super) pause: Duration,
+}
+
 /// How often neighbours have failed to dial a volunteer since a step last came through it. That is only their word,
 /// so it too only decides how the volunteer is shown.
 #[derive(Default)]
@@ -95,6 +104,8 @@ pub(crate) struct Presences {
     ids: HashMap<PublicKey, VolunteerId>,
     /// Shared with each answer of several choices that is being made.
     choices: Arc<()>,
+    /// Where they are, by all of the cell's gateways.
+    pub(crate) nearness: Nearness,
     /// When all were last pinged together.
     pub(super) swept: Option<Instant>,
     /// When each invitation may next enrol. Grows only with the invitations that were issued.
@@ -108,6 +119,7 @@ impl Presences {
             present: HashMap::new(),
             ids,
             choices: Arc::default(),
+            nearness: Nearness::default(),
             swept: None,
             next_enrolment: HashMap::new(),
         }
@@ -134,6 +146,10 @@ impl Presences {
 
     pub(crate) fn on(&mut self, link: &Link) -> Option<&mut Presence> {
         self.present.get_mut(&link.peer()).filter(|presence| presence.contact.link == *link)
+    }
+
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Presence> {
+        self.present.values_mut()
     }
 
     pub(crate) fn links(&self) -> Vec<Link> {
@@ -207,6 +223,7 @@ impl Presences {
             contact,
             ping,
             round_trip,
+            distance: Distance::default(),
             needs_exact: false,
             probe: None,
             misses: Misses::default(),

@@ -24,12 +24,14 @@ pub struct Args {
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
     auditors: Vec<String>,
     #[command(flatten)]
+    regions: init::RegionArgs,
+    #[command(flatten)]
     scheme: init::SchemeArgs,
     #[command(flatten)]
     signing: keys::Args,
 }
 
-pub fn run(Args { gateways, auditors, mut scheme, signing }: Args) -> Result<Outcome> {
+pub fn run(Args { gateways, auditors, regions, mut scheme, signing }: Args) -> Result<Outcome> {
     let _lock = signing.lock_folder();
     let (pool, dir) = (signing.pool.load()?, signing.pool.dir());
     let (unsent, hosts) = (dir.0.join(UNSENT_FILE), format!("{gateways:?} {auditors:?}"));
@@ -45,6 +47,7 @@ pub fn run(Args { gateways, auditors, mut scheme, signing }: Args) -> Result<Out
     next.plain_http = scheme.plain_http;
     let gateways = init::place(Role::Gateway, &gateways, &pool.gateways, https)?;
     scheme.check(&gateways)?;
+    next.place_gateways(pool.gateways.len(), &regions.of(&gateways)?);
     let auditors = init::place(Role::Auditor, &auditors, &pool.auditors, false)?;
     let mut added = Vec::new();
     for (role, placed, peers) in [

@@ -44,6 +44,8 @@ pub struct Args {
     #[arg(long, default_value_t = 1, value_name = "N")]
     cells: usize,
     #[command(flatten)]
+    regions: RegionArgs,
+    #[command(flatten)]
     scheme: SchemeArgs,
     /// hf.co/ORG/NAME, with :FILE for a GGUF file there. Or a GGUF file, a folder of safetensors, `tiny` for a
     /// built-in model with random weights, or a stand-in's file [default: a new stand-in]
@@ -133,6 +135,31 @@ impl SchemeArgs {
     }
 }
 
+/// Where new gateways are.
+#[derive(clap::Args)]
+pub struct RegionArgs {
+    /// A name for each gateway's region, such as eu,us,eu. The pool finds out where volunteers are, and keeps each
+    /// pipeline in one region
+    // With five regions 30 ms apart a token comes twice as soon, and the loss of one moves hardly any stream of the
+    // others. Off, since only the operator knows where its gateways are. Give it if they are over 10 ms apart.
+    // See journal/regions.md.
+    #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
+    regions: Vec<String>,
+}
+
+impl RegionArgs {
+    /// One name for each of these `gateways`, or none at all.
+    pub fn of(self, gateways: &[Addresses]) -> Result<Vec<String>> {
+        let names = Vec::from_iter(self.regions.iter().map(|it| it.trim().to_owned()));
+        ensure!(
+            names.is_empty() || names.len() == gateways.len() && !names.contains(&String::new()),
+            "--regions needs a name for each of the {} gateway(s), in their order; repeat it for two in one region",
+            gateways.len()
+        );
+        Ok(names)
+    }
+}
+
 pub fn run(args: Args) -> Result<Outcome> {
     let stages = args.stages.unwrap_or(STAGES_DEFAULT);
     ensure!(
@@ -150,6 +177,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     args.scheme.check(&gateways)?;
     let auditors = place(Role::Auditor, &args.auditors, &[], false)?;
     let verifiers = place(Role::Verifier, &args.verifiers, &[], false)?;
+    let regions = args.regions.of(&gateways)?;
     let cells_max = CELLS_MAX.min(gateways.len()).min(auditors.len());
     ensure!(
         (1..=cells_max).contains(&args.cells),
@@ -180,6 +208,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         mirror: args.mirror,
         acme: args.acme,
         cells: args.cells,
+        regions,
         gateways,
         auditors,
         verifiers,

@@ -102,6 +102,8 @@ pub struct Plan {
     pub acme: Option<String>,
     /// Gateways and auditors are dealt over so many cells in turn.
     pub cells: usize,
+    /// The name of each gateway's region, or none at all.
+    pub regions: Vec<String>,
     /// One for each gateway.
     pub gateways: Vec<Addresses>,
     /// One for each auditor.
@@ -146,7 +148,7 @@ impl PoolDir {
             peers.collect()
         };
         let manifest = plan.model.language().map(|it| it.manifest().hash());
-        let pool = Pool {
+        let mut pool = Pool {
             root: root.public_key(),
             issuer: issuer.public_key(),
             evidence: Role::Verifier.secret(&root).signer().public_key(),
@@ -168,6 +170,7 @@ impl PoolDir {
             verifiers: enlist(Role::Verifier, &plan.verifiers),
             ..Pool::default()
         };
+        pool.place_gateways(0, &plan.regions);
         let pool = pool.sign(&root)?;
 
         fs::create_dir_all(self.0.join("keys")).with_context(|| format!("cannot make {shown}"))?;

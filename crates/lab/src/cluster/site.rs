@@ -115,6 +115,10 @@ impl Site {
                 mirror: None,
                 acme: None,
                 cells: scenario.pool.cells,
+                regions: (0..scenario.pool.gateways)
+                    .filter(|_| scenario.pool.regions > 1)
+                    .map(|it| format!("region-{}", scenario.pool.region_of(Node::Gateway(it))))
+                    .collect(),
                 gateways: place(scenario.pool.gateways)?,
                 auditors: place(scenario.pool.auditors)?,
                 verifiers: place(scenario.pool.verifiers)?,

@@ -1,6 +1,6 @@
 //! The questions themselves.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use hearthmesh_host::{copies, operator::UserId};
 use hearthmesh_trust::{AnswerId, Receipt, RunId};
@@ -31,12 +31,15 @@ pub enum Question {
     Followed(UserId, u64),
     /// For the gateway of a run that may still taint this answer. The reply is whether it may be called `audited`.
     Vouch(RunId, AnswerId),
+    /// From one of the same cell, which has these versions of its gateways' surveys. The reply is the
+    /// [`news`](hearthmesh_dispatch::Nearness::news).
+    Nearness(BTreeMap<u16, u64>),
 }
 
 impl Question {
     pub(in crate::api) fn max_wait(&self) -> Duration {
         match self {
-            Self::TaintCount | Self::Vouch(..) => Duration::from_millis(1_500),
+            Self::TaintCount | Self::Vouch(..) | Self::Nearness(_) => Duration::from_millis(1_500),
             // It may have to wait out an election, or to scan its index.
             Self::Tainted(..)
             | Self::Followed(..)
