@@ -92,6 +92,7 @@ def test_the_server_does_all_that_its_openapi_document_says(pool):
     samples = {"id": pool.bad[0]["receipt"], "index": 1, "name": CHEATER}
     tokens = {"user": pool.ada, "operator": pool.operator, "invitation": pool.command("invite", "--stage", 1)}
     gateway.answer()
+    gateway.call("POST", "/v1/receipts", pool.ada, json={"ids": [samples["id"]]})
     # Tagged calls are a language model's, and test_openai.py makes those.
     paths = {path: calls for path, calls in SPEC["paths"].items() if not any("tags" in call for call in calls.values())}
     for template, operations in paths.items():

@@ -109,7 +109,7 @@ def test_a_budget_holds_across_gateways_restarts_and_a_lost_disk(pool: Pool) -> 
     assert ask(pool, pool.command("token", "bob", "--budget", 100)).status_code == 200
 
 
-def test_only_an_operator_sees_usage_which_adds_up_a_users_tokens_and_gateways(pool: Pool) -> None:
+def test_only_an_operator_sees_others_usage_which_adds_up_a_users_tokens_and_gateways(pool: Pool) -> None:
     tokens = [pool.new_token("cy"), pool.command("token", "cy", "--budget", 5000)]
     told = [eventually(lambda at=at: ask(pool, tokens[at], at), "it serves").json()["usage"] for at in (0, 1)]
     eventually(lambda: usage(pool, "cy").get("requests") == 2, "both are counted")
@@ -122,7 +122,10 @@ def test_only_an_operator_sees_usage_which_adds_up_a_users_tokens_and_gateways(p
     }
     [line] = [it for it in pool.command("usage").splitlines() if it.startswith("cy ")]
     assert line.split() == ["cy", "2", str(cy["tokens"]), "0", str(told[1]["total_tokens"]), "of", "5000"]
-    assert [pool.gateways[0].call("GET", "/v1/usage", it).status_code for it in (tokens[0], None)] == [403, 401]
+    assert ask(pool, pool.new_token("dan")).ok and pool.gateways[0].get("/v1/usage", tokens[0])["users"] == [cy]
+    assert pool.gateways[0].get("/v1/usage", pool.new_token("new"))["users"] == []
+    scraper = pool.command("token", "cy", "--metrics")
+    assert [pool.gateways[0].call("GET", "/v1/usage", it).status_code for it in (scraper, None)] == [403, 401]
 
 
 def test_on_the_stand_in_a_budget_counts_requests(tmp_path: Path) -> None:

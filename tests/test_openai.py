@@ -66,7 +66,7 @@ def ended(pool):
 
 
 def test_the_model_is_listed_and_the_stand_ins_call_says_where_to_go(pool):
-    assert [model.id for model in pool.client.models.list()] == ["tiny"]
+    assert [model.id for model in pool.client.models.list()] == ["tiny", "hearthmesh:checked"]
     assert pool.client.models.retrieve("hearthmesh").id == "tiny"
     refused = pool.gateway.call("POST", INFER, json={})
     assert refused.status_code == 404 and "/v1/chat/completions" in refused.json()["error"]
@@ -259,6 +259,8 @@ def test_the_openapi_document_and_the_guide_are_true(pool):
         gateway.call("POST", "/v1/chat/completions", token, json={"messages": HELLO, "max_tokens": 3, "logprobs": True})
         response = gateway.call("POST", "/v1/responses", token, json={"input": "Hi", "max_output_tokens": 3})
         gateway.call("DELETE", f"/v1/responses/{response.json().get('id')}", token)
+        gateway.call("GET", "/tokenizer_info", token)
+        gateway.call("POST", "/tokenize", token, json={"prompt": "Hi"}), gateway.call("POST", "/detokenize", token, json={"tokens": [5]})
         gateway.call("POST", "/v1/responses/input_tokens", token, json={"input": "Hi"})
         for path in ("/v1/messages", "/v1/messages/count_tokens"):
             gateway.call("POST", path, token, json={"messages": HELLO, "max_tokens": 3})

@@ -128,6 +128,15 @@ def test_a_chat_and_its_draft_survive_a_reload_until_it_is_cleared(chat: Chat, p
     expect(chat.replies).to_have_count(0)
 
 
+def test_a_chat_can_take_only_checked_answers_and_still_does_after_a_reload(chat: Chat, page: Page) -> None:
+    page.get_by_label("recomputed").check()
+    page.reload()
+    reply = chat.ask("Hello")
+    shows(reply, "checked")
+    assert chat.sent[-1]["model"] == "hearthmesh:checked"
+    expect(reply).not_to_contain_text("tokens a second")
+
+
 def test_a_good_mark_is_not_shown_unless_the_gateway_has_lately_said_so(chat: Chat, page: Page) -> None:
     page.clock.install()
     shows(reply := chat.ask("Hello"), GOOD)

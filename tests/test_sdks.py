@@ -165,7 +165,7 @@ def test_anthropics_sdk(pool: Pool) -> None:
         assert isinstance(typed.parsed_output, Trip)
         assert are_receipts(pool, (it.id for it in (first, calls, last, typed)))
 
-    assert [it.display_name for it in client.models.list()] == ["tiny"]
+    assert [it.display_name for it in client.models.list()] == ["tiny", "hearthmesh:checked"]
     with pytest.raises(anthropic.AuthenticationError, match="authentication_error"):
         anthropic.Anthropic(api_key="nothing").messages.create(**asked, messages=[question])
     with pytest.raises(anthropic.BadRequestError, match=r"prompt is too long: \d+ tokens > 4096 maximum"):

@@ -23,6 +23,7 @@ export const setup = {
 const thread = h("div", { class: "thread" });
 const words = h("textarea", { placeholder: "Ask something", "aria-label": "Your question", rows: 1 });
 const unsaved = h("p", { class: "alert warn", hidden: "" }, "This chat is too long for the browser to keep, so a reload would lose its latest part.");
+const onlyChecked = h("input", { type: "checkbox" });
 // As in conversation.js. Each also has `first`: the earliest turn that still fitted the model when it was answered.
 let turns = [];
 let clearing = new AbortController();
@@ -71,7 +72,7 @@ export function follow(node) {
 
 function save() {
   try {
-    sessionStorage.setItem("chat", JSON.stringify({ turns, draft: words.value }));
+    sessionStorage.setItem("chat", JSON.stringify({ turns, draft: words.value, onlyChecked: onlyChecked.checked }));
     unsaved.hidden = true;
   } catch {
     unsaved.hidden = false;
@@ -81,6 +82,7 @@ function save() {
 function restore() {
   const saved = JSON.parse(sessionStorage.getItem("chat")) ?? { turns: [], draft: "" };
   words.value = saved.draft;
+  onlyChecked.checked = Boolean(saved.onlyChecked);
   turns = saved.turns.map((turn) => ({ ...turn, replies: turn.replies.map((reply) => new Reply(reply, clearing.signal)) }));
   for (const turn of turns) {
     const [before, after] = [turn.prologue, turn.epilogue].map((it) => (it ? [scene(it)] : []));
@@ -115,6 +117,7 @@ async function* fitted(turn, reply, signal) {
   const earlier = turns.slice(0, turns.indexOf(turn));
   for (let first = earlier.at(-1)?.first ?? 0; ; first = Math.ceil((first + earlier.length) / 2)) {
     const request = { messages: messagesFor(earlier.slice(first), turn.asked), max_tokens: setup.maxTokens };
+    if (onlyChecked.checked) request.model = "hearthmesh:checked";
     try {
       for await (const chunk of chunks({ ...request, ...(turn.isExact && { hearthmesh: { exact: true } }) }, signal)) {
         if (!reply.status) reply.show({ caveat: caveatFor(earlier, (turn.first = first)) });
@@ -141,7 +144,7 @@ async function answer(turn, isExact, signal) {
   else before?.show();
   reveal(reply.node);
   const isWhole = await reply.play(fitted(turn, reply, signal), () => follow(reply.node));
-  if (isWhole && isExact) reply.check();
+  if (isWhole && isExact && reply.status !== "checked") reply.check();
   follow(reply.node);
 }
 
@@ -181,7 +184,8 @@ function composer() {
     focusBox();
   };
   return h("form", { class: "composer", onsubmit },
-    words, h("button", { type: "button", class: "stop-answer", onclick: stop }, "Stop"), h("button", { class: "send" }, "Ask"));
+    words, h("button", { type: "button", class: "stop-answer", onclick: stop }, "Stop"), h("button", { class: "send" }, "Ask"),
+    model.verification && h("label", { class: "note only-checked" }, onlyChecked, "Show an answer only once all of it has been recomputed"));
 }
 
 // A click moves things on this page, so the second of a double click would land on some other control.

@@ -139,6 +139,8 @@ export class Reply {
         });
         if (hearthmesh) {
           this.#receipt.handOver(hearthmesh);
+          // It was held back for its check, and then came all at once.
+          if ("check" in hearthmesh) tokens = 0;
         } else {
           firstMs ||= performance.now();
           await onToken?.(++tokens);

@@ -9,7 +9,7 @@ use hearthmesh_text::{Allowed, CallReader, Part, Pick};
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 
-use crate::{Finish, Piece, Settings, TextModel};
+use crate::{Finish, Piece, Settings, TextModel, exchange::Spoken};
 
 /// A field of the `hearthmesh` object.
 pub const CACHED: &str = "cached_tokens";
@@ -44,6 +44,9 @@ pub struct Choice {
     /// Known with its last token.
     pub ending: Option<Ending>,
     reader: CallReader,
+    hides_thought: bool,
+    /// All that it has shown.
+    pub(crate) spoken: Spoken,
     /// The kind of its latest item.
     kind: Option<Kind>,
     stops: Arc<[String]>,
@@ -138,6 +141,8 @@ impl Answer {
                 thought_tokens: 0,
                 ending: None,
                 reader: CallReader::new(model.text.calls(), &asked.allowed),
+                hides_thought: asked.hides_thought,
+                spoken: Spoken::default(),
                 kind: None,
                 stops: stops.clone(),
                 spelt: Vec::new(),
@@ -190,6 +195,7 @@ impl Choice {
         for part in self.reader.push(&piece.text, piece.finish.is_some()) {
             match part {
                 Part::Thought(text) | Part::Words(text) if text.is_empty() => {}
+                Part::Thought(_) if self.hides_thought => {}
                 Part::Thought(text) => self.add(Kind::Thought, &text, said),
                 Part::Words(text) => self.add(Kind::Words, &text, said),
                 Part::Call(name) => {
@@ -205,6 +211,7 @@ impl Choice {
         self.tokens += 1;
         self.thought_tokens += usize::from(self.reader.is_thinking());
         self.shown += piece.text.len();
+        self.spoken.is_cut = piece.finish == Some(Finish::Length);
         self.ending = piece.finish.map(|finish| match (finish, &self.kind) {
             (Finish::Length, _) => Ending::Length,
             (Finish::Stop, Some(Kind::Call { .. })) => Ending::Called,
@@ -214,6 +221,14 @@ impl Choice {
 
     fn add(&mut self, kind: Kind, text: &str, said: &mut Vec<Said>) {
         let begins = self.kind.as_ref() != Some(&kind);
+        match &kind {
+            Kind::Thought => self.spoken.thought += text,
+            Kind::Words => self.spoken.words += text,
+            Kind::Call { name, .. } if begins => {
+                self.spoken.calls.push((name.clone(), text.into()))
+            }
+            Kind::Call { .. } => self.spoken.calls.last_mut().expect("it has begun").1 += text,
+        }
         match said.last_mut().filter(|_| !begins) {
             Some(last) => last.text += text,
             None => {

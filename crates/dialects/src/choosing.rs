@@ -26,12 +26,14 @@ impl Endpoint {
     pub fn read(self, body: &[u8], recall: Recall) -> Result<Request, Problem> {
         let body = literals::replace_half_characters(body);
         let mut fields = Fields::of(&body)?;
-        let request = match self {
+        let digest = fields.digest();
+        let mut request = match self {
             Self::Chat => completions::read_chat(&mut fields),
             Self::Text => completions::read_text(&mut fields),
             Self::Responses => responses::read(&mut fields, recall),
             Self::Messages => messages::read(&mut fields),
         }?;
+        request.manner.digest = digest;
         fields.finish().map(|()| request)
     }
 

@@ -26,6 +26,8 @@ pub(crate) struct Conversation {
     /// What it has thought before that.
     pub prefills_thought: String,
     pub allowed: Allowed,
+    /// How many parts of its tools' results have become notes.
+    pub left_out: usize,
     tools: Vec<Value>,
     variables: Map<String, Value>,
     /// That of all its calls' arguments, which came as text.
@@ -219,6 +221,18 @@ impl Conversation {
             (Some("json_schema"), Value::Object(_)) => Some(schema.clone()),
             _ => Err("its `type` must be `text`, `json_object`, or `json_schema` with a `schema`")?,
         };
+        Ok(())
+    }
+
+    /// Refuses the assistant's last `turns` if no answer can go on from them. A call among them is `unanswered`.
+    pub fn check_prefill(&self, turns: &[Value], unanswered: &str) -> Result<(), Problem> {
+        let refuse = |why| Err(Problem::invalid("messages", why));
+        if turns.iter().any(|it| !it["tool_calls"].is_null()) {
+            return refuse(unanswered);
+        }
+        if self.allowed.schema.is_some() || self.allowed.must_call {
+            return refuse("the last cannot be the assistant's, with a format or a forced call");
+        }
         Ok(())
     }
 

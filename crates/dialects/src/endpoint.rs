@@ -4,7 +4,10 @@ use futures::future::BoxFuture;
 use hearthmesh_host::http::{LazyJson, Problem};
 use serde_json::Value;
 
-use super::answer::{Answer, Stretch};
+use super::{
+    answer::{Answer, Stretch},
+    exchange::Spoken,
+};
 
 /// A call that gives an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +64,11 @@ pub trait Writer: Send {
 
     /// The response to a request that is not streamed, from all of each of its `choices`.
     fn whole(&mut self, answer: &Answer, choices: Vec<Stretch>, about: &Value) -> LazyJson;
+
+    /// What its client is told that each choice has said, once all has been read.
+    fn spoken(&self, answer: &Answer, _streams: bool) -> Vec<Spoken> {
+        answer.choices.iter().map(|it| it.spoken.clone()).collect()
+    }
 
     /// Whether that writes out each token of the prompt.
     fn repeats_prompt(&self) -> bool {

@@ -10,69 +10,7 @@ use hearthmesh_host::http::Problem;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json, value::RawValue};
 
-use super::long_integers::LongIntegers;
-
-/// These say who asks, or how a server might cache, schedule or bill. Any answer that is right
-/// without them is right with them.
-const HINTS: [&str; 27] = [
-    "access_programs",
-    "cache_control",
-    "cache_prompt",
-    "client_metadata",
-    "context_management",
-    "diagnostics",
-    "inference_geo",
-    "keep_alive",
-    "max_tool_calls",
-    "metadata",
-    "num_ctx",
-    "prediction",
-    "prompt_cache_options",
-    "prompt_cache_retention",
-    "request_country",
-    "request_id",
-    "safety_identifier",
-    "server_timeout_minutes",
-    "service_tier",
-    "speed",
-    "storage_routing",
-    "store",
-    "truncation",
-    "user",
-    "user_profile_id",
-    "verbosity",
-    "workspace_id",
-];
-
-/// Parameters of other servers that are not supported, or not in every call, with the values that
-/// do nothing.
-const NEUTRAL: [(&str, &str); 25] = [
-    ("add_generation_prompt", "[true]"),
-    ("background", "[false]"),
-    ("best_of", "[1]"),
-    ("chat_template_kwargs", "[{}]"),
-    ("continue_final_message", "[false]"),
-    ("echo", "[false]"),
-    ("function_call", r#"["none", "auto"]"#),
-    ("functions", "[[]]"),
-    ("include_stop_str_in_output", "[false]"),
-    ("length_penalty", "[1]"),
-    ("mcp_servers", "[[]]"),
-    ("mirostat", "[0]"),
-    ("modalities", r#"[["text"]]"#),
-    ("n", "[1]"),
-    ("reasoning_effort", r#"["none"]"#),
-    ("response_format", r#"[{"type": "text"}]"#),
-    ("skip_special_tokens", "[true]"),
-    ("stop_token_ids", "[[]]"),
-    ("suffix", r#"[""]"#),
-    ("tfs_z", "[1]"),
-    ("tool_choice", r#"["none", "auto"]"#),
-    ("tools", "[[]]"),
-    ("top_logprobs", "[0]"),
-    ("typical_p", "[1]"),
-    ("use_beam_search", "[false]"),
-];
+use super::{exchange, harmless, long_integers::LongIntegers};
 
 /// The parameters that are yet to be read.
 pub(crate) struct Fields<'a> {
@@ -87,6 +25,11 @@ impl<'a> Fields<'a> {
         literals::check_keys(body).map_err(Problem::bad_request)?;
         let unread = serde_json::from_slice(body).map_err(malformed)?;
         Ok(Self { unread, body, long_integers: LongIntegers::default() })
+    }
+
+    /// To be taken before any is read.
+    pub fn digest(&self) -> [u8; 32] {
+        exchange::digest_of_fields(&self.unread)
     }
 
     /// Leaves it unread.
@@ -160,10 +103,9 @@ impl<'a> Fields<'a> {
 
     /// Refuses any that nobody has read, and that would matter.
     pub fn finish(mut self) -> Result<(), Problem> {
-        self.unread.retain(|name, value| !value.is_null() && !HINTS.contains(&name.as_str()));
+        self.unread.retain(|name, value| !value.is_null() && !harmless::is_hint(name));
         for (name, value) in self.unread {
-            let known = NEUTRAL.iter().find(|it| it.0 == name).map_or("[]", |it| it.1);
-            let neutral: Vec<Value> = serde_json::from_str(known).expect("valid JSON");
+            let neutral = harmless::neutral_values(&name);
             let same_number = |it: &Value| it.is_number() && it.as_f64() == value.as_f64();
             if !neutral.iter().any(|it| *it == value || same_number(it)) {
                 let advice = neutral.first().map_or("".into(), |it| format!(", or set it to {it}"));
@@ -208,20 +150,4 @@ pub(crate) fn refuse_unread(
 /// The field of `object` with this `key`, which has to be text.
 pub(crate) fn text_of<'a>(object: &'a Value, key: &str) -> Result<&'a str, String> {
     object[key].as_str().ok_or_else(|| format!("it needs `{key}`, as text"))
-}
-
-/// The text of some `content`: a string, or a list of parts of these `kinds`.
-pub(crate) fn words_of(content: &Value, kinds: &[&str]) -> Result<String, String> {
-    let part = |part| match text_of(part, "type") {
-        Ok(kind) if kinds.contains(&kind) => text_of(part, "text"),
-        Ok(kind) => Err(format!("a part of type `{kind:.64}` is not supported, only text")),
-        Err(_) => Err("each part of its content needs a `type`".into()),
-    };
-    match content {
-        Value::String(text) => Ok(text.clone()),
-        Value::Array(parts) => {
-            Ok(parts.iter().map(part).collect::<Result<Vec<_>, _>>()?.join("\n"))
-        }
-        _ => Err("its `content` must be text, or a list of parts".into()),
-    }
 }

@@ -8,22 +8,28 @@ mod choosing;
 mod completions;
 mod conversation;
 mod endpoint;
+pub mod exchange;
 mod extent;
 mod fields;
 mod form;
 mod given;
+mod harmless;
 mod long_integers;
 mod messages;
 mod model;
+mod parts;
 mod plain;
 pub mod reach;
+mod reasoning;
 mod request;
 mod responses;
+pub mod saved;
 mod session;
 mod shown_schema;
 mod signs;
 #[cfg(test)]
 mod tests;
+pub mod tokens;
 mod wishes;
 
 pub use self::{
@@ -34,7 +40,7 @@ pub use self::{
     form::Form,
     given::Given,
     model::{TextModel, common_start},
-    request::{Assurance, Declared, Fitted, Manner, ONE_PERSON, Request, now_s},
+    request::{Assurance, CHECKED, Declared, Fitted, Manner, ONE_PERSON, Request, now_s},
     responses::{Recall, Shelf},
     session::{Finish, Piece, Settings},
     signs::{History, Listener},

@@ -15,24 +15,28 @@ use crate::{Given, Settings, common_start, reach::digest};
 
 const STOPS_MAX: usize = 16;
 const STOP_BYTES_MAX: usize = 256;
+const STOP_TOKENS_MAX: usize = 64;
 const BIASES_MAX: usize = 1024;
 /// OpenAI's default for `/v1/completions`.
 const TEXT_TOKENS_DEFAULT: usize = 16;
 /// Not the whole context, since room in the volunteers' caches is set aside for all of it.
 const CHAT_TOKENS_DEFAULT: usize = 8_192;
 /// Clients count a prompt to learn by how much it is too long, so one of twice so many is counted.
-const COUNTED_TOKENS_MIN: usize = 1 << 17;
+pub(crate) const COUNTED_TOKENS_MIN: usize = 1 << 17;
 
 /// The key of the caches of requests that name no user and no key.
 const NOBODY: u128 = 0;
 /// That of all requests with a token for one person.
 pub const ONE_PERSON: u128 = 1;
 
+/// After the model's name, this asks for nothing but what has passed a full check.
+pub const CHECKED: &str = ":checked";
+
 /// A request that is well formed, though perhaps not for this model.
 #[derive(Debug)]
 pub struct Request {
     pub(crate) endpoint: Endpoint,
-    /// The model that it names.
+    /// The model that it names, without [`CHECKED`].
     pub model: Option<String>,
     pub(crate) prompts: Prompts,
     /// With the prompt, the sampling, what is allowed and `max_tokens` yet to be filled in.
@@ -60,6 +64,12 @@ pub struct Manner {
     /// a key that all such requests share.
     pub cache_key: u128,
     pub(crate) has_cache_key: bool,
+    /// A hash of its `cache_salt`, which parts caches whatever their key was to be.
+    salt: Option<u128>,
+    /// How many parts of its tools' results the model cannot read, and is shown a note for.
+    pub left_out: usize,
+    /// The [digest](crate::exchange::request_digest) of all that it asks.
+    pub digest: [u8; 32],
     /// Some part of it has a `cache_control`.
     pub asks_to_cache: bool,
     /// Its system prompt and its tools, if it has either of the above. Known once it is fitted.
@@ -93,9 +103,17 @@ pub struct Assurance {
     // Gives JSON that fits from any model. Off, since it changes values without a word: 23 answers of 264.
     // Turn it on where any answer that fits is better than an error. See journal/schemas-and-values.md.
     pub coerce: bool,
+    /// Nothing is handed over until all of it has passed that check.
+    #[serde(skip)]
+    pub must_pass: bool,
 }
 
 impl Assurance {
+    /// Takes only an answer that has passed a full check.
+    pub fn insist(&mut self) {
+        (self.check, self.must_pass) = (true, true);
+    }
+
     /// Whether every hop is to be in class `exact`. A check of any other lets close choices be swayed.
     pub fn is_exact(self) -> bool {
         self.exact.unwrap_or(self.check)
@@ -135,23 +153,33 @@ impl Request {
             min_tokens: fields.take("min_tokens")?.unwrap_or(0),
             ignore_eos: fields.take("ignore_eos")?.unwrap_or(false),
             biases: fields.biases()?,
+            stop_tokens: fields.stop_tokens()?,
             choices: 1,
             ..Settings::default()
         };
         let given_key = fields.take::<String>("prompt_cache_key")?.filter(|it| !it.is_empty());
         let end_user = fields.end_user();
-        let manner = Manner {
+        let salt = fields.take::<String>("cache_salt")?.filter(|it| !it.is_empty());
+        let mut manner = Manner {
             streams: fields.take("stream")?.unwrap_or(false),
             assurance: fields.take("hearthmesh")?.unwrap_or_default(),
             created: now_s(),
             has_cache_key: given_key.is_some(),
             cache_key: given_key.or(end_user).map_or(NOBODY, |it| digest(it.as_bytes())),
+            salt: salt.map(|it| digest(it.as_bytes())),
+            left_out: if let Prompts::Chat(chat) = &prompts { chat.left_out } else { 0 },
+            digest: [0; 32],
             asks_to_cache: false,
             declared: None,
         };
+        let mut model = fields.take::<String>("model")?;
+        if let Some(name) = model.as_ref().and_then(|it| it.strip_suffix(CHECKED)) {
+            manner.assurance.insist();
+            model = Some(name.into());
+        }
         Ok(Self {
             endpoint,
-            model: fields.take("model")?,
+            model,
             prompts,
             settings,
             max_tokens: None,
@@ -163,16 +191,23 @@ impl Request {
     }
 
     /// How many tokens its prompt has, whether or not they fit in the `context`.
-    pub fn count(mut self, text: &Text, context: usize) -> Result<usize, Problem> {
+    pub fn count(self, text: &Text, context: usize) -> Result<usize, Problem> {
+        self.tokens(text, context).map(|it| it.len())
+    }
+
+    /// Those tokens.
+    pub(crate) fn tokens(mut self, text: &Text, context: usize) -> Result<Vec<u32>, Problem> {
         let limit = context.max(COUNTED_TOKENS_MIN);
         if let Prompts::Chat(chat) = &mut self.prompts {
             shown_schema::show(chat);
         }
         let is_chat = matches!(self.prompts, Prompts::Chat(_));
         let (prompts, _) = self.prompts.render(text, Some(self.manner.created), self.endpoint)?;
-        let count =
-            tokenize(text, (prompts, is_chat), self.endpoint, limit)?.iter().map(Vec::len).sum();
-        if count > 2 * limit { Err(too_long(self.endpoint, context, count, 0)) } else { Ok(count) }
+        let tokens = tokenize(text, (prompts, is_chat), self.endpoint, limit)?.concat();
+        match tokens.len() {
+            count if count > 2 * limit => Err(too_long(self.endpoint, context, count, 0)),
+            _ => Ok(tokens),
+        }
     }
 
     /// Fits it to a model with this `context` length.
@@ -189,6 +224,10 @@ impl Request {
             ..
         } = self;
         let is_chat = endpoint != Endpoint::Text;
+        if let Some(salt) = manner.salt {
+            manner.cache_key =
+                digest([manner.cache_key, salt].map(u128::to_le_bytes).as_flattened());
+        }
         if let Some(given) = &mut answer {
             given.choice = wishes.keep_seed_of(given.choice)?;
         }
@@ -234,6 +273,10 @@ impl Request {
         manner.declared = opening.filter(|_| declares).map(|tokens| Declared { tokens, is_urgent });
         history.iter_mut().for_each(|it| it.set_opening(opening.unwrap_or(0)));
         check_ids(text, "logit_bias", settings.biases.iter().map(|it| it.0))?;
+        check_ids(text, "stop_token_ids", settings.stop_tokens.iter().copied())?;
+        if !settings.ignore_eos {
+            settings.stop_tokens.retain(|it| !text.ends().contains(it));
+        }
         check_ids(text, "answer", given.iter().copied())?;
         if is_chat && !settings.ignore_eos {
             settings.stops.extend(text.chat_stops().iter().map(|stop| stop.to_string()));
@@ -323,6 +366,10 @@ fn check_settings(text: &Text, settings: &Settings) -> Result<(), Problem> {
         let param = if settings.ignore_eos { "ignore_eos" } else { "min_tokens" };
         return Err(Problem::invalid(param, "it cannot be used with tools or a schema"));
     }
+    if (schema.is_some() || !tools.is_empty()) && !settings.stop_tokens.is_empty() {
+        let why = "with tools or a schema it may have only the model's own ends; use `stop`";
+        return Err(Problem::invalid("stop_token_ids", why));
+    }
     if schema.is_some() && !tools.is_empty() && !must_call && text.calls().is_bare() {
         let why = "this model writes calls as bare JSON, so it cannot take `tools` as well";
         return Err(Problem::invalid("response_format", why));
@@ -345,6 +392,15 @@ impl Fields<'_> {
             return Err(Problem::invalid("logit_bias", why));
         }
         Ok(biases.into_iter().collect())
+    }
+
+    fn stop_tokens(&mut self) -> Result<Vec<u32>, Problem> {
+        let tokens: Vec<u32> = self.take("stop_token_ids")?.unwrap_or_default();
+        if tokens.len() > STOP_TOKENS_MAX {
+            let why = format_args!("give at most {STOP_TOKENS_MAX}");
+            return Err(Problem::invalid("stop_token_ids", why));
+        }
+        Ok(tokens)
     }
 
     /// A limit on the answer's tokens, however large. As in llama.cpp, -1 is none.
@@ -378,7 +434,11 @@ pub fn now_s() -> u64 {
 }
 
 /// Refuses any of `ids` that is no token.
-fn check_ids(text: &Text, param: &str, mut ids: impl Iterator<Item = u32>) -> Result<(), Problem> {
+pub(crate) fn check_ids(
+    text: &Text,
+    param: &str,
+    mut ids: impl Iterator<Item = u32>,
+) -> Result<(), Problem> {
     let count = text.vocabulary();
     let why = |id| format!("there is no token {id}; ids are below {count}");
     ids.find(|id| *id as usize >= count).map_or(Ok(()), |id| Err(Problem::invalid(param, why(id))))

@@ -22,6 +22,10 @@ pub struct Settings {
     pub ignore_eos: bool,
     /// It ends before the first of these, unless that is in JSON or a call. None is empty.
     pub stops: Vec<String>,
+    /// It ends with the first of these, whose text is not shown.
+    pub stop_tokens: Vec<u32>,
+    /// Its thinking is not shown.
+    pub hides_thought: bool,
     /// Added to these tokens' logits.
     pub biases: Vec<(u32, f32)>,
     /// How many answers its user asked for with this prompt.

@@ -1,6 +1,8 @@
 //! The APIs against each other, with no sessions: an answer's text is given.
 
+mod exchanges;
 mod histories;
+mod other_servers;
 mod published;
 
 use std::sync::{Arc, LazyLock};
@@ -17,7 +19,7 @@ use super::{
     answer::{Answer, Token},
     request::Fitted,
 };
-use crate::{Finish, Piece, Shelf, TextModel};
+use crate::{Finish, Piece, Shelf, TextModel, Writer, exchange::answer_digest};
 
 /// It thinks unless it is told not to, and is shown what it thought before.
 const TEMPLATE: &str = "{% for m in messages %}<|im_start|>{{ m.role }}\n\
@@ -120,17 +122,22 @@ fn write(endpoint: Endpoint, body: &Value, text: &str, finish: Finish) -> (Value
         });
         (Answer::new(MODEL.clone(), &settings, 0), writer, tokens)
     };
-    let about = json!({ "integrity": "audited" });
+    let about = |writer: &dyn Writer, answer: &Answer, streams| {
+        let digest = answer_digest(MODEL.name(), &writer.spoken(answer, streams));
+        json!({ "integrity": "audited", "digest": digest })
+    };
     let (mut answer, mut writer, tokens) = begin();
     let all = answer.read(0, tokens);
-    let whole = writer.whole(&answer, vec![all], &about).into_string();
+    let label = about(&*writer, &answer, false);
+    let whole = writer.whole(&answer, vec![all], &label).into_string();
 
     let ((mut answer, mut writer, tokens), mut events) = (begin(), Vec::new());
     for token in tokens {
         let stretch = answer.read(0, [token]);
         events.extend(writer.go_on(&answer, stretch));
     }
-    events.extend(writer.end(&answer, &about));
+    let label = about(&*writer, &answer, true);
+    events.extend(writer.end(&answer, &label));
     let events = events.iter().flat_map(|it| serde_json::from_str(&it.data));
     (serde_json::from_str(&whole).unwrap(), events.collect())
 }

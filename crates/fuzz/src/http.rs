@@ -56,6 +56,7 @@ fn words() -> Decoder {
         expires_s: Some(5),
         rights,
         is_one_person: true,
+        is_checked: true,
     };
     let token = grant.sign(&SECRET.signer()).expect("the name is plain");
     let pass = Pass::new(invitation(), &SECRET.signer()).to_string();

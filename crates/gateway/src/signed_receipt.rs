@@ -2,6 +2,9 @@
 //!
 //! It is on the receipt's canonical JSON (RFC 8785), less `signature` and the fields that are null. So a receipt
 //! can be stored and written again by any library, and still no field can be added, dropped or changed.
+//!
+//! A response's `proof` ties its receipt to its request, its answer and the model. It is a second signature, on digests
+//! that are written nowhere. So a receipt says nothing of any text, and no gateway has to keep anything for it.
 
 use hearthmesh_protocol::{Identity, Peer, Pool, PublicKey, Signature, digest_of};
 use serde::Deserialize;
@@ -35,28 +38,91 @@ pub enum BadReceipt {
         "no gateway in this pool file signed it; if a key has been replaced since, fetch the pool file again"
     )]
     Stranger,
+    /// The response lacks a proof.
+    #[error("the response has no `hearthmesh.proof`; save it as the gateway gave it")]
+    Unproved,
+    /// A thief may have made the proof, and no other can be had.
+    #[error(
+        "the key that signed the response has been replaced as stolen, so a thief may have made it"
+    )]
+    StolenProof,
+    /// The proof is not on these digests.
+    #[error(
+        "it is not of this request and this response: one of them was changed, or is another's"
+    )]
+    OtherExchange,
+    /// The pool file does not list the proof's model.
+    #[error(
+        "this pool file does not have the response's model; if that has been changed since, fetch the pool file again"
+    )]
+    OtherModel,
+}
+
+/// A request and its answer, by their digests.
+pub struct Exchange<'a> {
+    /// The id of the answer's receipt.
+    pub receipt: &'a str,
+    /// Of all that bears on the answer.
+    pub request: [u8; 32],
+    /// Of its thinking, words and calls.
+    pub answer: [u8; 32],
+}
+
+impl Exchange<'_> {
+    /// A `gateway`'s word that it gave this answer, with that `model`.
+    pub fn prove(&self, model: [u8; 32], gateway: &Identity) -> Value {
+        let signature = spell(gateway.sign(&self.digest(model)));
+        json!({ "model": hex::encode(model), "signed_by": gateway.public_key(), "signature": signature })
+    }
+
+    /// The model, if a gateway of that `pool` gave this `proof` of it.
+    pub fn check(&self, proof: &Value, pool: &Pool) -> Result<[u8; 32], BadReceipt> {
+        let model = proof["model"].as_str().and_then(|it| hex::FromHex::from_hex(it).ok());
+        let model = model.ok_or(BadReceipt::Unproved)?;
+        signer(proof, &self.digest(model), pool).map_err(|why| match why {
+            BadReceipt::Unsigned => BadReceipt::Unproved,
+            BadReceipt::Changed => BadReceipt::OtherExchange,
+            BadReceipt::Stolen => BadReceipt::StolenProof,
+            why => why,
+        })?;
+        let is_known = pool.model == model || pool.former_models.iter().any(|it| it.model == model);
+        is_known.then_some(model).ok_or(BadReceipt::OtherModel)
+    }
+
+    fn digest(&self, model: [u8; 32]) -> [u8; 32] {
+        digest_of("hearthmesh exchange", &(self.receipt, model, self.request, self.answer))
+    }
 }
 
 /// Adds `signed_by`, `signed_ms` and `signature` to a `receipt`, which is a JSON object.
 pub fn sign(mut receipt: Value, gateway: &Identity, now_ms: u64) -> Value {
     receipt["signed_by"] = json!(gateway.public_key());
     receipt["signed_ms"] = json!(now_ms);
-    receipt["signature"] = json!(hex::encode(gateway.sign(&digest(&receipt)).0.as_flattened()));
+    receipt["signature"] = json!(spell(gateway.sign(&digest(&receipt))));
     receipt
 }
 
 /// Whether a gateway of that `pool` said just this.
 pub fn check(receipt: &Value, pool: &Pool) -> Result<Signer, BadReceipt> {
-    let key = PublicKey::deserialize(&receipt["signed_by"]).map_err(|_| BadReceipt::Unsigned)?;
-    let digits = receipt["signature"].as_str().ok_or(BadReceipt::Unsigned)?;
+    signer(receipt, &digest(receipt), pool)
+}
+
+/// Whose `signature` on that `digest` is in a `signed` object.
+fn signer(signed: &Value, digest: &[u8; 32], pool: &Pool) -> Result<Signer, BadReceipt> {
+    let key = PublicKey::deserialize(&signed["signed_by"]).map_err(|_| BadReceipt::Unsigned)?;
+    let digits = signed["signature"].as_str().ok_or(BadReceipt::Unsigned)?;
     let signature = hex::decode(digits).ok().and_then(|it| Signature::from_bytes(&it));
-    signature.and_then(|it| key.verify(&digest(receipt), &it).ok()).ok_or(BadReceipt::Changed)?;
+    signature.and_then(|it| key.verify(digest, &it).ok()).ok_or(BadReceipt::Changed)?;
     match Peer::index_in(&pool.gateways, key) {
         Some(index) => Ok(Signer::Gateway(index)),
         None if pool.is_stolen(key) => Err(BadReceipt::Stolen),
         None if pool.is_retired_gateway(key) => Ok(Signer::Retired),
         None => Err(BadReceipt::Stranger),
     }
+}
+
+fn spell(signature: Signature) -> String {
+    hex::encode(signature.0.as_flattened())
 }
 
 fn digest(receipt: &Value) -> [u8; 32] {

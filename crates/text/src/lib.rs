@@ -12,6 +12,7 @@ mod results;
 mod sampler;
 mod spacing;
 mod subset;
+mod telling;
 mod template;
 mod thinking;
 mod tokenizer;
@@ -110,6 +111,8 @@ pub struct Text {
     veil: Veil,
     thinking_key: &'static str,
     chat_stops: &'static [&'static str],
+    /// Spellings, by names such as `eos_token`.
+    named_tokens: Vec<(String, String)>,
 }
 
 impl Text {
@@ -163,7 +166,10 @@ impl Text {
             .chain(marks.iter().flat_map(|it| [it.open(), it.close()]));
         let are_marks = veil::marks_among(&vocabulary, &Vec::from_iter(sources));
         let veiled = tokens.iter().zip(&are_marks).filter(|it| *it.1).map(|it| it.0.as_str());
+        let ends = [("bos_token", bos), ("eos_token", eos)]
+            .map(|(name, it)| (name.into(), spell(*it).into()));
         let mut text = Self {
+            named_tokens: further_tokens.chain(ends).collect(),
             veil: Veil::new(veiled, marks),
             visibility: visibility.collect(),
             seal: Seal::default(),

@@ -1,15 +1,18 @@
 //! From the body of a chat or a completion to what is asked.
 
 use hearthmesh_host::http::Problem;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use super::{Echo, Form};
+use super::{Echo, Form, StreamOptions};
 use crate::{
     Endpoint, Given,
     conversation::{Choice, Conversation},
-    fields::{Fields, each, refuse_unread, text_of, words_of},
+    fields::{Fields, each, refuse_unread, text_of},
     form,
+    harmless::is_remark,
+    parts::{result_of, words_of},
     plain::Plain,
+    reasoning::Reasoning,
     request::{Prompts, Request},
 };
 
@@ -19,20 +22,14 @@ const CHOICES_MAX: usize = 16;
 const ALL_CHOICES_MAX: usize = 128;
 /// The fields of a message that a template gets as they are.
 const TEXTS: [&str; 3] = ["name", "tool_call_id", "reasoning_content"];
-/// Clients leave these on a message, and they are no part of what was said.
-const REMARKS: [&str; 7] = [
-    "id",
-    "annotations",
-    "parsed",
-    "metadata",
-    "cache_control",
-    "provider_specific_fields",
-    "phase",
-];
+/// With one of these, the answer goes on from the assistant's last message.
+const PREFILLS: [&str; 2] = ["prefix", "partial"];
 
 pub fn read_chat(fields: &mut Fields) -> Result<Request, Problem> {
     let mut chat = Conversation::default();
-    each("messages", &fields.need::<Vec<_>>("messages")?, |it| message(&mut chat, it))?;
+    let mut messages: Vec<Value> = fields.need("messages")?;
+    let goes_on = goes_on(fields, &mut messages)?;
+    each("messages", &messages, |it| message(&mut chat, it))?;
     each("tools", &fields.tools()?, |tool| match text_of(tool, "type")? {
         "function" => chat.offer(tool.clone(), tool["function"]["strict"] == true),
         kind => Err(format!("a tool of type `{kind:.64}` is not supported, only `function`")),
@@ -46,11 +43,71 @@ pub fn read_chat(fields: &mut Fields) -> Result<Request, Problem> {
             .and_then(|()| chat.set_format(&format["type"], &format["json_schema"]["schema"]))
             .map_err(|why| Problem::invalid("response_format", why))?;
     }
-    chat.set_effort(&fields.take("reasoning_effort")?.unwrap_or_default())
-        .map_err(|why| Problem::invalid("reasoning_effort", why))?;
+    structured_outputs(fields, &mut chat)?;
+    let reasoning = Reasoning::read(fields, &mut chat)?;
+    if goes_on {
+        take_prefill(&mut chat)?;
+    }
     let prompts = Prompts::Chat(chat.finish(fields, "messages")?.into());
     let logprobs = chat_logprobs(fields)?;
-    read_rest(Endpoint::Chat, fields, prompts, logprobs, None)
+    let mut request = read_rest(Endpoint::Chat, fields, prompts, logprobs, None)?;
+    request.settings.hides_thought = reasoning.is_hidden;
+    Ok(request)
+}
+
+/// Whether the answer is to go on from the last of the `messages`. Unless it is asked to, the assistant has another
+/// turn, as at OpenAI.
+fn goes_on(fields: &mut Fields, messages: &mut [Value]) -> Result<bool, Problem> {
+    let mut goes_on = fields.take("continue_final_message")?.unwrap_or(false);
+    if let Some(Value::Object(last)) = messages.last_mut() {
+        for key in PREFILLS {
+            goes_on |= last.get(key).is_some_and(|it| *it == true) && last.remove(key).is_some();
+        }
+    }
+    if goes_on && fields.take("add_generation_prompt")? == Some(true) {
+        let why = "it cannot be true if the answer goes on from the last message";
+        return Err(Problem::invalid("add_generation_prompt", why));
+    }
+    Ok(goes_on)
+}
+
+fn take_prefill(chat: &mut Conversation) -> Result<(), Problem> {
+    let Some(last) = chat.messages.pop_if(|it| it["role"] == "assistant") else {
+        let why = "an answer can go on only from a last message that is the assistant's";
+        return Err(Problem::invalid("messages", why));
+    };
+    let why = "an answer cannot go on from a message that has `tool_calls`";
+    chat.check_prefill(std::slice::from_ref(&last), why)?;
+    let text = |key: &str| last[key].as_str().unwrap_or_default().to_owned();
+    (chat.prefill, chat.prefills_thought) = (text("content"), text("reasoning_content"));
+    if !chat.prefill.is_empty() || !chat.prefills_thought.is_empty() {
+        chat.set_thinking(!chat.prefills_thought.is_empty());
+    }
+    Ok(())
+}
+
+/// vLLM's ways to ask for JSON.
+fn structured_outputs(fields: &mut Fields, chat: &mut Conversation) -> Result<(), Problem> {
+    let param = "structured_outputs";
+    let mut asked = Value::Object(fields.take(param)?.unwrap_or_default());
+    let refuse = |why: String| Problem::invalid(param, why);
+    // The others say where a mask may put blanks, or what does the masking.
+    let harmless = ["disable_any_whitespace", "disable_fallback", "whitespace_pattern"];
+    refuse_unread(&asked, |key, _| {
+        ["json", "json_object"].contains(&key) || harmless.contains(&key)
+    })
+    .map_err(|why| refuse(format!("{why}; give a schema in `json`")))?;
+    let schema = match fields.take("guided_json")?.unwrap_or_else(|| asked["json"].take()) {
+        Value::Null if asked["json_object"] == true => json!({ "type": "object" }),
+        Value::Null => return Ok(()),
+        Value::String(text) => chat.read_arguments(&text).map_err(refuse)?,
+        schema => schema,
+    };
+    if chat.allowed.schema.is_some() {
+        return Err(refuse("it cannot be used with a `response_format`".into()));
+    }
+    chat.set_format(&"json_schema".into(), &schema)
+        .map_err(|_| refuse("its `json` must be a schema, as an object or as JSON text".into()))
 }
 
 pub fn read_text(fields: &mut Fields) -> Result<Request, Problem> {
@@ -102,9 +159,14 @@ fn read_rest(
     logprobs: Option<usize>,
     echo: Option<Echo>,
 ) -> Result<Request, Problem> {
+    let mut usage: StreamOptions = fields.take("stream_options")?.unwrap_or_default();
+    // OpenRouter's name for it.
+    if fields.take::<Value>("usage")?.is_some_and(|it| it["include"] == true) {
+        usage.include_usage = Some(true);
+    }
     let form = Form {
         endpoint,
-        usage: fields.take("stream_options")?.unwrap_or_default(),
+        usage,
         logprobs: logprobs.is_some(),
         token_ids: fields.take("return_token_ids")?.unwrap_or(false),
         echo,
@@ -138,10 +200,11 @@ fn message(chat: &mut Conversation, given: &Value) -> Result<(), String> {
         "role" | "content" => true,
         "tool_calls" => value.is_array() && role == "assistant",
         "reasoning" => value.is_string(),
-        _ => REMARKS.contains(&key) || (TEXTS.contains(&key) && value.is_string()),
+        _ => is_remark(key) || (TEXTS.contains(&key) && value.is_string()),
     })?;
     let content = match &given["content"] {
         Value::Null if role == "assistant" => String::new(),
+        content if role == "tool" => result_of(content, &["text"], &mut chat.left_out)?,
         content => words_of(content, &["text"])?,
     };
     let message = chat.say(role, &content)?;

@@ -12,6 +12,7 @@ use crate::{
     Endpoint,
     answer::{Answer, Ending, Kind, Said, Stretch},
     endpoint::{Event, Writer},
+    exchange::Spoken,
     plain::Plain,
 };
 
@@ -199,6 +200,21 @@ impl Writer for Chunks {
         let mut envelope = self.last_envelope(answer, about);
         envelope["usage"] = self.usage(answer, about);
         with_choices(&envelope, choices)
+    }
+
+    fn spoken(&self, answer: &Answer, _: bool) -> Vec<Spoken> {
+        let each = answer.choices.iter().map(|choice| {
+            let mut spoken = match self.is_only_echo() {
+                true => Spoken { is_cut: true, ..Spoken::default() },
+                false => choice.spoken.clone(),
+            };
+            if let Some(echo) = &self.form.echo {
+                let prompt = spell_out(&answer.model.text, &echo.prompts[choice.prompt_index]);
+                spoken.words.insert_str(0, &prompt);
+            }
+            spoken
+        });
+        each.collect()
     }
 
     fn repeats_prompt(&self) -> bool {

@@ -5,5 +5,5 @@ mod write;
 
 pub(crate) use self::{
     read::read,
-    write::{Blocks, error},
+    write::{Blocks, error, input_of},
 };

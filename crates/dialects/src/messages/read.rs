@@ -8,8 +8,10 @@ use serde_json::{Value, json};
 use crate::{
     Endpoint,
     conversation::{Choice, Conversation},
-    fields::{Fields, each, refuse_unread, text_of, words_of},
+    fields::{Fields, each, refuse_unread, text_of},
     form::Form,
+    harmless::is_remark,
+    parts::{result_of, words_of},
     request::{Prompts, Request},
 };
 
@@ -62,7 +64,7 @@ pub fn read(fields: &mut Fields) -> Result<Request, Problem> {
 }
 
 fn message(chat: &mut Conversation, given: &Value) -> Result<(), String> {
-    refuse_unread(given, |key, _| ["role", "content", "cache_control"].contains(&key))?;
+    refuse_unread(given, |key, _| key == "content" || is_remark(key))?;
     let role = text_of(given, "role")?;
     if !["user", "assistant", "system"].contains(&role) {
         return Err("the supported roles are user, assistant and system".into());
@@ -84,7 +86,8 @@ fn message(chat: &mut Conversation, given: &Value) -> Result<(), String> {
                 chat.add_call(Some(id), name, input.clone());
             }
             ("user", "tool_result") => {
-                chat.add_result(text_of(block, "tool_use_id")?, &result(block)?);
+                let result = result(block, &mut chat.left_out)?;
+                chat.add_result(text_of(block, "tool_use_id")?, &result);
             }
             (_, "text") => words.push(text_of(block, "text")?),
             (_, kind) => {
@@ -102,10 +105,10 @@ fn message(chat: &mut Conversation, given: &Value) -> Result<(), String> {
 }
 
 /// Templates have no place for `is_error`, so the model is told in words.
-fn result(block: &Value) -> Result<String, String> {
+fn result(block: &Value, left_out: &mut usize) -> Result<String, String> {
     let words = match &block["content"] {
         Value::Null => String::new(),
-        content => words_of(content, &["text"])?,
+        content => result_of(content, &["text"], left_out)?,
     };
     Ok(if block["is_error"] == true { format!("Error: {words}") } else { words })
 }
@@ -141,12 +144,7 @@ fn take_prefill(chat: &mut Conversation, messages: &[Value]) -> Result<(), Probl
         return Ok(());
     }
     let refuse = |why| Err(Problem::invalid("messages", why));
-    if turns.iter().any(|it| !it["tool_calls"].is_null()) {
-        return refuse("a `tool_use` must be followed by its `tool_result`");
-    }
-    if chat.allowed.schema.is_some() || chat.allowed.must_call {
-        return refuse("the last cannot be the assistant's, with a format or a forced call");
-    }
+    chat.check_prefill(&turns, "a `tool_use` must be followed by its `tool_result`")?;
     let says_nothing = |it: &Value| it["role"] == "system" && it["content"] == json!([]);
     let parts = messages.rsplit(|it| !is_assistants(it) && !says_nothing(it)).next();
     let mut thoughts = Vec::new();

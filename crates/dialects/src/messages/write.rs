@@ -7,6 +7,7 @@ use crate::{
     Endpoint,
     answer::{Answer, Ending, Kind, Said, Stretch},
     endpoint::{Event, Writer},
+    exchange::{Spoken, fingerprint},
 };
 
 /// Nothing checks it. But some clients take thinking with an empty one for words, and send it back as such.
@@ -94,15 +95,12 @@ impl Writer for Blocks {
 
     fn whole(&mut self, answer: &Answer, choices: Vec<Stretch>, about: &Value) -> LazyJson {
         let mut said = Vec::from_iter(choices.into_iter().flat_map(|it| it.said));
-        let is_no_json = |it: &Said| {
-            matches!(it.kind, Kind::Call { .. })
-                && serde_json::from_str::<&RawValue>(&it.text).is_err()
-        };
+        let is_no_json = |it: &Said| matches!(it.kind, Kind::Call { .. }) && !is_json(&it.text);
         // A call that was cut short has no `input` that could be written, and clients would run it with none.
         said.pop_if(|it| answer.choices[0].ending == Some(Ending::Length) && is_no_json(it));
         // A tool that is not strict gets whatever the model wrote, and an `input` has to be an object.
         for call in said.iter_mut().filter(|it| is_no_json(it)) {
-            call.text = json!({ "INVALID_JSON": call.text }).to_string();
+            call.text = input_of(&call.text).to_string();
         }
         if said.is_empty() {
             said.push(Said::NOTHING);
@@ -122,6 +120,22 @@ impl Writer for Blocks {
         message["hearthmesh"] = about.clone();
         LazyJson::within(&message, "content", LazyJson::list(blocks))
     }
+
+    fn spoken(&self, answer: &Answer, streams: bool) -> Vec<Spoken> {
+        let mut spoken = answer.choices[0].spoken.clone();
+        spoken.calls.pop_if(|(_, text)| !streams && spoken.is_cut && !is_json(text));
+        spoken.calls.iter_mut().for_each(|(_, text)| *text = fingerprint(&input_of(text)));
+        vec![spoken]
+    }
+}
+
+fn is_json(text: &str) -> bool {
+    serde_json::from_str::<&RawValue>(text).is_ok()
+}
+
+/// The `input` of a call whose arguments are this `text`.
+pub fn input_of(text: &str) -> Value {
+    serde_json::from_str(text).unwrap_or_else(|_| json!({ "INVALID_JSON": text }))
 }
 
 /// With no blocks and no end.

@@ -8,7 +8,10 @@ use std::{collections::HashMap, sync::Arc};
 use futures::future::BoxFuture;
 use serde_json::{Map, Value};
 
-pub(crate) use self::{read::read, write::Items};
+pub(crate) use self::{
+    read::{kind_of, read},
+    write::Items,
+};
 
 /// Where a user's responses are kept.
 pub trait Shelf: Send + 'static {

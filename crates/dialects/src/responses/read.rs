@@ -10,8 +10,10 @@ use crate::{
     BODY_BYTES, Endpoint,
     conversation::{Choice, Conversation, full_name},
     extent::Extent,
-    fields::{Fields, each, refuse_unread, text_of, words_of},
+    fields::{Fields, each, refuse_unread, text_of},
     form,
+    parts::{result_of, words_of},
+    reasoning::Reasoning,
     request::{Prompts, Request},
 };
 
@@ -39,8 +41,7 @@ pub fn read(fields: &mut Fields, recall: Recall) -> Result<Request, Problem> {
 
     let text = Value::Object(fields.take("text")?.unwrap_or_default());
     set_format(&mut chat, &text).map_err(|why| Problem::invalid("text", why))?;
-    let reasoning = Value::Object(fields.take("reasoning")?.unwrap_or_default());
-    chat.set_effort(&reasoning["effort"]).map_err(|why| Problem::invalid("reasoning", why))?;
+    let reasoning = Reasoning::read(fields, &mut chat)?;
     // All the others are parts of items that no answer here has.
     let included: Vec<String> = fields.take("include")?.unwrap_or_default();
     if included.iter().any(|it| it.ends_with("logprobs")) {
@@ -54,11 +55,12 @@ pub fn read(fields: &mut Fields, recall: Recall) -> Result<Request, Problem> {
         repeated,
         metadata: fields.take("metadata")?.unwrap_or_default(),
         input: stores.then(|| Value::from(items).to_string()),
-        summarises: reasoning["summary"].as_str().is_some_and(|it| it != "none"),
+        summarises: reasoning.summarises,
         namespaces,
     });
     let prompts = Prompts::Chat(chat.finish(fields, "input")?.into());
     let mut request = Request::new(Endpoint::Responses, fields, prompts, form)?;
+    request.settings.hides_thought = reasoning.is_hidden;
     request.max_tokens = fields.max_tokens("max_output_tokens")?;
     Ok(request)
 }
@@ -137,7 +139,7 @@ fn read_input(
 }
 
 /// A message or a reference need not say what it is.
-fn kind_of(item: &Value) -> &str {
+pub fn kind_of(item: &Value) -> &str {
     let is_reference = item["role"].is_null() && item["id"].is_string();
     item["type"].as_str().unwrap_or(if is_reference { "item_reference" } else { "message" })
 }
@@ -166,7 +168,8 @@ fn item(chat: &mut Conversation, item: &Value) -> Result<(), String> {
             chat.add_call(Some(id), &full_name(&item["namespace"], name), arguments);
         }
         "function_call_output" => {
-            chat.add_result(text_of(item, "call_id")?, &words_of(&item["output"], &TEXT_PARTS)?);
+            let result = result_of(&item["output"], &TEXT_PARTS, &mut chat.left_out)?;
+            chat.add_result(text_of(item, "call_id")?, &result);
         }
         kind => return Err(format!("an item of type `{kind:.64}` is not supported")),
     }

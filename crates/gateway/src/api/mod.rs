@@ -20,11 +20,13 @@ mod limits;
 mod look_up;
 mod metrics;
 mod offers;
+mod one_by_one;
 mod operators;
 mod peers;
 mod places;
 mod pool;
 mod receipts;
+mod receipts_in_bulk;
 mod relays;
 mod shown;
 mod state;
@@ -70,6 +72,7 @@ pub(super) fn router(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Ro
     Router::new()
         .merge(inference::routes().route_layer(admit.clone()))
         .merge(receipts::routes())
+        .merge(receipts_in_bulk::routes())
         .merge(pool::routes())
         .merge(operators::routes())
         .with_state(api.clone())

@@ -11,10 +11,14 @@ use axum::{
     routing::{get, put},
 };
 use bytes::Bytes;
-use hearthmesh_host::http::{Path, Problem, operator_only, take_edition};
+use hearthmesh_host::{
+    http::{Path, Problem, operator_only, take_edition},
+    operator::Rights,
+};
 use hearthmesh_protocol::Name;
 
 use super::{
+    admission::Meter,
     state::{Api, Shared},
     usage::Report,
     verdicts::relay,
@@ -48,10 +52,15 @@ async fn publish(api: Shared, body: Body) -> Result<(), Problem> {
     take_edition(&api.node.keyring, body).await.map(drop)
 }
 
+/// Any other token reads only its own user's.
 async fn usage(api: Shared, headers: HeaderMap) -> Result<Json<Report>, Problem> {
-    operator_only(api.caller(&headers)?)?;
+    let grant = api.caller(&headers)?;
+    let only = (grant.rights != Rights::Operator).then(|| grant.user_id());
+    if let Some(user) = only {
+        api.admission.pace(Meter::Lookups, user, grant.requests_per_s)?;
+    }
     api.admission.usage.loaded().await;
-    Ok(Json(api.admission.usage.report()))
+    Ok(Json(api.admission.usage.report(only)))
 }
 
 async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {

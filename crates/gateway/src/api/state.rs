@@ -129,8 +129,24 @@ impl Api {
 
     /// Takes in a user's request for an answer, and gives its body, inflated if it was compressed.
     pub async fn receive(&self, request: Request, limit: usize) -> Result<(Slot, Bytes), Problem> {
+        self.receive_light(request, limit, 1).await
+    }
+
+    /// The same for a call of which so `many` count as one towards its token's rate.
+    pub async fn receive_light(
+        &self,
+        request: Request,
+        limit: usize,
+        many: u32,
+    ) -> Result<(Slot, Bytes), Problem> {
         let (head, body) = request.into_parts();
-        let grant = self.caller(&head.headers)?;
+        let mut grant = self.caller(&head.headers)?;
+        grant.requests_per_s = grant.requests_per_s.saturating_mul(many);
+        if grant.is_checked && self.node.model.language().is_none() {
+            let why =
+                "this token takes only checked answers, which only a language model's pool gives";
+            return Err(Problem::new(StatusCode::FORBIDDEN, why));
+        }
         let slot = match head.extensions.get() {
             Some(Excess) => Err(SessionError::Overloaded.into()),
             None => self.admission.open(&grant),

@@ -137,8 +137,9 @@ impl Completion {
         let mut steering =
             Steering { prompt, answer, biases: biases.clone(), ..Steering::default() };
         steering.biases.extend(text.suppressed().iter().map(|it| (*it, f32::NEG_INFINITY)));
-        if self.tokens.len() < min_tokens && !ignore_eos {
-            steering.biases.extend(text.ends().iter().map(|end| (*end, f32::NEG_INFINITY)));
+        if self.tokens.len() < min_tokens {
+            let ends = text.ends().iter().filter(|_| !ignore_eos).chain(&self.settings.stop_tokens);
+            steering.biases.extend(ends.map(|end| (*end, f32::NEG_INFINITY)));
         }
         steering
     }
@@ -210,7 +211,8 @@ impl Completion {
         let has_failed = step.as_ref().is_some_and(|it| it.failure.is_some());
         let shaped = step.map(|it| it.text);
         let (mut decoder, mut shown, stopped) = self.decode(pick.token, shaped.as_deref());
-        let is_an_end = !ignore_eos && text.ends().contains(&pick.token);
+        let is_an_end = !ignore_eos && text.ends().contains(&pick.token)
+            || self.settings.stop_tokens.contains(&pick.token);
         let mut finish = if stopped || is_an_end || has_failed {
             Some(Finish::Stop)
         } else {
@@ -238,7 +240,9 @@ impl Completion {
     fn decode(&self, token: u32, shaped: Option<&[u8]>) -> (Decoder, String, bool) {
         let Settings { min_tokens, ref stops, .. } = *self.settings;
         let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
-        let bytes = shaped.unwrap_or(self.shared.model.text.shown(token));
+        let is_shown = !self.settings.stop_tokens.contains(&token);
+        let bytes =
+            shaped.unwrap_or(if is_shown { self.shared.model.text.shown(token) } else { &[] });
         let (shown, stopped) = match self.picked() < min_tokens {
             true => (decoder.push_without_stopping(bytes, stops), false),
             false => decoder.push(bytes, stops),

@@ -32,6 +32,11 @@ pub struct Args {
     // an agent that has a new key for each session. See journal/shared-tokens.md.
     #[arg(long)]
     one_person: bool,
+    /// Give it only answers that have passed a full check, as if it named the model `hearthmesh:checked`
+    // Keeps every altered token from its user. Off, since trusted machines then do all the work again, and nothing
+    // streams until they have. Turn it on for a program that shows no labels. See journal/checked-by-name.md.
+    #[arg(long, conflicts_with = "metrics")]
+    check: bool,
     /// Let it see open cases, metrics, usage, evidence and backups
     // Off, since evidence can show users' conversations, and open cases would warn a cheater. Turn
     // it on only for the operator's own tools. There is no gain to measure, and no journal entry;
@@ -71,6 +76,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         expires_s,
         rights,
         is_one_person: args.one_person,
+        is_checked: args.check,
     };
     let token = grant.sign(&issuer.key)?;
     issuer.note(

@@ -1,4 +1,4 @@
-//! Bearer tokens: `hm1.<rights>[_one][-<expiry>].<user>.<serial>.<limits>.<signature>`. The rights are `user`,
+//! Bearer tokens: `hm1.<rights>[_one][-<expiry>].<user>.<serial>.<limits>[_check].<signature>`. The rights are `user`,
 //! `operator` or `metrics`, and the limits are `<requests a second>[-<tokens a minute>[-<budget>]]`.
 //!
 //! A token carries all that a gateway needs, under the issuer's signature, so gateways keep no list
@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 const CONTEXT: &str = "hearthmesh token";
 const ONE_PERSON: &str = "_one";
+/// It follows the limits, where a gateway that does not know it refuses the token, and cannot pass over it.
+const CHECK: &str = "_check";
 const USER_BYTES_MAX: usize = 64;
 
 /// What the holder of a token may do.
@@ -42,6 +44,8 @@ pub struct Grant<'a> {
     pub rights: Rights,
     /// Nobody else uses it, so all its requests may reuse each other's caches.
     pub is_one_person: bool,
+    /// It gets only answers that have passed a full check, whatever its requests say.
+    pub is_checked: bool,
 }
 
 /// A user's name, in fixed size.
@@ -87,6 +91,7 @@ impl<'a> Grant<'a> {
             expires_s: None,
             rights: Rights::User,
             is_one_person: false,
+            is_checked: false,
         }
     }
 
@@ -115,10 +120,11 @@ impl<'a> Grant<'a> {
             Rights::Metrics => "metrics",
         };
         let one = if self.is_one_person { ONE_PERSON } else { "" };
+        let check = if self.is_checked { CHECK } else { "" };
         let [until, budget] =
             [expires_s, budget].map(|it| it.map(|it| format!("-{it}")).unwrap_or_default());
         let claims = format!(
-            "hm1.{rights}{one}{until}.{user}.{serial}.{requests_per_s}-{tokens_per_min}{budget}"
+            "hm1.{rights}{one}{until}.{user}.{serial}.{requests_per_s}-{tokens_per_min}{budget}{check}"
         );
         let Signature(halves) = issuer.sign(&digest_of(CONTEXT, &claims));
         Ok(format!("{claims}.{}", BASE64_URL_SAFE_NO_PAD.encode(halves.as_flattened())))
@@ -141,7 +147,7 @@ impl<'a> Grant<'a> {
             let (rights, rest) = claims.strip_prefix("hm1.")?.split_once('.')?;
             let (rights, expires_s) = split_off(rights);
             let (rest, limits) = rest.rsplit_once('.')?;
-            let (requests_per_s, later) = split_off(limits);
+            let (requests_per_s, later) = split_off(limits.trim_end_matches(CHECK));
             let (tokens_per_min, budget) = split_off(later.unwrap_or("0"));
             let (user, serial) = rest.rsplit_once('.')?;
             Some(Grant {
@@ -152,6 +158,7 @@ impl<'a> Grant<'a> {
                 budget: budget.map(str::parse).transpose().ok()?,
                 expires_s: expires_s.map(str::parse).transpose().ok()?,
                 is_one_person: rights.ends_with(ONE_PERSON),
+                is_checked: limits.ends_with(CHECK),
                 rights: match rights.trim_end_matches(ONE_PERSON) {
                     "operator" => Rights::Operator,
                     "metrics" => Rights::Metrics,
@@ -181,6 +188,7 @@ mod tests {
         expires_s: Some(1_234),
         rights: Rights::User,
         is_one_person: false,
+        is_checked: false,
     };
 
     #[test]
@@ -203,6 +211,9 @@ mod tests {
         assert_eq!(Grant::check(&token, key), Ok(ADA));
         let alone = Grant { rights: Rights::Operator, is_one_person: true, ..ADA };
         assert_eq!(Grant::check(&alone.sign(&issuer).unwrap(), key), Ok(alone));
+        let checked = Grant { is_checked: true, ..ADA }.sign(&issuer).unwrap();
+        assert_eq!(Grant::check(&checked, key), Ok(Grant { is_checked: true, ..ADA }));
+        assert_eq!(Grant::check(&checked.replacen(CHECK, "", 1), key), Err(BadToken::Foreign));
         for (from, to) in [
             (".user-", ".operator-"),
             (".user-", ".user_one-"),

@@ -1,6 +1,6 @@
 //! An answer that is held back until it has been checked.
 //!
-//! An agent runs a call as soon as it has one, and reads no label. All of such an answer is held, and not
+//! Most programs read no label, and an agent runs a call as soon as it has one. All of an answer is held, and not
 //! only its calls: words that have left cannot be made again, and their tokens would spell a call's start.
 //!
 //! Invariants:

@@ -52,9 +52,11 @@ impl Service {
         request: Request,
     ) -> Result<Response, Problem> {
         let Arrival(arrival) = *request.extensions().get().expect("the router notes it");
+        let is_checked = self.api.caller(request.headers())?.is_checked;
         let (slot, body) = self.receive(request).await?;
         let streams = Streams::of(body.clone());
-        let mut beginning = Box::pin(self.clone().begin(endpoint, (slot, body), streams.clone()));
+        let beginning = self.clone().begin(endpoint, (slot, body), streams.clone(), is_checked);
+        let mut beginning = Box::pin(beginning);
         let (running, first) = match timeout_at(arrival + HEAD_WAIT_MAX, &mut beginning).await {
             Ok(begun) => begun?,
             Err(_) if streams.is_so().await => return Ok(self.stream_late(endpoint, beginning)),
@@ -72,13 +74,17 @@ impl Service {
         endpoint: Endpoint,
         received: (Slot, Bytes),
         streams: Streams,
+        is_checked: bool,
     ) -> Result<Begun, Problem> {
         let prepare = async move |this: Self, slot, turn, body| {
             let purpose = (endpoint, Purpose::Answer(streams));
             let prepared = this.prepare(purpose, (&slot, &turn), body).await?;
             Ok((slot, prepared))
         };
-        let (slot, prepared) = self.in_turn(received, prepare).await?;
+        let (slot, mut prepared) = self.in_turn(received, prepare).await?;
+        if is_checked {
+            prepared.fitted.manner.assurance.insist();
+        }
         let mut running = Running::start(self, slot.into(), prepared);
         match running.next().await {
             Some(Update::Token(first)) => Ok((running, first)),

@@ -9,13 +9,13 @@
 //! - Every token of a prompt or an answer is paid for, however the request ends.
 
 mod checked;
-mod comparers;
 mod delivery;
 mod earlier_responses;
 mod further_routes;
 mod prepare;
 mod running;
 mod streams;
+mod tokenizing;
 
 use std::{sync::Arc, time::Instant};
 
@@ -26,18 +26,16 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{any, delete, get, post},
 };
-use hearthmesh_dialects::{BODY_BYTES, Endpoint, TextModel, now_s};
+use hearthmesh_dialects::{BODY_BYTES, CHECKED, Endpoint, TextModel, now_s};
 use hearthmesh_host::http::{Path, Problem};
 use serde_json::{Value, json};
 
 pub(super) use self::delivery::note_arrival;
-use self::{
-    comparers::Comparers,
-    prepare::{CHECK_PRICE, Prepared, Purpose, finish, in_tokens},
-};
+use self::prepare::{CHECK_PRICE, Prepared, Purpose, finish, in_tokens};
 use super::{
     admission::{Slot, Turn},
     kept_responses::Store,
+    one_by_one::OneByOne,
     state::{Api, MODEL},
 };
 use crate::{
@@ -69,7 +67,7 @@ struct Service {
     api: Arc<Api>,
     completions: Arc<Completions>,
     store: Arc<Store>,
-    comparers: Arc<Comparers>,
+    comparers: Arc<OneByOne>,
     strands: Strands,
     started_s: u64,
 }
@@ -81,10 +79,10 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
     let Some(completions) = completions else {
         let why = "this pool serves no language model: POST /v2/models/hearthmesh/infer";
         let paths = ANSWERS.into_iter().chain(COMPARISONS).chain(COUNTS).map(|(path, _)| path);
-        let paths = paths.chain([MODELS, ONE_MODEL]);
+        let paths = paths.chain([MODELS, ONE_MODEL]).chain(tokenizing::PATHS);
         return paths.fold(Router::new(), |routes, path| routes.route(path, absent(why)));
     };
-    let mut routes = Router::new();
+    let mut routes = tokenizing::routes();
     for (path, endpoint) in ANSWERS {
         let answer = async move |this: State<Service>, request| {
             let response = this.answer(endpoint, request).await;
@@ -105,8 +103,9 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         routes = routes.route(path, post(count));
     }
     let list = async |this: State<Service>, headers: HeaderMap| {
-        let listed = |model| Json(json!({ "object": "list", "data": [model], "has_more": false }));
-        reply(MODELS, this.describe(&headers, MODEL).map(listed))
+        let listed = |all: Value| Json(json!({ "object": "list", "data": all, "has_more": false }));
+        let all = this.names().into_iter().map(|name| this.describe(&headers, &name));
+        reply(MODELS, all.collect::<Result<_, _>>().map(listed))
     };
     let one = async |this: State<Service>, Path(id): Path<String>, headers: HeaderMap| {
         reply(MODELS, this.describe(&headers, &id).map(Json))
@@ -140,7 +139,10 @@ pub(super) fn refuse(path: &str, problem: Problem) -> Response {
     let mut paths = ANSWERS.into_iter().chain(COMPARISONS);
     match paths.find(|(start, _)| path.starts_with(start)) {
         Some((_, endpoint)) => endpoint.refuse(problem),
-        None if path.starts_with(MODELS) || path == "/v1/embeddings" => {
+        None if path.starts_with(MODELS)
+            || path == "/v1/embeddings"
+            || tokenizing::PATHS.contains(&path) =>
+        {
             Endpoint::Chat.refuse(problem)
         }
         None => problem.into_response(),
@@ -152,19 +154,27 @@ fn reply(path: &str, outcome: Result<impl IntoResponse, Problem>) -> Response {
 }
 
 impl Service {
+    /// One for each way in which its model can be asked.
+    fn names(&self) -> Vec<String> {
+        let checked = self.api.node.pool.verification.then(|| format!("{MODEL}{CHECKED}"));
+        [self.completions.model.name().into()].into_iter().chain(checked).collect()
+    }
+
     /// With the fields of both OpenAI's API and Anthropic's.
     fn describe(&self, headers: &HeaderMap, id: &str) -> Result<Value, Problem> {
         let Completions { model, context, .. } = &*self.completions;
         self.api.caller(headers)?;
-        check_model(model, id)?;
+        let plain = id.strip_suffix(CHECKED);
+        check_model(model, plain.unwrap_or(id))?;
+        let name = if plain.is_some() { id } else { model.name() };
         Ok(json!({
-            "id": model.name(),
+            "id": name,
             "object": "model",
             "created": self.started_s,
             "owned_by": MODEL,
             "max_model_len": context,
             "type": "model",
-            "display_name": model.name(),
+            "display_name": name,
             "max_input_tokens": context,
         }))
     }
@@ -207,8 +217,11 @@ impl Service {
             let Prepared { fitted, mut rows, mut grammars, prepaid, .. } =
                 this.prepare((endpoint, Purpose::Comparison), (&slot, &turn), body).await?;
             drop(turn);
-            let _place =
-                this.comparers.enter(slot.user).await.inspect_err(|_| slot.settle(prepaid, 0))?;
+            let _place = this
+                .comparers
+                .enter(slot.user, "comparisons")
+                .await
+                .inspect_err(|_| slot.settle(prepaid, 0))?;
             let (mut given, rows) = (fitted.answer.expect("it was required"), rows.remove(0));
             given.exact.get_or_insert(this.api.node.pool.exact);
             let count = rows.rows();

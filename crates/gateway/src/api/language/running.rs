@@ -4,7 +4,8 @@ use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use futures::FutureExt;
 use hearthmesh_dialects::{
-    Answer, CACHED, Fitted, Listener, Settings, Stretch, Token, Writer, reach::Thread,
+    Answer, Assurance, CACHED, Fitted, Listener, Settings, Stretch, Token, Writer,
+    exchange::answer_digest, reach::Thread,
 };
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_grammar::Grammar;
@@ -26,7 +27,11 @@ use crate::{
     },
     language::{Completion, Reader},
     served::{Caller, Prompt, Served},
+    signed_receipt::Exchange,
 };
+
+/// So many tokens of a prompt that volunteers had kept count as one.
+const REUSED_A_TOKEN: usize = 10;
 
 pub(super) struct Running {
     pub answer: Answer,
@@ -36,6 +41,10 @@ pub(super) struct Running {
     pub service: Service,
     /// Nothing leaves until it has been [`checked`].
     awaits_check: bool,
+    /// Nor then, unless it has passed. Otherwise that holds only for calls.
+    must_pass: bool,
+    /// Of its request.
+    digest: [u8; 32],
     /// All of an answer that may be made again, from its sessions' end until it has been read.
     gathered: Option<VecDeque<Update>>,
     /// One for each choice, if its request names nobody.
@@ -66,7 +75,8 @@ impl Running {
         let Fitted { settings, manner, form, history, .. } = fitted;
         let answer = Answer::new(service.completions.model.clone(), &settings, manner.created);
         let sampling = settings[0].sampling;
-        let awaits_check = manner.assurance.check && !settings[0].allowed.tools.is_empty();
+        let Assurance { check, must_pass, .. } = manner.assurance;
+        let awaits_check = must_pass || check && !settings[0].allowed.tools.is_empty();
         let seed = settings[0].seeds.as_deref().map_or(json!(sampling.seed), |it| json!(it));
         let text = &service.completions.model.text;
         let reach = |it: &Settings| history.as_ref().map(|history| history.reach(text, &it.prompt));
@@ -82,7 +92,7 @@ impl Running {
         choices.iter_mut().zip(grammars).for_each(|(it, grammar)| it.grammar = Some(grammar));
         let (api, held, started) = (service.api.clone(), slot.clone(), Instant::now());
         let run = async move {
-            let (exact, check) = (manner.assurance.is_exact(), manner.assurance.check);
+            let exact = manner.assurance.is_exact();
             let caller = Caller {
                 user: held.user,
                 exact,
@@ -110,7 +120,9 @@ impl Running {
             let read = if is_read { prompts.iter().map(|it| it.tokens.len()).sum() } else { 0 };
             let checks = check && served.is_ok() && kept.is_ok() && !was_cancelled;
             let price = if exact { EXACT_PRICE } else { 1 };
-            held.settle(prepaid, price * (read + picked) + grammars_cost);
+            let reused = served.as_ref().map_or(0, |(it, _)| read.min(it.cached_tokens as usize));
+            let charged = read - reused + reused.div_ceil(REUSED_A_TOKEN) + picked;
+            held.settle(prepaid, price * charged + grammars_cost);
             api.tally.prompt_tokens.inc_by(read as u64);
             api.tally.answer_tokens.inc_by(picked as u64);
             // A failed answer's routes are not known here, but each gave a token.
@@ -137,13 +149,17 @@ impl Running {
             if manner.assurance.coerce {
                 more["coerced"] = coerced;
             }
+            if manner.left_out > 0 {
+                more["left_out"] = manner.left_out.into();
+            }
             if checks {
                 more["check"] = match found {
                     Some(found) => found,
                     None => await_check(&api, served.entry.receipt).await,
                 };
                 if more["check"] != failure(CheckError::Unable) {
-                    held.settle(0, CHECK_PRICE * (read + picked));
+                    // Auditors keep what they have computed only in `exact`.
+                    held.settle(0, CHECK_PRICE * if exact { charged } else { read + picked });
                 }
             }
             Ok(Box::new(Made { served, more }))
@@ -160,6 +176,8 @@ impl Running {
             slot,
             service,
             awaits_check,
+            must_pass,
+            digest: manner.digest,
             gathered: None,
             listeners,
             reader,
@@ -208,9 +226,9 @@ impl Running {
             }
         };
         if self.awaits_check {
-            let calls = choices.iter().any(|it| self.answer.calls_in(it));
+            let must_pass = self.must_pass || choices.iter().any(|it| self.answer.calls_in(it));
             end = end.and_then(|made| {
-                checked::vet(&self.service.api, &made.served, &made.more["check"], calls)
+                checked::vet(&self.service.api, &made.served, &made.more["check"], must_pass)
                     .map(|()| made)
             });
         }
@@ -260,6 +278,14 @@ impl Running {
             more.extend(about);
         }
         explain_check(&mut more);
+        let (node, answer) = (&self.service.api.node, &self.answer);
+        let spoken = self.writer.spoken(answer, self.streams);
+        let exchange = Exchange {
+            receipt: &served.entry.id,
+            request: self.digest,
+            answer: answer_digest(answer.model.name(), &spoken),
+        };
+        more["proof"] = exchange.prove(node.pool.model, &node.identity);
         if self.awaits_check {
             // A verdict may have come since.
             checked::vet(&self.service.api, &served, &more["check"], false)?;

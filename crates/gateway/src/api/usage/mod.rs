@@ -12,7 +12,11 @@ mod table;
 
 use std::sync::{Arc, OnceLock};
 
-use hearthmesh_host::{date_ms, http::Problem, operator::Grant};
+use hearthmesh_host::{
+    date_ms,
+    http::Problem,
+    operator::{Grant, UserId},
+};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -53,10 +57,11 @@ impl Usage {
         grant.budget.map(|it| it.saturating_sub(self.state.lock().table.total(id).tokens))
     }
 
-    pub fn report(&self) -> Report {
+    /// Every user's, or `only` one's.
+    pub fn report(&self, only: Option<UserId>) -> Report {
         let complete = self.is_loaded()
             && self.copies.get().is_some_and(|it| it.are_peers_level(0) == Some(true));
-        let totals = self.state.lock().table.totals();
+        let totals = self.state.lock().table.totals(only);
         Report::of(totals, complete)
     }
 

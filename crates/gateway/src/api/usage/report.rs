@@ -1,4 +1,4 @@
-//! Usage as an operator sees it, at `GET /v1/usage`.
+//! Usage as it is shown at `GET /v1/usage`.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::{Count, Token};
 
-/// Every user's usage, over all gateways and all time.
+/// Users' usage, over all gateways and all time.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     /// False if some other gateway has not answered lately, so that its latest charges may be missing.

@@ -124,8 +124,10 @@ impl Table {
         self.accounts.get(&id).map(Account::total).unwrap_or_default()
     }
 
-    pub fn totals(&self) -> Vec<(Token, Count)> {
-        self.accounts.values().map(|it| (it.token.clone(), it.total())).collect()
+    pub fn totals(&self, only: Option<UserId>) -> Vec<(Token, Count)> {
+        let accounts =
+            self.accounts.iter().filter(|((user, _), _)| only.is_none_or(|it| it == *user));
+        accounts.map(|(_, it)| (it.token.clone(), it.total())).collect()
     }
 
     pub fn rows(&self) -> Vec<Row> {
@@ -190,7 +192,7 @@ mod tests {
     fn copies_stop_once_nothing_changes() {
         let [mut first, mut second] = [1, 2].map(Table::new);
         (0..3_000).for_each(|it| _ = first.add(&token(it), tokens(it)));
-        assert_eq!((copy(&first, &mut second), second.totals().len()), (3_000, 3_000));
+        assert_eq!((copy(&first, &mut second), second.totals(None).len()), (3_000, 3_000));
         assert_eq!([copy(&second, &mut first), copy(&first, &mut second)], [0, 0]);
     }
 }

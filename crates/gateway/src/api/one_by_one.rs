@@ -1,4 +1,4 @@
-//! Has each user's comparisons run one at a time, with no hold on that user's other requests.
+//! Has each user's calls of one kind run one at a time, with no hold on that user's other requests.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -11,19 +11,19 @@ use tokio::{
 
 const WAIT_MAX: Duration = Duration::from_secs(25);
 
-/// The users who have a comparison under way.
+/// The users who have such a call under way.
 #[derive(Default)]
-pub(super) struct Comparers(Mutex<HashMap<UserId, Arc<Line<()>>>>);
+pub(super) struct OneByOne(Mutex<HashMap<UserId, Arc<Line<()>>>>);
 
-impl Comparers {
-    /// Waits for the earlier comparisons of this `user`.
-    pub async fn enter(&self, user: UserId) -> Result<OwnedMutexGuard<()>, Problem> {
+impl OneByOne {
+    /// Waits for the earlier `calls` of this `user`.
+    pub async fn enter(&self, user: UserId, calls: &str) -> Result<OwnedMutexGuard<()>, Problem> {
         let line = {
             let mut lines = self.0.lock();
             lines.retain(|_, it| Arc::strong_count(it) > 1);
             lines.entry(user).or_default().clone()
         };
         let first = timeout(WAIT_MAX, line.lock_owned()).await;
-        first.map_err(|_| Problem::unavailable("your earlier comparisons are still under way"))
+        first.map_err(|_| Problem::unavailable(format!("your earlier {calls} are still under way")))
     }
 }

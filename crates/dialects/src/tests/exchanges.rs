@@ -1,0 +1,101 @@
+//! What a gateway signs, against what is read back from a client's files.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+use crate::{exchange::request_digest, saved::Saved};
+
+fn saved(response: &Value) -> Option<(Value, Value)> {
+    let Saved { mut about, digest } = Saved::read(&response.to_string()).ok()?;
+    Some((about["digest"].take(), json!(digest)))
+}
+
+fn holds(response: &Value) -> bool {
+    saved(response).is_some_and(|(signed, read)| signed == read)
+}
+
+#[test]
+fn an_answer_that_is_cut_anywhere_is_read_back_as_it_was_signed() {
+    let odd =
+        "<tool_call>\n{\"name\": \"go\", \"arguments\": {\"a\": [null, 0.1, 1e2]}}\n</tool_call>";
+    let broken = "</think><tool_call>\n{\"name\": \"go\", \"arguments\": {a}}\n</tool_call>";
+    let all = thought_words_and_two_calls() + odd;
+    let cuts = (1..all.len()).map(|end| (&all[..end], Finish::Length));
+    for (text, finish) in cuts.chain([(&*all, Finish::Stop), (broken, Finish::Stop)]) {
+        for (endpoint, body) in conversations() {
+            let (whole, events) = write(endpoint, &body, text, finish);
+            assert!(holds(&whole) && holds(&events.into()), "{endpoint:?} {text:?}");
+        }
+    }
+}
+
+#[test]
+fn so_are_an_echo_a_summary_and_a_call_in_a_namespace() {
+    let tools = json!([{ "type": "namespace", "name": "map", "tools": [{ "type": "function", "name": "go" }] }]);
+    let text = "Hm.</think><tool_call>\n{\"name\": \"map.go\", \"arguments\": {}}\n</tool_call>";
+    for (endpoint, more) in [
+        (Text, json!({ "echo": true })),
+        (Text, json!({ "echo": true, "max_tokens": 0 })),
+        (Responses, json!({ "tools": tools, "reasoning": { "summary": "auto" } })),
+    ] {
+        let (whole, events) = write(endpoint, &greeting(endpoint, more), text, Finish::Stop);
+        assert!(holds(&whole) && holds(&events.into()), "{whole}");
+    }
+}
+
+#[test]
+fn a_word_that_is_changed_in_any_one_place_is_noticed() {
+    for (endpoint, body) in conversations() {
+        let (whole, events) = write(endpoint, &body, &thought_words_and_two_calls(), Finish::Stop);
+        // A stream has its letters one by one. A response also repeats its request's tools.
+        let words = ["Why", "Sure", "Lima", "\"W\"", "\"S\"", "\"L\"", "tiny"];
+        for text in [whole.to_string(), Value::from(events).to_string()] {
+            let places = Vec::from_iter(words.iter().flat_map(|it| text.match_indices(it)));
+            assert!(places.len() >= 5);
+            for (at, _) in places {
+                let changed = format!("{}x{}", &text[..=at], &text[at + 1..]);
+                assert!(!holds(&serde_json::from_str(&changed).unwrap()), "{changed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn no_damaged_file_is_read_with_a_panic() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let junk =
+        [json!(null), json!([]), json!({}), json!(""), json!(-1), json!([[]]), json!("a.delta")];
+    for (endpoint, body) in conversations() {
+        let (whole, events) = write(endpoint, &body, "A</think>B", Finish::Stop);
+        for mut response in [whole, events.into()].into_iter().cycle().take(400) {
+            let mut place = &mut response;
+            while rng.random_ratio(4, 5) {
+                let count = place.as_array().map(Vec::len).or(place.as_object().map(|it| it.len()));
+                let Some(count @ 1..) = count else { break };
+                let at = rng.random_range(0..count);
+                place = match place {
+                    Value::Object(fields) => fields.values_mut().nth(at).unwrap(),
+                    items => &mut items[at],
+                };
+            }
+            *place = junk[rng.random_range(0..junk.len())].clone();
+            assert!(saved(&response).is_none() || response.to_string().contains("hearthmesh"));
+        }
+    }
+}
+
+#[test]
+fn a_request_is_the_same_however_it_is_spelt_and_not_with_any_field_that_counts_changed() {
+    let digest = |text: &str| request_digest(&serde_json::from_str(text).unwrap()).unwrap();
+    let sent = r#"{"messages": [{"role": "user", "content": "é"}], "seed": 9007199254740993, "top_p": 1,
+        "chat_template_kwargs": {"a": {"b": {"c": null}}}}"#;
+    let respelt = r#"{"top_p": 1.0, "seed": 9007199254740993, "stream": true, "user": "ada", "stop": null,
+        "chat_template_kwargs": {"a": {"b": {"c": null}}}, "messages": [{"content": "\u00e9", "name": null, "role": "user"}]}"#;
+    let signed = Chat.read(sent.as_bytes(), &|_| None).unwrap().manner.digest;
+    assert_eq!([digest(sent), digest(respelt)], [signed; 2]);
+    for (from, to) in
+        [("é", "e"), ("user", "system"), ("993", "992"), ("top_p", "min_p"), (r#""c": null"#, "")]
+    {
+        assert_ne!(digest(&sent.replace(from, to)), signed, "{from}");
+    }
+}
