@@ -13,9 +13,14 @@
 //! - Nor does it ask while it has open draws and no auditor, unless it has just heard that no other gateway
 //!   has one. The leader then hands those draws on, however seldom its answers get through.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter::repeat,
+};
 
-use hearthmesh_protocol::{Marks, OpenDraw, Settled, Stamp, VolunteerId, Waiting};
+use hearthmesh_protocol::{
+    Marks, OpenDraw, Settled, Stamp, VolunteerId, Waiting, placed::Machines,
+};
 use rustc_hash::FxHashMap;
 
 use crate::{attempts::Ended, log::Log};
@@ -262,6 +267,14 @@ impl Settlement {
             self.moved_ms = asked.at_ms;
         }
         true
+    }
+
+    /// After each answer: what holds back one of a machine's names holds back all.
+    pub(crate) fn hold_back_machines(&mut self, machines: &Machines) {
+        let others = |(id, below): (&_, &u64)| machines.names(*id).skip(1).zip(repeat(*below));
+        for (id, below) in Vec::from_iter(self.laggards_below.iter().flat_map(others)) {
+            self.laggards_below.insert(id, below.min(self.below(id)));
+        }
     }
 
     /// The attempts before `cut` were given up as unverified, and need no settling.

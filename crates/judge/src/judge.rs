@@ -6,6 +6,8 @@
 //! - A hit that overtakes an earlier batch is still counted among that batch's hops, and what came of a
 //!   silence counts even if it overtakes that.
 //! - Only a hop's own hit is evidence against its volunteer. All else ends in quarantine at most.
+//! - A machine with several stages is one node. Each of its names has all its hops and hits, and a case or a term
+//!   falls on all. Each name serves that out in requests of its own, so it lasts no less in the machine's.
 //! - Orders follow from a volunteer's record, and are given when a batch ends.
 //! - A volunteer has a record from its enrolment until it is flagged or forgotten.
 
@@ -23,7 +25,7 @@ use crate::{
     clock::Clock,
     hits::{Hit, Run},
     places::{self, TURN_HOPS},
-    record::Records,
+    record::{Record, Records},
     watch,
 };
 
@@ -177,26 +179,7 @@ impl Judge {
         of_users.into_iter().for_each(|audit| self.weigh(audit, heard_ms, &mut verdicts));
         sequels.retain(|it| is_sequel(it, batch));
         // After the audits, since one of those may be what it makes up for.
-        for report in batch.reports.iter().chain(&sequels) {
-            if let Report::Shown(volunteer, request) = *report
-                && let Some(record) = self.records.get_mut(volunteer)
-            {
-                record.quarantine.handle_shown(request);
-            }
-            // Up to version 3, silence was proof enough.
-            let is_spoilt = matches!(report, Report::Spoilt(_)) || self.rules() < Rules::V4;
-            if let Some(volunteer) = report.withholder()
-                && let Some(record) = self.records.get_mut(volunteer)
-                && record.quarantine.handle_withheld(is_spoilt)
-            {
-                self.membership.stop(volunteer, self.clock.date_ms);
-            }
-            if let Report::Absent(volunteer) = *report
-                && self.records.get_mut(volunteer).is_some_and(|it| it.quarantine.handle_absent())
-            {
-                self.membership.stop(volunteer, self.clock.date_ms);
-            }
-        }
+        batch.reports.iter().chain(&sequels).for_each(|report| self.weigh_sequel(report));
         self.act_on_signs();
         self.give_places();
         self.publish_stops(&mut verdicts);
@@ -207,6 +190,30 @@ impl Judge {
             self.membership.set_orders(id, Orders { drawn, ..orders });
         });
         verdicts
+    }
+
+    /// Takes what came of a silence, if `report` tells of that.
+    fn weigh_sequel(&mut self, report: &Report) {
+        let (Report::Shown(id, _) | Report::Withheld(id) | Report::Spoilt(id) | Report::Absent(id)) =
+            *report
+        else {
+            return;
+        };
+        // Up to version 3, silence was proof enough.
+        let is_spoilt = matches!(report, Report::Spoilt(_)) || self.rules() < Rules::V4;
+        self.records.update(&self.membership.present_names(id), |id, Record { quarantine, .. }| {
+            let is_stopped = match *report {
+                Report::Shown(_, request) => {
+                    quarantine.handle_shown(request);
+                    false
+                }
+                Report::Absent(_) => quarantine.handle_absent(),
+                _ => quarantine.handle_withheld(is_spoilt),
+            };
+            if is_stopped {
+                self.membership.stop(id, self.clock.date_ms);
+            }
+        });
     }
 
     /// The ledger was restored from a backup, and may have given out more ids than it knows of.
@@ -281,17 +288,19 @@ impl Judge {
         (key, class): (PublicKey, Class),
     ) -> Option<Verdict> {
         let rules = self.rules();
+        if let Enrolled::Newcomer(id) | Enrolled::Readmitted(id, _) = enrolled {
+            self.records.add(id, (key, class), &self.budget, rules);
+            self.records.join_machine(id, self.membership.names(id));
+        }
         match enrolled {
-            Enrolled::Newcomer(id) => self.records.add(id, (key, class), &self.budget, rules),
             Enrolled::Readmitted(id, former) => {
-                self.records.add(id, (key, class), &self.budget, rules);
                 let verdict = self.verdict(VerdictKind::Readmitted, id, Run::default())?;
                 return Some(Verdict { formerly: Some(former), ..verdict });
             }
             Enrolled::Reclassed(id) => {
                 self.records.get_mut(id)?.signs.handle_class(class, &self.budget, rules);
             }
-            Enrolled::Known(_) | Enrolled::Refused => {}
+            Enrolled::Newcomer(_) | Enrolled::Known(_) | Enrolled::Refused => {}
         }
         None
     }
@@ -310,12 +319,17 @@ impl Judge {
         record.hits.count_hops(self.clock.now_ms, hops);
         record.hits.count_requests(hops.ended, ended_after_ms);
         self.hops_begun += hops.begun;
+        for other in self.membership.names(id).skip(1) {
+            let Some(record) = self.records.get_mut(other) else { continue };
+            record.hits.count_hops(self.clock.now_ms, Hops { ended: 0, ..hops });
+        }
     }
 
     /// Only an auditor's word is left, so it blames nobody and holds no answer back.
     fn note_erased(&mut self, id: VolunteerId) {
-        let Some(record) = self.records.get_mut(id) else { return };
-        record.quarantine.look_backs += u32::from(record.hits.handle_erased(self.clock.now_ms));
+        self.records.update(&self.membership.present_names(id), |_, record| {
+            record.quarantine.look_backs += u32::from(record.hits.handle_erased(self.clock.now_ms));
+        });
     }
 
     /// A gateway that starts in an outage does not know the judge's time. But none of its hops was
@@ -358,28 +372,35 @@ impl Judge {
         (counted_ms, hit): (u64, Hit),
     ) -> Option<Verdict> {
         let id = audit.route[stage.position()];
-        let (rules, record) = (self.rules(), self.records.get_mut(id)?);
+        let (rules, names) = (self.rules(), self.membership.present_names(id));
+        let (now_ms, hits) = (self.clock.now_ms, &mut self.records.get_mut(id)?.hits);
         // An echo is no evidence, but the hops after it may be.
-        if record.hits.has_echo(audit) {
-            record.handle_hit(self.clock.now_ms);
+        if hits.has_echo(audit) {
+            self.records.update(&names, |_, record| record.handle_hit(now_ms));
             return None;
         }
-        let hits = &mut record.hits;
-        hits.add(counted_ms, hit).then(|| self.tally.hits += 1)?;
-        let untold = |told, since_ms| match rules {
+        hits.add(counted_ms, hit.clone()).then(|| self.tally.hits += 1)?;
+        // A hit comes with the count of its own name alone, so each name may have its untold hops.
+        let untold = |told: u64, since_ms| match rules {
             Rules::V2 => 0,
             Rules::V3 | Rules::V4 => {
+                let told = told.saturating_mul(names.len() as u64);
                 self.budget.untold_hops(told, self.applied.processes_since(since_ms))
             }
         };
         let Some(proof) = hits.proof(&self.budget, self.budget.for_hits(id), untold) else {
-            record.handle_hit(self.clock.now_ms);
+            self.records.update(&names, |_, record| {
+                if !record.hits.has_echo(audit) {
+                    record.hits.add(counted_ms, hit.clone());
+                }
+                record.handle_hit(now_ms);
+            });
             return None;
         };
         self.membership.flag(id, proof.grounds());
         self.tally.flagged += 1;
         let verdict = self.verdict(VerdictKind::Flagged, id, proof);
-        self.records.take(id);
+        names.into_iter().for_each(|id| drop(self.records.take(id)));
         verdict
     }
 
@@ -394,11 +415,16 @@ impl Judge {
             }
         }
         for stage in silent.iter() {
-            if let Some(record) = self.records.get_mut(audit.route[stage.position()]) {
-                let is_witnessed = audit.findings.is_witnessed(stage)
-                    && !audit.findings.recomputed().contains(stage);
-                record.quarantine.handle_unopened(audit.request, is_witnessed, rules);
-            }
+            let (silent, findings) = (audit.route[stage.position()], &audit.findings);
+            let is_witnessed =
+                findings.is_witnessed(stage) && !findings.recomputed().contains(stage);
+            self.records.update(&self.membership.present_names(silent), |id, record| {
+                record.quarantine.handle_unopened(
+                    audit.request,
+                    is_witnessed && id == silent,
+                    rules,
+                );
+            });
         }
     }
 
@@ -419,8 +445,10 @@ impl Judge {
                 Whose::Only(_) if rules == Rules::V2 => Whose::Nobodys,
                 users => users,
             };
-            self.tally.terms +=
-                u64::from(record.quarantine.send_to_exact(seen_on, self.hops_begun));
+            self.records.update(&self.membership.present_names(id), |_, record| {
+                let is_new = record.quarantine.send_to_exact(seen_on, self.hops_begun);
+                self.tally.terms += u64::from(is_new);
+            });
         }
     }
 
@@ -451,7 +479,12 @@ impl Judge {
     fn verdict(&self, kind: VerdictKind, volunteer: VolunteerId, proof: Run) -> Option<Verdict> {
         let (record, member) = (self.records.get(volunteer)?, self.membership.member(volunteer)?);
         let (name, time_ms) = (member.name, self.clock.date_ms);
+        let signed = |key| proof.hits.iter().any(|hit| hit.row_proof.hop.volunteer == key);
+        let terms = self.membership.terms(volunteer).filter(|_| self.rules() >= Rules::V4);
+        let own = terms.into_iter().flat_map(|it| self.roster().register.bindings_of_machine(it));
+        let others = own.filter(|it| it.key != member.key && signed(it.key));
         let evidence = Evidence {
+            other_stages: others.map(|it| (it.name, it.key)).collect(),
             kind,
             budget: self.budget,
             volunteer,

@@ -69,6 +69,24 @@ impl Records {
         self.open.insert(id);
     }
 
+    /// A new name `id` takes over the hops and hits of its machine, from whichever of its `names` has most.
+    pub fn join_machine(&mut self, id: VolunteerId, names: impl Iterator<Item = VolunteerId>) {
+        let all = names.filter_map(|it| self.get(it)).map(|it| &it.hits);
+        let fullest = all.max_by_key(|it| (it.tries(), it.latest.hops.begun)).cloned();
+        self.get_mut(id).zip(fullest).into_iter().for_each(|(own, hits)| own.hits = hits);
+    }
+
+    /// Changes the records of those `ids` that have one.
+    pub fn update(
+        &mut self,
+        ids: &[VolunteerId],
+        mut change: impl FnMut(VolunteerId, &mut Record),
+    ) {
+        for id in ids {
+            self.get_mut(*id).into_iter().for_each(|record| change(*id, record));
+        }
+    }
+
     pub fn forget(&mut self, id: VolunteerId, rules: Rules) {
         let has_past = |it: &Record| {
             it.hits.tries() > 0

@@ -12,10 +12,13 @@
 //!   and then no two serve one stage, and none is added while any has something on its record.
 //! - A flag or a revocation of one name ends all uses of its machine.
 
+mod machines;
+
 use std::{collections::BTreeSet, str::FromStr};
 
 use hearthmesh_model::STAGES_MAX;
 
+pub use self::machines::Machines;
 use crate::{
     Binding, CELLS_MAX, Cell, Garbled, Invitation, Member, Orders, Register, Revoked, Roster,
     Rules, Serial, Stage, Standing, Terms, VolunteerId, digest_of, message::Refusal,
@@ -188,9 +191,8 @@ impl Register {
 
     /// Those of the machine with these `terms`, by any of its uses. They outlast its members.
     pub fn bindings_of_machine(&self, terms: Terms) -> impl Iterator<Item = &Binding> {
-        let machine = terms.link_use().map(LinkUse::machine);
-        let uses = machine.into_iter().flat_map(|it| self.uses_of(it.link));
-        uses.filter(move |(it, _)| Some(it.machine()) == machine).map(|(_, binding)| binding)
+        let is_on = |machine| move |it: &&Binding| it.terms.machine() == Some(machine);
+        terms.machine().into_iter().flat_map(move |it| self.bound.values().filter(is_on(it)))
     }
 
     /// Whether any of `revoked` puts out the holder of these `terms`: that of any name of its machine, or of a link for
@@ -290,11 +292,11 @@ impl Roster {
 
     /// Whether a machine may serve on these `terms` now, given its other names and its link's flags.
     pub fn admit_use(&self, terms: Terms) -> Result<(), Refusal> {
-        let Some(own) = terms.link_use() else { return Ok(()) };
-        let others = || self.other_names(terms).map(|(_, member)| member);
         if let Some((_, flagged)) = self.names_of_machine(terms).find(|it| self.is_flagged(it.0)) {
             return Err(Refusal::Flagged(flagged.name));
         }
+        let Some(own) = terms.link_use() else { return Ok(()) };
+        let others = || self.other_names(terms).map(|(_, member)| member);
         let flags = self.register.uses_of(own.link).filter(|(_, it)| self.is_flagged(it.member));
         let flagged = match self.register.rules {
             Rules::V2 => flags.count(),

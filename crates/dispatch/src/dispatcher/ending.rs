@@ -47,7 +47,7 @@ impl Dispatcher {
         };
         self.abandon(departure);
         self.durations.handle_session(rows, user);
-        self.volunteers.update(&route, |id, it| {
+        self.volunteers.update_machines(&route, |id, it| {
             it.handle_end(serial, audited, self.settlement.below(id));
         });
         let (ended_ms, ended_after, audits) = (now_ms, self.settlement.latest, Audits::default());

@@ -55,7 +55,7 @@ impl Dispatcher {
         for stage in erased.iter() {
             let id = route[stage.position()];
             let batch = self.outbox.push(now_ms, Report::Erased(id));
-            self.volunteers.update(&[id], |_, it| it.reported_in = batch);
+            self.volunteers.update_machines(&[id], |_, it| it.reported_in = batch);
         }
         let (ran, conclusion) = (attempt.ran(), order.conclude(attempt, findings.as_ref()));
         let next_recheck = findings.as_ref().and_then(|it| order.next_recheck(attempt, it));
@@ -193,7 +193,7 @@ impl Dispatcher {
                 volunteer.pace.handle_late_opening(now_ms, begun[stage.position()]);
             }
             if doubted.contains(stage) {
-                (volunteer.reported_in, volunteer.streak) = (batch, volunteer.streak.min(0));
+                volunteer.streak = volunteer.streak.min(0);
             }
             if hits.contains(stage) && !volunteer.admit_hit(acted_on, batch, &self.config.budget) {
                 let own = findings.hops.iter_mut().filter(|hop| hop.stage == stage);
@@ -205,6 +205,8 @@ impl Dispatcher {
         }
         if !doubted.is_empty() {
             attempt.audits.reported_in = batch;
+            let doubted = Vec::from_iter(doubted.iter().map(|stage| route[stage.position()]));
+            self.volunteers.update_machines(&doubted, |_, it| it.reported_in = batch);
         }
         let (Payload { user, repeat, .. }, cause, is_whole) =
             (payload, order.cause, attempt.is_whole());

@@ -173,6 +173,7 @@ impl Dispatcher {
                 (self.volunteers.share, self.holdings.share) = (settled.share, settled.share);
             }
             self.handle_roster(settled.roster);
+            self.settlement.hold_back_machines(&self.volunteers.machines);
             self.handle_leave(&settled.early_turns);
             self.outbox.handle_everyone_has(settled.everyone_has);
             let is_cut_off = !asked.has_auditor && !self.has_auditor && settled.has_auditor;

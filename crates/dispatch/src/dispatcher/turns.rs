@@ -6,10 +6,10 @@
 //! - Through any other, at most [`ECHOES_MAX`] unsettled turns are handed on before their hops have passed,
 //!   over all gateways. Each has an even share of those, and asks the leader for the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_judge::ECHOES_MAX;
-use hearthmesh_protocol::{EarlyTurn, RequestId, Route, StageSet};
+use hearthmesh_protocol::{EarlyTurn, RequestId, Route, Stage, StageSet};
 use serde::{Deserialize, Serialize};
 
 use super::Dispatcher;
@@ -179,8 +179,9 @@ impl Dispatcher {
         if self.turns.asked.get(&serial).is_none_or(|leave| !leave.is_given) {
             self.turns.asked.remove(&serial);
             let early: Vec<_> = in_doubt.iter().map(|stage| route[stage.position()]).collect();
-            self.volunteers
-                .update(&early, |id, it| it.hand_on_early(serial, self.settlement.below(id)));
+            self.volunteers.update_machines(&early, |id, it| {
+                it.hand_on_early(serial, self.settlement.below(id))
+            });
         }
         self.attempts.get_mut(serial).into_iter().for_each(|it| it.audits.is_handed_on = true);
     }
@@ -197,7 +198,10 @@ impl Dispatcher {
             let is_used = self.attempts.get(serial).is_some_and(|it| it.audits.is_handed_on);
             let counts = !in_doubt.is_empty() && (is_used || now_ms < leave.until_ms);
             if counts {
-                let through = in_doubt.iter().map(|stage| route[stage.position()]).collect();
+                // The leader counts them by machine, each under its first name.
+                let names = |stage: Stage| self.volunteers.machines.names(route[stage.position()]);
+                let through = BTreeSet::from_iter(in_doubt.iter().filter_map(|it| names(it).min()));
+                let through = through.into_iter().collect();
                 listed.push(EarlyTurn { serial, through, has_leave: leave.is_given });
             }
             counts

@@ -31,6 +31,13 @@ impl Layout {
         }
     }
 
+    pub(crate) fn set_followers(&mut self, followers: Followers) {
+        if self.followers != followers {
+            self.followers = followers;
+            self.deal_again();
+        }
+    }
+
     /// A seat has changed hands.
     pub(crate) fn deal_again(&mut self) {
         self.dealt.take();

@@ -9,6 +9,7 @@ mod gathering;
 mod keeping;
 mod long_audits;
 mod look_backs;
+mod machines;
 mod open_draws;
 mod outage;
 mod overtaking;

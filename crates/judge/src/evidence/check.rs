@@ -61,8 +61,9 @@ impl Evidence {
         for (hit, number) in self.proof.hits.iter().zip(1..) {
             let hop = &hit.row_proof.hop;
             let model = model.or_former(hop.model);
-            let accused = (self.key, self.name.stage, model.id(), model.width());
-            if (hop.volunteer, hop.stage, hop.model, hop.width as usize) != accused
+            let mut accused = self.other_stages.iter().copied().chain([(self.name, self.key)]);
+            if !accused.any(|(name, key)| (name.stage, key) == (hop.stage, hop.volunteer))
+                || (hop.model, hop.width as usize) != (model.id(), model.width())
                 || !model.has_class(hop.class)
             {
                 return Err(BadEvidence::OtherHop(number));

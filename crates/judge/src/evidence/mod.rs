@@ -60,6 +60,9 @@ pub struct Evidence {
     pub(crate) history: Vec<f32>,
     /// Empty unless the verdict blames.
     pub(crate) proof: Run,
+    /// The further names of its machine that signed some of those hits. If there are any, they follow the rest in the file.
+    #[serde(skip)]
+    pub(crate) other_stages: Vec<(Name, PublicKey)>,
 }
 
 impl Evidence {
@@ -87,7 +90,10 @@ impl Evidence {
     }
 
     fn sign_behind(&self, head: &[u8], key: &Identity) -> Bytes {
-        let body = encode(self);
+        let body = match &self.other_stages[..] {
+            [] => encode(self),
+            others => encode(&(self, others)),
+        };
         let signed = [head, &(body.len() as u64).to_le_bytes(), &body].concat();
         let Signature([r, s]) = key.sign(&digest(&signed));
         [&signed[..], &r, &s].concat().into()
@@ -116,7 +122,9 @@ impl Evidence {
         };
         let (signed, body, signature, mut rest) = split().ok_or(BadEvidence::NotEvidence)?;
         key.verify(&digest(signed), &signature).map_err(|_| BadEvidence::Unsigned)?;
-        let mut evidence: Self = decode(body).map_err(|_| BadEvidence::NotEvidence)?;
+        let of_machine = |_| decode(body).map(|(it, other_stages)| Self { other_stages, ..it });
+        let mut evidence =
+            decode(body).or_else(of_machine).map_err(|_| BadEvidence::NotEvidence)?;
         let mut hits = evidence.proof.hits.iter_mut();
         let is_whole = rest.is_empty()
             || hits.all(|hit| hit.row_proof.attach(&mut rest).is_some()) && rest.is_empty();

@@ -26,7 +26,7 @@ use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
     Address, Binding, BindingState, Change, Enrolment, Flag, Holder, Identity, Member, Name,
     Notice, Orders, PublicKey, Roster, RosterUpdate, Rules, Serial, Signature, SignedPool,
-    Standing, Terms, VolunteerId, message::Refusal,
+    Standing, Terms, VolunteerId, message::Refusal, placed::Machines,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,8 @@ pub struct Membership {
     /// Those whose machines may have a name that lacks its flag. Empty once the present entry is signed.
     #[serde(skip)]
     to_flag: BTreeSet<VolunteerId>,
+    #[serde(skip)]
+    machines: Machines,
 }
 
 /// What came of an [`Enrolment`].
@@ -120,6 +122,18 @@ impl Membership {
     /// One member, unless it is unknown or forgotten.
     pub fn member(&self, volunteer: VolunteerId) -> Option<&Member> {
         self.roster.members.get(&volunteer)
+    }
+
+    /// All names that the machine of `volunteer` has had, that one first.
+    pub(crate) fn names(&mut self, volunteer: VolunteerId) -> impl Iterator<Item = VolunteerId> {
+        self.machines.follow(&self.roster);
+        self.machines.names(volunteer)
+    }
+
+    /// Those of them on which a case or a term of that one falls.
+    pub(crate) fn present_names(&mut self, volunteer: VolunteerId) -> Vec<VolunteerId> {
+        self.machines.follow(&self.roster);
+        self.machines.present_names(&self.roster, volunteer)
     }
 
     pub(crate) fn is_serving(&self, volunteer: VolunteerId) -> bool {
@@ -200,6 +214,9 @@ impl Membership {
             (member.class, member.address) = (*class, address.clone());
             member.standing = Standing::Serving;
         });
+        if outcome(id) == Enrolled::Reclassed(id) && self.rules() >= Rules::V4 {
+            self.separate_from_own_machine(id);
+        }
         outcome(id)
     }
 
@@ -268,7 +285,7 @@ impl Membership {
     pub fn flag(&mut self, volunteer: VolunteerId, grounds: Grounds) {
         let name = self.member(volunteer).map(|member| member.name);
         self.may_return.extend(name.filter(|_| grounds == Grounds::Drift));
-        self.expel(volunteer, Standing::Flagged);
+        self.present_names(volunteer).into_iter().for_each(|id| self.expel(id, Standing::Flagged));
         self.stand_down_other_names(volunteer);
     }
 
@@ -419,7 +436,7 @@ impl Membership {
     fn forget_one(&mut self) -> Option<VolunteerId> {
         // A machine that could move keeps a marked name on the roster, or waiting would free it.
         while let Some(&(_, id)) = self.gone.front()
-            && self.terms(id).is_some_and(|it| it.link_use().is_some())
+            && self.terms(id).is_some_and(|it| it.is_of_machine())
             && self.member(id).is_some_and(|it| it.orders.is_marked())
         {
             self.gone.pop_front();

@@ -8,7 +8,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hearthmesh_protocol::{Cell, Change, Pipeline, Stage, VolunteerId};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Cell, Change, Pipeline, Rules, Stage, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
@@ -105,10 +106,18 @@ impl Membership {
         self.separate_from_own_machine(volunteer);
     }
 
-    /// Two names of one machine would be both holders of the tensor between them, and lose it together.
-    fn separate_from_own_machine(&mut self, volunteer: VolunteerId) {
+    /// Two names of one machine would be both holders of the tensor between them, and lose it together. That does no
+    /// harm where their routes are audited from tokens.
+    pub(super) fn separate_from_own_machine(&mut self, volunteer: VolunteerId) {
         let Some(terms) = self.terms(volunteer) else { return };
-        let names = self.roster.names_of_machine(terms).filter(|(id, _)| self.is_serving(*id));
+        let is_exact = |id| self.member(id).is_some_and(|it| it.class == Class::Exact);
+        let pool = self.roster.register.pool.as_ref();
+        let may_be_neighbours = self.rules() >= Rules::V4
+            && is_exact(volunteer)
+            && pool.is_some_and(|it| it.exact || !it.manifest.is_empty());
+        let names = self.roster.names_of_machine(terms);
+        let names =
+            names.filter(|(id, _)| self.is_serving(*id) && !(may_be_neighbours && is_exact(*id)));
         for (other, stage) in Vec::from_iter(names.map(|(id, it)| (id, it.name.stage))) {
             if terms.stage.previous() == Some(stage) {
                 self.separate(other, volunteer);

@@ -16,6 +16,7 @@ mod evidence;
 mod hits;
 mod links;
 mod links_in_restores;
+mod machines;
 mod quarantine;
 mod readmission;
 mod replicas;
