@@ -4,7 +4,11 @@ use std::{ffi::c_int, process::ExitCode};
 
 use clap::Parser;
 use hearthmesh::{EXIT_CODES, LogArgs};
-use hearthmesh_lab::{cluster::synced, commands::Command, scripted::line::Place};
+use hearthmesh_lab::{
+    cluster::{launch_if_asked, synced},
+    commands::Command,
+    scripted::line::Place,
+};
 
 /// Starts, attacks and measures Hearthmesh pools. It also has every command of `hearthmesh`.
 #[derive(Parser)]
@@ -19,6 +23,10 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    if let Err(why) = launch_if_asked() {
+        eprintln!("cannot launch the node: {why}");
+        return ExitCode::FAILURE;
+    }
     let Cli { command, logs, place } = Cli::parse();
     hearthmesh::run(logs, || command.run(place))
 }

@@ -29,7 +29,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub use self::process::{Condition, Process, Recipe, Usage};
+pub use self::process::{Condition, Process, Recipe, Usage, launch_if_asked};
 use crate::{
     client::{Client, load::Load},
     clock::{Clock, unix_s},

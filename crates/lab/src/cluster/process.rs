@@ -15,16 +15,35 @@ use std::{
 };
 
 use rustix::process::{
-    Pid, Resource, Rlimit, Signal, getpid, getppid, getrlimit, kill_process, prlimit,
+    Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit,
     set_parent_process_death_signal,
 };
 
 use super::synced::{self, Disk};
 use crate::scripted::control::{self, Cut};
 
+/// As the lab's first argument, it is followed by the owner's process id and a node's command.
+const LAUNCH: &str = "--launch-for";
+
+/// Becomes a node that dies with its owner, if that is what this process was started for.
+pub fn launch_if_asked() -> io::Result<()> {
+    let arguments: Vec<_> = std::env::args_os().collect();
+    let [_, flag, owner, program, rest @ ..] = &arguments[..] else { return Ok(()) };
+    if flag != LAUNCH {
+        return Ok(());
+    }
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    if *owner != *std::os::unix::process::parent_id().to_string() {
+        return Err(io::Error::other("its owner has ended"));
+    }
+    Err(Command::new(program).args(rest).exec())
+}
+
 /// How to start a node.
 #[derive(Clone, Debug)]
 pub struct Recipe {
+    /// The lab's own program, which [launches](launch_if_asked) it.
+    pub lab: PathBuf,
     /// The program and its arguments.
     pub command: Vec<String>,
     /// Its disk.
@@ -184,15 +203,10 @@ impl Recipe {
     fn start(&self, cut: Cut) -> io::Result<Life> {
         let (control, far_end) = UnixStream::pair()?;
         let log = File::options().create(true).append(true).open(&self.log)?;
-        let mut command = Command::new(&self.command[0]);
-        let owner = getpid();
-        let die_with_owner = move || {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            (getppid() == Some(owner)).then_some(()).ok_or(io::ErrorKind::NotFound.into())
-        };
-        // SAFETY: the closure makes two system calls, and takes no lock and no memory.
-        let child = unsafe { command.pre_exec(die_with_owner) }
-            .args(&self.command[1..])
+        // With a `pre_exec` this would be a fork, which holds up all threads while gigabytes are mapped.
+        let child = Command::new(&self.lab)
+            .args([LAUNCH, &std::process::id().to_string()])
+            .args(&self.command)
             .env(control::VARIABLE, serde_json::to_string(&self.may_be_cut.then_some(cut))?)
             .envs(self.may_lose_power.then_some((synced::VARIABLE, &self.data_dir)))
             .stdin(OwnedFd::from(far_end))

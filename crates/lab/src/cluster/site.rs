@@ -316,7 +316,7 @@ impl Site {
             command.extend(["--lab-map".into(), text(&map)?, "--lab-region".into(), region]);
         }
         let log = self.dir.0.join(format!("logs/{stem}.log"));
-        Ok(Recipe { command, data_dir, log, may_be_cut, may_lose_power })
+        Ok(Recipe { lab, command, data_dir, log, may_be_cut, may_lose_power })
     }
 
     fn may_lose_power(&self, node: Node) -> bool {

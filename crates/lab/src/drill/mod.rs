@@ -45,10 +45,13 @@ pub async fn run(cluster: &Cluster, stop: impl Future) -> Result<(Report, Record
         duration_s = duration_s.min(clock.now_s());
         Ok(())
     };
+    // Apart from the faults, which hold this thread while they restart hundreds of nodes.
+    let load = cluster.load.clone();
+    let load = async { tokio::spawn(async move { load.run(supply, clock).await }).await? };
     let traffic = async {
         let mut record = Record::default();
         let (checker, ()) = tokio::select! {
-            ended = async { tokio::try_join!(cluster.load.run(supply, clock), faults) } => ended?,
+            ended = async { tokio::try_join!(load, faults) } => ended?,
             () = room::watch(cluster, clock, &mut record.room) => unreachable!("it never ends"),
         };
         injector.enter(&mut record);

@@ -23,7 +23,7 @@ use crate::{arrivals::Arrival, progress::say};
 
 /// Each step has so many times the users of the last.
 const GROWTH: f64 = 1.5;
-/// The search ends with a step that does under so many times the best work before it.
+/// The search ends with two steps in a row that do under so many times the best work before them.
 const GAIN_MIN: f64 = 1.1;
 /// How long a user who got no answer waits.
 const RETRY: Duration = Duration::from_millis(500);
@@ -45,19 +45,17 @@ pub async fn measure(users: &Users, requests: Vec<Arrival>, streams: f64, form: 
     let crowd = Arc::new(Crowd { users: users.clone(), requests, sent, ended, gaps_s });
     let (mut tasks, mut present) = (JoinSet::new(), Vec::new());
     let (mut size, mut best) = (streams.max(2.0) as usize, (0.0, 0));
-    loop {
+    let mut misses = 0;
+    while misses < 2 {
         let before = present.len();
         for user in before..size {
             let after_s = (user - before) as f64 / (size - before) as f64 * form.step_s / 4.0;
             present.push(tasks.spawn(crowd.clone().keep_asking(user, after_s)));
         }
         let work = crowd.work(size, form.step_s).await;
-        let has_gained = work > GAIN_MIN * best.0;
+        misses = if work > GAIN_MIN * best.0 { 0 } else { misses + 1 };
         if work > best.0 {
             best = (work, size);
-        }
-        if !has_gained {
-            break;
         }
         size = (size as f64 * GROWTH) as usize;
     }
@@ -69,19 +67,21 @@ impl Crowd {
     async fn keep_asking(self: Arc<Self>, user: usize, after_s: f64) {
         sleep(Duration::from_secs_f64(after_s)).await;
         // As if found in mid-answer, or all who start together would end together.
-        let mut part = rand::random::<f64>();
+        let mut part = Some(rand::random::<f64>());
         loop {
             let mut request = self.requests[self.sent.fetch_add(1, Relaxed) % self.requests.len()];
             (request.at_s, request.user) = (self.users.clock.now_s(), user as u32);
-            request.input.output = (request.input.output as f64 * part).max(1.0) as usize;
-            request.input.rows = (request.input.rows as f64 * part).max(1.0) as usize;
+            if let Some(part) = part {
+                let left = (request.input.output as f64 * part).ceil() as usize;
+                (request.input.rows, request.input.output) = (1, left.max(1));
+            }
             let asked = self.users.ask(request).await;
             let is_good = asked.answer().is_some_and(|it| it.audited);
             self.ended[0].fetch_add(asked.times_s.len(), Relaxed);
             self.ended[1].fetch_add(asked.times_s.len() * usize::from(is_good), Relaxed);
             self.gaps_s.lock().extend(asked.times_s.windows(2).map(|it| it[1] - it[0]));
             match asked.end {
-                End::Answered(_) => part = 1.0,
+                End::Answered(_) => part = None,
                 _ => sleep(RETRY).await,
             }
         }

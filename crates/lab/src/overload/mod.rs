@@ -12,6 +12,7 @@ mod users;
 use std::{fs::File, io::BufWriter, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use hearthmesh_engine::Booking;
 use hearthmesh_model::{Class, Model};
 use hearthmesh_text::Text;
 use rayon::prelude::*;
@@ -157,11 +158,12 @@ impl Benchmark {
         };
         let (rows, output) = (mean(|it| it.rows), mean(|it| it.output));
         let tokens = output + if self.setup.limit.counts_prompts() { rows } else { 0.0 };
-        let held_rows = mean(|it| (it.rows + it.output) * it.output) / output;
+        let held_rows =
+            mean(|it| Booking::Paged.cache_rows(it.rows + it.output) * it.output) / output;
         if let Some(most) = self.roofline(held_rows, idle) {
             say(format!("What is short allows at most {most:.0} tokens a second."));
         }
-        let streams = 0.6 * self.setup.scenario.traffic.rate * output * idle.gap_s;
+        let streams = 0.7 * self.setup.scenario.traffic.rate * output * idle.gap_s;
         let best = match best {
             Some(given) => given,
             None => capacity::measure(&self.users(&pool), sample, streams, &self.form).await,

@@ -115,7 +115,9 @@ impl Setup {
             text(&dir),
         ]);
         let (log, data_dir) = (dir.join("up.log"), dir.clone());
-        let recipe = Recipe { command, data_dir, log, may_be_cut: false, may_lose_power: false };
+        let lab = std::env::current_exe()?;
+        let recipe =
+            Recipe { lab, command, data_dir, log, may_be_cut: false, may_lose_power: false };
         let mut up = Process::new(recipe);
         let all = sched_getaffinity(None)?;
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|it| all.is_set(*it)).collect();

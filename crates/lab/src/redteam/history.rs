@@ -42,12 +42,16 @@ const ISSUED_REACH: usize = 64;
 impl<'a> History<'a> {
     /// `hops` are in the order in which they came.
     pub(super) fn new(hops: impl IntoIterator<Item = &'a TappedHop>) -> Self {
-        let (mut history, mut known) = (Self::default(), FxHashSet::default());
+        let mut history = Self::default();
+        let (mut known, mut named) = (FxHashSet::default(), FxHashSet::default());
         for hop in hops {
             history.by_stage.entry(hop.position).or_default().push(hop);
             history.by_stream.entry((hop.gateway, hop.position)).or_default().push(hop);
             if known.insert(hop.request) {
                 history.by_gateway.entry(hop.gateway).or_default().push(hop);
+            }
+            // A prompt that broke off has come further at early stages, which then know it by another input.
+            if named.insert((hop.request, hop.input)) {
                 history.by_input.entry(hop.input).or_default().push(hop);
             }
         }
@@ -93,5 +97,25 @@ impl<'a> Around<'a> {
     /// The one that came `steps` earlier, from 1.
     pub(super) fn back(&self, steps: usize) -> Option<&'a TappedHop> {
         Some(self.before[self.before.len().checked_sub(steps)?])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attempt_may_have_another_input_at_a_stage_that_saw_less_of_its_prompt() {
+        let hop = |at_us, request, position, input| TappedHop {
+            at_us,
+            signed_us: at_us,
+            request,
+            position,
+            input,
+            ..Default::default()
+        };
+        let hops = [hop(1, 1, 0, 16), hop(2, 1, 1, 8), hop(3, 2, 0, 8)];
+        let history = History::new(&hops);
+        assert_eq!(hops.each_ref().map(|it| history.past(it).same_input.len()), [0, 0, 1]);
     }
 }
