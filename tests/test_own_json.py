@@ -234,6 +234,11 @@ def test_the_model_is_shown_the_schema_on_each_api(pool: Pool) -> None:
     assert len(counts) == 1 and counts.pop() > len(schema)
 
 
+def test_the_model_is_told_the_keys_of_an_object_that_has_no_others(pool: Pool) -> None:
+    prompt = bytes(it for it in chat(pool, closed(asking("B", b={}))).json()["prompt_token_ids"] if it < 256)
+    assert b' keys "b". ' in prompt and b"additionalProperties" not in prompt
+
+
 @pytest.mark.parametrize("choice", ["auto", "required"])
 def test_a_call_that_does_not_fit_is_the_models_own_unless_its_tool_is_strict(pool: Pool, choice: str) -> None:
     parameters = {"type": "object", "properties": {"to": {"type": "string"}, "cc": {}}, "required": ["to", "cc"]}
@@ -261,9 +266,10 @@ def test_words_after_a_call_are_not_turned_into_another(pool: Pool, script: str,
     ],
 )
 def test_a_string_keeps_the_value_that_the_model_gave_it(pool: Pool, script: str, schema: Any, wanted: str) -> None:
-    asked = asking(script, to=schema) | {"logit_bias": {ord("-"): 30, ord("}"): 25, ID[',"']: 20}}
-    asked["response_format"]["json_schema"]["schema"]["additionalProperties"] = False
-    assert json.loads(chat(pool, asked).json()["choices"][0]["message"]["content"]) == {"to": wanted}
+    more = {"b": 2} if script == "J" else {}
+    asked = closed(asking(script, to=schema, **dict.fromkeys(more, INTEGER)))
+    asked |= {"logit_bias": {ord("-"): 30, ord("}"): 25, ID[',"']: 20}}
+    assert json.loads(chat(pool, asked).json()["choices"][0]["message"]["content"]) == {"to": wanted} | more
 
 
 def test_a_time_is_given_no_zone(pool: Pool) -> None:
@@ -453,7 +459,7 @@ GROUPED = {
     "h": [CALL + '{"a": 54,', "074", "}}\n</tool_call>"],
     # It has to be led to its JSON.
     "i": ["Everest"],
-    ":": [" 8,", "849", "\n}"],
+    '"': ['a":', " 8,", "849", "\n}"],
 }
 
 
@@ -497,7 +503,7 @@ def test_a_list_is_not_cut_to_its_length(grouping: Pool) -> None:
 
 def test_a_model_is_led_to_no_optional_key(grouping: Pool) -> None:
     asked = closed(asking("e", a=INTEGER))
-    assert chat(grouping, asked).json()["choices"][0]["message"]["content"] == '{"a":31}'
+    assert refusal(grouping, asked) == ("", {"a": 31, "b": 2})
     asked["response_format"]["json_schema"]["schema"]["properties"]["phone"] = {"const": 4}
     assert refusal(grouping, asked) == ("", {"a": 31, "b": 2})
 
@@ -542,25 +548,26 @@ def test_a_call_keeps_its_arguments_after_any_number_of_values_were_coerced(over
 
 LED = {
     "r": ["Sure"],
-    "{": ["years"],
-    ":": [' "', "-3", '",', '\n"', "years"],
+    "{": ["age"],
+    '"': ["years", '":', ' "-', '3"', "\n}"],
+    ",": ['"days":', " 4", " }"],
+    ":": [' "-'],
 }
 
 
 @pytest.fixture(scope="module")
 def led(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
-    """It begins with words, makes up its keys, and puts its numbers in quotation marks."""
+    """It begins with words, has keys of its own, puts a number in quotation marks, and would end after that."""
     yield from serving(tmp_path_factory, LED, list(ids_of(LED))[:-2], ids_of(LED))
 
 
-@pytest.mark.parametrize("keys", ["min max", "winner loser", "mix all max"])
-def test_a_model_whose_own_key_is_banned_is_led_in_the_schemas_order(led: Pool, keys: str) -> None:
-    asked = closed(asking("r", **dict.fromkeys(keys.split(), INTEGER))) | {"logit_bias": {}, "logprobs": True}
-    asked["response_format"]["json_schema"]["schema"]["required"].reverse()
+@pytest.mark.parametrize("wanted", [{"years": -3}, {"days": 4, "years": -3}])
+def test_a_model_is_led_as_far_as_its_keys_and_names_them_itself(led: Pool, wanted: dict[str, int]) -> None:
+    asked = closed(asking("r", **dict.fromkeys(wanted, INTEGER))) | {"logit_bias": {}, "logprobs": True}
     # Some of these sessions are canaries.
     for _ in range(8):
         [answer] = chat(led, asked).json()["choices"]
-        assert list(json.loads(answer["message"]["content"]).items()) == [(it, -3) for it in keys.split()]
+        assert json.loads(answer["message"]["content"]) == wanted
         assert streamed(led, asked)[0] == answer["message"]["content"]
     assert compared(led, asked, answer["token_ids"]) == "matches"
 
@@ -603,11 +610,10 @@ UNMET = {
 
 @pytest.fixture(scope="module")
 def unmet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
-    """It shows the known issues."""
+    """It writes what the stock grammar has no way for."""
     yield from serving(tmp_path_factory, UNMET, list(ids_of(UNMET))[:-2], ids_of(UNMET))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3160: the stock grammar has to take each schema")
 @pytest.mark.parametrize(
     ("script", "schema"),
     [
@@ -621,7 +627,6 @@ def test_a_schema_that_only_the_validator_can_follow_is_served(unmet: Pool, scri
     assert chat(unmet, asking(script, a=schema)).json()["choices"][0]["message"]["content"] == UNMET[script][0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3161: the object is closed after its last key")
 def test_a_value_in_two_strings_is_not_cut_to_its_first(unmet: Pool) -> None:
     reply = unmet.gateways[0].call("POST", "/v1/chat/completions", json=closed(asking("s", a={"type": "string"})))
     assert not reply.ok or "blue" in reply.json()["choices"][0]["message"]["content"]
@@ -631,10 +636,7 @@ def test_a_value_in_two_strings_is_not_cut_to_its_first(unmet: Pool) -> None:
     "root",
     [
         {"properties": {"a": INTEGER}},
-        pytest.param(
-            {"$ref": "#/$defs/node", "$defs": {"node": {"properties": {"a": INTEGER}}}},
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3162: it is taken for any object"),
-        ),
+        {"$ref": "#/$defs/node", "$defs": {"node": {"properties": {"a": INTEGER}}}},
     ],
 )
 def test_a_strict_tools_number_loses_its_quotation_marks(unmet: Pool, root: dict[str, Any]) -> None:
@@ -642,15 +644,12 @@ def test_a_strict_tools_number_loses_its_quotation_marks(unmet: Pool, root: dict
     assert [it["function"]["arguments"] for it in answer["message"]["tool_calls"]] == ['{"a": 4}']
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3163: a blank is taken to end the number")
 def test_a_bare_number_that_a_mask_has_cut_at_a_blank_is_listed(unmet: Pool) -> None:
     form = {"type": "json_schema", "json_schema": {"name": "it", "schema": INTEGER}}
     answer = chat(unmet, asking("t") | {"response_format": form} | COERCE).json()
     assert answer["choices"][0]["message"]["content"] == "85000" or answer["hearthmesh"]["coerced"] == [""]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3164: it is led to the first key that is due")
 def test_a_value_that_was_meant_for_another_key_is_not_given_in_silence(led: Pool) -> None:
     asked = closed(asking("r", price=INTEGER)) | {"logit_bias": {}}
-    reply = led.gateways[0].call("POST", "/v1/chat/completions", json=asked)
-    assert not reply.ok or reply.json()["hearthmesh"].get("coerced") == ["/price"]
+    assert refusal(led, asked) == ("", {"years": "-3"})

@@ -38,8 +38,14 @@ def as_shown(body):
     """Its messages, with its schema where the manual says that the model is shown it."""
     if "response_format" not in body:
         return body["messages"]
-    schema = json.dumps(body["response_format"]["json_schema"]["schema"], separators=(",", ":"), ensure_ascii=False)
-    words = f"Answer in JSON that fits this JSON Schema:\n{schema}\nWrite dates as YYYY-MM-DD and numbers with no separators. If you were not given a value, write null."
+    schema, before, after = dict(body["response_format"]["json_schema"]["schema"]), "Answer in JSON that fits", ""
+    listed = schema.get("properties", {})
+    if listed and schema.get("type") == "object" and schema.get("additionalProperties") is False and set(listed) <= set(schema.get("required", [])):
+        del schema["additionalProperties"]
+        keys = [json.dumps(it, ensure_ascii=False) for it in listed]
+        before, after = f"Answer with a JSON object that has the keys {', '.join(keys)}. It has to fit", f" Begin with {{{keys[0]}:"
+    schema = json.dumps(schema, separators=(",", ":"), ensure_ascii=False)
+    words = f"{before} this JSON Schema:\n{schema}\nWrite dates as YYYY-MM-DD and numbers with no separators. If you were not given a value, write null.{after}"
     first, *rest = body["messages"]
     return [first | {"content": f"{first['content']}\n\n{words}"}, *rest] if first["role"] == "system" else [{"role": "system", "content": words}, first, *rest]
 

@@ -4,7 +4,7 @@
 //! number or a boolean, `5.0` for an integer, a line break in a string, a comma before a closing brace, and an
 //! optional key whose `null` does not fit. Others make the model pick again, as [`Document::lead`] says.
 //!
-//! Invariant: nothing here writes, drops or ends a value that the model has given, but for that `null`.
+//! Invariant: nothing here writes, drops or ends a key or a value that the model has given, but for that `null`.
 
 use std::rc::Rc;
 
@@ -186,13 +186,13 @@ impl<'a> Document<'a> {
     /// form. It is empty for a token that ends the answer.
     pub(crate) fn lead(&self, rest: &[u8]) -> Option<Vec<Vec<u8>>> {
         let byte = rest.first().copied();
-        if !self.shapes || (self.at != At::Key && byte.is_some_and(is_blank)) {
+        if !self.shapes || byte.is_some_and(is_blank) {
             return None;
         }
         match self.at {
             At::Value => self.lead_to_a_mark(rest),
             At::AfterKey => (byte != Some(b':')).then(|| vec![b":".into()]),
-            At::Key | At::BeforeKey | At::Scalar | At::AfterValue => self.lead_to_a_key(byte),
+            At::BeforeKey | At::Scalar | At::AfterValue => self.lead_to_a_key(byte),
             _ => None,
         }
     }
@@ -217,38 +217,30 @@ impl<'a> Document<'a> {
             .then(|| marks.into_iter().map(spell).collect())
     }
 
-    /// Where an object may have only its listed keys, the first is led to one that is required. If all are
-    /// required, so is every other, and the object ends only when it has them all.
+    /// Where an object may have only its listed keys, it does not end before its first one if any is required,
+    /// nor before its last if all are. The model is led as far as the quotation mark, and names the key itself:
+    /// under a key that was chosen for it, it would write what it meant for its own.
     fn lead_to_a_key(&self, byte: Option<u8>) -> Option<Vec<Vec<u8>>> {
         let Container { closed, keys, .. } = self.open.last()?;
         let Keys { listed, required } = closed.as_deref()?;
         if listed.len() != required.len() && !keys.is_empty() {
             return None;
         }
-        let is_new = |key: &&&str| !keys.iter().any(|it| **it == ***key);
-        let spell = |key: &&str| format!("{}:", Value::from(*key)).into_bytes();
-        let mut due = required.iter().filter(is_new).map(spell);
+        // No further key would mend one that is not listed.
+        let lacks_a_key =
+            || keys.len() < required.len() && keys.iter().all(|it| listed.contains(&&**it));
+        let opening = || Some(vec![b" \"".into(), b"\"".into()]);
         match (self.at, byte) {
-            (At::Key, _) => {
-                let so_far = &self.text[self.start..];
-                let written = [so_far, byte.as_slice()].concat();
-                let is_listed = byte.is_some()
-                    && listed.iter().filter(is_new).any(|it| spell(it).starts_with(&written));
-                let due = due.find_map(|it| Some(it.strip_prefix(so_far)?.to_vec()));
-                Some(vec![due.filter(|_| !is_listed && !written.contains(&b'\\'))?])
+            (At::BeforeKey, None | Some(b'}')) if lacks_a_key() => opening(),
+            (At::Scalar | At::AfterValue, None | Some(b'}' | b']')) if lacks_a_key() => {
+                Some(vec![b",".into()])
             }
-            (At::BeforeKey, Some(b'"')) => {
-                (!listed.iter().any(|it| is_new(&it))).then(|| vec![b"}".into()])
+            (At::BeforeKey, None) | (At::Scalar | At::AfterValue, None | Some(b']')) => {
+                Some(vec![b"}".into()])
             }
-            // Anything else after a comma may belong to the value before it, as in `2,450`.
-            (At::BeforeKey, _) if keys.is_empty() || matches!(byte, None | Some(b'}')) => {
-                let end = (byte != Some(b'}')).then(|| vec![b"}".into()]);
-                due.next().map(|it| vec![[b" ", &it[..]].concat(), it]).or(end)
-            }
-            (At::Scalar | At::AfterValue, None | Some(b'}' | b']')) => match due.next() {
-                Some(_) => Some(vec![b",".into()]),
-                None => (byte != Some(b'}')).then(|| vec![b"}".into()]),
-            },
+            (At::BeforeKey, Some(b'"' | b'}')) => None,
+            // What follows a comma may belong to the value before it, as in `2,450`.
+            (At::BeforeKey, _) if keys.is_empty() => opening(),
             _ => None,
         }
     }
@@ -259,18 +251,17 @@ impl<'a> Document<'a> {
         else {
             let is_form = match self.at {
                 At::Value => !self.expected.admits_scalars() && !self.expected.admits(Kind::String),
-                _ => self.at == At::Scalar && byte.is_some_and(is_blank),
+                // More of it may follow a space, as in `85 000`.
+                _ => self.at == At::Scalar && matches!(byte, Some(b'\r' | b'\n')),
             };
             return if is_form { Stake::Nothing } else { Stake::Value(String::new()) };
         };
-        let is_fixed = container.closed.as_ref().is_some_and(|it| it.listed == it.required);
         let follows_a_digit = self.text[..container.end].last().is_some_and(u8::is_ascii_digit);
         match (self.at, byte) {
             (At::AfterValue, None | Some(b'}')) if container.is_object => Stake::Key,
             (At::BeforeKey, Some(b'0'..=b'9')) if follows_a_digit => Stake::Value(self.path()),
             (At::BeforeKey | At::Key, _) => Stake::Key,
             (At::AfterKey, _) => Stake::Nothing,
-            (At::AfterValue, Some(b',')) if is_fixed => Stake::Nothing,
             (At::AfterValue, Some(b',' | b']')) => Stake::Value(path_of(outer)),
             (At::AfterValue, _) if !container.is_object => Stake::Value(path_of(outer)),
             _ => Stake::Value(self.path()),

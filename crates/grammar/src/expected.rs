@@ -7,8 +7,9 @@ use std::{collections::HashSet, rc::Rc};
 use serde_json::Value;
 
 static ANYTHING: Value = Value::Bool(true);
-/// A schema with one of these says something itself, beside the schemas that it refers to.
-const OWN_KEYWORDS: [&str; 6] = ["type", "enum", "const", "properties", "required", "items"];
+/// A schema with one of these says something itself, beside the schemas that it refers to. A `type` alone does
+/// not: as a case, it would allow any keys and items.
+const OWN_KEYWORDS: [&str; 5] = ["enum", "const", "properties", "required", "items"];
 
 /// The types of JSON, with numbers told apart.
 #[derive(Clone, Copy, PartialEq)]

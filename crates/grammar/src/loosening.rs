@@ -1,10 +1,46 @@
-//! Looser schemas for a tool that is not strict, in an answer that is coerced. No I/O.
+//! Looser schemas, for where the stock grammar cannot follow a whole one. No I/O.
 
 use serde_json::{Map, Value, json};
 
 use crate::{patterns::has_names, validation::is_held};
 
 const TYPES: [&str; 7] = ["null", "boolean", "integer", "number", "string", "array", "object"];
+
+/// The validator keeps each of these. The stock grammar follows some uses of them, or none.
+const ONLY_VALIDATED: [&str; 13] = [
+    "uniqueItems",
+    "contains",
+    "minContains",
+    "maxContains",
+    "propertyNames",
+    "dependentRequired",
+    "dependentSchemas",
+    "not",
+    "if",
+    "then",
+    "else",
+    "pattern",
+    "format",
+];
+
+/// `schema`, with none of those keywords.
+pub(crate) fn less_what_is_only_validated(schema: &Value) -> Value {
+    let of_keyword = |keyword: &str, value: &Value| match (keyword, value) {
+        ("const" | "enum", _) => value.clone(),
+        (_, Value::Object(all)) if has_names(keyword) => {
+            all.iter().map(|(name, it)| (name, less_what_is_only_validated(it))).collect()
+        }
+        _ => less_what_is_only_validated(value),
+    };
+    match schema {
+        Value::Object(keywords) => {
+            let kept = keywords.iter().filter(|it| !ONLY_VALIDATED.contains(&it.0.as_str()));
+            kept.map(|(keyword, it)| (keyword, of_keyword(keyword, it))).collect()
+        }
+        Value::Array(schemas) => schemas.iter().map(less_what_is_only_validated).collect(),
+        other => other.clone(),
+    }
+}
 
 /// The loosest: any arguments at all.
 pub(crate) fn any_object() -> Value {

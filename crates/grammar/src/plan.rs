@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use crate::{
     expected::Expected,
-    loosening::{any_object, outline, read_as_meant},
+    loosening::{any_object, less_what_is_only_validated, outline, read_as_meant},
     parser::{Mark, Parser, Tokens},
     validation::{Validation, has_held_numbers, is_held},
 };
@@ -67,7 +67,7 @@ pub(crate) struct Subject {
 impl<'a> Plan<'a> {
     /// Fails if a schema has to be kept, and cannot be.
     pub(crate) fn new(tokens: &'a Tokens, terms: Terms) -> Result<Self> {
-        let Terms { format, allowed, .. } = &terms;
+        let Terms { format, allowed, wishes } = &terms;
         let lark = format.grammar(allowed).context("it is any text")?;
         let [answer, arguments, never] = [Mark::Answer, Mark::Arguments, Mark::Never]
             .map(|it| format!("<[{}]>", tokens.of_mark(it)));
@@ -79,9 +79,8 @@ impl<'a> Plan<'a> {
         let frames = [(NOTHING, NOTHING), (&*never, NOTHING), (&*never, &*never)];
         let is_led = !allowed.is_free() && !allowed.tools.is_empty();
         let schema = allowed.schema.as_ref().filter(|_| !allowed.must_call);
-        let answer = schema.map(|it| Subject::strict(String::new(), it)).transpose()?;
-        answer.as_ref().map(|it| it.parser(tokens)).transpose()?;
-        let tools = allowed.tools.iter().map(Subject::of_tool);
+        let answer = schema.map(|it| Subject::of_answer(it, tokens, wishes.coerces)).transpose()?;
+        let tools = allowed.tools.iter().map(|it| Subject::of_tool(it, wishes.coerces));
         Ok(Self {
             tokens,
             frames: frames[..if is_led { 3 } else { 1 }]
@@ -102,14 +101,19 @@ impl<'a> Plan<'a> {
 }
 
 impl Subject {
-    fn of_tool(Tool { name, schema, is_strict }: &Tool) -> Result<Self> {
+    fn of_answer(schema: &Value, tokens: &Tokens, coerces: bool) -> Result<Self> {
+        let subject = Self::strict(String::new(), schema)?;
+        subject.parser(tokens).map(drop).or_else(|why| leave_to_validator(schema, coerces, why))?;
+        Ok(subject)
+    }
+
+    fn of_tool(Tool { name, schema, is_strict }: &Tool, coerces: bool) -> Result<Self> {
         if !is_strict {
             return Ok(Self::loose(schema.clone()));
         }
         let naming = format!("in the tool `{name}`");
         let screened = || {
-            let builder = GrammarBuilder::new(None, ParserLimits::default());
-            options(true).json_to_llg(builder, without_extreme_bounds(schema))?;
+            screen(schema).or_else(|why| leave_to_validator(schema, coerces, why))?;
             Self::strict(format!("{naming}, "), schema)
         };
         screened().context(naming.clone())
@@ -151,6 +155,18 @@ impl Subject {
         };
         Ok(self.parser.get_or_init(|| made).clone())
     }
+}
+
+/// Fails if the stock grammar cannot follow all of a `schema`.
+fn screen(schema: &Value) -> Result<()> {
+    let builder = GrammarBuilder::new(None, ParserLimits::default());
+    options(true).json_to_llg(builder, without_extreme_bounds(schema)).map(drop)
+}
+
+/// The stock grammar has refused a `schema`, and said `why`. Only a mask needs that grammar, so such a schema is still
+/// served if the validator keeps all that is in the way.
+fn leave_to_validator(schema: &Value, coerces: bool, why: anyhow::Error) -> Result<()> {
+    if !coerces && screen(&less_what_is_only_validated(schema)).is_ok() { Ok(()) } else { Err(why) }
 }
 
 /// Unless it `is_strict`, keywords and formats that cannot be followed are passed over.

@@ -56,7 +56,7 @@ struct Reading<'a> {
     document: Document<'a>,
     /// So many bytes of its text.
     shown: usize,
-    /// Its watcher has refused what follows those.
+    /// Its watcher has refused what follows those, or its schema can have none.
     is_held: bool,
     /// A mask has chosen its next key.
     has_a_coerced_key: bool,
@@ -380,14 +380,17 @@ impl<'a> Shaper<'a> {
         };
         self.give_the_frames(&[plan.tokens.of_mark(mark)])?;
         let (is_strict, coerces) = (subject.validation.is_some(), plan.terms.wishes.coerces);
-        if is_strict || coerces {
-            self.watchers.push(subject.parser(plan.tokens)?);
-        }
+        let watcher = match coerces {
+            true => Some(subject.parser(plan.tokens)?),
+            false => is_strict.then(|| subject.parser(plan.tokens).ok()).flatten(),
+        };
+        let is_held = is_strict && watcher.is_none();
+        self.watchers.extend(watcher);
         self.state.value = Some(Reading {
             subject,
             document: Document::new(subject.expected(), is_strict && !coerces),
             shown: 0,
-            is_held: false,
+            is_held,
             has_a_coerced_key: false,
         });
         (self.state.has_had_a_value, self.state.first_blanks) = (true, 0);

@@ -114,6 +114,13 @@ fn options() -> ValidationOptions<'static> {
     static DURATION: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(&format!("^{}$", duration())).expect("it is valid"));
     let options = usual().with_format("duration", |text: &str| DURATION.is_match(text));
+    // Pydantic names a UUID's version.
+    let options = (b'1'..=b'8').fold(options, |options, version| {
+        let any = usual().build(&json!({ "format": "uuid" })).expect("it is a schema");
+        options.with_format(format!("uuid{}", char::from(version)), move |text: &str| {
+            any.is_valid(&text.into()) && text.as_bytes().get(14) == Some(&version)
+        })
+    });
     ["date", "time", "date-time"].into_iter().fold(options, |options, format| {
         let by_the_rfc = usual().build(&json!({ "format": format })).expect("it is a schema");
         options.with_format(format, move |text: &str| {

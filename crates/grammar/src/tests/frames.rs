@@ -265,7 +265,7 @@ fn a_tool_that_is_not_strict_is_coerced_as_far_as_it_can_be_followed() {
         assert!(may_call("odd", fitting), "{schema}");
         assert!(unfit.is_none() || !may_call("odd", unfit.unwrap_or_default()), "{schema}");
         assert!(may_call("plain", r#""a""#) && !may_call("plain", r#""b""#));
-        let refusal = plan(text, &offer(true), false).err().unwrap().to_string();
+        let refusal = plan(text, &offer(true), true).err().unwrap().to_string();
         assert!(refusal.starts_with("in the tool `odd`"), "{refusal}");
     }
 }

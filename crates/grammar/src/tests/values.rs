@@ -283,10 +283,7 @@ fn each_answer_has_the_scripts_values_or_is_an_error_and_no_valid_document_is_re
         let text = outcome.steps.concat();
         let text = if is_a_call { arguments_in(&allowed, &text) } else { text };
         let got = serde_json::from_str(&text).expect(&case);
-        // A mask may write a required key.
-        let with_its_key =
-            serde_json::from_str(&meant.to_string().replace(r#""m""#, r#""n""#)).unwrap();
-        assert!(says_the_same(&got, &meant) || says_the_same(&got, &with_its_key), "{case}");
+        assert!(says_the_same(&got, &meant), "{case}");
         assert!(validator.is_valid(&got), "{case}");
         *if is_valid { &mut valid } else { &mut mended } += 1;
     }
@@ -393,9 +390,8 @@ fn slips_of_form_are_mended_or_led() {
     let sparse = closed(json!({ "tel": word, "age": number, "tags": words }), &["age"]);
     for (schema, script, wanted) in [
         (&fixed, r#"```|age|":| 3|, "name": "A"|}|```"#, r#"{"age": 3, "name": "A"}"#),
-        (&fixed, r#"{"ag|ed":| 3, "name": "A"}"#, r#"{"age": 3, "name": "A"}"#),
         (&fixed, r#"{"age": 3|}|"|name|": "A"}"#, r#"{"age": 3,"name": "A"}"#),
-        (&fixed, r#"{"name": "A", "age": "-3"|,| "|x"#, r#"{"name": "A", "age": -3}"#),
+        (&fixed, r#"{"name": "A", "age": "-3"|,"#, r#"{"name": "A", "age": -3}"#),
         (&fixed, r#"{"name": "A", "age": 1.5e3,}"#, r#"{"name": "A", "age": 1500}"#),
         (&fixed, r#"{"age": 3, "name":| {|A|"}"#, r#"{"age": 3, "name": "A"}"#),
         (&fixed, r#"{"age": 3, "name": "A""#, r#"{"age": 3, "name": "A"}"#),
@@ -404,6 +400,60 @@ fn slips_of_form_are_mended_or_led() {
     ] {
         let outcome = say(&under(schema), false, script);
         assert_eq!((&*outcome.steps.concat(), &outcome.failure), (wanted, &None), "{script}");
+    }
+}
+
+#[test]
+fn no_key_of_the_models_is_replaced_or_dropped() {
+    let word = json!({ "type": "string" });
+    let both = closed(json!({ "payer": word, "payee": word }), &["payer", "payee"]);
+    let neither = closed(json!({ "payer": word }), &[]);
+    for (schema, script, own) in [
+        (&both, r#"{"|to|": "A", "|from|": "B"}"#, r#"{"to":"A","from":"B"}"#),
+        (&both, r#"{"pay|ed":| "A", "payee": "B"}"#, r#"{"payed":"A","payee":"B"}"#),
+        (&both, r#"{"payer": "A"|}|"|by|": "B"}"#, r#"{"payer":"A","by":"B"}"#),
+        (&both, r#"{"payer": "A", "payee": "B"|,| "|C"}"#, r#""\"B\", \"C\":""#),
+        (&both, r#"{"payer": "A", "payee": "B"|,| "|payee": "C"}"#, r#""C""#),
+        (&both, r#"{"payer": "A", "payee": "B"|,| "|n": 1}"#, r#"{"payer":"A","payee":"B","n":1}"#),
+        (&neither, r#"{|to|to|": "A"}"#, r#"{"to":"A"}"#),
+    ] {
+        let failure = say(&under(schema), false, script).failure.expect(script);
+        assert_eq!(failure.unfit.unwrap().value, own, "{script}");
+    }
+}
+
+#[test]
+fn a_mask_that_ends_a_value_or_an_object_says_so() {
+    let one = closed(json!({ "a": { "type": "string" } }), &["a"]);
+    let number = json!({ "type": "integer" });
+    for (schema, script, paths) in [
+        (&number, "85| 000", &[""][..]),
+        (&number, "85|\n", &[]),
+        (&one, r#"{"a": "red"|,"#, &[""]),
+    ] {
+        assert_eq!(say(&under(schema), true, script).coerced, paths, "{script}");
+    }
+}
+
+#[test]
+fn a_schema_that_only_the_validator_can_follow_is_kept_and_shown_only_once_it_has_passed() {
+    let id = "\"123e4567-e89b-42d3-a456-426614174000\"";
+    for (of, fitting, unfit) in [
+        (json!({ "uniqueItems": true }), "[1, 2]", "[1, 1]"),
+        (json!({ "propertyNames": { "maxLength": 1 } }), r#"{"a": 1}"#, r#"{"ab": 1}"#),
+        (json!({ "not": { "const": 1 } }), "2", "1"),
+        (json!({ "pattern": "^(?!a)" }), r#""b""#, r#""a""#),
+        (json!({ "format": "uuid4" }), id, &id.replace("-42", "-12")),
+    ] {
+        let schema = closed(json!({ "not": of }), &["not"]);
+        let tools = vec![Tool::new("go", &schema, true).unwrap()];
+        let (format, tool) = (under(&schema), Allowed { tools, ..Allowed::default() });
+        for (value, fits) in [(fitting, true), (unfit, false)] {
+            let said = format!(r#"{{"not": {value}}}"#);
+            let outcome = say(&format, false, &said);
+            assert_eq!(outcome.steps.concat(), if fits { &said } else { "" }, "{schema}");
+            assert_eq!(say(&tool, false, &calling(&said)).failure.is_none(), fits, "{schema}");
+        }
     }
 }
 
