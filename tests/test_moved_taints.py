@@ -103,10 +103,7 @@ def test_the_hit_of_a_draw_that_is_taken_over_taints_the_turn_that_has_moved(tmp
         assert pool.gateways[1].get("/v1/verdicts")["verdicts"] == []
 
 
-STAYS_CHECKED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="3120: no doubt lowers `checked`")
-
-
-@pytest.mark.parametrize("turn", ["moved", pytest.param("checked", marks=STAYS_CHECKED)])
+@pytest.mark.parametrize("turn", ["moved", "checked"])
 def test_a_gateway_that_is_cut_off_warns_of_no_later_turn_that_another_calls_good(tmp_path: Path, turn: str) -> None:
     with pool_with_a_spoiler(tmp_path) as (pool, is_spoiling):
         is_whole, (giver, taker) = lay_lines_around(pool, {GIVER, "auditor:0"}, HUNG_STAGE), pool.gateways

@@ -47,7 +47,7 @@ pub enum Next {
     Show,
     /// Sign and commit this record, and read again.
     Commit(Box<Answers>),
-    /// Read again in a moment. The ledger has lost a flag, which the outbox is giving back.
+    /// Read again in a moment. The ledger lacks a flag or a later turn's taint, which the outbox is bringing.
     Wait,
 }
 
@@ -79,6 +79,8 @@ pub struct Book {
     bad_news: RoaringTreemap,
     /// Likewise the answers of other runs that this one has tainted.
     others_taints: Vec<Answers>,
+    /// The later turns that it has [left to the ledger](Self::taint_later_turn), each with when it expires.
+    left_to_ledger: BTreeMap<(RunId, u64), u64>,
     committed_checks: RoaringTreemap,
     /// Its answers on caches that another gateway gave, each with those, until that gateway knows of it.
     unknown_to_givers: BTreeSet<(u64, RunId)>,
@@ -111,6 +113,7 @@ impl Book {
             sent: None,
             bad_news: RoaringTreemap::new(),
             others_taints: Vec::new(),
+            left_to_ledger: BTreeMap::new(),
             committed_checks: RoaringTreemap::new(),
             unknown_to_givers: BTreeSet::new(),
             vouched_for: RoaringTreemap::new(),
@@ -395,7 +398,7 @@ impl Book {
         let flagged = flagged_among(&receipt.route(&reading.row.later), &self.flags);
         if !reading.row.covers(&known) {
             Next::Commit(Answers::of_one(id, &known).into())
-        } else if !flagged.is_empty() && !is_tainted {
+        } else if (!flagged.is_empty() || self.is_left_to_ledger(id)) && !is_tainted {
             Next::Wait
         } else {
             Next::Show

@@ -69,6 +69,15 @@ impl Links {
         self.pass_on(now_ms, book, serial);
     }
 
+    /// The attempt with this `serial` has taken over caches that are spoilt. See [`Book::taint_later_turn`].
+    pub fn taint_later_turn(&mut self, now_ms: u64, book: &mut Book, serial: u64) {
+        let answer = self.attempts.get(&serial).and_then(|it| it.answer).map(|it| book.id_of(it));
+        match answer.filter(|it| book.row(*it).has(Fact::Checked)) {
+            Some(checked) => book.taint_later_turn(now_ms, checked),
+            None => self.mark(now_ms, book, serial, Fact::Tainted),
+        }
+    }
+
     /// Some of `answer` came of the attempt with this `serial`, which has ended and is still remembered.
     pub fn link(&mut self, now_ms: u64, book: &mut Book, serial: u64, answer: u64) {
         self.attempts.entry(serial).or_default().answer = Some(answer);

@@ -25,6 +25,11 @@ impl RunId {
     pub fn of_caches(turn: RequestId) -> Self {
         Self(u64::from_le_bytes(std::array::from_fn(|at| turn.0[at] ^ turn.0[at + 8])))
     }
+
+    /// Likewise for those under one `answer`, and no other.
+    pub(crate) fn of_caches_under(answer: AnswerId) -> Self {
+        Self(answer.run.0.wrapping_add(answer.number))
+    }
 }
 
 /// Names an answer to the ledger.

@@ -205,6 +205,11 @@ impl AnswerBook {
         self.with(|book, now_ms| book.taint(now_ms, id));
     }
 
+    /// See [`Book::taint_later_turn`].
+    pub fn taint_later_turn(&self, id: AnswerId) {
+        self.with(|book, now_ms| book.taint_later_turn(now_ms, id));
+    }
+
     /// Takes the `time` that came with the leader's news for this `roster`, which it has replaced if it `is_whole`.
     /// False if the whole one is needed first: in a new epoch, changes are to another history.
     pub fn hear_leader(&self, time: LedgerTime, roster: &Roster, is_whole: bool) -> bool {

@@ -193,22 +193,30 @@ impl Records {
     fn taint(&mut self, serial: u64) -> Option<()> {
         let taint = self.log.get(serial)?.transcript.taint.clone();
         taint.set();
-        taint.heirs().into_iter().for_each(|heir| self.book.taint(heir));
-        self.on_caches(&taint, serial).into_iter().for_each(|it| self.mark(it, Fact::Tainted));
+        taint.heirs().into_iter().for_each(|heir| self.book.taint_later_turn(heir));
+        self.mark(serial, Fact::Tainted);
+        self.on_caches(&taint, serial + 1).into_iter().for_each(|it| self.taint_later_turn(it));
         Some(())
     }
 
+    fn taint_later_turn(&mut self, serial: u64) {
+        self.book.with(|book, now_ms| self.links.taint_later_turn(now_ms, book, serial));
+    }
+
     /// The giver of the caches of `turn`, which have this `taint`, has found them spoilt. The answers on them that
-    /// have settled here are left to the ledger, which learns of them from the giver or from their rows.
+    /// have settled here unknown to a giver are left to the ledger, which learns of them from their rows.
     pub(crate) fn taint_moved_caches(&mut self, turn: RequestId, taint: &Arc<CachesTaint>) {
         taint.set();
         self.book.taint(self.book.with(|book, _| book.id_of_caches(RunId::of_caches(turn))));
         for serial in self.on_caches(taint, 0) {
             let answer = self.links.answer_at_stake(serial);
-            let is_open =
-                |it| self.book.with(|book, now_ms| book.reopen(now_ms, &[book.id_of(it)]));
+            let is_open = |it| {
+                self.book.with(|book, now_ms| {
+                    book.is_known_to_givers(it) || book.reopen(now_ms, &[book.id_of(it)])
+                })
+            };
             if answer.is_none_or(is_open) {
-                self.mark(serial, Fact::Tainted);
+                self.taint_later_turn(serial);
             }
         }
     }

@@ -82,8 +82,9 @@ impl Ledger {
 
     /// It has to come before the draw or the recheck is ended, by which the ledger knows that a hit's hops are counted.
     fn report_inherited_hits(&self, findings: &Findings, stakes: &Stakes) {
-        if findings.taints() {
-            stakes.answers.iter().for_each(|answer| self.book.taint(*answer));
+        if let Some((own, later)) = stakes.answers.split_first().filter(|_| findings.taints()) {
+            self.book.taint(*own);
+            later.iter().for_each(|answer| self.book.taint_later_turn(*answer));
         }
         if !findings.hits().is_empty() {
             let (mut reporter, pool) = (self.reporter.lock(), self.node.keyring.pool());

@@ -98,7 +98,7 @@ impl CachesTaint {
         }
         // Under the lock: whoever sets it reads the heirs afterwards.
         if self.is_set() {
-            book.taint(answer);
+            book.taint_later_turn(answer);
         }
         heirs.contains(&answer)
     }

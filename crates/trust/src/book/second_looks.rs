@@ -1,9 +1,9 @@
-//! What a book does so that no other gateway calls an answer `audited` once this one may have warned of it.
+//! What a book does so that no other gateway calls an answer good once this one may have warned of it.
 
 use std::collections::BTreeSet;
 
 use super::{Book, LINGER_MS};
-use crate::{AnswerId, Fact, RunId};
+use crate::{AnswerId, Answers, Fact, Rows, RunId};
 
 impl Book {
     /// Names one of its own answers.
@@ -38,6 +38,7 @@ impl Book {
         }
         let wanted = BTreeSet::from_iter(answers.iter().map(|it| (it.run, it.number)));
         let horizon_ms = self.ledger.map_or(0, |(time, _)| time.horizon_ms);
+        self.left_to_ledger.retain(|_, expires_ms| *expires_ms >= horizon_ms);
         let mut reopenings = std::mem::take(&mut self.reopenings);
         // A taint may reach the ledger later than the list that would close its answer.
         let stays = |id: AnswerId| {
@@ -53,11 +54,42 @@ impl Book {
     /// The reply to a look-up whose reading has an answer [open at](crate::Reading::open_at) this `run`: whether it may
     /// still be called `audited`. Whatever has been written off by now has to be marked first.
     pub fn vouches_for(&self, run: RunId, id: AnswerId) -> bool {
-        let row = self.row(id);
-        run == self.options.run && !row.has(Fact::Tainted) && !row.has(Fact::Doubted)
+        run == self.options.run && !self.is_tainted(id) && !self.row(id).has(Fact::Doubted)
+    }
+
+    /// Taints an answer of any run, because an earlier turn has spoilt the caches that it stands on.
+    ///
+    /// No doubt lowers `checked`, so nobody may warn of such an answer before the ledger has its taint. One that is
+    /// checked, or may be since it is another run's, is therefore only said to stand on caches that are spoilt. None but
+    /// the ledger puts those two together.
+    pub fn taint_later_turn(&mut self, now_ms: u64, id: AnswerId) {
+        // A real run's numbers begin with a leap.
+        let stands_for_caches = id.number == 0;
+        if stands_for_caches || id.run == self.options.run && !self.row(id).has(Fact::Checked) {
+            return self.taint(now_ms, id);
+        }
+        if !self.is_tainted(id) {
+            let (caches, mut rows) = (RunId::of_caches_under(id), Rows::default());
+            rows.add_caches(id.number, caches);
+            self.others_taints.push(Answers::new(id.run, id.expires_ms, rows));
+            self.taint(now_ms, AnswerId { run: caches, number: 0, ..id });
+            self.left_to_ledger.insert((id.run, id.number), id.expires_ms);
+        }
+    }
+
+    /// Whether all who have given away caches that one of its answers stands on know of it. Each then reopens it before
+    /// any audit that may taint it.
+    pub fn is_known_to_givers(&self, number: u64) -> bool {
+        let own = (number, RunId(0))..=(number, RunId(u64::MAX));
+        self.unknown_to_givers.range(own).next().is_none()
+            && self.own.rows.on_caches().all(|it| it.0 != number)
+    }
+
+    pub(super) fn is_left_to_ledger(&self, id: AnswerId) -> bool {
+        self.left_to_ledger.contains_key(&(id.run, id.number))
     }
 
     fn is_tainted(&self, id: AnswerId) -> bool {
-        self.row(id).has(Fact::Tainted)
+        self.row(id).has(Fact::Tainted) || self.is_left_to_ledger(id)
     }
 }
