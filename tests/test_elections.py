@@ -30,20 +30,22 @@ def test_answers_that_were_audited_stay_so_through_an_election(tmp_path: Path) -
         assert any(costs_no_label() for _ in range(8))
 
 
-@pytest.mark.xfail(strict=False, reason="bug 3140: it gives 503 at once, if an election outlasts the lease")
 def test_the_look_up_of_an_id_that_a_gateway_cannot_read_waits_out_an_election(tmp_path: Path) -> None:
     """To a gateway, an id that was made with a secret that it has yet to get looks like one that is mistyped."""
     with Pool.up(tmp_path, small(3)) as pool:
         gateway = pool.gateways[0]
         path = "/v1/receipts/" + gateway.answer()["receipt"][::-1]
-        for _ in range(3):
-            pool.await_audits()
-            pool.kill(leader := pool.leader())
-            until = time.monotonic() + 2
-            while time.monotonic() < until:
-                assert gateway.call("GET", path).status_code == 404
-                time.sleep(0.05)
-            pool.restart(leader)
+        pool.await_audits()
+        assert gateway.call("GET", path).status_code == 404
+        # An election that never ends shows for how long it would wait, which is as long as for any other id.
+        lost, majority = time.monotonic(), pool.named("verifier")[:2]
+        for name in majority:
+            pool.kill(name)
+        eventually(lambda: gateway.call("GET", path).status_code == 503, "it gives up", 60)
+        assert time.monotonic() - lost > 2.9
+        for name in majority:
+            pool.start(name)
+        eventually(lambda: gateway.call("GET", path).status_code == 404, "it can say", 60)
 
 
 def lines_to_the_verifiers(pool: Pool) -> dict[tuple[str, str], ailments.Line]:

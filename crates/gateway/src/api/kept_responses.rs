@@ -6,20 +6,29 @@
 //!
 //! Invariants:
 //! - A response is called stored only once it is synced here and at the next gateway, if there is one.
-//! - It is then kept for [`KEPT_FOR`], or until its user deletes it, and never dropped for room. Whoever has no room gets nothing more stored.
+//! - It is then kept for [`KEPT_FOR`], or until its user deletes it, and never dropped for room. Whoever has no room
+//!   gets nothing more stored, but can go on from its [latest](unstored).
+//! - A row that was on the disk at the start is given only after its other keeper has been heard: it may be deleted.
 //! - Nobody recalls what was another user's.
 //! - A row shows nothing without the gateways' secret. Once the ledger has saved a new one, each is sealed anew.
 
 mod format3;
 mod sealing;
+mod unstored;
 
-use std::{collections::HashMap, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{
+    collections::HashMap,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::future::BoxFuture;
 use hearthmesh_host::{
     Trusted,
-    copies::{Key, Kind, Row, Table},
+    copies::{Keeper, Key, Kind, Row, Table},
     keyring::RoleSecrets,
     operator::UserId,
 };
@@ -29,7 +38,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
-use self::sealing::{Dates, Sealed};
+use self::{
+    sealing::{Dates, Sealed},
+    unstored::Unstored,
+};
 use crate::answers::{AnswerBook, KEPT_FOR};
 
 /// A response's end waits no longer for disks.
@@ -53,6 +65,9 @@ pub struct Store {
     old_folder: PathBuf,
     /// The table has all of that folder that so many of the gateways' secrets open.
     secrets_tried: watch::Sender<usize>,
+    /// No row that the disk had at the start comes after this one.
+    last_found: OnceLock<Option<Key>>,
+    unstored: Mutex<Unstored>,
 }
 
 /// One request's view of its user's responses.
@@ -95,7 +110,8 @@ impl Store {
     ) -> Self {
         let table = Table::new(Kind::Responses, data_dir, None);
         let (old_folder, secrets_tried) = (data_dir.join("responses"), watch::Sender::default());
-        Self { table, book, secrets, bytes_max, old_folder, secrets_tried }
+        let (last_found, unstored) = Default::default();
+        Self { table, book, secrets, bytes_max, old_folder, secrets_tried, last_found, unstored }
     }
 
     pub fn shelf(self: &Arc<Self>, user: UserId) -> Shelf {
@@ -109,7 +125,9 @@ impl Store {
         thread::spawn(move || {
             let mut sealed_under = None;
             for look in 0.. {
-                _ = store.take_in_old_files();
+                if store.take_in_old_files().is_ok() && store.last_found.get().is_none() {
+                    _ = store.table.look(|it| Ok(store.last_found.set(it.last_saved_key()?)));
+                }
                 _ = store.follow_secret(&mut sealed_under);
                 if look % LOOKS_BETWEEN_DROPS == 0
                     && let Some(times) = store.book.times_before(KEPT_FOR)
@@ -134,7 +152,8 @@ impl Store {
             Some(row) => row,
             None => {
                 has_old_files.await.ok()?.ok()?;
-                let Some(row) = self.table.get(key, READ_WAIT_MAX).await? else {
+                let row = self.table.get(key, READ_WAIT_MAX).await?;
+                let Some(row) = row.or_else(|| self.unstored.lock().get(user, key)) else {
                     return Some(None);
                 };
                 row
@@ -143,8 +162,20 @@ impl Store {
         if row.rank == DELETED {
             return Some(None);
         }
+        self.would_know_of_deletion(&receipt, key).await.then_some(())?;
         let secret = self.secrets.all().get(row.rank as usize)?.clone();
         spawn_blocking(move || Sealed::of(&row)?.open(row.key, &secret)).await.ok()
+    }
+
+    /// Of the row with this `key`. Both keepers sync a deletion, so only a disk that has gone back can lack one.
+    async fn would_know_of_deletion(&self, receipt: &Receipt, key: Key) -> bool {
+        let ring = self.book.ring();
+        let other = ring.keepers_of(receipt.gateway).into_iter().find(|it| *it != ring.seat);
+        let is_new = receipt.id.run == self.book.run
+            || self.last_found.get().is_some_and(|last| *last < Some(key));
+        let Some(other) = other.filter(|_| !is_new) else { return true };
+        let catching_up = self.table.has_caught_up_with(Keeper::Gateway(other));
+        timeout(READ_WAIT_MAX, catching_up).await == Ok(true)
     }
 
     /// Deletes a `user`'s response and its items, here and at the next gateway. Says whether it was there. None unless
@@ -282,7 +313,11 @@ impl Shelf {
         };
         let Self { store, user, .. } = self;
         let storing = async {
-            let rows = spawn_blocking(seal).await.ok()?.filter(|it| store.has_room(user, it))?;
+            let rows = spawn_blocking(seal).await.ok()??;
+            if !store.has_room(user, &rows) {
+                store.unstored.lock().keep(user, rows);
+                return None;
+            }
             Some(store.table.put_durably(&rows, store.book.ring().next()).await)
         };
         timeout(STORE_WAIT_MAX, storing).await == Ok(Some(true))

@@ -40,7 +40,7 @@ const COMMIT_WAIT_MAX: Duration = Duration::from_secs(5);
 const END_WAIT_MAX: Duration = Duration::from_millis(750);
 /// Long enough for a node that is back to be asked whether it holds a taint.
 const HOLDERS_WAIT_MAX: Duration = Duration::from_secs(3);
-const TRY_AGAIN_AFTER: Duration = Duration::from_millis(50);
+pub(super) const TRY_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// They have to fit into a path.
 const RECEIPTS_IN_A_READ: usize = 96;
 

@@ -1,6 +1,9 @@
 //! What a user can learn about their own answers.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Json, Router,
@@ -24,7 +27,7 @@ use tokio::time::sleep;
 
 use super::{
     admission::{FULL_CHECKS, LISTS, Meter},
-    look_up::{Listed, Obstacle, Unsure},
+    look_up::{Listed, Obstacle, TRY_AGAIN_AFTER, Unsure},
     peers::{CheckRefusal, Question},
     shown::{Page, describe, failure, signed},
     state::{Api, Shared},
@@ -196,12 +199,16 @@ pub(super) async fn read_id(api: &Api, id: &str) -> Result<Option<Receipt>, Prob
         return Ok(receipt);
     }
     let Trusted { keyring, identity, .. } = &api.node;
-    if api.core.has_lease() && editions::catch_up(&api.core, keyring, identity.public_key()).await {
-        return Ok(api.book.key.decrypt(id));
+    let (key, asked) = (identity.public_key(), Instant::now());
+    while !(api.core.has_lease() && editions::catch_up(&api.core, keyring, key).await) {
+        if !api.feed.may_be_an_election(asked) {
+            return Err(Problem::unavailable(
+                "this receipt is unknown here, and no majority of verifiers can be reached",
+            ));
+        }
+        sleep(TRY_AGAIN_AFTER).await;
     }
-    Err(Problem::unavailable(
-        "this receipt is unknown here, and no majority of verifiers can be reached",
-    ))
+    Ok(api.book.key.decrypt(id))
 }
 
 /// Another user's receipt gets the same refusal as one that never existed.

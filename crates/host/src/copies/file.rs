@@ -115,6 +115,11 @@ impl View {
     pub fn first_from(&self, second: u64) -> Result<Option<Row>> {
         self.rows((second, 0, 0, 0)..)?.next().transpose()
     }
+
+    /// The greatest of the rows that are on the disk.
+    pub fn last_saved_key(&self) -> Result<Option<Key>> {
+        Ok(self.saved.last()?.map(|(key, _)| key.value()))
+    }
 }
 
 /// Each row that has come, with true, or gone.

@@ -203,6 +203,17 @@ impl Table {
         self.until(|it| it.are_peers_level(count)).await;
     }
 
+    /// Whether this table has had all of that `keeper`'s rows, at any time in its present life. Until then its disk may
+    /// be an old one. Waits while that is being found out.
+    pub async fn has_caught_up_with(&self, keeper: Keeper) -> bool {
+        self.until(|memory| {
+            let outlet = memory.outlets.get(&keeper)?;
+            let has = outlet.level_in.is_some_and(|it| it.0 == memory.life);
+            (has || outlet.has_answered == Some(false)).then_some(has)
+        })
+        .await
+    }
+
     /// Whether a spare has been sent all of this table's rows.
     pub fn has_spare_all(&self) -> bool {
         let memory = self.memory.lock();
