@@ -109,3 +109,15 @@ def test_a_named_user_reuses_its_own_and_one_person_all_whatever_the_keys(pool: 
     prompt = digits(80)
     assert [cached(raw(pool, prompt, shared, **it)) for it in names] == [0, 0, 0, 0, 79]
     assert [cached(raw(pool, prompt, own, **it)) for it in names] == [0, 79, 79, 79, 79]
+
+
+@pytest.mark.parametrize("at", [0, 1])
+def test_a_greeting_that_anybody_gets_does_not_open_the_next_message_to_guesses(pool: Pool, at: int) -> None:
+    counts = []
+    for guess in "1" * 40, "2" * 40:
+        # Its answer is known to the guesser too.
+        first = chat(pool, hello := said("user", digits(200)), logit_bias={ord("7"): 100})
+        history = [hello, said("assistant", first["choices"][0]["message"]["content"])]
+        assert cached(chat(pool, *history, said("user", "1" * 80)))
+        counts.append(cached(chat(pool, *history, said("user", guess + "?"), at=at)))
+    assert counts[0] == counts[1] > 200

@@ -4,7 +4,9 @@
 //! and no key, one of them could test guesses at another's messages. Such a request therefore reaches only as far as a
 //! system prompt and its tools, unless it shows a [`Sign`] that the conversation is its own.
 //!
-//! Invariant: only an answer that the pool gave is a sign. An application's own examples are known to all its users.
+//! Invariants:
+//! - Only an answer that the pool gave is a sign. An application's own examples are known to all its users.
+//! - A sign opens nothing that follows its answer. Anybody can know the answer to a greeting.
 
 use std::{
     collections::BTreeSet,
@@ -41,6 +43,8 @@ pub struct Shown {
     pub opening: usize,
     /// The digests of the answers that a chat repeats.
     pub said: BTreeSet<u128>,
+    /// Where a chat's control tokens are, in order. No message goes on past one.
+    pub marks: Vec<usize>,
     /// A raw prompt's bytes.
     pub spelt: Vec<u8>,
     /// Lets its later sessions follow its earlier ones.
@@ -53,7 +57,7 @@ pub enum Reach {
     /// Any, all the way.
     #[default]
     All,
-    /// Those of which it shows a sign, all the way, and the openings of the others.
+    /// Those of which it shows a sign, as far as that answer, and the openings of the others.
     Nameless(Shown),
 }
 
@@ -72,8 +76,9 @@ pub struct Thread {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Guard {
     opening: usize,
-    /// Those of its conversation's earlier answers, so that the latest question can be edited, or asked again.
-    earlier: Vec<Sign>,
+    /// Those of its conversation's earlier answers, so that the latest question can be edited, or asked again. Each
+    /// opens so many rows.
+    earlier: Vec<(Sign, usize)>,
     #[serde(skip)]
     own: Arc<OnceLock<Vec<Sign>>>,
 }
@@ -109,13 +114,10 @@ impl Shown {
 impl Reach {
     /// The most rows that it may take of a turn with this `guard`.
     pub fn rows_of(&self, guard: &Guard) -> usize {
-        match self {
-            Self::Nameless(shown) if !guard.signs().any(|it| shown.has(it)) => {
-                // Some templates write a system prompt into the first message, so both have to end there.
-                shown.opening.min(guard.opening)
-            }
-            _ => usize::MAX,
-        }
+        let Self::Nameless(shown) = self else { return usize::MAX };
+        // Some templates write a system prompt into the first message, so both have to end there.
+        let opening = shown.opening.min(guard.opening);
+        guard.signs().filter(|it| shown.has(&it.0)).map(|it| it.1).fold(opening, usize::max)
     }
 
     /// The most rows that it may take of any turn, with no sign.
@@ -135,28 +137,29 @@ impl Reach {
 }
 
 impl Thread {
-    /// For the turn of a session that follows one with this `earlier` guard.
-    pub fn guard(&self, earlier: Option<&Guard>) -> Guard {
+    /// For the turn of a session that follows one with this `earlier` guard, and takes so many of its rows.
+    pub fn guard(&self, earlier: Option<(&Guard, usize)>) -> Guard {
         let Reach::Nameless(shown) = &*self.reach else { return Guard::default() };
         let secret = Sign::Said(shown.secret);
-        let repeated =
-            earlier.into_iter().flat_map(Guard::signs).filter(|it| **it != secret && shown.has(it));
-        let earlier = repeated.copied().chain([secret]).collect();
+        let inherited = earlier.into_iter().flat_map(|(guard, taken)| {
+            // A repeated answer need not have the tokens that the model gave it.
+            let end = shown.marks.iter().find(|it| **it >= taken).map_or(taken, |it| it + 1);
+            guard.signs().map(move |(sign, rows)| (sign, rows.min(end)))
+        });
+        let repeated = inherited.filter(|(sign, _)| *sign != secret && shown.has(sign));
+        let earlier = repeated.chain([(secret, usize::MAX)]).collect();
         Guard { opening: shown.opening, earlier, own: self.signs.clone() }
     }
 }
 
 impl Guard {
-    fn signs(&self) -> impl Iterator<Item = &Sign> {
-        self.earlier.iter().chain(self.own.get().into_iter().flatten())
+    fn signs(&self) -> impl Iterator<Item = (Sign, usize)> {
+        let own = self.own.get().into_iter().flatten().map(|sign| (*sign, usize::MAX));
+        self.earlier.iter().copied().chain(own)
     }
 
     /// As it goes to another gateway.
     pub fn for_another(&self) -> Self {
-        Self {
-            opening: self.opening,
-            earlier: self.signs().copied().collect(),
-            own: Arc::default(),
-        }
+        Self { opening: self.opening, earlier: self.signs().collect(), own: Arc::default() }
     }
 }

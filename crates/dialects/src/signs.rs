@@ -67,7 +67,10 @@ impl History {
     /// That of one of its request's prompts.
     pub fn reach(&self, text: &Text, prompt: &[u32]) -> Reach {
         let shown = match self {
-            Self::Chat { shown, .. } => shown.clone(),
+            Self::Chat { shown, .. } => {
+                let marks = (0..prompt.len()).filter(|at| text.shown(prompt[*at]).is_empty());
+                Shown { marks: marks.collect(), ..shown.clone() }
+            }
             Self::Raw => {
                 let spelt = prompt.iter().flat_map(|it| text.spelling(*it)).copied().collect();
                 Shown { spelt, ..Shown::default() }

@@ -90,7 +90,8 @@ pub(super) async fn carry(
     let steps = if core.node.model.language().is_some() { Steps::Many } else { Steps::One };
     let follows = earlier.as_ref().and_then(|(it, rows)| Some((it.exchange.serial?, *rows)));
     let turns = earlier.as_ref().map_or(0, |(it, _)| it.turns + 1);
-    let guard = request.thread.guard(earlier.as_ref().map(|(it, _)| &it.guard));
+    let guard =
+        request.thread.guard(earlier.as_ref().map(|(it, rows)| (&it.guard, *rows as usize)));
     let prefix = prefixes.ready();
     let payload = Payload {
         rows: prompt.rows() as u32,
