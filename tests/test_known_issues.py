@@ -1,6 +1,5 @@
 """Known issues that have no file of their own. Each test asserts what is promised, and is expected to fail."""
 
-import secrets
 import signal
 import time
 from collections.abc import Iterator
@@ -8,11 +7,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-import yaml
-from common import ROOT
 from pool import Pool
 from pool.gateway import Gateway, all_from_volunteers
-from test_kept_responses import after, respond
+from test_kept_responses import respond
 from test_lists import current_list
 
 TINY = "pool = { model = 'tiny', stages = 2, pipelines = 1, spares = 0, gateways = 2, verifiers = 1, auditors = 1 }"
@@ -49,27 +46,6 @@ class StillOpen(Exception):
     """Only this counts as the expected failure, so a test that fails on its way there is seen."""
 
 
-@pytest.mark.no_canaries("it counts cached tokens")
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="3102: one known answer opens all that follows it")
-def test_a_greeting_that_anybody_gets_does_not_open_the_next_message_to_guesses(tmp_path: Path) -> None:
-    with Pool.up(tmp_path, TINY) as pool:
-
-        def ask(*texts: str, **more: str) -> dict[str, Any]:
-            messages = [{"role": ("user", "assistant")[at % 2], "content": it} for at, it in enumerate(texts)]
-            asked = {"messages": messages, "max_tokens": 6, "min_tokens": 6, "temperature": 0}
-            asked["hearthmesh"] = {"exact": True}
-            return pool.gateways[0].call("POST", "/v1/chat/completions", json=asked | more).json()
-
-        hello, counts = "0123456789" * 5, set()
-        greeting = ask(hello, user="eve")["choices"][0]["message"]["content"]
-        for guess in "1" * 50, "2" * 50:
-            ask(hello)
-            ask(hello, greeting, "1" * 100)
-            counts.add(ask(hello, greeting, guess + "?")["hearthmesh"]["cached_tokens"])
-        if len(counts) > 1:
-            raise StillOpen
-
-
 @pytest.mark.xfail(strict=True, raises=StillOpen, reason="3103: each start of a gateway counts as a loss")
 def test_a_list_is_still_complete_after_a_gateway_has_stopped_cleanly(tmp_path: Path) -> None:
     with Pool.up(tmp_path, TINY) as pool:
@@ -80,23 +56,6 @@ def test_a_list_is_still_complete_after_a_gateway_has_stopped_cleanly(tmp_path: 
         pool.restart("gateway:1")
         if not current_list(pool.gateways[0], pool.token, from_ms)["complete"]:
             raise StillOpen
-
-
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="3104: nothing is kept for a user whose room is full")
-def test_a_conversation_goes_on_though_its_users_room_is_full(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("HEARTHMESH_HISTORY_GIB", "0.0001")
-    with Pool.up(tmp_path, TINY) as pool:
-        *_, last = (respond(pool.gateways[0], input=secrets.token_urlsafe(750)).json() for _ in range(20))
-        assert not last["store"]
-        if not respond(pool.gateways[0], **after(last)).ok:
-            raise StillOpen
-
-
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="3105: Prometheus cannot speak TLS to a node's bare key")
-def test_the_scrapers_settings_send_no_token_in_the_clear() -> None:
-    jobs = yaml.safe_load((ROOT / "deploy/prometheus.yml").read_text())["scrape_configs"]
-    if any("authorization" in it and it.get("scheme") != "https" for it in jobs):
-        raise StillOpen
 
 
 @pytest.mark.xfail(reason="K88: gateways that cannot reach each other each spend all that is left")

@@ -131,8 +131,13 @@ fn provider() -> Arc<CryptoProvider> {
     })
 }
 
+/// The secret of this `identity`, as TLS libraries read one.
+pub fn secret_der(identity: &Identity) -> PrivatePkcs8KeyDer<'static> {
+    [SECRET_PREFIX, &identity.seed()].concat().into()
+}
+
 fn own_key(identity: &Identity, provider: &CryptoProvider) -> Result<Arc<CertifiedKey>, Error> {
-    let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &identity.seed()].concat());
+    let secret = secret_der(identity);
     let public = CertificateDer::from([PUBLIC_PREFIX, &identity.public_key().0].concat());
     let secret = provider.key_provider.load_private_key(secret.into())?;
     Ok(Arc::new(CertifiedKey::new(vec![public], secret)))

@@ -32,7 +32,7 @@ mod wire;
 pub use config::{Admission, Config, Handler, Listen};
 pub use endpoint::Endpoint;
 pub use error::{Closed, DialError, LinkError, PeerMisbehaved};
-pub use keys::{demanding_key, proving_key};
+pub use keys::{demanding_key, proving_key, secret_der};
 pub use lane::{Lane, Party};
 pub use link::{Cork, Link, Reply, Traffic};
 pub use pacer::Pacer;

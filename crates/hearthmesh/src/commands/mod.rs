@@ -42,7 +42,7 @@ use hearthmesh_gateway::language::{run_template, serve_grammars, serve_templates
 use hearthmesh_transport::Wire;
 
 use self::node::run_node;
-use crate::settings::{HomeArgs, OperatorArgs, TrustedArgs};
+use crate::settings::{HomeArgs, OperatorArgs, PoolArgs, TrustedArgs};
 
 /// What the program is asked to do.
 #[derive(clap::Subcommand)]
@@ -92,6 +92,8 @@ pub enum Command {
     Invite(invite::Args),
     /// Make a token for a user or an operator
     Token(token::Args),
+    /// Print the certificates by which a scraper can tell the pool's nodes
+    Certificates(PoolArgs),
     /// List the tokens and invitations that were made, and what became of them
     List(OperatorArgs),
     /// Show what each user has used
@@ -180,6 +182,10 @@ impl Command {
             Self::Relay(args) => relay::run(args),
             Self::Invite(args) => invite::run(args),
             Self::Token(args) => token::run(args),
+            Self::Certificates(args) => {
+                print!("{}", hearthmesh_host::http::authorities(&args.load()?)?);
+                Ok(Outcome::Fine)
+            }
             Self::List(args) => list::run(args),
             #[cfg(target_os = "linux")]
             Self::Usage(args) => usage::run(args),

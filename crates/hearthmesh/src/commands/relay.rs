@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use hearthmesh_host::{
     Keyring, Revocations,
-    http::{Monitored, Registry, monitoring, publish, serve_plainly},
+    http::{Monitored, Registry, monitoring, publish, serve_by_key},
     operator::read_secret,
 };
 use hearthmesh_protocol::{Identity, Pool, Relay};
@@ -104,7 +104,9 @@ pub fn run(args: Args) -> Result<Outcome> {
         let http = async {
             let usual = (listen.ip(), listen.port().wrapping_add(HTTP_PORT_ABOVE)).into();
             let router = monitoring(&keyring, watched.clone());
-            let served = serve_plainly(args.http.unwrap_or(usual), keyring.clone(), router).await;
+            let served =
+                serve_by_key(args.http.unwrap_or(usual), (&identity, keyring.clone()), router)
+                    .await;
             match served {
                 // Its port was nobody's choice, and volunteers need the relay more than the operator needs that.
                 Err(error) if args.http.is_none() => tracing::warn!("{error:#}"),

@@ -43,7 +43,7 @@ pub struct Args {
     // journal/keys.md says why it cannot revoke.
     #[arg(long)]
     operator: bool,
-    /// Let it read /metrics and nothing else, as a scraper's should: auditors and verifiers serve plain HTTP
+    /// Let it read /metrics and nothing else, as a scraper's should
     // See journal/bugs/bug-k46-tokens-and-backups-in-the-clear.md.
     #[arg(long, conflicts_with = "operator")]
     metrics: bool,

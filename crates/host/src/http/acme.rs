@@ -74,7 +74,7 @@ impl Certificate {
             }
         };
         thread::Builder::new().name("acme".into()).spawn(move || runtime.block_on(keep_fresh))?;
-        Ok(Self { acceptor, is_optional: false })
+        Ok(Self { acceptor, bare_key: None })
     }
 }
 

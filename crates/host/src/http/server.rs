@@ -106,7 +106,7 @@ pub(super) fn bind(address: SocketAddr) -> Result<TcpListener> {
 
 pub(super) async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> Result<()> {
     let (tls, connections) =
-        (node.certificate.as_ref().is_some_and(|it| !it.is_optional), connections_max());
+        (node.certificate.as_ref().is_some_and(|it| !it.is_optional()), connections_max());
     tracing::info!(address = %node.http, tls, connections, "serving HTTP");
     let router = plain::guard(router, node);
     serve_site(listener, router, node.certificate.clone(), node.keyring.clone(), connections).await;
@@ -195,7 +195,7 @@ impl Connection {
         _ = stream.set_nodelay(true);
         let deadline = std::time::Instant::now() + MAX_HEAD_WAIT;
         let (mut certificate, mut first) = (self.site.certificate.as_ref(), [0]);
-        if certificate.is_some_and(|it| it.is_optional) {
+        if certificate.is_some_and(Certificate::is_optional) {
             tokio::select! {
                 biased;
                 _ = stream.peek(&mut first) => certificate.take_if(|_| first != [TLS_HANDSHAKE]),
@@ -203,9 +203,9 @@ impl Connection {
             };
         }
         let mut stream = Patient::new(stream, self.is_answer.clone());
-        if let Some(Certificate { acceptor, .. }) = certificate {
+        if let Some(certificate) = certificate {
             let greeted = tokio::select! {
-                greeted = acceptor.accept(&mut stream) => greeted,
+                greeted = certificate.accept(&mut stream) => greeted,
                 () = wait_until(deadline) => return,
             };
             let Ok(encrypted) = greeted else { return };

@@ -4,6 +4,7 @@ use std::{net::SocketAddr, sync::Arc, thread, time::Duration};
 
 use anyhow::Result;
 use axum::{Router, routing::any};
+use hearthmesh_protocol::Identity;
 use tokio::{net::TcpListener, runtime::Builder, sync::oneshot, time::sleep};
 
 use super::{
@@ -51,13 +52,14 @@ impl ReservedPort {
     }
 }
 
-/// Serves `router` in plain HTTP, for a node that has only a `keyring`. Fails at once, or never ends.
-pub async fn serve_plainly(
+/// Serves `router` for a node that has only its `identity` and a `keyring`. Fails at once, or never ends.
+pub async fn serve_by_key(
     address: SocketAddr,
-    keyring: Arc<Keyring>,
+    (identity, keyring): (&Identity, Arc<Keyring>),
     router: Router,
 ) -> Result<()> {
-    serve_site(bind(address)?, router, None, keyring, CONNECTIONS_MAX).await;
+    let certificate = Some(Certificate::of_node(identity)?);
+    serve_site(bind(address)?, router, certificate, keyring, CONNECTIONS_MAX).await;
     Ok(())
 }
 
