@@ -281,4 +281,5 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [the-owner-comes-first](the-owner-comes-first.md) | `pause` in a download, `--when-idle`, short absences, and one rescuer. |
 | [two-relays](two-relays.md) | Gateways watch the relay, and a second machine runs it with the same key. |
 | [trying-the-fixes-for-clients](trying-the-fixes-for-clients.md) | An independent trial of held calls, stored responses, lists and safe defaults, and its six finds. |
+| [wrong-values-labels-and-leaks](wrong-values-labels-and-leaks.md) | No mask chooses a key, only the ledger taints a checked turn, and nodes show a scraper their own keys. |
 | [handing-out-stages](handing-out-stages.md) | Copies, mirrors and turns; the old model serves until half of each stage has the new one. |

@@ -47,6 +47,6 @@ Seed 2235 then found a mistake of ours. A gateway forgot that an answer was sett
 
 It removed the witnesses of `audited`, an outbox's age, and the 503 after an outage or a start. Only the wait for an auditor after a restore is left.
 
-## What is left
+## What was left
 
-A doubt does not lower `checked`. So a later turn that has passed its own check, and is tainted for its caches, stays `checked` elsewhere until the taint is committed (3120). The simulation has no turns. A like gap for turns that move [has been closed](trying-labels-and-silence.md).
+A doubt does not lower `checked`. So a later turn that has passed its own check, and is tainted for its caches, stays `checked` elsewhere until the taint is committed (3120, [since fixed](wrong-values-labels-and-leaks.md)). The simulation has no turns. A like gap for turns that move [has been closed](trying-labels-and-silence.md).

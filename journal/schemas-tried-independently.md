@@ -11,7 +11,7 @@ The five ways always agreed. No finished strict answer broke its schema, each lo
 
 ## What was found
 
-Each numbered one is open, and has a test in `tests/test_own_json.py` that is expected to fail.
+Each numbered one [has since been fixed](wrong-values-labels-and-leaks.md).
 
 | bug | what happens |
 | --- | --- |
