@@ -21,6 +21,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Audits for {{ $labels.instance }} are {{ $value }} s behind." }
 
+      - alert: TooFewAuditors
+        expr: avg_over_time(hearthmesh_floor_at_cap[2m]) > 0.25
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "Canaries of {{ $labels.instance }} are late at the highest floor; add an auditor." }
+
       - alert: StageRunningShort
         expr: hearthmesh_reachable_volunteers < 2 or hearthmesh_reachable_volunteers < on (instance) group_left 0.5 * max by (instance) (hearthmesh_reachable_volunteers)
         for: 2m

@@ -161,6 +161,7 @@ TROUBLES = {
     "NoMajority": ("hearthmesh_majority", "1x30 0x30"),
     "NoAuditor": ("hearthmesh_auditors", "1x30 0x30"),
     "AuditLag": ("hearthmesh_audit_lag_seconds", "1x30 20x30"),
+    "TooFewAuditors": ("hearthmesh_floor_at_cap", "0x30 1x30"),
     "StageRunningShort": ('hearthmesh_reachable_volunteers{stage="3"}', "400x30 200x30"),
     "RequestsFailing": ('hearthmesh_requests_total{outcome="failed"}', "0+1x30 30+50x30"),
     "DiskFailing": ("hearthmesh_ledger_failed", "0x30 1x30"),

@@ -139,7 +139,7 @@ pub async fn run_in(
         .transpose()
         .context("an auditor needs the model's head")?;
     if let Some(displaced) = &auditor.displaced {
-        tokio::spawn(displaced.clone().keep_probing());
+        tokio::spawn(displaced.clone().keep_timing());
     }
     auditor.endpoint.serve(Arc::new(LinkHandler(auditor.clone())));
     let Auditor { node, endpoint, volunteers, .. } = &*auditor;

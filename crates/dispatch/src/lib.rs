@@ -1,6 +1,7 @@
 //! What a gateway decides: sessions, routes, draws, canaries and settlement, without I/O.
 
 pub mod canary;
+pub mod floor;
 
 mod attempts;
 mod audits;

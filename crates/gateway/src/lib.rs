@@ -7,12 +7,12 @@ mod bookkeeping;
 mod caches;
 mod core;
 mod editions;
-pub mod generator;
+pub mod floor;
+mod generator;
 mod handler;
 pub mod language;
 mod ledger;
 mod members;
-mod pace;
 mod reference;
 mod served;
 mod shard;
@@ -25,7 +25,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use hearthmesh_dispatch::canary::BUILT_IN_CORPUS;
-pub use hearthmesh_dispatch::canary::{Bursts, SHARE as CANARY_SHARE};
+pub use hearthmesh_dispatch::canary::SHARE as CANARY_SHARE;
 use hearthmesh_host::{Trusted, date_ms, draft_model, http};
 use hearthmesh_model::Model;
 use hearthmesh_protocol::Peer;
@@ -45,7 +45,7 @@ use self::{
 pub async fn run(
     (node, port): (Trusted, http::ReservedPort),
     (retention, history_bytes): (Duration, u64),
-    (canary_share, bursts, corpus): (f64, Bursts, Option<String>),
+    (canary_share, corpus): (f64, Option<String>),
     (guess_above, draft): (Option<Duration>, Option<Model>),
     shared_prefixes: Vec<String>,
 ) -> Result<()> {
@@ -73,7 +73,7 @@ pub async fn run(
         (index, book.run.0),
         endpoint,
         book.clone(),
-        (canary_share, bursts, completions.clone()),
+        (canary_share, completions.clone()),
     )?;
     // Each has half, and a file can take twice what its rows do.
     let bytes_each = history_bytes / 4;

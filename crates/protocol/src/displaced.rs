@@ -46,8 +46,6 @@ pub struct RollCall {
     pub wanted: Vec<u64>,
     /// The number of its next answer, whose first step may overtake this.
     pub next: u64,
-    /// Whether it has sessions, displaced or not. An auditor that no gateway needs does not time itself.
-    pub is_busy: bool,
 }
 
 /// The reply to a [`RollCall`].
@@ -68,14 +66,6 @@ pub struct Speed {
     pub lone_row: f64,
     /// For a row's attention to each earlier one, at the speed of products with weights.
     pub attention: f64,
-    /// For a probe.
-    pub probe: f64,
-    /// How many times its best the last probe took.
-    pub slowness: f64,
-    /// The same of that probe's quickest step. So much of it slows all work, and is no passing hold-up.
-    pub steady_slowness: f64,
-    /// How many answers it can give a token in the time that one alone takes.
-    pub tokens_at_once: usize,
 }
 
 /// All the rows of a displaced answer, to be computed a second time. Like an audit from tokens, that may use the

@@ -68,15 +68,15 @@ impl Displaced {
         }))
     }
 
-    /// See [`Timing::keep_probing`].
-    pub(super) async fn keep_probing(self: Arc<Self>) {
-        self.timing.clone().keep_probing(&self.hangs, Arithmetic::of_exact(&self.model, 0)).await;
+    /// See [`Timing::keep_timing`].
+    pub(super) async fn keep_timing(self: Arc<Self>) {
+        self.timing.clone().keep_timing(&self.hangs, Arithmetic::of_exact(&self.model, 0)).await;
     }
 
     /// Frees what `gateway` no longer needs.
     pub(super) fn call_roll(&self, gateway: PublicKey, call: &RollCall) -> Roll {
         let lost = self.shelf.lock().call_roll(gateway, call);
-        Roll { lost, speed: self.timing.speed(call.is_busy) }
+        Roll { lost, speed: self.timing.speed() }
     }
 
     /// The output of a `step`, whose stages are held here.
@@ -86,7 +86,7 @@ impl Displaced {
         step: AnswerStep,
     ) -> Option<Tensor> {
         let deadline = Instant::now() + step.due_in.min(DUE_MAX);
-        let (this, _no_probe) = (self.clone(), self.timing.machine.read().await);
+        let this = self.clone();
         // A step is one chunk at most.
         let arithmetic = Arithmetic::of_exact(&self.model, 0);
         let compute = move || this.compute_now(gateway, step, deadline);

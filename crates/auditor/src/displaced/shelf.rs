@@ -98,7 +98,7 @@ mod tests {
         let (mut shelf, gateway) = (Shelf::<()>::new(1_000), Identity::generate().public_key());
         shelf.grow((gateway, 0), 1, 300).unwrap();
         (1..=20).for_each(|answer| shelf.grow((gateway, answer), 2, 100).unwrap());
-        let call = RollCall { wanted: (0..=20).collect(), next: 21, is_busy: true };
+        let call = RollCall { wanted: (0..=20).collect(), next: 21 };
         assert_eq!(shelf.call_roll(gateway, &call), Vec::from_iter(1..=13));
         assert_eq!(shelf.grow((gateway, 1), 2, 1), None);
     }
@@ -109,7 +109,7 @@ mod tests {
         let (mut shelf, keys) =
             (Shelf::<()>::new(1_000), [(own, 1), (own, 2), (own, 3), (other, 1)]);
         keys.iter().for_each(|key| shelf.grow(*key, 1, 10).unwrap());
-        shelf.call_roll(own, &RollCall { wanted: vec![2], next: 3, is_busy: true });
+        shelf.call_roll(own, &RollCall { wanted: vec![2], next: 3 });
         assert_eq!(keys.map(|key| shelf.touch(key).is_some()), [false, true, true, true]);
         assert_eq!(shelf.rows, 30);
     }

@@ -16,15 +16,6 @@ pub const SHARE: f64 = 0.02;
 /// were displaced, and could otherwise have the gateway compute all that it asks.
 pub const TURNS_MAX: u32 = 16;
 
-/// What becomes of a prompt that comes with more others than auditors could displace at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Bursts {
-    /// Its first token waits as long as a displaced one's would.
-    Wait,
-    /// It keeps no floor. If the coin picks it, it goes as itself and is certain to be drawn.
-    Draw,
-}
-
 /// One gateway's. It holds a secret, and so is not `Debug`.
 pub struct Coin {
     rng: StdRng,

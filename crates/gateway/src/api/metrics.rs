@@ -54,6 +54,7 @@ impl Tally {
 pub fn register(registry: &mut Registry, core: &Gateway, disk_failing: bool, tally: &Tally) {
     let (health, counts, roster) = (core.health(), core.counters(), core.roster());
     let flagged = roster.members.values().filter(|it| it.standing == Standing::Flagged).count();
+    let (multiple, is_at_cap) = core.floor();
     let own = [
         ("majority", "1 while a majority of verifiers is reached", health.lease.into()),
         ("auditors", "Auditors that are ready", health.auditors as u64),
@@ -67,7 +68,8 @@ pub fn register(registry: &mut Registry, core: &Gateway, disk_failing: bool, tal
         ("replays_total", "Attempts that took over in mid-answer", counts.replays),
         ("late_replays_total", "Those begun over 2 s after the last token", counts.late_replays),
         ("canaries_total", "Sessions whose place a canary took", counts.canaries),
-        ("late_canaries_total", "Those that fell behind the pace", counts.late_canaries),
+        ("late_canaries_total", "Those that had to wait for an auditor", counts.late_canaries),
+        ("floor_at_cap", "1 while canaries are late at the highest floor", is_at_cap.into()),
         ("hops_served_total", "Hops that volunteers signed for", counts.hops_served),
         ("hops_recomputed_total", "Hops that auditors recomputed", counts.hops_recomputed),
         ("prompt_tokens_total", "Tokens in users' prompts", tally.prompt_tokens.get()),
@@ -86,6 +88,7 @@ pub fn register(registry: &mut Registry, core: &Gateway, disk_failing: bool, tal
     };
     let lag = vec![(None, health.audit_lag.as_secs_f64())];
     gauges("audit_lag_seconds", "The age of the oldest unfinished attempt", lag);
+    gauges("floor_multiple", "The floor, in an idle auditor's times", vec![(None, multiple)]);
     let stages = Stage::all(health.reachable.len()).map(|it| Some(("stage", it.to_string())));
     let reachable = stages.zip(core.at_work().into_iter().map(|count| count as f64));
     gauges("reachable_volunteers", "Volunteers that can be given work", reachable.collect());

@@ -313,10 +313,6 @@ pub(crate) struct Draft<'a> {
     pub(crate) displaced: Mutex<Vec<Arc<Displaced>>>,
     /// The reference has let one of its sessions in.
     pub(crate) is_admitted: AtomicBool,
-    /// The floor has allowed one of them a token.
-    pub(crate) is_allowed: AtomicBool,
-    /// One of them was refused for an overload, so the others need not wait on.
-    pub(crate) is_refused: AtomicBool,
     /// None before its first token.
     pub(crate) parts: Mutex<Option<Parts>>,
 }
@@ -340,8 +336,6 @@ impl<'a> Draft<'a> {
             is_to_be_checked: false,
             displaced: Mutex::default(),
             is_admitted: false.into(),
-            is_allowed: false.into(),
-            is_refused: false.into(),
             parts: None.into(),
         }
     }

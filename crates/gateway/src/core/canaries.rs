@@ -2,15 +2,11 @@
 //!
 //! Invariants:
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
-//! - In an overload, a request is refused if its [`Floor`] has allowed no token in [its time](pace::wait_max),
-//!   and at once if that is plain when it comes. It stays in an overload that it has met.
-//! - Once its floor has allowed a token, a prompt has as long as its chunks keep coming back.
 //! - An answer that is made again keeps its coin.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's. If that
 //!   fails, the canary ends and volunteers compute the rest.
 
 use std::{
-    future::pending,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -22,7 +18,7 @@ use anyhow::{Context, Result};
 use async_trait::async_trait;
 use hearthmesh_dispatch::{
     Payload, Release, SessionError,
-    canary::{self, Bursts, Coin},
+    canary::{self, Coin},
 };
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -31,10 +27,7 @@ use hearthmesh_protocol::{
     message::ToAuditor,
 };
 use parking_lot::Mutex;
-use tokio::{
-    sync::SetOnce,
-    time::{Instant, sleep},
-};
+use tokio::time::Instant;
 
 use super::{
     Gateway,
@@ -47,14 +40,15 @@ use crate::{
     generator::Generator,
     language::{Completion, Completions, Displaced, Paced, ShortPrompts},
     members::Crew,
-    pace::{self, Floor},
     reference::{Earlier, Reference, Seat, Stages},
 };
+
+/// A session that its floor has kept this long from leaving has all the usual time for its first step.
+const LONG_WAIT: Duration = Duration::from_secs(10);
 
 pub(super) struct Canaries {
     core: Arc<Core>,
     coin: Mutex<Coin>,
-    bursts: Bursts,
     /// A pool with canaries has one of these two.
     pub(super) reference: Option<Arc<Reference>>,
     stand_in: Option<StandIn>,
@@ -86,7 +80,7 @@ impl Canaries {
     /// They take the place of this `share` of sessions. Blocks.
     pub(super) fn new(
         core: Arc<Core>,
-        (share, bursts): (f64, Bursts),
+        share: f64,
         language: Option<Arc<Completions>>,
     ) -> Result<Self> {
         let (model, pool) = (&core.node.model, &core.node.pool);
@@ -104,13 +98,13 @@ impl Canaries {
             ShortPrompts::open(&core.node.data_dir, core.index, pool.gateways.len())?;
         let (coin, short_prompts) =
             (Coin::new(rand::random(), share).into(), Arc::new(short_prompts.into()));
-        Ok(Self { core, coin, bursts, reference, stand_in, language, short_prompts })
+        Ok(Self { core, coin, reference, stand_in, language, short_prompts })
     }
 
-    /// Never returns, in a pool that has a pace.
-    pub(super) async fn keep_calling_rolls(&self) {
+    /// Never returns, in a pool that has a floor.
+    pub(super) async fn keep(&self) {
         if let Some(reference) = &self.reference {
-            reference.keep_calling_rolls().await;
+            reference.keep().await;
         }
     }
 
@@ -147,92 +141,37 @@ impl Canaries {
         let (thread, reach) = (request.thread, &*request.thread.reach);
         request.payload.answer_rows = answer.tokens_left() as u32;
         // While some stage has no auditor nothing is being checked, so there is no canary to hide.
-        let costs = self.reference.as_ref().and_then(|it| it.costs());
-        let (Some(reference), Some(language), Some(costs)) =
-            (&self.reference, &self.language, costs)
-        else {
+        let reference = self.reference.as_ref().filter(|it| it.costs().is_some());
+        let (Some(reference), Some(language)) = (reference, &self.language) else {
             let earlier = self.core.turns.lock().take(owner, tokens, reach);
             request.earlier = earlier.filter(|(it, _)| it.made_up.is_none());
             return carry(&self.core, request, answer).await;
         };
         self.core.turns.lock().note_auditors_failures(reference.failures());
-        if self.bursts == Bursts::Draw
-            && reference.prompts.crowding(user) > 1.0
-            && thread.coin.get().is_none()
-            && self.core.turns.lock().find(owner, tokens, reach).is_none()
-        {
-            request.payload.is_drawn = self.coin.lock().toss(None);
-            return carry(&self.core, request, answer).await;
-        }
         let (draft, payload, scores_prompt) =
             (request.draft, request.payload, answer.scores_prompt());
         let new_rows = |reused: usize| if scores_prompt { 0 } else { reused }..tokens.len();
-        let (wait_max, waited) = (pace::wait_max(costs.prompt(0..tokens.len())), draft.waited());
-        let deadline = Instant::now() + wait_max.saturating_sub(waited.unwrap_or_default());
-        let has_met_overload = AtomicBool::new(false);
-        let is_overloaded = || {
-            let is_now = reference.prompts.is_overloaded(user);
-            has_met_overload.fetch_or(is_now, Relaxed) || is_now
-        };
-        let refused = async |floor: Option<&Floor>| {
-            let within = deadline - Instant::now();
-            while !draft.is_refused.load(Relaxed) {
-                let left = deadline - Instant::now();
-                let gives_way = |it: &Floor| it.places.prompt.gives_way(it.work(), (left, within));
-                // Once one choice may have a token, the others take their time.
-                if is_overloaded()
-                    && waited.is_some()
-                    && !draft.is_allowed.load(Relaxed)
-                    && (left.is_zero() || floor.is_some_and(gives_way))
-                {
-                    break;
-                }
-                sleep(if left.is_zero() { pace::LOOK_EVERY } else { left.min(pace::LOOK_EVERY) })
-                    .await;
-            }
-            draft.is_refused.store(true, Relaxed);
-        };
-        let has_room = async {
-            let shared = request.prefixes.kept().map_or(0, |(_, rows)| rows);
-            let reusable = self.core.turns.lock().reusable_rows(owner, tokens, reach).max(shared);
-            let work = costs.prompt(new_rows(reusable));
-            // A later choice waits, since it may be its own siblings who take the room.
-            let is_first = !draft.is_admitted.load(Relaxed);
-            admit(reference, (user, waited.unwrap_or_default()), &draft.is_admitted).await?;
-            while let left = deadline - Instant::now()
-                && !left.is_zero()
-                && !reference.prompts.has_room(user, work, left)
-            {
-                if is_first && waited.is_some() {
-                    draft.is_refused.store(true, Relaxed);
-                    return Err(SessionError::Overloaded);
-                }
-                sleep(pace::LOOK_EVERY).await;
-                admit(reference, (user, Duration::ZERO), &draft.is_admitted).await?;
-            }
-            Ok(())
-        };
+        if draft.waited().is_some() && !draft.is_admitted.load(Relaxed) && !reference.has_time() {
+            return Err(SessionError::Overloaded);
+        }
         tokio::select! {
             biased;
             () = answer.cancelled() => return Err(SessionError::Cancelled),
-            () = refused(None) => return Err(SessionError::Overloaded),
-            has_room = has_room => has_room?,
+            room = admit(reference, (user, draft.waited().unwrap_or_default()), &draft.is_admitted) => room?,
         }
         let reused;
         (request.earlier, reused) =
             self.core.turns.lock().take_with_caches(owner, (tokens, reach), reference.losses());
         let caches = request.earlier.as_mut().and_then(|(it, _)| it.kept.take());
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.tokens_left());
-        let (places, entered) = (reference.enter(user), Instant::now());
         // A canary's conversation begins with no prefix that was declared after it.
         earlier.into_iter().for_each(|(it, _)| request.prefixes.limit(it.prefix_rows));
         let (caches, reused) = match request.prefixes.kept() {
             Some((prefix, rows)) if rows > reused => (Some(Earlier::Prefix(prefix)), rows),
             _ => (caches.map(Earlier::Turn), reused),
         };
-        let floor = Floor::new(places.clone(), costs, new_rows(reused));
-        let refusal = SetOnce::new();
-        let mut paced = Paced::new(answer, &floor, &refusal);
+        let (floor, entered) = (reference.floors.enter(user, new_rows(reused)), Instant::now());
+        let mut paced = Paced::new(answer, &floor);
         let as_before = earlier.map(|(it, _)| it.made_up.is_some()).or(thread.coin.get().copied());
         let is_chosen = self.coin.lock().toss(as_before);
         thread.coin.get_or_init(|| is_chosen);
@@ -244,7 +183,7 @@ impl Canaries {
             Some((tokens.get(..*rows as usize)?.to_vec(), first))
         });
         let kept_rows = kept.as_ref().map_or(request.prefixes.tokens().len(), |it| it.0.len());
-        let seat = is_chosen.then(|| Seat::new(reference, places, most, caches));
+        let seat = is_chosen.then(|| Seat::new(reference, floor.schedule(), most, caches));
         if let Some(seat) = &seat {
             let whose = (user, request.prefixes.shared_rows());
             let displaced = second_computing::Displaced::of_language(seat.keep().trace(), whose);
@@ -256,25 +195,6 @@ impl Canaries {
             }
             draft.displaced.lock().push(displaced);
         }
-        // Opens the floor, and returns only if the session is to be refused.
-        let opening = async {
-            tokio::select! {
-                biased;
-                () = refused(Some(&floor)) => return,
-                () = floor.wait_for_prompt() => {}
-            }
-            if draft.is_refused.load(Relaxed) {
-                return;
-            }
-            draft.is_allowed.store(true, Relaxed);
-            floor.open();
-            pending().await
-        };
-        let refusing = async {
-            opening.await;
-            _ = refusal.set(());
-            pending().await
-        };
         let session = async {
             let displaced = async {
                 // Every session has a prompt made up, so that a canary leaves no later.
@@ -287,18 +207,15 @@ impl Canaries {
                 Some(Displaced { prompt: tokens.into(), made_up, seat })
             };
             paced.wait_to_leave(tokens.len() - kept_rows, displaced).await?;
-            request.is_hurried = entered.elapsed() < pace::LONG_WAIT
-                || wait_max == pace::WAIT_MAX && is_overloaded();
+            request.is_hurried = entered.elapsed() < LONG_WAIT;
             carry(&self.core, request, &mut paced).await
         };
-        let ended = tokio::select! {
-            biased;
-            never = refusing => never,
-            ended = session => ended,
-        };
-        if paced.is_stranded() {
-            paced.end(&Ok(())).await;
+        let ended = session.await;
+        let is_stranded = paced.is_stranded();
+        if paced.end().await {
             self.core.lock().counters.late_canaries += 1;
+        }
+        if is_stranded {
             let ((tokens, prompt), (earlier, prefixes, is_hurried)) =
                 (answer.resume(), Default::default());
             let turn = (owner, &tokens[..]);
@@ -306,12 +223,6 @@ impl Canaries {
             let request =
                 Request { payload, prompt, turn, thread, earlier, prefixes, draft, is_hurried };
             return carry(&self.core, request, answer).await;
-        }
-        let ended = ended.map_err(|why| paced.explain(why));
-        let has_failed = ended == Err(SessionError::Overloaded) && draft.waited().is_some();
-        draft.is_refused.fetch_or(has_failed, Relaxed);
-        if paced.end(&ended).await {
-            self.core.lock().counters.late_canaries += 1;
         }
         ended
     }

@@ -20,7 +20,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError, canary::Bursts};
+use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError};
 use hearthmesh_host::{
     Client, Trusted,
     operator::{Role, UserId},
@@ -78,10 +78,10 @@ impl Gateway {
         (index, incarnation): (u16, u64),
         endpoint: Endpoint,
         book: Arc<AnswerBook>,
-        (canary_share, bursts, completions): (f64, Bursts, Option<Arc<Completions>>),
+        (canary_share, completions): (f64, Option<Arc<Completions>>),
     ) -> Result<Arc<Self>> {
         let core = Core::new(node, (index, incarnation), Roster::default(), &endpoint, book);
-        let canaries = Canaries::new(core.clone(), (canary_share, bursts), completions.clone())?;
+        let canaries = Canaries::new(core.clone(), canary_share, completions.clone())?;
         let (members, to_tidy, to_spoil) = (core.members(), core.clone(), core.clone());
         let for_ledger = ledger::Handles {
             node: core.node.clone(),
@@ -138,7 +138,7 @@ impl Gateway {
         tokio::spawn(async move {
             tokio::join!(
                 ledger.keep(),
-                this.canaries.keep_calling_rolls(),
+                this.canaries.keep(),
                 this.moves.keep_telling(),
                 core.watch_auditors(),
                 core.node.keyring.keep_telling(|| core.lock().crew.presences.links())
@@ -374,6 +374,12 @@ impl Gateway {
             sessions_carried: dispatcher.sessions_carried(now_ms),
             batches_waiting,
         }
+    }
+
+    /// The floor's K for most users, or 0 if there is no floor, and whether auditors are too few.
+    pub(super) fn floor(&self) -> (f64, bool) {
+        let Some(reference) = &self.canaries.reference else { return (0.0, false) };
+        (reference.floors.terms.load().multiples.common(), reference.is_at_cap())
     }
 
     pub(super) fn counters(&self) -> Counters {

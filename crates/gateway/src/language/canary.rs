@@ -20,10 +20,7 @@ use hearthmesh_text::{Sampling, Steering};
 use parking_lot::Mutex;
 use rand::Rng;
 use tokio::{
-    sync::{
-        SetOnce,
-        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    },
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::{JoinHandle, spawn_blocking},
     time::{Instant, sleep, sleep_until},
 };
@@ -31,8 +28,8 @@ use tokio::{
 use super::{Completion, Completions, ShortPrompts, head::Picked};
 use crate::{
     answers::Entry,
+    floor::Floor,
     generator::{Generator, Trip},
-    pace::Floor,
     reference::{Kept, Seat},
 };
 
@@ -48,8 +45,6 @@ pub struct MadeUp {
     /// What the first stage takes.
     pub rows: Tensor,
     tokens: Vec<u32>,
-    /// Its user knew that it would be displaced, as its earlier turn was.
-    is_later_turn: bool,
 }
 
 /// What turns a session into a canary.
@@ -65,8 +60,6 @@ pub(crate) struct Displaced {
 pub struct Paced<'a> {
     answer: &'a mut Completion,
     floor: &'a Floor,
-    /// Set if an overload has refused it. None once it has picked a token, after which it goes on.
-    refusal: Option<&'a SetOnce<()>>,
     canary: Option<Canary>,
 }
 
@@ -85,6 +78,11 @@ struct Canary {
     /// What was last guessed of the user's answer, and from which place on.
     guessed: Mutex<(usize, Vec<u32>)>,
     is_late: bool,
+    /// The token that it is waiting for, by its place.
+    awaited: Option<usize>,
+    /// The K that would have been enough so far, and what its user's grammar has taken, which every session waits for.
+    need: f64,
+    grammar_took: Duration,
     /// The reference has failed, and all that it wrote has been taken.
     is_stranded: bool,
 }
@@ -102,7 +100,7 @@ impl Completions {
         let (model, prompts) = (self.model.clone(), self.prompts.clone());
         let made = spawn_blocking(move || {
             let ((kept, first), rng) = (kept.unzip(), &mut rand::rng());
-            let (is_later_turn, kept) = (kept.is_some(), kept.unwrap_or(prefix));
+            let kept = kept.unwrap_or(prefix);
             let claim = |it: &[u32]| short.as_ref().is_none_or(|list| list.lock().claim(it));
             let added = if kept.is_empty() {
                 prompts.compose(&model.text, tokens, |it| it.len() == tokens && claim(it), rng).ok()
@@ -124,7 +122,7 @@ impl Completions {
             if let Some(first) = first.or_else(mixed) {
                 rows = rows.with_first_row(&first).expect("it is one row like the others");
             }
-            MadeUp { rows, tokens: made_up, is_later_turn }
+            MadeUp { rows, tokens: made_up }
         });
         made.await.expect("a panic ends the process")
     }
@@ -147,12 +145,8 @@ impl Completion {
 }
 
 impl<'a> Paced<'a> {
-    pub(crate) fn new(
-        answer: &'a mut Completion,
-        floor: &'a Floor,
-        refusal: &'a SetOnce<()>,
-    ) -> Self {
-        Self { answer, floor, refusal: Some(refusal), canary: None }
+    pub(crate) fn new(answer: &'a mut Completion, floor: &'a Floor) -> Self {
+        Self { answer, floor, canary: None }
     }
 
     /// Waits until the session may leave. It becomes a canary meanwhile, if its user's prompt is
@@ -162,18 +156,18 @@ impl<'a> Paced<'a> {
         new_rows: usize,
         displaced: impl Future<Output = Option<Displaced>>,
     ) -> Result<(), SessionError> {
-        let listing = self.floor.places.prompt.listing_time(new_rows);
-        let listed = listing.map(|it| Instant::now() + it);
+        let listed = self.floor.listed(new_rows);
         let displaced = displaced.await;
         let is_late = listed.is_some_and(|it| it < Instant::now());
         self.canary = displaced.map(|Displaced { prompt, made_up, seat }| {
-            if made_up.is_later_turn {
-                self.floor.places.note_choosing();
+            let need = listed.map_or(0.0, |_| self.floor.need_to_list());
+            if is_late {
+                self.floor.note_late(need);
             }
             let (sender, news) = unbounded_channel();
             let (answer, kept) = (self.answer.twin(), Some(seat.keep()));
             let writer =
-                tokio::spawn(write(answer, (prompt, self.floor.reused_rows()), seat, sender));
+                tokio::spawn(write(answer, (prompt, self.floor.rows().start), seat, sender));
             let (tokens, seed) = (made_up.tokens, rand::random());
             let (written, guessed) = Default::default();
             Canary {
@@ -185,6 +179,9 @@ impl<'a> Paced<'a> {
                 seed,
                 guessed,
                 is_late,
+                awaited: None,
+                need,
+                grammar_took: Duration::ZERO,
                 is_stranded: false,
             }
         });
@@ -207,51 +204,41 @@ impl<'a> Paced<'a> {
         self.canary.as_ref().is_some_and(|it| it.is_stranded)
     }
 
-    /// Its session takes a refusal for a hang-up.
-    pub fn explain(&self, why: SessionError) -> SessionError {
-        let is_refused = why == SessionError::Cancelled && !self.answer.was_cancelled();
-        if is_refused { SessionError::Overloaded } else { why }
-    }
-
     /// Stops the reference, and waits until it has. True if this was a canary that had to wait for it.
-    pub async fn end(self, ended: &Result<(), SessionError>) -> bool {
-        if *ended == Err(SessionError::Cancelled) {
-            self.floor.places.note_choosing();
+    pub async fn end(self) -> bool {
+        let Some(mut canary) = self.canary else { return false };
+        // No floor could have hidden that an auditor failed.
+        if !canary.is_stranded {
+            canary
+                .awaited
+                .into_iter()
+                .for_each(|it| canary.note(self.floor, it, Instant::now(), true));
+            self.floor.note_end(canary.need);
         }
-        let Some(Canary { writer, news, is_late, .. }) = self.canary else { return false };
-        drop(news);
-        self.answer.grammar = writer.await.expect("a panic ends the process");
-        is_late
-    }
-}
-
-/// Returns once the user of `answer` has hung up, or at its `refusal`.
-async fn cancelled(answer: &Completion, refusal: Option<&SetOnce<()>>) {
-    let Some(refusal) = refusal else { return answer.cancelled().await };
-    tokio::select! {
-        biased;
-        () = answer.cancelled() => {}
-        () = refusal.wait() => {}
+        drop(canary.news);
+        self.answer.grammar = canary.writer.await.expect("a panic ends the process");
+        canary.is_late || canary.is_stranded
     }
 }
 
 impl Canary {
     /// Waits for the displaced `answer`'s next token, and as long as its grammar took to allow it. False if
     /// none will come.
-    async fn wait_for_token(&mut self, answer: &Completion) -> bool {
-        let (place, wanted, was_late) = (answer.tokens().len(), Instant::now(), self.is_late);
+    async fn wait_for_token(&mut self, answer: &Completion, floor: &Floor) -> bool {
+        let (place, wanted) = (answer.tokens().len(), Instant::now());
         if place == self.written.len() {
             // It counts as late if it is cancelled meanwhile.
-            self.is_late = true;
-            let Some(written) = self.news.recv().await else {
+            self.awaited = Some(place);
+            let Some(written @ (_, grammar_took, ready)) = self.news.recv().await else {
                 self.is_stranded = true;
                 return false;
             };
             self.written.push(written);
+            (self.awaited, self.grammar_took) = (None, self.grammar_took + grammar_took);
+            self.note(floor, place, ready, ready > wanted + grammar_took);
         }
-        let (_, grammar_took, ready) = self.written[place];
+        let grammar_took = self.written[place].1;
         let allowed = wanted + grammar_took;
-        self.is_late = was_late || ready > allowed;
         if !grammar_took.is_zero() {
             // A timer would round that up to its next tick, which is far more than most tokens take.
             let ticks = allowed.checked_sub(2 * TICK).filter(|it| *it > Instant::now());
@@ -264,6 +251,15 @@ impl Canary {
         true
     }
 
+    /// The token at `place` was `ready` then.
+    fn note(&mut self, floor: &Floor, place: usize, ready: Instant, is_late: bool) {
+        self.need = self.need.max(floor.need(place, ready - self.grammar_took));
+        if is_late {
+            self.is_late = true;
+            floor.note_late(self.need);
+        }
+    }
+
     /// Stands in for a guess of the user's token at `place`. Its prompt has so many `rows`.
     fn guess(&self, rows: usize, place: usize) -> u32 {
         self.tokens[(rows / 2 + place) % rows]
@@ -273,25 +269,27 @@ impl Canary {
 #[async_trait]
 impl Generator for Paced<'_> {
     async fn wait_to_pick(&mut self) -> bool {
-        let Self { answer, floor, refusal, canary } = self;
+        let Self { answer, floor, canary } = self;
         let ready = async {
             floor.wait_for_token(answer.tokens().len()).await;
             match canary {
-                Some(canary) => canary.wait_for_token(answer).await,
+                Some(canary) => canary.wait_for_token(answer, floor).await,
                 None => true,
             }
         };
         tokio::select! {
             biased;
             is_ready = ready => is_ready,
-            () = cancelled(answer, *refusal) => false,
+            () = answer.cancelled() => false,
         }
     }
 
     async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
-        self.refusal = None;
         let (place, rows, answer) =
-            (self.answer.tokens().len(), self.floor.rows(), &mut *self.answer);
+            (self.answer.tokens().len(), self.floor.rows().end, &mut *self.answer);
+        if place == 0 {
+            self.floor.note_first_token();
+        }
         let Some(canary) = &mut self.canary else { return answer.pick(output).await };
         let piece = canary.written[place].0.clone();
         let ends = answer.shared.model.text.ends().iter().filter(|_| !answer.settings.ignore_eos);
@@ -322,12 +320,12 @@ impl Generator for Paced<'_> {
 
     fn rewind(&mut self, count: usize) {
         self.answer.rewind(count);
-        let rows = self.floor.rows() + count;
+        let rows = self.floor.rows().end + count;
         self.canary.iter_mut().for_each(|canary| canary.tokens.truncate(rows));
     }
 
     async fn cancelled(&self) {
-        cancelled(self.answer, self.refusal).await;
+        self.answer.cancelled().await;
     }
 
     fn begin(&mut self, prompt: &[u32]) {
@@ -352,7 +350,7 @@ impl Generator for Paced<'_> {
         let Some(canary) = &self.canary else { return self.answer.guess(trip).await };
         let (first, guessed) = (self.answer.tokens().len(), self.answer.guess_tokens(trip).await?);
         let own =
-            (first..first + guessed.len()).map(|place| canary.guess(self.floor.rows(), place));
+            (first..first + guessed.len()).map(|place| canary.guess(self.floor.rows().end, place));
         *canary.guessed.lock() = (first, guessed);
         Some(self.answer.shared.model.embed(&Vec::from_iter(own)))
     }
@@ -439,17 +437,12 @@ mod tests {
         for is_canary in [false, true] {
             let settings = Settings { max_tokens: 30, ignore_eos: true, ..Settings::default() };
             let (mut answer, _reader) = Completion::new(shared.clone(), settings);
-            let (began, place) = (Instant::now(), reference.enter(1));
-            let (floor, refusal) = (Floor::new(place.clone(), costs, 0..200), SetOnce::new());
-            let mut paced = Paced::new(&mut answer, &floor, &refusal);
+            let (began, floor) = (Instant::now(), reference.floors.enter(1, 0..200));
+            let mut paced = Paced::new(&mut answer, &floor);
             let displaced = async {
-                let seat = is_canary.then(|| Seat::new(&reference, place, 230, None))?;
+                let seat = is_canary.then(|| Seat::new(&reference, floor.schedule(), 230, None))?;
                 let made_up = shared.make_up((None, 200), Vec::new(), Some(short.clone())).await;
                 Some(Displaced { prompt: vec![5; 200], made_up, seat })
-            };
-            let opening = async {
-                floor.wait_for_prompt().await;
-                floor.open();
             };
             let session = async {
                 paced.wait_to_leave(200, displaced).await.unwrap();
@@ -461,58 +454,14 @@ mod tests {
                 }
                 times
             };
-            let ((), times) = tokio::join!(opening, session);
-            assert!(!paced.end(&Ok(())).await, "it was late");
+            let times = session.await;
+            assert!(!paced.end().await, "it was late");
             assert!(times[0] < Duration::from_millis(30), "it left after {:?}", times[0]);
-            assert!(times[1].as_secs_f64() >= 1.5 * costs.prompt(0..200));
-            assert!((times[30] - times[1]).as_secs_f64() >= 1.5 * costs.tokens(200, 29));
+            assert!(times[1].as_secs_f64() >= costs.prompt(0..200).at(1.5));
+            assert!((times[30] - times[1]).as_secs_f64() >= costs.tokens(200, 29).at(1.5));
             both.push(times);
         }
         assert_eq!(both[0], both[1]);
-    }
-
-    /// Of the oldest of forty users' displaced answers. The others are in sessions that are `later` turns
-    /// or not, and their users may have `hung_up` on one before.
-    async fn stretch_of_the_oldest(later: bool, hung_up: bool) -> f64 {
-        let (model, dir) = (Model::tiny(2), tempfile::tempdir().unwrap());
-        let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
-        let (reference, _) = open(4096, 0.02);
-        let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
-        let mut places = Vec::new();
-        for user in 0..39 {
-            let (mut answer, reader) = Completion::new(shared.clone(), Settings::default());
-            let place = reference.enter(user);
-            places.push(reference.enter(user));
-            let (floor, refusal) =
-                (Floor::new(place.clone(), reference.costs().unwrap(), 0..9), SetOnce::new());
-            let mut paced = Paced::new(&mut answer, &floor, &refusal);
-            let displaced = async {
-                let kept = later.then(|| (vec![5], shared.model.embed(&[5])));
-                let made_up = shared.make_up((kept, 9), Vec::new(), Some(short.clone())).await;
-                Some(Displaced {
-                    prompt: vec![5; 9],
-                    made_up,
-                    seat: Seat::new(&reference, place, 30, None),
-                })
-            };
-            let _reader = (!hung_up).then_some(reader);
-            let ended = paced.wait_to_leave(9, displaced).await;
-            assert_eq!(ended.is_err(), hung_up);
-            paced.end(&ended).await;
-        }
-        places.push(reference.enter(39));
-        reference.tokens.stretch(places.iter().map(|it| it.tokens.user), 39)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_answers_of_users_who_hung_up_come_after_anothers() {
-        assert!(stretch_of_the_oldest(false, false).await > 1.0);
-        assert_eq!(stretch_of_the_oldest(false, true).await, 1.0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_later_turns_of_displaced_conversations_come_after_anothers_answer() {
-        assert_eq!(stretch_of_the_oldest(true, false).await, 1.0);
     }
 
     #[tokio::test]

@@ -1,12 +1,13 @@
 //! The reference, for the answers whose place a canary took. Auditors run its stages, and the gateway its head.
 //!
 //! Invariants:
-//! - The paces hear of auditors' speed only from their probes, and of the trip to them only from roll calls. Both are
+//! - The floors hear of auditors' best speed, and of the trip to them, only from roll calls. Those are
 //!   due at fixed times, whichever way the coins fall.
 //! - No one user books much over half of its room for KV caches, and one who has little never waits to book.
 //! - It takes any number of answers, so no coin is ever ignored.
 
 mod kept;
+mod made_up;
 mod seat;
 #[cfg(test)]
 pub(super) mod tests;
@@ -20,7 +21,10 @@ use std::{
 
 use async_trait::async_trait;
 use futures::future::join_all;
-use hearthmesh_dispatch::SessionError;
+use hearthmesh_dispatch::{
+    SessionError,
+    floor::{Costs, TICK},
+};
 use hearthmesh_model::{Language, Matrix, Tensor};
 use hearthmesh_protocol::{
     Stage, StageSet,
@@ -29,7 +33,7 @@ use hearthmesh_protocol::{
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep_until, timeout},
 };
 
 use self::kept::{Leg, Rows, Wanted};
@@ -38,7 +42,7 @@ pub use self::{
     kept::Kept,
     trace::{LastRows, Trace},
 };
-use super::pace::{Costs, Pace, Places};
+use crate::floor::Floors;
 
 /// The room for KV caches is so many rows, or so many whole contexts if that is more.
 const ROOM_ROWS: usize = 1 << 18;
@@ -49,15 +53,6 @@ const ANSWERS_MAX: usize = 128;
 const SURE_PART: usize = 8;
 /// A session that finds no room in this time is refused.
 const ROOM_WAIT: Duration = Duration::from_secs(20);
-/// One prompt fills an auditor's device. A second uses up the pace's slack.
-const PROMPTS_AT_ONCE: usize = 2;
-/// The most rows that one stage computes at once for an audit.
-const AUDIT_BATCH_ROWS: f64 = 256.0;
-/// A pace allows twice the best, which covers an auditor that is a little slower than that. One that is much slower
-/// is allowed a quarter more than it takes.
-const SLOWNESS_SHARE: f64 = 0.625;
-/// From so many times one stream's floor, the wait for a batch of an audit is a small part of it.
-const CROWD_MIN: f64 = 8.0;
 const ROLL_EVERY: Duration = Duration::from_millis(250);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The trip is the shortest of late. It may grow so many times at each roll call.
@@ -86,9 +81,7 @@ pub(super) struct Reference {
     head_s: f64,
     /// For each auditor.
     known: Mutex<Vec<Known>>,
-    /// A prompt keeps a device busy by itself, while many answers' tokens share a batch. So each has its own pace.
-    pub(super) prompts: Arc<Pace>,
-    pub(super) tokens: Arc<Pace>,
+    pub(super) floors: Arc<Floors>,
     /// In rows.
     room: usize,
     /// Oldest first.
@@ -115,7 +108,8 @@ struct Taken {
     user: u64,
     /// The rows that it may come to have.
     booked: usize,
-    has_prompt: bool,
+    /// The seconds that its steps under way take an auditor.
+    under_way: f64,
 }
 
 impl Reference {
@@ -133,8 +127,7 @@ impl Reference {
             head_s: (0..HEAD_TIMINGS).map(time_head).min().unwrap_or_default().as_secs_f64(),
             known: vec![Known::default(); auditors.held().len()].into(),
             auditors,
-            prompts: Pace::new(share, PROMPTS_AT_ONCE),
-            tokens: Pace::of_streams(share, PROMPTS_AT_ONCE),
+            floors: Floors::new(share),
             room: ROOM_ROWS.max(CONTEXTS_MIN * context),
             seats: Mutex::default(),
             freed: Notify::new(),
@@ -144,19 +137,18 @@ impl Reference {
 
     /// By the slowest auditor of each stage. None while some stage has none.
     pub(super) fn costs(&self) -> Option<Costs> {
-        let (ready, mut costs) = (self.ready(), Costs { head: self.head_s, ..Costs::default() });
+        let (ready, mut costs) =
+            (self.ready(), Costs { head: self.head_s, stages: self.stages, ..Costs::default() });
         for stage in Stage::all(self.stages) {
             let holders = || ready.iter().filter(|it| it.0.contains(stage));
             let most = |of: fn(&Speed) -> f64| holders().map(|it| of(&it.1)).reduce(f64::max);
             costs.row += most(|it| it.row)?;
             costs.lone_row += most(|it| it.lone_row)?;
             costs.attention += most(|it| it.attention)?;
-            costs.hold_up += most(|it| it.probe)?;
             // One trip serves for all of an auditor's stages.
             costs.trips +=
                 holders().map(|it| it.2 / it.0.iter().count() as f64).reduce(f64::max)?;
         }
-        costs.hold_up += costs.row * AUDIT_BATCH_ROWS / self.stages as f64;
         Some(costs)
     }
 
@@ -170,23 +162,30 @@ impl Reference {
         self.known.lock().iter().map(|it| it.losses).sum()
     }
 
-    /// The places of a new session. Take them before its coin is tossed.
-    pub(super) fn enter(&self, user: u64) -> Places {
-        Places { prompt: self.prompts.enter(user), tokens: self.tokens.enter(user) }
+    /// Whether auditors are too few: the floor is as high as it goes, and canaries are late all the same.
+    pub(super) fn is_at_cap(&self) -> bool {
+        self.floors.steering.lock().is_at_cap()
     }
 
-    /// Waits until `user` has booked little, or less than is free. Every session does so before its coin
+    /// Whether auditors have time for the canaries among the open prompts. No one user, and no coin, changes that.
+    pub(super) fn has_time(&self) -> bool {
+        self.floors.prompts.lock().has_time()
+    }
+
+    /// Whether `user` has booked little, or less than is free. Every session needs that before its coin
     /// is tossed: a canary that was skipped or refused afterwards would give the others away.
+    pub(super) fn has_room(&self, user: u64) -> bool {
+        let seats = self.seats.lock();
+        let own: usize = seats.values().filter(|it| it.user == user).map(|it| it.booked).sum();
+        own < self.room / SURE_PART
+            || own + seats.values().map(|it| it.booked).sum::<usize>() < self.room
+    }
+
+    /// Waits until `user` [has room](Self::has_room).
     pub(super) async fn admit(&self, user: u64, waited: Duration) -> Result<(), SessionError> {
-        let has_room = || {
-            let seats = self.seats.lock();
-            let own: usize = seats.values().filter(|it| it.user == user).map(|it| it.booked).sum();
-            own < self.room / SURE_PART
-                || own + seats.values().map(|it| it.booked).sum::<usize>() < self.room
-        };
         let admitted = async {
             while let freed = self.freed.notified()
-                && !has_room()
+                && !self.has_room(user)
             {
                 freed.await;
             }
@@ -213,8 +212,16 @@ impl Reference {
         Some(kept)
     }
 
-    /// For ever, tells each auditor which caches to keep, and learns how fast it is.
-    pub(super) async fn keep_calling_rolls(&self) {
+    /// For ever, tells each auditor which caches to keep, learns how fast it is, and steers the floor.
+    pub(super) async fn keep(self: &Arc<Self>) {
+        let keep_steering = async {
+            let mut ticks = interval(TICK);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+            loop {
+                ticks.tick().await;
+                self.floors.steer();
+            }
+        };
         let keep_calling = async |seat| {
             loop {
                 let began = Instant::now();
@@ -222,18 +229,15 @@ impl Reference {
                 sleep_until(began + ROLL_EVERY).await;
             }
         };
-        join_all((0..self.auditors.held().len()).map(keep_calling)).await;
+        let rolls = join_all((0..self.auditors.held().len()).map(keep_calling));
+        tokio::join!(rolls, keep_steering, self.keep_making_up());
     }
 
     /// Gives the speed of the auditor at `seat`, and the seconds that it took to answer.
     async fn ask_roll(&self, seat: usize) -> Option<(Speed, f64)> {
         let call = {
             let Wanted { numbers, next } = &*self.wanted.lock();
-            RollCall {
-                wanted: numbers.iter().copied().collect(),
-                next: *next,
-                is_busy: !self.tokens.is_idle(),
-            }
+            RollCall { wanted: numbers.iter().copied().collect(), next: *next }
         };
         let sent = Instant::now();
         let Some(Roll { lost, speed }) = self.auditors.call_roll(seat, call, ROLL_TIMEOUT).await
@@ -258,38 +262,15 @@ impl Reference {
         let Some((speed, took_s)) = self.ask_roll(seat).await else { return };
         let trip_s = before.map_or(f64::MAX, |it| TRIP_GROWTH * it.1).min(took_s);
         self.known.lock()[seat].speed = Some((speed, trip_s));
-        let costs = self.costs();
-        self.tokens.note_costs(costs);
+        self.costs().into_iter().for_each(|costs| self.floors.set_costs(costs));
+    }
 
+    /// For the stage that has fewest. At least 1.
+    fn gateways_per_auditor(&self) -> f64 {
         let ready = self.ready();
-        // A trip delays an answer, but keeps no auditor busy.
-        let costs = costs.unwrap_or_default();
-        let in_a_batch = ready.iter().map(|it| it.1.tokens_at_once).min().unwrap_or(0);
         let holders = |stage| ready.iter().filter(|it| it.0.contains(stage)).count();
         let auditors = Stage::all(self.stages).map(holders).min().unwrap_or(0);
-        let gateways = (self.auditors.gateways() as f64 / auditors.max(1) as f64).max(1.0);
-        self.prompts.set_gateways(gateways);
-        self.tokens.set_gateways(gateways);
-        let on_their_way = in_a_batch.max(1) * costs.batches_in_a_trip() as usize;
-        self.tokens.set_at_once(in_a_batch.max(PROMPTS_AT_ONCE) + on_their_way);
-        let is_slowest = ready.iter().all(|it| it.1.slowness <= speed.slowness);
-        if is_slowest && before.is_none_or(|it| it.0 != speed) {
-            self.prompts.note_probe(SLOWNESS_SHARE * speed.slowness);
-            // A small model's probe is many times slower if it meets one batch of an audit. In a crowd,
-            // multiplying every trip by that would come to seconds for each token.
-            let is_crowd = on_their_way > 0 && self.tokens.crowd() >= CROWD_MIN;
-            let slowness = if is_crowd { costs.batch_slowness(speed) } else { speed.slowness };
-            self.tokens.note_probe(SLOWNESS_SHARE * slowness);
-        }
-        let floor_s = costs.tokens(0, 1) * self.tokens.slowness();
-        tracing::debug!(
-            floor_s,
-            in_a_batch,
-            on_their_way,
-            speed.slowness,
-            ?costs,
-            "a token's floor"
-        );
+        (self.auditors.gateways() as f64 / auditors.max(1) as f64).max(1.0)
     }
 
     /// The stages, speed and round trip of each auditor that is ready.

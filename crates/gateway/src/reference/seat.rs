@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use hearthmesh_dispatch::floor::{Schedule, Time, deadline_in};
 use hearthmesh_model::Tensor;
 use tokio::sync::SetOnce;
 
 use super::{Kept, Reference, Taken, Trace, kept::Rows};
-use crate::pace::{Costs, Places};
 
 /// Where auditors have the first rows of a prompt.
 pub(crate) enum Earlier {
@@ -19,27 +19,26 @@ pub(crate) enum Earlier {
 pub(crate) struct Seat {
     reference: Arc<Reference>,
     number: u64,
-    places: Places,
-    costs: Costs,
+    /// A copy of its session's.
+    schedule: Schedule,
     kept: Arc<Kept>,
     prefix: Option<Arc<Kept>>,
     rows: usize,
-    /// When its last step was due, on the clock of its prompt and then on that of its tokens.
-    due: f64,
-    has_prompt: bool,
+    /// Those that it has been given after its prompt.
+    tokens: usize,
     trace: Trace,
     whole_trace: Arc<SetOnce<Trace>>,
 }
 
 impl Seat {
-    /// For the answer of the session in these `places`, which may grow to so many `rows`.
+    /// For the answer of the session with this `schedule`, which may grow to so many `rows`.
     pub fn new(
         reference: &Arc<Reference>,
-        places: Places,
+        schedule: Schedule,
         rows: usize,
         earlier: Option<Earlier>,
     ) -> Self {
-        let user = places.prompt.user;
+        let user = schedule.user();
         let (kept, prefix) = match earlier {
             Some(Earlier::Turn(kept)) => (kept, None),
             Some(Earlier::Prefix(it)) => (Kept::new(reference, user, Some(&it)).into(), Some(it)),
@@ -49,15 +48,13 @@ impl Seat {
         Self {
             trace,
             whole_trace,
-            number: reference.take_seat(Taken { user, booked: rows, has_prompt: false }),
-            costs: reference.costs().unwrap_or_default(),
+            number: reference.take_seat(Taken { user, booked: rows, under_way: 0.0 }),
             reference: reference.clone(),
-            due: places.prompt.began,
-            places,
+            schedule,
             kept,
             prefix,
             rows: 0,
-            has_prompt: false,
+            tokens: 0,
         }
     }
 
@@ -76,43 +73,40 @@ impl Seat {
     ) -> Option<Vec<Tensor>> {
         self.rows = reused.min(self.prefix.as_ref().unwrap_or(&self.kept).rows());
         self.prefix.take_if(|_| self.rows == 0);
-        let mut outputs = Vec::new();
-        for chunk in self.costs.chunks(self.rows..prompt.len()) {
-            outputs.push(self.step(&prompt[chunk], wants_all).await?);
+        let (mut outputs, mut time) = (Vec::new(), Time::default());
+        let costs = self.reference.floors.terms.load().costs;
+        for chunk in costs.chunks(self.rows..prompt.len()) {
+            time = time + costs.step(chunk.clone());
+            let due_s = self.schedule.part_of_prompt_s(time);
+            outputs.push(self.step(&prompt[chunk], due_s, wants_all).await?);
         }
         let used = if wants_all { 0 } else { outputs.len().saturating_sub(1) };
         outputs[used..].iter().for_each(|it| self.trace.output.add(it));
         self.trace.tokens = prompt.into();
-        (self.has_prompt, self.due) = (true, self.places.tokens.now());
-        self.reference.seats.lock().entry(self.number).and_modify(|it| it.has_prompt = true);
         Some(outputs)
     }
 
     /// The same for the answer's next `token`.
     pub async fn go_on(&mut self, token: u32) -> Option<Tensor> {
-        // Its floor does the same.
-        if let Some(lower) = self.reference.tokens.costs_in_place_of(self.costs) {
-            (self.costs, self.due) = (lower, self.due.min(self.places.tokens.now()));
-        }
-        self.due += self.costs.pick();
-        let output = self.step(&[token], false).await?;
+        self.tokens += 1;
+        let due_s = self.schedule.token_s(&self.reference.floors.terms.load(), self.tokens);
+        let output = self.step(&[token], due_s, false).await?;
         self.trace.tokens.push(token);
         self.trace.output.add(&output);
         Some(output)
     }
 
-    async fn step(&mut self, tokens: &[u32], wants_all: bool) -> Option<Tensor> {
-        let place = if self.has_prompt { &self.places.tokens } else { &self.places.prompt };
-        let stretch = {
-            let seats = self.reference.seats.lock();
-            let rivals = || seats.iter().rev().filter(|it| it.1.has_prompt == self.has_prompt);
-            let newer = rivals().take_while(|it| *it.0 > self.number).count();
-            place.pace().stretch(rivals().map(|it| it.1.user), newer)
-        };
-        self.due += stretch * self.costs.step(self.rows, tokens.len());
-        let (prefix, due_in, position) =
-            (self.prefix.take(), place.time_until(self.due), self.rows);
+    async fn step(&mut self, tokens: &[u32], due_s: f64, wants_all: bool) -> Option<Tensor> {
+        let (Reference { floors, seats, .. }, position) = (&*self.reference, self.rows);
         self.rows += tokens.len();
+        let work = floors.terms.load().costs.in_a_batch(position..self.rows);
+        let under_way = {
+            let mut seats = seats.lock();
+            seats.entry(self.number).and_modify(|it| it.under_way = work);
+            let own = seats.values().filter(|it| it.user == self.schedule.user());
+            own.map(|it| it.under_way).sum()
+        };
+        let (prefix, due_in) = (self.prefix.take(), deadline_in(due_s - floors.now_s(), under_way));
         self.kept
             .step(Rows { tokens, position, fork_of: prefix.as_deref(), due_in, wants_all })
             .await

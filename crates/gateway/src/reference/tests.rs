@@ -4,10 +4,9 @@ use futures::FutureExt;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_model::Model;
 use hearthmesh_protocol::displaced::StepInput;
-use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::pace::Floor;
+use crate::floor::Floor;
 
 /// An auditor whose stages change nothing.
 pub struct Echo {
@@ -55,10 +54,13 @@ impl Stages for Echo {
 /// A reference of the tiny model, on an [`Echo`].
 pub fn open(context: usize, share: f64) -> (Arc<Reference>, Arc<Echo>) {
     let (is_dead, is_full, step_time, trip, steps) = Default::default();
-    let speed = Speed { row: 1e-4, lone_row: 1e-3, slowness: 1.0, ..Speed::default() }.into();
+    let speed = Speed { row: 1e-4, lone_row: 1e-3, attention: 0.0 }.into();
     let (model, gateways) = (Model::tiny(2), Mutex::new(1));
     let echo = Arc::new(Echo { model, is_dead, is_full, step_time, trip, speed, gateways, steps });
-    let reference = Reference::new(echo.clone(), echo.model.language().unwrap(), context, share);
+    let mut reference =
+        Reference::new(echo.clone(), echo.model.language().unwrap(), context, share);
+    // It was timed on the real clock.
+    Arc::get_mut(&mut reference).unwrap().head_s = 1e-5;
     reference.call_roll(0).now_or_never().unwrap();
     (reference, echo)
 }
@@ -70,7 +72,7 @@ pub async fn overflow(reference: &Reference, echo: &Echo) {
 }
 
 pub fn seat(reference: &Arc<Reference>, user: u64, rows: usize) -> Seat {
-    Seat::new(reference, reference.enter(user), rows, None)
+    Seat::new(reference, reference.floors.enter(user, 0..rows.min(9)).schedule(), rows, None)
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,8 +118,8 @@ async fn a_later_turn_sends_only_the_rows_that_its_auditor_is_not_known_to_have(
         earlier.begin(&vec![5; computed], 0, false).await.unwrap();
         *echo.step_time.lock() = Duration::from_secs(1);
         assert!(earlier.go_on(7).now_or_never().is_none());
-        let mut later =
-            Seat::new(&reference, reference.enter(1), 400, Some(Earlier::Turn(earlier.keep())));
+        let schedule = reference.floors.enter(1, 150..200).schedule();
+        let mut later = Seat::new(&reference, schedule, 400, Some(Earlier::Turn(earlier.keep())));
         let last = echo.steps.lock().drain(..).next_back().unwrap();
         later.begin(&[5; 200], 150, false).await.unwrap();
         let first = echo.steps.lock().remove(0);
@@ -139,53 +141,64 @@ async fn caches_at_an_auditor_that_has_been_away_are_lost_and_without_one_there_
 }
 
 #[tokio::test(start_paused = true)]
-async fn neither_the_number_of_displaced_answers_nor_their_time_moves_a_pace_even_for_a_moment() {
+async fn neither_the_number_of_displaced_answers_nor_their_time_moves_a_floor_even_for_a_moment() {
     let mut runs = Vec::new();
     for displaced in [0, 1, 40] {
-        let (reference, echo) = open(4096, 0.02);
+        let ((reference, echo), began) = (open(4096, 0.02), Instant::now());
         *echo.step_time.lock() = Duration::from_millis(300);
-        let places = Vec::from_iter((0..40).map(|user| reference.enter(user)));
-        let answer = async |places: &Places| {
-            let mut seat = Seat::new(&reference, places.clone(), 310, None);
+        let floors = Vec::from_iter((0..40).map(|user| reference.floors.enter(user, 0..100)));
+        let answer = async |floor: &Floor| {
+            let mut seat = Seat::new(&reference, floor.schedule(), 310, None);
             seat.begin(&[5; 100], 0, false).await.and(seat.go_on(5).await).unwrap();
         };
         let read = async {
             let mut readings = Vec::new();
-            for _ in 0..30 {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                reference.call_roll(0).await;
-                let clocks = [&places[0].prompt, &places[0].tokens];
-                readings.extend(clocks.map(|it| (1e6 * (it.now() - it.began)).round()));
+            for count in 0..30 {
+                floors[0].wait_for_token(100 * count).await;
+                readings.push(began.elapsed());
             }
             readings
         };
-        runs.push(tokio::join!(join_all(places[..displaced].iter().map(answer)), read).1);
+        let sessions =
+            async { tokio::join!(join_all(floors[..displaced].iter().map(answer)), read) };
+        tokio::select! {
+            biased;
+            () = reference.keep() => unreachable!(),
+            (_, readings) = sessions => runs.push(readings),
+        }
     }
     assert!(runs.iter().all(|it| *it == runs[0]));
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_users_many_answers_are_due_after_anothers_one() {
-    let (reference, echo) = open(4096, 1.0);
+    // The coin would hardly have picked so many.
+    let (reference, echo) = open(4096, 1e-9);
     let mut seats =
-        Vec::from_iter([1; 16].into_iter().chain([2]).map(|user| seat(&reference, user, 48)));
+        Vec::from_iter([1; 64].into_iter().chain([2]).map(|user| seat(&reference, user, 48)));
     join_all(seats.iter_mut().map(|seat| seat.begin(&[5; 48], 0, false))).await;
     let steps = echo.steps.lock();
-    assert!(steps.len() == 17 && steps[..16].iter().all(|it| it.due_in > 4 * steps[16].due_in));
+    let before = steps.iter().filter(|it| it.due_in <= steps[64].due_in && it.user == 1).count();
+    let work_s = before as f64 * reference.costs().unwrap().in_a_batch(0..48);
+    assert!(
+        steps.len() == 65 && 2.0 * work_s <= steps[64].due_in.as_secs_f64(),
+        "{before} come first"
+    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn in_a_crowd_a_distant_auditor_sets_no_higher_floor_than_its_arithmetic_needs() {
+async fn a_crowd_adds_nothing_to_a_floor_and_a_distant_auditor_little_more_than_its_trip() {
     let (reference, echo) = open(4_096, 0.02);
     *echo.trip.lock() = Duration::from_millis(20);
     reference.known.lock()[0].speed = None;
     reference.call_roll(0).await;
-    let _places = Vec::from_iter((0..5_000).map(|user| reference.tokens.enter(user)));
-    let costs = reference.costs().unwrap();
-    let floor_s = costs.tokens(0, 1) * reference.tokens.slowness();
-    // A hundred answers are displaced on average, and the pace allows twice their time.
-    let needed_s = 2.0 * 100.0 * costs.lone_row;
-    assert!((needed_s..1.6 * needed_s).contains(&floor_s), "{floor_s} s for {needed_s}");
+    let floors = Vec::from_iter((0..5_000).map(|user| reference.floors.enter(user, 0..10)));
+    floors[4_999].wait_for_token(0).await;
+    let first = Instant::now();
+    floors[4_999].wait_for_token(100).await;
+    let (token_s, costs) = (first.elapsed().as_secs_f64() / 100.0, reference.costs().unwrap());
+    let needed_s = 0.02 + 2.0 * (costs.lone_row + costs.head);
+    assert!((needed_s..needed_s + 0.006).contains(&token_s), "{token_s} s for {needed_s}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -202,16 +215,14 @@ async fn the_time_to_dial_an_auditor_is_not_taken_for_a_trip() {
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_began_in_a_slow_moment_is_slow_for_that_moment_only() {
     let (reference, echo) = open(4_096, 0.02);
-    let usual_s = reference.costs().unwrap().tokens(10, 58) * reference.tokens.slowness();
+    let usual_s = reference.costs().unwrap().tokens(10, 58).at(2.0);
     reference.known.lock()[0].speed = None;
     *echo.trip.lock() = Duration::from_millis(200);
     reference.call_roll(0).await;
 
-    let places = reference.enter(1);
-    let floor = Floor::new(places.clone(), reference.costs().unwrap(), 0..10);
-    let mut displaced = Seat::new(&reference, places, 70, None);
+    let floor = reference.floors.enter(1, 0..10);
+    let mut displaced = Seat::new(&reference, floor.schedule(), 70, None);
     displaced.begin(&[5; 10], 0, false).await.unwrap();
-    floor.open();
     floor.wait_for_token(2).await;
 
     *echo.trip.lock() = Duration::ZERO;
@@ -225,69 +236,48 @@ async fn a_stream_that_began_in_a_slow_moment_is_slow_for_that_moment_only() {
     assert!((0.99 * usual_s..1.1 * usual_s).contains(&took_s), "{took_s} s for {usual_s}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn gateways_that_share_an_auditor_seldom_ask_it_for_too_much_together() {
-    let mut rng = StdRng::seed_from_u64(1);
-    for (gateways, sessions, users) in [(2, 60, 60), (4, 20, 20), (8, 200, 200), (8, 200, 1)] {
-        let (reference, echo) = open(4_096, 0.02);
-        *echo.gateways.lock() = gateways;
-        reference.call_roll(0).await;
-        assert_eq!(reference.prompts.crowding(0), 1.0, "a lone session is slowed");
-        // Every gateway has such a burst.
-        let _places = Vec::from_iter((1..sessions).map(|it| reference.enter(it as u64 % users)));
-        for pace in [&reference.prompts, &reference.tokens] {
-            let allowed = PROMPTS_AT_ONCE as f64 * pace.crowding(0);
-            let mut toss =
-                || 1 + (1..gateways * sessions).filter(|_| rng.random_bool(0.02)).count();
-            let too_many = (0..5_000).filter(|_| toss() as f64 > allowed).count();
-            assert!(too_many <= 12, "{too_many} times, with {gateways} gateways");
-        }
-    }
+/// The steps that its auditor gets in so many `seconds`.
+async fn steps_in(seconds: u64, reference: &Arc<Reference>, echo: &Echo) -> usize {
+    echo.steps.lock().clear();
+    timeout(Duration::from_secs(seconds), reference.keep()).await.unwrap_err();
+    echo.steps.lock().len()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "too many are late")]
-async fn known_issue_k80_gateways_with_one_session_each_ask_their_auditor_for_too_much() {
-    let (mut rng, gateways, share) = (StdRng::seed_from_u64(1), 8, 0.2);
-    let (reference, echo) = open(4_096, share);
-    *echo.gateways.lock() = gateways;
+async fn made_up_answers_go_on_only_while_there_are_sessions_and_gateways_share_their_cost() {
+    let (reference, echo) = open(4_096, 0.02);
+    assert_eq!(steps_in(600, &reference, &echo).await, 9);
+    let _floor = reference.floors.enter(1, 0..10);
+    assert!(steps_in(600, &reference, &echo).await >= 3 * 600);
+    *echo.gateways.lock() = 16;
+    let work_s =
+        steps_in(600, &reference, &echo).await as f64 * reference.costs().unwrap().lone_row;
+    assert!((6.0..=12.0).contains(&(16.0 * work_s)), "{work_s} s");
+    assert!(reference.seats.lock().is_empty() && reference.wanted.lock().numbers.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_auditor_that_is_slow_in_all_its_work_is_given_the_time_for_it_before_any_canary_comes()
+{
+    let (reference, echo) = open(4_096, 0.02);
+    echo.speed.lock().lone_row = 0.01;
     reference.call_roll(0).await;
-    let _place = reference.enter(0);
-    let on_time = PROMPTS_AT_ONCE as f64 * reference.prompts.slowness();
-    let mut toss = || 1 + (1..gateways).filter(|_| rng.random_bool(share)).count();
-    assert!((0..5_000).filter(|_| toss() as f64 > on_time).count() <= 12, "too many are late");
+    *echo.step_time.lock() = Duration::from_millis(60);
+    let _floor = reference.floors.enter(1, 0..10);
+    steps_in(5, &reference, &echo).await;
+    let multiple = reference.floors.terms.load().multiples.common();
+    assert!((6.0..8.0).contains(&multiple), "{multiple} times its best");
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the canary is later than a real session")]
 async fn known_issue_k79_an_auditor_that_suddenly_slows_makes_a_canary_late() {
     let (reference, echo) = open(4_096, 0.02);
-    let places = reference.enter(1);
-    let floor = Floor::new(places.clone(), reference.costs().unwrap(), 0..10);
-    let mut displaced = Seat::new(&reference, places, 70, None);
+    let floor = reference.floors.enter(1, 0..10);
+    let mut displaced = Seat::new(&reference, floor.schedule(), 70, None);
     displaced.begin(&[5; 10], 0, false).await.unwrap();
-    floor.open();
     *echo.step_time.lock() = Duration::from_millis(500);
     let real = floor.wait_for_token(2).map(|()| Instant::now());
     let (real, canary) = tokio::join!(real, displaced.go_on(5).map(|_| Instant::now()));
     assert!(canary <= real, "the canary is later than a real session");
-}
-
-#[tokio::test(start_paused = true)]
-async fn in_a_crowd_an_auditor_that_is_slow_in_all_its_work_is_given_the_time_for_it() {
-    let allowance = async |slowness, steady_slowness| {
-        let (reference, echo) = open(4_096, 0.02);
-        (*echo.trip.lock(), echo.speed.lock().attention) = (Duration::from_millis(20), 2e-6);
-        reference.known.lock()[0].speed = None;
-        reference.call_roll(0).await;
-        let _places = Vec::from_iter((0..5_000).map(|user| reference.tokens.enter(user)));
-        for slowness in [slowness, slowness + 0.01] {
-            let speed = Speed { slowness, steady_slowness, ..*echo.speed.lock() };
-            *echo.speed.lock() = speed;
-            reference.call_roll(0).await;
-        }
-        reference.tokens.slowness() / reference.tokens.crowd()
-    };
-    let (slow, held_up) = (allowance(6.0, 6.0).await, allowance(6.0, 1.0).await);
-    assert!(slow >= 6.0 && held_up < 2.1, "{slow} and {held_up} times its best");
 }

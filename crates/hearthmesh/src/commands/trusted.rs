@@ -29,15 +29,9 @@ pub struct GatewayArgs {
     /// The disk for lists of answers and stored responses, in GiB. Each has half
     #[arg(long, env = "HEARTHMESH_HISTORY_GIB", default_value_t = 16.0)]
     history_gib: f64,
-    /// The share of requests whose place a canary takes. With 0, sessions keep no pace
+    /// The share of requests whose place a canary takes. With 0, sessions keep no floor
     #[arg(long, env = "HEARTHMESH_CANARY_SHARE", default_value_t = hearthmesh_gateway::CANARY_SHARE)]
     canary_share: f64,
-    /// In a burst of prompts send no canary, and audit the request that it would have displaced
-    // First tokens then wait for no floor in a burst. Off, since volunteers can tell that a burst has no
-    // canaries, which breaks promise 5. Which requests are checked stays as secret, so turn it on if only that
-    // matters to you. See journal/auditors-compute-displaced-answers.md.
-    #[arg(long, env = "HEARTHMESH_DRAW_IN_BURSTS", value_parser = clap::builder::BoolishValueParser::new())]
-    draw_in_bursts: bool,
     /// Sentences for a language model's canaries, as docs/canaries.md describes [default: built in]
     // Keeps the first stage from knowing canaries by the built-in words, which are public; the gain
     // was not measured. Off, since the operator has to write it. Give one if the first stage may
@@ -88,11 +82,6 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
     };
     Template::run_all_with(hearthmesh_gateway::language::run_template);
-    let bursts = if args.draw_in_bursts {
-        hearthmesh_gateway::Bursts::Draw
-    } else {
-        hearthmesh_gateway::Bursts::Wait
-    };
     let corpus = args.canary_corpus.as_ref().map(read).transpose()?;
     let mut shared_prefixes: Vec<_> = args.shared_prefix.iter().map(read).collect::<Result<_>>()?;
     if node.pool.has_left_integers(&node.model) && !std::mem::take(&mut shared_prefixes).is_empty()
@@ -110,7 +99,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
         hearthmesh_gateway::run(
             (node, port),
             (Duration::from_secs(args.retention_s), (args.history_gib * f64::from(1 << 30)) as u64),
-            (args.canary_share, bursts, corpus),
+            (args.canary_share, corpus),
             (args.guess_above_ms.map(Duration::from_millis), draft),
             shared_prefixes,
         ),

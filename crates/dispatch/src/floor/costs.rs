@@ -1,0 +1,136 @@
+//! The seconds that idle auditors would take for an answer.
+
+use std::{
+    iter::successors,
+    ops::{Add, Range},
+};
+
+/// A prompt is sent in chunks that take about as long as so many tokens, within these rows.
+const CHUNK_TOKENS: f64 = 4.0;
+const CHUNK_ROWS: (usize, usize) = (48, 256);
+/// For a thread to wake, and to be heard from.
+const WAKING_S: f64 = 1e-4;
+/// What a product in attention costs, in those with weights: in a prompt, and for a token.
+const ATTENTION_COSTS: [f64; 2] = [1.5, 4.0];
+/// Chunks that are further in than this are smaller, so that none holds others up for much longer than the first.
+const FAR_ROWS: usize = 2_048;
+/// The most rows that one stage computes at once for an audit.
+const AUDIT_BATCH_ROWS: f64 = 256.0;
+/// A trip is allowed so many times the shortest of late.
+const TRIP_SLACK: f64 = 1.25;
+
+/// Seconds, of which a busy auditor lengthens only the work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Time {
+    /// On the way to auditors, and back.
+    pub trips: f64,
+    /// Of computing.
+    pub work: f64,
+}
+
+impl Time {
+    /// With no trip.
+    pub fn of_work(work: f64) -> Self {
+        Self { trips: 0.0, work }
+    }
+
+    /// What is allowed for it, if K is this `multiple`.
+    pub fn at(self, multiple: f64) -> f64 {
+        TRIP_SLACK * self.trips + multiple * self.work
+    }
+
+    /// The K at which so many `seconds` are allowed.
+    pub fn multiple_in(self, seconds: f64) -> f64 {
+        (seconds - TRIP_SLACK * self.trips) / self.work
+    }
+}
+
+impl Add for Time {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { trips: self.trips + other.trips, work: self.work + other.work }
+    }
+}
+
+/// Each time is for all stages together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Costs {
+    /// Of a row in a whole chunk.
+    pub row: f64,
+    /// Of a row alone.
+    pub lone_row: f64,
+    /// What a row's attention to each earlier one would take, at the speed of products with weights.
+    pub attention: f64,
+    /// One to each auditor that a step passes.
+    pub trips: f64,
+    /// Of a token's logits, at the gateway.
+    pub head: f64,
+    /// How many the model has.
+    pub stages: usize,
+}
+
+impl Costs {
+    /// These `rows` of an answer, a step's at a time.
+    pub fn chunks(self, rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        let most = CHUNK_TOKENS * (self.lone_row + self.trips) / self.row;
+        let most = (most as usize).clamp(CHUNK_ROWS.0, CHUNK_ROWS.1);
+        let from = move |first: usize| {
+            let count = (most / (1 + first / FAR_ROWS)).max(1);
+            (first < rows.end).then(|| first..rows.end.min(first + count))
+        };
+        successors(from(rows.start), move |last| from(last.end))
+    }
+
+    /// Of these `rows` in one step.
+    pub fn step(self, rows: Range<usize>) -> Time {
+        let weights = self.lone_row.max(self.row * rows.len() as f64);
+        Time { trips: self.trips, work: WAKING_S + weights + self.attending(rows) }
+    }
+
+    /// What they add to a batch that reads the weights in any case.
+    pub fn in_a_batch(self, rows: Range<usize>) -> f64 {
+        self.row * rows.len() as f64 + self.attending(rows)
+    }
+
+    /// Of these `rows` of a prompt, with its first token.
+    pub fn prompt(self, rows: Range<usize>) -> Time {
+        self.chunks(rows).map(|it| self.step(it)).fold(self.pick(), Add::add)
+    }
+
+    /// Of so many `tokens` more, after so many `rows`.
+    pub fn tokens(self, rows: usize, tokens: usize) -> Time {
+        let middle = rows + tokens / 2;
+        let Time { trips, work } = self.step(middle..middle + 1) + self.pick();
+        Time { trips: trips * tokens as f64, work: work * tokens as f64 }
+    }
+
+    /// What a first step may find under way at an auditor: a batch of an audit.
+    pub(super) fn hold_up(self) -> f64 {
+        self.row * AUDIT_BATCH_ROWS / self.stages.max(1) as f64
+    }
+
+    fn attending(self, rows: Range<usize>) -> f64 {
+        let products = rows.len() as f64 * (rows.start + rows.end) as f64 / 2.0;
+        ATTENTION_COSTS[usize::from(rows.len() == 1)] * self.attention * products
+    }
+
+    fn pick(self) -> Time {
+        Time::of_work(WAKING_S + self.head)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_step_of_a_long_prompt_takes_over_twice_as_long_as_an_early_one() {
+        let costs = Costs { row: 1e-3, lone_row: 2e-2, attention: 1e-6, ..Costs::default() };
+        let (chunks, early) =
+            (Vec::from_iter(costs.chunks(0..40_000)), costs.chunks(1_024..40_000));
+        let early = early.map(|it| costs.step(it).work).next().unwrap();
+        assert!(chunks.iter().all(|it| costs.step(it.clone()).work <= 2.0 * early));
+        assert!(chunks.into_iter().flatten().eq(0..40_000));
+    }
+}

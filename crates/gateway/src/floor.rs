@@ -1,0 +1,141 @@
+//! Runs the [floor](hearthmesh_dispatch::floor) on a clock.
+//!
+//! Invariant: a token takes no lock that another session does, unless it is a first one or a late canary's.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use arc_swap::ArcSwap;
+use hearthmesh_dispatch::floor::{Costs, Prompts, Schedule, Steering, Terms};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// What all of a gateway's floors share.
+pub(crate) struct Floors {
+    epoch: Instant,
+    pub terms: ArcSwap<Terms>,
+    pub steering: Mutex<Steering>,
+    pub prompts: Mutex<Prompts>,
+}
+
+/// One session's.
+pub(crate) struct Floor {
+    floors: Arc<Floors>,
+    schedule: Mutex<Schedule>,
+    number: u64,
+}
+
+impl Floors {
+    /// For a coin that picks this `share` of sessions.
+    pub fn new(share: f64) -> Arc<Self> {
+        let (terms, steering) = Default::default();
+        Arc::new(Self {
+            epoch: Instant::now(),
+            terms,
+            steering,
+            prompts: Prompts::new(share).into(),
+        })
+    }
+
+    pub fn now_s(&self) -> f64 {
+        self.seconds(Instant::now())
+    }
+
+    /// Begins a session of `user`, of whose prompt the reference would compute these `rows`. Call it before
+    /// the coin is tossed.
+    pub fn enter(self: &Arc<Self>, user: u64, rows: Range<usize>) -> Floor {
+        let (now_s, terms) = (self.now_s(), self.terms.load());
+        let (schedule, number) = self.prompts.lock().enter(now_s, &terms, user, rows);
+        Floor { floors: self.clone(), schedule: schedule.into(), number }
+    }
+
+    /// A roll call has shown these `costs`.
+    pub fn set_costs(&self, costs: Costs) {
+        self.terms.rcu(|it| Terms { costs, multiples: it.multiples.clone() });
+    }
+
+    /// Call it once in each [tick](hearthmesh_dispatch::floor::TICK).
+    pub fn steer(&self) {
+        let multiples = self.steering.lock().tick();
+        self.terms.rcu(|it| Terms { costs: it.costs, multiples: multiples.clone() });
+    }
+
+    fn seconds(&self, instant: Instant) -> f64 {
+        (instant - self.epoch).as_secs_f64()
+    }
+
+    fn instant(&self, seconds: f64) -> Instant {
+        self.epoch + Duration::from_secs_f64(seconds.max(0.0))
+    }
+}
+
+impl Floor {
+    /// As it is now, for the reference to work by.
+    pub fn schedule(&self) -> Schedule {
+        self.schedule.lock().clone()
+    }
+
+    /// Those of its prompt that the reference would have to compute. It has the others from an earlier turn.
+    pub fn rows(&self) -> Range<usize> {
+        self.schedule.lock().rows()
+    }
+
+    /// See [`Schedule::listed_s`].
+    pub fn listed(&self, new_rows: usize) -> Option<Instant> {
+        Some(self.floors.instant(self.schedule.lock().listed_s(new_rows)?))
+    }
+
+    /// Waits until its prompt may go to the volunteers.
+    pub async fn wait_to_leave(&self) {
+        self.wait_until(Schedule::leaves_s).await;
+    }
+
+    /// Waits until a token may be picked, after so many `earlier` ones.
+    pub async fn wait_for_token(&self, earlier: usize) {
+        self.wait_until(|schedule, terms| schedule.token_s(terms, earlier)).await;
+    }
+
+    /// Its first token is being picked.
+    pub fn note_first_token(&self) {
+        let user = self.schedule.lock().user();
+        self.floors.prompts.lock().handle_first_token(user, self.number);
+    }
+
+    /// See [`Schedule::need`].
+    pub fn need(&self, earlier: usize, ready: Instant) -> f64 {
+        self.schedule.lock().need(&self.floors.terms.load(), earlier, self.floors.seconds(ready))
+    }
+
+    /// The same for a prompt that has only now been listed.
+    pub fn need_to_list(&self) -> f64 {
+        self.schedule.lock().need_to_list(self.floors.now_s())
+    }
+
+    /// See [`Steering::handle_late`].
+    pub fn note_late(&self, need: f64) {
+        let user = self.schedule.lock().user();
+        self.floors.steering.lock().handle_late(user, need);
+    }
+
+    /// See [`Steering::handle_end`].
+    pub fn note_end(&self, need: f64) {
+        let user = self.schedule.lock().user();
+        self.floors.steering.lock().handle_end(user, need);
+    }
+
+    /// It looks again when that time has come, since K may have risen.
+    async fn wait_until(&self, time_s: impl Fn(&mut Schedule, &Terms) -> f64) {
+        let due =
+            || self.floors.instant(time_s(&mut self.schedule.lock(), &self.floors.terms.load()));
+        while let due = due()
+            && due > Instant::now()
+        {
+            sleep_until(due).await;
+        }
+    }
+}
+
+impl Drop for Floor {
+    fn drop(&mut self) {
+        self.floors.prompts.lock().leave(self.schedule.get_mut().user(), self.number);
+    }
+}
