@@ -465,26 +465,27 @@ def crowded(count, *pids):
 
 
 @pytest.mark.own_cores
-def test_the_pace_is_the_same_with_and_without_a_canary_on_a_machine_that_has_become_busy(tmp_path):
+def test_on_a_machine_that_has_become_busy_the_floor_rises_with_no_canary_and_canaries_are_then_on_time(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2], gateways=2) as pool:
-        for number, share in enumerate(["0.15", "1e-12"]):
+        for number, share in enumerate(["1", "1e-12"]):
             restart(pool, number, "--canary-share", share)
         join(pool, [(1, "exact", None), (2, "exact", None)])
         await_volunteers(pool)
+        displacing, plain = pool.gateways
 
-        def ask(gateway):
-            began = time.monotonic()
-            return "served_by" in complete(gateway, prompt=tokens(1000), max_tokens=1)["hearthmesh"], time.monotonic() - began
+        def has_risen():
+            complete(plain, prompt=tokens(100), max_tokens=1)
+            return float(re.search(r"^hearthmesh_floor_multiple (.+)", plain.call("GET", "/metrics", pool.operator).text, re.M)[1]) > 2
 
-        with crowded(5, *(pool.nodes[it]["pid"] for it in pool.named("gateway", "auditor"))), ThreadPoolExecutor(2) as users:
-            while not ask(pool.gateways[0])[0]:
-                pass
-            # The probes' noise comes and goes. A step that the canary made would stay.
-            rounds = []
-            while not any(after < 1.25 * without for after, without in rounds):
-                assert len(rounds) < 15, rounds
-                rounds.append(list(users.map(lambda gateway: min(ask(gateway)[1] for _ in range(3)), pool.gateways)))
-        assert metric(pool, pool.gateways[1], "canaries") == 0
+        def are_on_time():
+            late = metric(pool, displacing, "late_canaries")
+            answers = [complete(displacing, prompt=tokens(1000), max_tokens=1)["hearthmesh"] for _ in range(3)]
+            return all("served_by" in it for it in answers) and metric(pool, displacing, "late_canaries") == late
+
+        with crowded(5, *(pool.nodes[it]["pid"] for it in pool.named("gateway", "auditor"))):
+            eventually(has_risen, "made-up answers raise the floor", 120)
+            eventually(are_on_time, "three canaries in a row are on time", 120)
+        assert metric(pool, plain, "canaries") == 0
 
 
 @pytest.mark.own_cores

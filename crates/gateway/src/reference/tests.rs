@@ -260,7 +260,7 @@ async fn made_up_answers_go_on_only_while_there_are_sessions_and_gateways_share_
 async fn an_auditor_that_is_slow_in_all_its_work_is_given_the_time_for_it_before_any_canary_comes()
 {
     let (reference, echo) = open(4_096, 0.02);
-    echo.speed.lock().lone_row = 0.01;
+    echo.speed.lock().lone_row = 0.005;
     reference.call_roll(0).await;
     *echo.step_time.lock() = Duration::from_millis(60);
     let _floor = reference.floors.enter(1, 0..10);
