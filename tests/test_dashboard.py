@@ -108,6 +108,8 @@ def test_a_pasted_receipt_says_whether_to_trust_the_answer(pool, page):
     page.get_by_role("button", name="List them").click()
     expect(page.locator("tbody")).to_contain_text(bad["receipt"])
     look(page, "answers")
+    page.set_viewport_size(SIZES["narrow"])
+    assert page.locator(".scroll").evaluate("(it) => it.scrollWidth <= it.clientWidth"), "the receipts are in view"
 
 
 def test_more_of_the_tainted_list_keeps_the_warning_of_an_earlier_page(pool, page):

@@ -131,6 +131,8 @@ def test_an_answer_outlives_a_volunteer_that_is_killed_under_it(demo, page, lag_
     expect(page.get_by_text(f"You pull the plug on {name}")).to_be_visible()
     expect(page.get_by_text("Its work was taken over")).to_be_visible()
     expect(page.locator(".said")).to_contain_text(before.strip())
+    expect(page.locator(".remark")).to_have_text(f"{name} killed")
+    expect(page.locator(".stop.bad")).to_have_text(f"{name}killed")
 
 
 def test_the_pool_and_its_volunteers_are_plotted(demo, page):

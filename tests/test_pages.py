@@ -26,6 +26,18 @@ Json = dict[str, Any]
 CONTEXT = 600
 CHEATER = "s2-0"
 GOOD = re.compile("audited|checked")
+# Between the text and the ground of a badge, as WCAG defines it.
+CONTRAST = """(tone) => {
+    const badge = document.body.appendChild(Object.assign(document.createElement("span"), { className: `badge ${tone}` }));
+    const pen = new OffscreenCanvas(1, 1).getContext("2d");
+    const [dark, light] = ["color", "backgroundColor"].map((key) => {
+        pen.fillStyle = getComputedStyle(badge)[key];
+        pen.fillRect(0, 0, 1, 1);
+        const linear = [...pen.getImageData(0, 0, 1, 1).data].map((it) => ((it / 255 + 0.055) / 1.055) ** 2.4);
+        return 0.2126 * linear[0] + 0.7152 * linear[1] + 0.0722 * linear[2] + 0.05;
+    });
+    return light / dark;
+}"""
 COMPLETIONS = "**/v1/chat/completions"
 
 
@@ -129,12 +141,34 @@ def test_a_chat_and_its_draft_survive_a_reload_until_it_is_cleared(chat: Chat, p
 
 
 def test_a_chat_can_take_only_checked_answers_and_still_does_after_a_reload(chat: Chat, page: Page) -> None:
-    page.get_by_label("recomputed").check()
+    page.get_by_label("Only recomputed answers").check()
     page.reload()
     reply = chat.ask("Hello")
     shows(reply, "checked")
     assert chat.sent[-1]["model"] == "hearthmesh:checked"
     expect(reply).not_to_contain_text("tokens a second")
+
+
+def test_a_chat_that_was_cleared_can_be_brought_back_and_a_copy_says_so(chat: Chat, page: Page) -> None:
+    chat.ask("Who are you?", "A model.")
+    button(page, "Clear the chat").click()
+    expect(chat.replies).to_have_count(0)
+    button(page, "Bring the chat back").click()
+    shows(chat.ended(0), GOOD)
+    chat.ask("And then?")
+    assert chat.last_sent() == ["Who are you?", "A model.", "And then?"]
+    copy_and_read = "(it) => { it.click(); return it.textContent; }"
+    assert button(chat.replies.first, "Copy").evaluate(copy_and_read) == "Copied"
+    expect(button(chat.replies.first, "Copy")).to_be_visible()
+
+
+def test_a_link_to_a_receipt_is_looked_up_and_no_colour_is_too_faint(page: Page, pool: Pool) -> None:
+    receipt = complete(pool)["receipt"]
+    for link in f"{pool.url}/#/answers/{receipt}", f"<{pool.url}/v1/receipts/{receipt}>":
+        page.goto("about:blank")
+        shows(look_up(page, pool, link), GOOD)
+    for tone in "good", "warn", "bad", "calm":
+        assert page.evaluate(CONTRAST, tone) >= 4.5, tone
 
 
 def test_a_good_mark_is_not_shown_unless_the_gateway_has_lately_said_so(chat: Chat, page: Page) -> None:

@@ -23,7 +23,9 @@ from pydantic import BaseModel
 from test_openai import TINY
 
 Town = Literal["Oslo", "Lima"]
-COERCE = {"hearthmesh": {"coerce": True}}
+# This model's answers have any length, and without a seed one is now and then too long to be sent back.
+SEEDED = {"seed": 1}
+COERCE = {"hearthmesh": {"coerce": True}} | SEEDED
 FORECASTS = {"Rain in Oslo", "Rain in Lima"}
 
 
@@ -78,7 +80,8 @@ def test_the_openai_agents_sdk(pool: Pool) -> None:
         return result
 
     async def ask_all() -> None:
-        plain = agents.Agent("Guide", instructions="Be brief.", model="hearthmesh")
+        seeded = agents.ModelSettings(extra_body=SEEDED)
+        plain = agents.Agent("Guide", instructions="Be brief.", model="hearthmesh", model_settings=seeded)
         insistent = agents.ModelSettings(tool_choice="required", extra_body=COERCE)
         caller = plain.clone(tools=[agents.function_tool(weather)], model_settings=insistent)
         for run in (agents.Runner.run, streamed):
@@ -99,7 +102,7 @@ def test_the_openai_agents_sdk(pool: Pool) -> None:
 
 def test_pydantic_ai(pool: Pool) -> None:
     def insist_at_first(context: pydantic_ai.RunContext) -> pydantic_ai.ModelSettings:
-        return {"tool_choice": ["weather"], "extra_body": COERCE} if context.run_step == 1 else {}
+        return {"tool_choice": ["weather"], "extra_body": COERCE} if context.run_step == 1 else {"extra_body": SEEDED}
 
     async def whole(agent: pydantic_ai.Agent, question: str, **more: list) -> tuple[object, list]:
         result = await agent.run(question, **more)
@@ -111,7 +114,7 @@ def test_pydantic_ai(pool: Pool) -> None:
 
     async def ask_all() -> None:
         model = "openai:hearthmesh"
-        plain = pydantic_ai.Agent(model, instructions="Be brief.")
+        plain = pydantic_ai.Agent(model, instructions="Be brief.", model_settings={"extra_body": SEEDED})
         for run in (whole, streamed):
             text, history = await run(plain, "Hello")
             _, history = await run(plain, "Hello", message_history=history)

@@ -44,6 +44,7 @@ function receiptCard(leaving, token, linked) {
     field.value = unwrapped(field.value).replace(/[.,;]$/, "");
     // An answer's `system_fingerprint` has its label in front.
     field.value = field.value.replace(/^(audited|checked|tainted|unverified):/, "");
+    field.value = field.value.replace(/^.*(#\/answers|\/v1\/receipts)\//, "");
     if (!field.reportValidity() || !token.reportValidity()) return;
     // A reload then shows the same receipt.
     history.replaceState(null, "", /^[\w-]+$/.test(field.value) ? `#/answers/${field.value}` : "#/answers");
@@ -78,7 +79,7 @@ const gap = (wholeFromMs) =>
     : `Of the answers from before ${when(wholeFromMs)}, some may be missing.`;
 
 function taintedCard(leaving, token) {
-  const node = h("div", { class: "stack" });
+  const node = h("div", { class: "stack tainted" });
   const nextSignal = successive(leaving);
   let list, error;
 
@@ -113,6 +114,7 @@ function taintedCard(leaving, token) {
   };
   return card("Which of my answers are tainted?",
     note("A verdict taints every answer that its volunteer had a part in, even a checked one, to be safe."),
+    note("You may not have seen them all: those that were broken off are here, and those of any other program that asks in your name. The demo does both."),
     h("button", { onclick }, "List them"),
     node,
   );

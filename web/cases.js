@@ -54,7 +54,9 @@ export function cases(leaving) {
   const start = () => {
     const signal = nextSignal();
     open.replaceChildren(live("v1/cases", caseTable, signal));
-    usage.replaceChildren(live("v1/usage", usageTable, signal));
+    // A user's token would get one row, which would pass for everybody's.
+    const isUsers = tokenOf("operator").startsWith("hm1.user");
+    usage.replaceChildren(isUsers ? trouble("this is for operators") : live("v1/usage", usageTable, signal));
   };
   const onsubmit = (event) => {
     event.preventDefault();
@@ -65,7 +67,10 @@ export function cases(leaving) {
     card("Open cases",
       note("A case is a reason to look closer, never blame: honest volunteers appear here too. Do not tell a volunteer that it is listed. The box is for an operator's token."),
       h("form", { onsubmit }, tokenField("operator", "An operator's token", leaving), h("button", {}, "Show")),
-      open),
+      open,
+      note("A sign is something odd about a volunteer, and its e-value the odds against chance; a high one gets its work recomputed. " +
+        "A row beyond the bound is a result that honest rounding cannot explain, and only those lead to a verdict.")),
     card("Usage", note("Each user's totals, over all gateways and all time."), usage),
+    note("The pool's health, its stages and its traffic are in ", h("a", { href: "#/pool" }, "the overview"), "."),
   ];
 }

@@ -79,16 +79,21 @@ function save() {
   }
 }
 
-function restore() {
-  const saved = JSON.parse(sessionStorage.getItem("chat")) ?? { turns: [], draft: "" };
-  words.value = saved.draft;
-  onlyChecked.checked = Boolean(saved.onlyChecked);
-  turns = saved.turns.map((turn) => ({ ...turn, replies: turn.replies.map((reply) => new Reply(reply, clearing.signal)) }));
+// Puts `saved` turns into the empty thread.
+function draw(saved) {
+  turns = saved.map((turn) => ({ ...turn, replies: turn.replies.map((reply) => new Reply(reply, clearing.signal)) }));
   for (const turn of turns) {
     const [before, after] = [turn.prologue, turn.epilogue].map((it) => (it ? [scene(it)] : []));
     thread.append(...before, question(turn.asked), ...turn.replies.map((reply) => reply.node), ...after);
     turn.replies.forEach((reply) => equip(reply, turn));
   }
+}
+
+function restore() {
+  const saved = JSON.parse(sessionStorage.getItem("chat")) ?? { turns: [], draft: "" };
+  words.value = saved.draft;
+  onlyChecked.checked = Boolean(saved.onlyChecked);
+  draw(saved.turns);
   // The browser is about to hang up, which would else look like the gateway's failure.
   addEventListener("beforeunload", () => running?.abort(new Refusal(LEFT)));
   // A phone may drop a hidden tab without a further word.
@@ -184,8 +189,30 @@ function composer() {
     focusBox();
   };
   return h("form", { class: "composer", onsubmit },
-    words, h("button", { type: "button", class: "stop-answer", onclick: stop }, "Stop"), h("button", { class: "send" }, "Ask"),
-    model.verification && h("label", { class: "note only-checked" }, onlyChecked, "Show an answer only once all of it has been recomputed"));
+    words, h("button", { type: "button", class: "stop-answer", onclick: stop }, "Stop"), h("button", { class: "send" }, "Ask"), options());
+}
+
+function options() {
+  let cleared;
+  const link = (kind, label, deed) => {
+    const onclick = () => {
+      deed();
+      undo.hidden = turns.length > 0;
+      save();
+      focusBox();
+    };
+    return h("button", { type: "button", class: `link ${kind}`, onclick }, label);
+  };
+  const clear = link("clear", "Clear the chat", () => {
+    running?.abort();
+    clearing.abort();
+    [cleared, turns, clearing] = [turns, [], new AbortController()];
+    thread.replaceChildren();
+  });
+  const undo = link("undo", "Bring the chat back", () => draw(JSON.parse(JSON.stringify(cleared))));
+  undo.hidden = true;
+  const title = "Nothing is shown until trusted machines have redone all of it.";
+  return h("div", { class: "options" }, model.verification && h("label", { class: "note", title }, onlyChecked, "Only recomputed answers"), clear, undo);
 }
 
 // A click moves things on this page, so the second of a double click would land on some other control.
@@ -202,21 +229,13 @@ function hasToken() {
 function welcome() {
   const { language_model, stages } = model;
   const suggest = (text) => h("button", { class: "quiet", onclick: () => hasToken() && ask(text) }, text);
-  const clear = () => {
-    running?.abort();
-    clearing.abort();
-    [turns, clearing] = [[], new AbortController()];
-    thread.replaceChildren();
-    save();
-    focusBox();
-  };
   return h("header", { class: "welcome" },
     h("h1", {}, "Ask a model that runs on volunteers' machines"),
     p(`${setup.model ?? language_model} is cut into ${stages} stages, and your answer passes through one volunteer for each. ` +
       "Any of them could tamper with it, so every answer says how far you can trust it."),
     setup.about,
     setup.asksForToken && h("label", { class: "token" }, "You need a token from the pool's operator.", tokenField("user", "Your token")),
-    h("div", { class: "actions" }, setup.suggestions.map(suggest), h("button", { class: "link clear", onclick: clear }, "Clear the chat")),
+    h("div", { class: "actions" }, setup.suggestions.map(suggest)),
   );
 }
 

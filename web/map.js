@@ -11,7 +11,8 @@ function cell(volunteer, named) {
   const title = `${name}, ${hardware}, ${standing}`;
   // Tabbing through thousands of cells helps nobody; the search box is there instead.
   const tabindex = named || standing === "flagged" ? null : -1;
-  const label = named && [name, h("small", {}, standing === "serving" ? hardware : standing)];
+  // A machine that came by a link has ten digits.
+  const label = named && [name.replace(/-\d{2,}(\d{4})$/, "-…$1"), h("small", {}, standing === "serving" ? hardware : standing)];
   return h("a", { class: standing, href: `#/volunteers/${name}`, title, tabindex }, label);
 }
 

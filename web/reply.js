@@ -5,6 +5,7 @@ import { asWritten, markdown } from "./markdown.js";
 import { Receipt, mark, receiptLink } from "./receipt.js";
 
 export const LEFT = "the page was left before the answer ended";
+const COPIED_MS = 1500;
 // A gateway that works sends something every 15 s, even while an answer waits.
 const SILENCE_MAX_MS = 45_000;
 
@@ -52,7 +53,7 @@ function copy(text) {
 
 export class Reply {
   // Words to put under some names on the route.
-  labels = {};
+  labels;
   // Gives the further buttons to show, each as `{ label, title, onclick }`.
   offers = () => [];
   #parts = {
@@ -68,14 +69,17 @@ export class Reply {
   // All that a reload keeps. `state` is "live", "whole", "stopped" or "failed", and then `failure` says why.
   // `caveat` says what the model was not shown.
   #facts = { state: "live", text: "", thinking: "" };
-  #remarks = [];
+  #remarks;
+  // The label of the button that has just copied something.
+  #copied;
   #isAsWritten = false;
   #receipt;
   #gone = new AbortController();
   #signal;
 
   // `saved` has a `title` at most, or is what `toJSON` gave. Its mark is kept up to date until `signal` ends.
-  constructor({ receipt, ...facts }, signal) {
+  constructor({ receipt, labels = {}, remarks = [], ...facts }, signal) {
+    [this.labels, this.#remarks] = [labels, remarks];
     Object.assign(this.#facts, facts);
     this.#signal = AbortSignal.any([signal, this.#gone.signal]);
     const { title, thinking, text, ending, ...about } = this.#parts;
@@ -87,7 +91,7 @@ export class Reply {
   toJSON() {
     const receipt = this.#receipt && { id: this.#receipt.id, route: this.route, isTainted: this.status === "tainted" };
     const interrupted = this.state === "live" && { state: "failed", failure: LEFT };
-    return { ...this.#facts, ...interrupted, receipt };
+    return { ...this.#facts, ...interrupted, receipt, labels: this.labels, remarks: this.#remarks };
   }
 
   get state() {
@@ -202,8 +206,8 @@ export class Reply {
         this.show();
       },
     };
-    const copyText = hasWords && { label: "Copy", title: "Copies the raw text.", onclick: () => copy(this.text) };
-    const copyReceipt = receipt && { label: "Copy receipt", title: "Copies the whole receipt.", onclick: () => copy(receipt.id) };
+    const copyText = hasWords && this.#copier("Copy", "Copies the raw text.", this.text);
+    const copyReceipt = receipt && this.#copier("Copy receipt", "Copies the whole receipt.", receipt.id);
     this.node.dataset.status = receipt?.status ?? "";
     update(this.#parts.route, this.#stages());
     update(this.#parts.trust,
@@ -216,6 +220,19 @@ export class Reply {
       [check, ...this.offers(), view, copyText, copyReceipt].filter(Boolean).map(button),
       this.#facts.pace > 0 && h("span", { class: "note" }, `${number(this.#facts.pace)} tokens a second`),
     );
+  }
+
+  #copier(label, title, text) {
+    const tell = (copied) => {
+      this.#copied = copied;
+      this.#drawStanding();
+    };
+    const onclick = () => {
+      copy(text);
+      tell(label);
+      setTimeout(() => this.#copied === label && tell(undefined), COPIED_MS);
+    };
+    return { label: this.#copied === label ? "Copied" : label, title, onclick };
   }
 
   // Where a stage has two names, the second took over in mid-answer.

@@ -35,6 +35,7 @@ function tiles(known, state, work) {
     known.tokens !== undefined && tile(number(known.requests), "requests over its life, by its own count"),
     known.tokens !== undefined && tile(number(known.tokens), "tokens over its life"),
     known.tokens !== undefined && tile(duration(known.hours * 3600), "given over its life"),
+    known.tokens === undefined && tile("–", "it has told no totals; a demo's volunteers keep none"),
     work && tile(number(work.hops), "requests worked on"),
     work && tile(number(work.clean_hops), "recomputed, and passed"),
     work && tile(number(work.hits), "recomputed, and failed", work.hits ? "bad" : ""),

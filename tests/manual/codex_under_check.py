@@ -45,7 +45,7 @@ TEMPLATE = (
     "{% for m in messages %}<|im_start|>{{ m.role }} {{ m.content[:60] }}<|im_end|>{% endfor %}"
     f"{{{{ 1 if messages | selectattr('role', 'eq', 'assistant') | list | length < {CALLS} else 2 }}}}"
 )
-CONFIG = """model = "hearthmesh"
+CONFIG = """model = "{name}"
 model_provider = "pool"
 web_search = "disabled"
 check_for_update_on_startup = false
@@ -54,7 +54,7 @@ feedback.enabled = false
 
 [model_providers.pool]
 name = "pool"
-base_url = "http://127.0.0.1:{port}/v1"
+base_url = "{url}/v1"
 env_key = "POOL_TOKEN"
 wire_api = "responses"
 """
@@ -98,32 +98,35 @@ def proxy(pool: Pool, assurance: dict[str, bool], labels: Counter[str]) -> Threa
     return server
 
 
-def session(codex: str, home: Path, port: int, token: str) -> list[str]:
+def session(codex: str, home: Path, url: str, token: str, name: str = "hearthmesh") -> list[str]:
     """What each command that Codex ran has printed, and its last words."""
     (home / ".codex").mkdir(parents=True)
-    (home / ".codex" / "config.toml").write_text(CONFIG.format(port=port))
+    (home / ".codex" / "config.toml").write_text(CONFIG.format(url=url, name=name))
     command = [codex, "exec", "--json", "--skip-git-repo-check", "--sandbox", "read-only", "Say that all is right."]
     clean = {"HOME": str(home), "PATH": os.environ["PATH"], "POOL_TOKEN": token}
     done = subprocess.run(command, cwd=home, env=clean, input="", capture_output=True, text=True, timeout=300)
     if done.returncode:
         print(done.stdout[-2000:], done.stderr[-2000:], file=sys.stderr)
     items = [it["item"] for it in map(json.loads, done.stdout.splitlines()) if it["type"] == "item.completed"]
-    return [it.get("aggregated_output", it.get("text")).strip() for it in items if it["type"] != "error"]
+    return [it.get("aggregated_output", it.get("text", "?")).strip() for it in items if it["type"] != "error"]
+
+
+def scripted_model(folder: Path) -> Path:
+    follows = dict(pair for script in SCRIPTS for pair in pairwise(script))
+    vocabulary, keys = small.byte_vocabulary(WORDS), {"rope.dimension_count": 64, "rope.freq_base": 1e4}
+    small.write(folder / "model.gguf", "llama", keys, vocabulary, TEMPLATE, follows=follows, width=256, kv_heads=1)
+    return folder / "model.gguf"
 
 
 def run(codex: str, folder: Path, check: bool) -> tuple[Counter[str], int]:
     """What Codex printed in all its sessions, and how many commands the cheater swapped."""
-    follows = dict(pair for script in SCRIPTS for pair in pairwise(script))
-    vocabulary, keys = small.byte_vocabulary(WORDS), {"rope.dimension_count": 64, "rope.freq_base": 1e4}
-    model = small.write(
-        folder / "model.gguf", "llama", keys, vocabulary, TEMPLATE, follows=follows, width=256, kv_heads=1
-    )
+    model = scripted_model(folder)
     with Pool.by_hand(folder, options=["--model", model, "--stages", 2, "--weights", "original"]) as pool:
         cheater, printed, labels = Cheater(pool, model), Counter[str](), Counter[str]()
         join(pool, [(1, "fp32", None), (2, "fp32", cheater), (2, "fp32", None)])
         port, began = proxy(pool, {"check": check, "exact": False}, labels).server_port, time.monotonic()
         for number in range(SESSIONS):
-            printed.update(session(codex, folder / f"home-{number}", port, pool.token))
+            printed.update(session(codex, folder / f"home-{number}", f"http://127.0.0.1:{port}", pool.token))
         print(f"check={check}: the cheater swapped {cheater.swaps}; Codex printed {dict(printed)}")
         print(f"  responses {dict(labels)}; verdicts {pool.verdicts()}; {time.monotonic() - began:.0f} s")
         return printed, cheater.swaps

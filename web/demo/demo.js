@@ -117,7 +117,10 @@ async function kill(name, signal) {
     await refresh();
   };
   const isWhole = await reply.play(chunks(chat(KILL), signal, `demo/kill/${name}`), onToken);
-  if (isWhole && reply.route.length > new Set(reply.route.map(stageOf)).size) {
+  if (!reply.labels[name]) await refresh();
+  if (demo.roles[name] !== "killed") {
+    conclude(turn, `It did not come to that, so ${name} is still running.`);
+  } else if (isWhole && reply.route.length > new Set(reply.route.map(stageOf)).size) {
     conclude(turn, "Its work was taken over, and the answer went on from the same word. Crashing is not cheating, so nobody is blamed.");
   }
 }

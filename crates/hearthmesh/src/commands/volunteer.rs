@@ -445,6 +445,9 @@ async fn serve(
     let until_refused = async {
         if let Ok(welcome) = volunteer.joined().await {
             say!("Joined as {}. Ctrl-C leaves the pool.", welcome.name);
+            if let Some((_, at)) = config.pool.gateways_in(config.invitation.terms.cell()).next() {
+                say!("Its page is {}/#/volunteers/{}", at.url.trim_end_matches('/'), welcome.name);
+            }
             let (home, pool) = (Home(home.0.clone()), config.pool.clone());
             tokio::task::spawn_blocking(move || {
                 if let Err(error) = home.note_joined(welcome.name, &pool) {
