@@ -1,10 +1,10 @@
-"""Measures what a token costs one gateway with many open streams, on the tiny model in eight stages.
+"""Measures what a token costs one gateway and its volunteers, on the tiny model in eight stages over home lines.
 
-    cd tests && python -m manual.gateway_load FOLDER --cores 8 --streams 15000 --pipelines 4
+    cd tests && python -m manual.gateway_load FOLDER --cores 8 --streams 15000 --pipelines 68
 
 The gateway has its default settings and the first `--cores` of this process. All other nodes and the users share the
 rest. Each stream asks again when its answer ends, so the links' delay sets the rate: about two tokens a second each.
-With under 60 streams for each pipeline, volunteers form no batches. It prints one line of JSON.
+The whole load has 220 streams on each pipeline. It prints one line of JSON.
 """
 
 import argparse
@@ -25,10 +25,12 @@ from common import eventually
 from pool import Pool
 
 GATEWAY = "gateway:0"
+STAGES = 8
 PROMPT_TOKENS = 32
 ANSWER_TOKENS = (128, 384)
 STREAMS_FOR_A_PROCESS = 4_000
-OPENED_PER_S = 500
+# Were they opened at once, busy uplinks would scatter them over other routes than their pipelines.
+OPENING_S = 20
 SETTLING_S = 5
 SCENARIO = """
 [pool]
@@ -38,7 +40,8 @@ pipelines = {pipelines}
 spares = 0
 gateways = 1
 verifiers = 1
-link_delay_ms = [{delay_ms}, {delay_ms}]
+link_delay_ms = [{delay_ms}]
+uplink_mbit = [{uplink_mbit}]
 """
 
 
@@ -121,22 +124,30 @@ def count_sleeps(pid: int) -> int:
     return sum(int(it.split("\nvoluntary_ctxt_switches:")[1].split()[0]) for it in texts)
 
 
+def resident_kib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 10
+
+
 def measure(pool: Pool, args: argparse.Namespace) -> dict[str, object]:
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         users = list(threads.map(lambda it: pool.new_token(f"user-{it}"), range(args.users or args.streams)))
     tokens = [users[number % len(users)] for number in range(args.streams)]
     pid, began, parts = pool.nodes[GATEWAY]["pid"], time.monotonic(), 1 + args.streams // STREAMS_FOR_A_PROCESS
-    measured_from = began + args.streams / OPENED_PER_S + SETTLING_S
+    measured_from = began + OPENING_S + SETTLING_S
+    volunteers = [pool.nodes[it]["pid"] for it in pool.named("volunteer")]
+    idle_kib, volunteers_idle_kib = resident_kib(pid), sum(map(resident_kib, volunteers))
     load = Load(pool.url, began, measured_from, measured_from + args.seconds)
     with ProcessPoolExecutor(parts) as processes:
         results = [processes.submit(keep_asking, load, tokens[part::parts]) for part in range(parts)]
         time.sleep(measured_from - time.monotonic())
-        print(f"measuring process {pid}", flush=True)
+        print(f"measuring the gateway {pid} and the volunteers {','.join(map(str, volunteers))}", flush=True)
+        volunteers_s = -sum(processor_s(it)["all"] for it in volunteers)
         before, slept = processor_s(pid), count_sleeps(pid)
         time.sleep(args.seconds)
         used = {name: now - before.get(name, 0) for name, now in processor_s(pid).items()}
         sleeps = count_sleeps(pid) - slept
-        pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+        volunteers_s += sum(processor_s(it)["all"] for it in volunteers)
+        kib, volunteers_kib = resident_kib(pid), sum(map(resident_kib, volunteers))
         counts: Counter[str | int] = sum((it.result() for it in results), Counter())
     gaps_ms = sorted(it for it in counts.elements() if isinstance(it, int))
     count = counts.pop("tokens")
@@ -146,7 +157,9 @@ def measure(pool: Pool, args: argparse.Namespace) -> dict[str, object]:
         "in_kernel": round(1e6 * used.pop("kernel") / count, 1),
         "sleeps_per_token": round(sleeps / count, 2),
         "busiest_thread": round(max(used.values()) / args.seconds, 2),
-        "mib": pages * os.sysconf("SC_PAGESIZE") >> 20,
+        "kib_per_stream": round((kib - idle_kib) / args.streams, 1),
+        "volunteer_us_per_token": round(1e6 * volunteers_s / count / STAGES, 1),
+        "volunteer_kib_per_stream": round((volunteers_kib - volunteers_idle_kib) / args.streams / STAGES, 1),
         "gap_ms": {"p50": gaps_ms[len(gaps_ms) // 2], "p99": gaps_ms[len(gaps_ms) * 99 // 100], "most": gaps_ms[-1]},
         "answers": {ending: number for ending, number in counts.items() if isinstance(ending, str)},
         "verdicts": pool.verdicts(),
@@ -159,8 +172,9 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=8, help="of the gateway")
     parser.add_argument("--streams", type=int, default=15_000)
     parser.add_argument("--users", type=int, help="by default, one for each stream")
-    parser.add_argument("--pipelines", type=int, default=4)
-    parser.add_argument("--delay-ms", type=float, default=25, help="of each volunteer's line, one way")
+    parser.add_argument("--pipelines", type=int, default=68)
+    parser.add_argument("--delay-ms", default="15, 35", help="the least and the most of a volunteer's line, one way")
+    parser.add_argument("--uplink-mbit", default="20, 140", help="likewise")
     parser.add_argument("--seconds", type=int, default=20)
     args = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))

@@ -129,19 +129,24 @@ fn to_volunteer() -> Decoder {
     let later = Job { ticket: abridged, signed_hops: Vec::new(), input };
     let job = Job { ticket, signed_hops, input: tensor(Element::F16) };
     let open = Open { request: REQUEST, rows: 1, input: true, output: false };
+    let steps =
+        [&job, &job, &later].map(|it| (it.ticket.clone(), &*it.signed_hops, it.input.clone()));
+    let convoy = ToVolunteer::Jobs(Convoy::new(steps));
     let [job, later] = [job, later].map(|it| ToVolunteer::Job(it.into()));
-    message(&[job, later, ToVolunteer::Tokens(tokens.into()), ToVolunteer::Open(open)], |message| {
+    let samples = [job, later, convoy, ToVolunteer::Tokens(tokens.into()), ToVolunteer::Open(open)];
+    message(&samples, |message| {
         if let ToVolunteer::Tokens(step) = &message {
             step.1.to_input(|ids| embedding().embed(ids)).inspect(use_tensor);
         }
-        let ToVolunteer::Job(mut job) = message else { return };
-        if job.ticket.is_abridged() {
-            job.ticket.restore(&trail().ticket);
+        for mut job in message.into_jobs() {
+            if job.ticket.is_abridged() {
+                job.ticket.restore(&trail().ticket);
+            }
+            _ = job.ticket.verify(Stage::FIRST, &MacKey::of(&SECRET.signer(), key()));
+            job.ticket.ticket.fits(&job.input);
+            use_trail(&job.ticket.ticket, &job.signed_hops);
+            use_tensor(&job.input);
         }
-        _ = job.ticket.verify(Stage::FIRST, &MacKey::of(&SECRET.signer(), key()));
-        job.ticket.ticket.fits(&job.input);
-        use_trail(&job.ticket.ticket, &job.signed_hops);
-        use_tensor(&job.input);
     })
 }
 
@@ -158,11 +163,12 @@ fn to_gateway() -> Decoder {
         mac_key: MacKey::of(&SECRET.signer(), key()),
     });
     let (signed_hops, output) = (trail().signed_hops, tensor(Element::Bf16));
+    let convoy = Convoy::new([(); 2].map(|()| (REQUEST, &*signed_hops, output.clone())));
     let back = ToGateway::Return(Return { request: REQUEST, signed_hops, output });
-    message(&[hello, back, ToGateway::Failure(REQUEST, Failure::Unable)], |message| match message {
+    let failure = ToGateway::Failure(REQUEST, Failure::Unable);
+    message(&[hello, back, ToGateway::Returns(convoy), failure], |message| match message {
         ToGateway::Hello(hello) => drop(hello.invitation.is_from(&pool())),
-        ToGateway::Return(attempt) => use_tensor(&attempt.output),
-        _ => {}
+        other => other.into_returns().iter().for_each(|it| use_tensor(&it.output)),
     })
 }
 
@@ -252,7 +258,7 @@ fn trail() -> Trail {
         rows: 2,
         width: WIDTH as u32,
         input: Some(digest),
-        route: vec![waypoint; 8],
+        route: vec![waypoint; 8].into(),
     };
     let hop = ticket.hop([0; 32], Stage::FIRST, &[], digest).expect("the ticket has an input");
     Trail { ticket, signed_hops: vec![hop.sign(&SECRET.signer())] }

@@ -65,6 +65,10 @@ impl Handler for GatewayHandler {
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
         match (decode(&body), reply) {
             (Ok(ToGateway::Return(returned)), None) => self.hand_in(link, returned),
+            (Ok(ToGateway::Returns(convoy)), None) => match convoy.into_returns() {
+                Some(all) => all.into_iter().for_each(|it| self.hand_in(link, it)),
+                None => link.close(),
+            },
             (Ok(word), None) => self.hear(link, word),
             // Each costs a signature's check, and only strangers' work is held to a share of the thread.
             (Ok(ToGateway::Hello(hello)), Some(reply))

@@ -18,6 +18,7 @@ use std::{
 use async_task::Runnable;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
+use hearthmesh_protocol::CONVOY_MAX;
 use hearthmesh_transport::{Cork, Link, LinkError};
 use tokio::{
     sync::{
@@ -30,7 +31,7 @@ use tokio::{
 /// Far more than threads, so that no strand has much of the work.
 const STRANDS: usize = 256;
 /// A few milliseconds of work, after which the runtime's other tasks have their turn.
-const TURNS_MAX: usize = 16;
+const TURNS_MAX: usize = CONVOY_MAX;
 
 /// Cheap to clone.
 #[derive(Clone)]

@@ -13,9 +13,9 @@ use tinyvec::ArrayVec;
 
 use crate::{Identity, PublicKey, Signature, SignedRoot};
 
-/// Each level halves the signatures to be made and checked, and adds 32 bytes to each hop on every later uplink.
-/// See journal/signing-batches.md.
-const LEVELS_MAX: usize = 3;
+/// The most hops under one signature, and the most steps in a [convoy](crate::Convoy).
+pub const CONVOY_MAX: usize = 64;
+pub(crate) const LEVELS_MAX: usize = CONVOY_MAX.ilog2() as usize;
 const NODE_KEY: &[u8; 32] = b"hearthmesh: hops signed together";
 
 /// Proves that a volunteer signed one hop.
@@ -35,12 +35,12 @@ impl HopSignature {
             let on_root = volunteer.sign(&grow_tree(leaves, &mut signatures));
             signatures.into_iter().map(move |it| Self { on_root, ..it })
         };
-        digests.chunks(1 << LEVELS_MAX).flat_map(sign_tree).collect()
+        digests.chunks(CONVOY_MAX).flat_map(sign_tree).collect()
     }
 
     /// What `volunteer` must have signed, if this is for the hop with that `digest`.
     pub(crate) fn signed_root(&self, volunteer: PublicKey, digest: [u8; 32]) -> SignedRoot {
-        let root = self.path.into_iter().fold(digest, parent);
+        let root = self.path.iter().copied().fold(digest, parent);
         SignedRoot { root, signature: self.on_root, volunteer }
     }
 }
@@ -60,7 +60,8 @@ fn grow_tree(leaves: &[[u8; 32]], signatures: &mut [HopSignature]) -> [u8; 32] {
 }
 
 fn parent(one: [u8; 32], other: [u8; 32]) -> [u8; 32] {
-    blake3::keyed_hash(NODE_KEY, [one.min(other), one.max(other)].as_flattened()).into()
+    let sorted = if one <= other { [one, other] } else { [other, one] };
+    blake3::keyed_hash(NODE_KEY, sorted.as_flattened()).into()
 }
 
 #[cfg(test)]
@@ -77,7 +78,7 @@ mod tests {
     #[test]
     fn each_signature_of_a_batch_holds_for_its_own_hop_and_for_no_other() {
         let volunteer = Identity::from_seed([1; _]);
-        for digests in (0..20).map(digests) {
+        for digests in (0..20).chain([63, 64, 65]).map(digests) {
             let signatures = HopSignature::sign_all(&volunteer, &digests);
             assert_eq!(signatures.len(), digests.len());
             for (signature, own) in signatures.iter().zip(&digests) {
@@ -87,7 +88,7 @@ mod tests {
                 assert_eq!(Vec::from_iter(digests.iter().filter(holds)), [own]);
             }
             let made = signatures.chunk_by(|a, b| a.on_root == b.on_root).count();
-            assert_eq!(made, digests.len().div_ceil(8));
+            assert_eq!(made, digests.len().div_ceil(CONVOY_MAX));
         }
     }
 
@@ -96,7 +97,8 @@ mod tests {
         #[derive(Debug, PartialEq, Serialize, Deserialize)]
         struct Stored(#[serde(with = "stored")] HopSignature, u8);
 
-        for signature in HopSignature::sign_all(&Identity::from_seed([1; _]), &digests(9)) {
+        let digests = digests(CONVOY_MAX as u8 + 1);
+        for signature in HopSignature::sign_all(&Identity::from_seed([1; _]), &digests) {
             let bytes = encode(&Stored(signature, 7));
             assert_eq!(bytes == encode(&(signature.on_root, 7_u8)), signature.path.is_empty());
             assert_eq!(decode::<Stored>(&bytes).unwrap(), Stored(signature, 7));

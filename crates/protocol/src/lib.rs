@@ -10,6 +10,7 @@ mod answers;
 mod audit;
 mod ban;
 mod cell;
+mod convoy;
 mod delivery;
 pub mod displaced;
 mod draws;
@@ -38,6 +39,7 @@ mod share;
 mod signed_hop;
 mod signer;
 mod version;
+mod waypoints;
 
 pub use answers::{CheckError, Epoch, LedgerTime, SignedAnswers};
 pub use audit::{
@@ -45,11 +47,12 @@ pub use audit::{
 };
 pub use ban::Ban;
 pub use cell::{CELLS_MAX, Cell, NoSuchCell, Pipeline};
+pub use convoy::Convoy;
 pub use delivery::{Carried, Delivered, NodeStart, Offered, ToLeader, ToOutbox};
 pub use draws::{DrawNews, LoggedDraws};
 pub use flag::Flag;
 pub use holder::{Holder, Mark};
-pub use hop_signature::HopSignature;
+pub use hop_signature::{CONVOY_MAX, HopSignature};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};
 pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
@@ -74,12 +77,13 @@ pub use settlement::{EarlyTurn, Marks, OpenDraw, Progress, Settled, SignedUpdate
 pub use share::Share;
 pub use signed_hop::{
     CheckedHop, Digest, GUESSES_MAX, HOPS_KEPT, Hop, MacKey, MacTicket, REWINDS_MAX, RunningDigest,
-    STEP_ROWS_MAX, SignedHop, Ticket, Trail, Waypoint,
+    STEP_ROWS_MAX, SignedHop, Ticket, Trail,
 };
 pub use signer::{SignedRoot, Signer};
 pub use version::{
     UnknownVersion, VERSION, VERSIONS, check_version, decode_versioned, split_version,
 };
+pub use waypoints::{Waypoint, Waypoints};
 
 use std::{fmt, marker::PhantomData};
 
@@ -98,8 +102,35 @@ pub struct Malformed(#[from] postcard::Error);
 pub fn encode<T: Serialize + ?Sized>(message: &T) -> Bytes {
     // Sizing first saves regrowing a buffer around a large tensor.
     let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
-    let buffer = Vec::with_capacity(size.unwrap_or_default());
-    postcard::to_extend(message, buffer).expect("every message type can be encoded").into()
+    let mut buffer = Vec::with_capacity(size.unwrap_or_default());
+    encode_into(message, &mut buffer);
+    buffer.into()
+}
+
+/// Adds the same to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
+    /// serde gives a hash byte by byte, and postcard's own way into a `Vec` takes several times as long for each.
+    struct Append<'a>(&'a mut Vec<u8>);
+    impl postcard::ser_flavors::Flavor for Append<'_> {
+        type Output = ();
+
+        #[inline]
+        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+            self.0.push(byte);
+            Ok(())
+        }
+
+        #[inline]
+        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+            self.0.extend_from_slice(bytes);
+            Ok(())
+        }
+
+        fn finalize(self) -> postcard::Result<()> {
+            Ok(())
+        }
+    }
+    postcard::serialize_with_flavor(message, Append(buffer)).expect("every type can be encoded");
 }
 
 /// Reads what [`encode`] wrote, and refuses anything after it.
@@ -139,8 +170,11 @@ fn at_most<'de, const MAX: usize, T: Deserialize<'de>, D: Deserializer<'de>>(
 
 /// What gets signed for `statement`. Each kind of statement has its own `context`.
 pub fn digest_of<T: Serialize + ?Sized>(context: &str, statement: &T) -> [u8; 32] {
-    let bytes = postcard::to_extend(&(context, statement), Vec::with_capacity(1_024));
-    blake3::hash(&bytes.expect("every statement can be encoded")).into()
+    // Tickets and hops fit, and each token has a dozen of those.
+    match postcard::to_slice(&(context, statement), &mut [0; 384]) {
+        Ok(bytes) => blake3::hash(bytes).into(),
+        Err(_) => blake3::hash(&encode(&(context, statement))).into(),
+    }
 }
 
 #[cfg(test)]

@@ -10,8 +10,8 @@ use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor, Tokens};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Batch, BatchId, Binding, Finding, Findings, Invitation, MacKey, MacTicket, Name,
-    Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, ToLeader, ToOutbox, Trail,
+    Address, Batch, BatchId, Binding, Convoy, Finding, Findings, Invitation, MacKey, MacTicket,
+    Name, Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, ToLeader, ToOutbox, Trail,
     VolunteerId, at_most,
 };
 
@@ -52,6 +52,19 @@ pub enum ToVolunteer {
     Unreachable(bool),
     /// A call that a gateway times, to learn how near it is. The reply is this number.
     Echo(u64),
+    /// In place of several [`Job`](Self::Job)s from the stage before.
+    Jobs(Convoy<MacTicket>),
+}
+
+impl ToVolunteer {
+    /// Its jobs in order, be it one or a convoy. Any other message has none.
+    pub fn into_jobs(self) -> Vec<Job> {
+        match self {
+            Self::Job(job) => vec![*job],
+            Self::Jobs(convoy) => convoy.into_jobs().unwrap_or_default(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// Asks a volunteer to compute a hop again, since both holders of its output have lost that. It signs nothing: the
@@ -92,6 +105,20 @@ pub struct Job {
     pub signed_hops: Vec<SignedHop>,
     /// What the stage before passed on.
     pub input: Tensor,
+}
+
+impl Convoy<MacTicket> {
+    /// None if it is malformed.
+    pub fn into_jobs(self) -> Option<Vec<Job>> {
+        self.unpack(|ticket, signed_hops, input| Job { ticket, signed_hops, input })
+    }
+}
+
+impl Convoy<RequestId> {
+    /// None if it is malformed.
+    pub fn into_returns(self) -> Option<Vec<Return>> {
+        self.unpack(|request, signed_hops, output| Return { request, signed_hops, output })
+    }
 }
 
 /// Asks for the tensors of a hop. It does not say why.
@@ -152,6 +179,19 @@ pub enum ToGateway {
     /// Whether the sender is too slow to show tensors in an audit's time, and so asks to serve in `exact`,
     /// where none are wanted. Sent before each [`Line`].
     NeedsExact(bool),
+    /// In place of several [`Return`](Self::Return)s from the last stage.
+    Returns(Convoy<RequestId>),
+}
+
+impl ToGateway {
+    /// Its returns in order, be it one or a convoy. Any other message has none.
+    pub fn into_returns(self) -> Vec<Return> {
+        match self {
+            Self::Return(step) => vec![step],
+            Self::Returns(convoy) => convoy.into_returns().unwrap_or_default(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// A volunteer introduces itself.

@@ -9,19 +9,19 @@
 //! A signed hop is made out twice. Its signature convinces anyone. A gateway checks that at every step,
 //! since the next stage may be an accomplice: so no token comes of a hop that could not be evidence. Its
 //! MAC convinces only gateways, and also covers every signed hop before it. So whoever spoils an earlier
-//! one is next to the last MAC that fails.
+//! one is next to the last MAC that fails. A gateway looks at MACs only to find out who that was.
 
 mod bytes;
 
-use std::sync::Arc;
+use std::cell::RefCell;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use hearthmesh_model::{Class, Element, Rewinds, STAGES_MAX, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, BadSignature, HopSignature, Identity, PerStage, PublicKey, RequestId, SignedRoot,
-    Signer, Stage, at_most, digest_of,
+    BadSignature, HopSignature, Identity, PerStage, PublicKey, RequestId, SignedRoot, Signer,
+    Stage, Waypoint, Waypoints, digest_of,
 };
 
 /// Pins down a tensor's values; the ticket gives its shape.
@@ -70,19 +70,6 @@ pub const REWINDS_MAX: usize = 1024;
 /// tickets that arrive, since the stage before it chooses when those do.
 pub const HOPS_KEPT: usize = 512;
 
-/// One volunteer of a route, as the others need to know it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waypoint {
-    /// Its node key.
-    pub key: PublicKey,
-    /// The class that it is asked for: the one that it enrolled with, or `exact`.
-    pub class: Class,
-    /// Where the stage before it delivers.
-    pub address: Address,
-    /// Its name for its link to the gateway. A ticket is good for as long as that link lasts.
-    pub link: u32,
-}
-
 /// A gateway's order to run one step through one route. A canary's looks like any other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
@@ -114,8 +101,7 @@ pub struct Ticket {
     /// What the first stage has been given so far; none when verification is off.
     pub input: Option<Digest>,
     /// Who serves each stage.
-    #[serde(deserialize_with = "at_most::<STAGES_MAX, _, _>")]
-    pub route: Vec<Arc<Waypoint>>,
+    pub route: Waypoints,
 }
 
 impl Ticket {
@@ -197,35 +183,41 @@ impl Ticket {
         Some((self.hop(model, stage, signed_hops, signed_hop.output)?, signed_hop))
     }
 
-    /// Checks a trail as a gateway does: every MAC and every signature. Fails with the last stage whose
-    /// signed hop does not hold: the next one authenticated what it saw, so one of those two is at fault.
+    /// Checks a trail as a gateway does: every signature. If one is wrong, it fails with the last stage whose signature
+    /// or MAC does not hold: the next one authenticated what it saw, so one of those two is at fault.
     pub fn check_trail<'a>(
         &self,
         model: [u8; 32],
-        volunteers: impl IntoIterator<Item = (&'a MacKey, &'a Signer)>,
+        volunteers: impl IntoIterator<Item = (&'a MacKey, &'a Signer), IntoIter: Clone>,
         signed_hops: &[SignedHop],
     ) -> Result<(), Stage> {
-        let (mut claims, mut failed) = (Vec::with_capacity(signed_hops.len()), None);
-        let mut trail = TrailDigest::default();
-        let stages = || Stage::all(signed_hops.len().min(self.route.len()));
-        for (stage, (key, signer)) in stages().zip(volunteers) {
-            let (hop, signed_hop) = self.claim(model, stage, signed_hops).ok_or(stage)?;
-            let digest = hop.digest();
-            let mac = key.mac_hop(digest, trail.add(&signed_hop));
-            if verify_slices_are_equal(&mac, &signed_hop.mac).is_err() {
-                failed = Some(stage);
-            }
-            claims.push((signer, signed_hop.signature.signed_root(hop.volunteer, digest)));
+        let count = signed_hops.len().min(self.route.len());
+        let (volunteers, mut unchecked) = (Stage::all(count).zip(volunteers), Vec::new());
+        let hop_of = |stage: Stage| {
+            let signed_hop = &signed_hops[stage.position()];
+            Some((self.hop(model, stage, signed_hops, signed_hop.output)?, signed_hop))
+        };
+        for (stage, (_, signer)) in volunteers.clone() {
+            let (hop, signed_hop) = hop_of(stage).ok_or(stage)?;
+            let root = hop.signed_root(&signed_hop.signature);
+            unchecked.extend((!signer.has_signed_lately(&root)).then_some((signer, root)));
         }
-        if !Signer::have_all_signed(claims) {
-            let unsigned = stages().rfind(|stage| self.check(model, *stage, signed_hops).is_err());
-            failed = failed.max(unsigned.or(Some(Stage::FIRST)));
+        if Signer::have_all_signed(unchecked) {
+            return Ok(());
         }
-        failed.map_or(Ok(()), Err)
+        let holds = |stage: Stage, key: &MacKey| {
+            hop_of(stage).is_some_and(|(hop, own)| {
+                let mac = key.mac(&hop, own, &signed_hops[..stage.position()]);
+                verify_slices_are_equal(&mac, &own.mac).is_ok() && hop.check(own.signature).is_ok()
+            })
+        };
+        let failed = volunteers.filter(|(stage, (key, _))| !holds(*stage, key)).last();
+        Err(failed.map_or(Stage::FIRST, |(stage, _)| stage))
     }
 
     fn digest(&self) -> [u8; 32] {
-        digest_of("hearthmesh ticket", self)
+        let rest = Self { route: Waypoints::default(), rewinds: Rewinds::default(), ..*self };
+        digest_of("hearthmesh ticket", &(rest, &self.rewinds, self.route.digest()))
     }
 }
 
@@ -248,7 +240,7 @@ impl MacTicket {
         let macs = self.macs.iter().rev().take(ticket.route.len() - stage.position()).rev();
         let new = ticket.rewinds.0.iter().filter(|rewind| rewind.row >= ticket.position);
         let rewinds = Rewinds(new.copied().collect());
-        let ticket = Ticket { first: None, route: Vec::new(), rewinds, ..*ticket };
+        let ticket = Ticket { first: None, route: Waypoints::default(), rewinds, ..*ticket };
         Self { ticket, macs: macs.copied().collect() }
     }
 
@@ -359,13 +351,20 @@ impl MacKey {
 
     /// The MAC for `signed_hop`, which is about `hop` and follows `earlier` signed hops.
     pub fn mac(&self, hop: &Hop, signed_hop: &SignedHop, earlier: &[SignedHop]) -> [u8; 16] {
-        let mut trail = TrailDigest::default();
-        earlier.iter().for_each(|it| _ = trail.add(it));
-        self.mac_hop(hop.digest(), trail.add(signed_hop))
-    }
-
-    fn mac_hop(&self, hop_digest: [u8; 32], trail_digest: [u8; 32]) -> [u8; 16] {
-        self.tag([hop_digest, trail_digest].as_flattened())
+        thread_local!(static COVERED: RefCell<Vec<u8>> = RefCell::default());
+        // Hashing it in one piece takes half as long.
+        COVERED.with_borrow_mut(|covered| {
+            covered.clear();
+            covered.extend_from_slice(&hop.digest());
+            for it in earlier {
+                covered.push(it.signature.path.len() as u8);
+                it.write(|piece| covered.extend_from_slice(piece));
+                covered.extend_from_slice(&it.mac);
+            }
+            covered.push(signed_hop.signature.path.len() as u8);
+            signed_hop.write(|piece| covered.extend_from_slice(piece));
+            self.tag(covered)
+        })
     }
 
     /// The seed of the volunteer's dither in one attempt, and in those that take over its KV cache. Its
@@ -389,20 +388,6 @@ impl MacKey {
     }
 }
 
-/// Runs over a trail's signed hops, so that a gateway hashes each once, and not once for each MAC that covers it.
-#[derive(Default)]
-struct TrailDigest(blake3::Hasher);
-
-impl TrailDigest {
-    /// Gives the digest of all that comes before the MAC of this `signed_hop`.
-    fn add(&mut self, signed_hop: &SignedHop) -> [u8; 32] {
-        let bytes = signed_hop.to_bytes();
-        let digest = self.0.update(&[bytes.len() as u8]).update(&bytes).finalize();
-        self.0.update(&signed_hop.mac);
-        digest.into()
-    }
-}
-
 /// A hop whose signature was checked. Only this can become evidence.
 #[derive(Clone, Copy, Debug)]
 pub struct CheckedHop {
@@ -421,7 +406,10 @@ pub struct Trail {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::Address;
 
     fn ticket() -> (Ticket, [Identity; 8], [MacKey; 8]) {
         let volunteers: [_; 8] = std::array::from_fn(|_| Identity::generate());
@@ -443,7 +431,7 @@ mod tests {
             is_replay: false,
             width: 1,
             input: Some(Digest { element: Element::F32, hash: [0; _] }),
-            route: route.into(),
+            route: route.into_iter().collect(),
         };
         let keys = volunteers.each_ref().map(|it| MacKey::of(it, PublicKey::default()));
         (ticket, volunteers, keys)
@@ -464,7 +452,10 @@ mod tests {
         let (ticket, volunteers, keys) = ticket();
         let spoilers: [fn(&mut SignedHop); 5] = [
             |it| it.signature.path.push([0; _]),
-            |it| it.mac[0] ^= 1,
+            |it| {
+                (it.mac[0], it.signature.on_root.0[0][0]) =
+                    (!it.mac[0], !it.signature.on_root.0[0][0])
+            },
             |it| it.signature.on_root.0[1][0] ^= 1,
             |it| it.output.hash[0] ^= 1,
             |it| it.output.element = Element::F16,
@@ -493,6 +484,30 @@ mod tests {
                     [failed, failed + 1].contains(&culprit),
                     "{culprit} spoilt {victim}: {failed}"
                 );
+            }
+        }
+    }
+
+    /// It spoils no evidence. And if it spoils the signature of `victim` too, it cannot shift the blame.
+    #[test]
+    fn a_spoilt_mac_fails_no_trail_by_itself_and_parts_no_honest_pair() {
+        let (ticket, volunteers, keys) = ticket();
+        let victims = |culprit| (0..culprit).map(Some).chain([None]);
+        for (culprit, victim) in (1..8).flat_map(|it| victims(it).map(move |victim| (it, victim))) {
+            for other in 0..culprit {
+                let mut signed_hops = Vec::<SignedHop>::new();
+                for (at, stage) in Stage::all(8).enumerate() {
+                    if at == culprit {
+                        signed_hops[other].mac[0] ^= 1;
+                        victim.inspect(|it| signed_hops[*it].signature.on_root.0[1][0] ^= 1);
+                    }
+                    let hop = ticket.hop([0; _], stage, &signed_hops, ticket.input.unwrap());
+                    let (hop, own) = (hop.unwrap(), hop.unwrap().sign(&volunteers[at]));
+                    let mac = keys[at].mac(&hop, &own, &signed_hops);
+                    signed_hops.push(SignedHop { mac, ..own });
+                }
+                let failed = check_trail(&ticket, &keys, &signed_hops).err();
+                assert_eq!(failed.map(|it| it.position()), victim.map(|_| culprit - 1));
             }
         }
     }

@@ -56,9 +56,13 @@ impl Signer {
         Self { key, point: CompressedEdwardsY(key.0).decompress(), checked: Mutex::default() }
     }
 
+    /// Whether this very signature is among the latest that have passed.
+    pub(crate) fn has_signed_lately(&self, root: &SignedRoot) -> bool {
+        self.checked.lock().iter().any(|it| it == root)
+    }
+
     /// Whether each signer has signed its root.
-    pub(crate) fn have_all_signed(mut claims: Vec<(&Self, SignedRoot)>) -> bool {
-        claims.retain(|(signer, root)| !signer.checked.lock().contains(root));
+    pub(crate) fn have_all_signed(claims: Vec<(&Self, SignedRoot)>) -> bool {
         let all_hold =
             claims.is_empty() || sum_of_equations(&claims).is_some_and(|it| it.is_small_order());
         for (signer, root) in claims.into_iter().filter(|_| all_hold) {
@@ -126,7 +130,9 @@ mod tests {
             let mut roots = Vec::from_iter((0..1 + round % 8).map(make));
             let signers = Vec::from_iter(roots.iter().map(|it| Signer::new(it.volunteer)));
             let pass = |roots: &[SignedRoot]| {
-                Signer::have_all_signed(signers.iter().zip(roots.iter().copied()).collect())
+                let claims = signers.iter().zip(roots.iter().copied());
+                let unchecked = claims.filter(|(signer, root)| !signer.has_signed_lately(root));
+                Signer::have_all_signed(unchecked.collect())
             };
             assert!(roots.iter().all(|it| it.verify().is_ok()));
             // A root that is remembered must not vouch for another signature on it.

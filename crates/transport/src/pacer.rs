@@ -59,6 +59,35 @@ impl Pacer {
         flow: Flow,
         priority: Priority,
     ) -> Result<(), LinkError> {
+        self.queue(link, body, priority, |schedule, message, bytes| {
+            schedule.push(message, bytes, flow, priority);
+        })
+    }
+
+    /// The same for an urgent message of `flow` and of `others` too. None of them may be [held back](Self::holds_back).
+    pub fn send_shared(
+        &self,
+        link: &Link,
+        body: Bytes,
+        (flow, others): (Flow, Vec<Flow>),
+    ) -> Result<(), LinkError> {
+        self.queue(link, body, Priority::Urgent, |schedule, message, bytes| {
+            schedule.push_shared(message, bytes, flow, others);
+        })
+    }
+
+    /// Whether an urgent message of `flow` would have to wait behind another of its own.
+    pub fn holds_back(&self, flow: Flow) -> bool {
+        self.state.lock().schedule.holds_back(flow)
+    }
+
+    fn queue(
+        &self,
+        link: &Link,
+        body: Bytes,
+        priority: Priority,
+        push: impl FnOnce(&mut Schedule<Message>, Message, usize),
+    ) -> Result<(), LinkError> {
         let State { schedule, unpaced_bytes } = &mut *self.state.lock();
         match schedule.waiting_bytes() {
             0 if schedule.bytes_per_s.is_infinite() => return link.send(body),
@@ -75,7 +104,7 @@ impl Pacer {
             link.path().wire.iter().for_each(|wire| wire.note_pieces(added_bytes));
             line_bytes += added_bytes;
         }
-        schedule.push(Message { link: link.clone(), body, line_bytes }, line_bytes, flow, priority);
+        push(schedule, Message { link: link.clone(), body, line_bytes }, line_bytes);
         // A token is mostly due at once. Posted here, it leaves with the rest of its batch and wakes no task.
         if self.send_due(schedule).is_some() {
             self.filled.notify_one();

@@ -55,6 +55,8 @@ pub(crate) enum Next<M> {
 struct Waiting<M> {
     message: M,
     flow: Flow,
+    /// Further flows that it is part of.
+    others: Vec<Flow>,
     unsent: Range<usize>,
     /// Bulk messages leave in the order of these, as in weighted fair queueing.
     turn: Duration,
@@ -107,16 +109,27 @@ impl<M: Clone> Schedule<M> {
 
     /// Queues a `message` that takes so many `bytes` on the line.
     pub fn push(&mut self, message: M, bytes: usize, flow: Flow, priority: Priority) {
-        let has_flow = |queue: &VecDeque<Waiting<M>>| queue.iter().any(|it| it.flow == flow);
-        let is_urgent =
-            has_flow(&self.urgent) || priority == Priority::Urgent && !has_flow(&self.bulk);
-        let waiting = Waiting { message, flow, unsent: 0..bytes, turn: Duration::ZERO };
+        let is_urgent = self.urgent.iter().any(|it| it.flow == flow || it.others.contains(&flow))
+            || priority == Priority::Urgent && !self.holds_back(flow);
+        let others = Vec::new();
+        let waiting = Waiting { message, flow, others, unsent: 0..bytes, turn: Duration::ZERO };
         if is_urgent {
             return self.urgent.push_back(waiting);
         }
         let turn = self.next_turn(flow, self.time_for(bytes), priority);
         let place = self.bulk.partition_point(|it| it.turn <= turn);
         self.bulk.insert(place, Waiting { turn, ..waiting });
+    }
+
+    /// Whether an urgent message of `flow` would have to wait behind another of its own.
+    pub fn holds_back(&self, flow: Flow) -> bool {
+        self.bulk.iter().any(|it| it.flow == flow)
+    }
+
+    /// Queues an urgent `message` of `flow` and of `others` too. None of them may be [held back](Self::holds_back).
+    pub fn push_shared(&mut self, message: M, bytes: usize, flow: Flow, others: Vec<Flow>) {
+        let (unsent, turn) = (0..bytes, Duration::ZERO);
+        self.urgent.push_back(Waiting { message, flow, others, unsent, turn });
     }
 
     /// For a message of `flow` that takes so long. It is before neither that flow's last, nor one that has begun.
@@ -135,10 +148,10 @@ impl<M: Clone> Schedule<M> {
         latest_turn
     }
 
-    /// Drops the messages of `flow` that have not begun to leave.
+    /// Drops the messages of `flow` that have not begun to leave, and are its alone.
     pub fn forget(&mut self, flow: Flow) {
         for queue in [&mut self.urgent, &mut self.bulk] {
-            queue.retain(|it| it.flow != flow || it.unsent.start > 0);
+            queue.retain(|it| it.flow != flow || it.unsent.start > 0 || !it.others.is_empty());
         }
     }
 
@@ -246,6 +259,16 @@ mod tests {
         line.push(2, 9_000, Urgent);
         assert_eq!((line.next(), line.1), (Some((2, 0..9_000)), then));
         assert_eq!(line.last().map(|(flow, part)| (flow, part.end)), Some((1, 9_000)));
+    }
+
+    #[test]
+    fn a_message_of_several_flows_is_overtaken_by_none_of_them_and_outlasts_each() {
+        let mut line = Line::new();
+        (0..20).for_each(|_| line.push(9, 9_000, Urgent));
+        line.0.push_shared(1, 9_000, [1; _], vec![[2; _]]);
+        line.push(2, 100, Bulk);
+        line.0.forget([1; _]);
+        assert_eq!(Vec::from_iter(line.map(|(flow, _)| flow).filter(|it| *it != 9)), [1, 2]);
     }
 
     #[test]

@@ -3,17 +3,14 @@
 //! Invariant: tensors are shown only on a link whose peer proved an auditor's key. Any other key
 //! may dial, but stays only if it delivers a job that a gateway ordered it to deliver.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Instant,
-};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use hearthmesh_dispatch::Steps;
 use hearthmesh_host::operator::Role;
 use hearthmesh_model::Tokens;
 use hearthmesh_protocol::{
-    MacTicket, PublicKey, STEP_ROWS_MAX, SignedPool, SignedRoot, Ticket, decode, encode,
+    MacTicket, PublicKey, STEP_ROWS_MAX, SignedPool, SignedRoot, Ticket, Waypoints, decode, encode,
     message::{Failure, Job, Open, Opening, Resume, ToGateway, ToVolunteer},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -25,10 +22,15 @@ use super::{
     tickets::{self, Unwanted},
 };
 
+/// A pipeline's sessions have one route for each gateway.
+const ROUTES_KEPT: usize = 8;
+
 pub struct LinkHandler {
     node: Arc<Node>,
     own_key: PublicKey,
     last_checked: Mutex<Option<SignedRoot>>,
+    /// The latest, so that their sessions share one copy.
+    routes: Mutex<VecDeque<Waypoints>>,
 }
 
 impl Handler for LinkHandler {
@@ -46,6 +48,11 @@ impl Handler for LinkHandler {
         let gateway = || self.node.seat(Role::Gateway, peer);
         match (decode(&body), reply) {
             (Ok(ToVolunteer::Job(job)), None) => self.receive(link, *job, at),
+            (Ok(ToVolunteer::Jobs(convoy)), None) => match convoy.into_jobs() {
+                Some(jobs) => (jobs.into_iter().take_while(|_| !link.is_closed()))
+                    .for_each(|job| self.receive(link, job, at)),
+                None => link.close(),
+            },
             (Ok(ToVolunteer::Tokens(step)), None) if gateway().is_some() => match self.embed(*step)
             {
                 Some(job) => self.receive(link, job, at),
@@ -111,7 +118,8 @@ impl Handler for LinkHandler {
 
 impl LinkHandler {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { own_key: node.config.identity.public_key(), last_checked: Mutex::default(), node }
+        let (last_checked, routes) = Default::default();
+        Self { own_key: node.config.identity.public_key(), last_checked, routes, node }
     }
 
     fn is_auditor(&self, key: PublicKey) -> bool {
@@ -156,7 +164,18 @@ impl LinkHandler {
         }
     }
 
-    fn take(&self, link: &Link, job: Job, at: Instant) -> Result<(), Unwanted> {
+    /// One that is equal to `route`, and that other sessions may have already.
+    fn shared(&self, route: &Waypoints) -> Waypoints {
+        let mut routes = self.routes.lock();
+        if let Some(known) = routes.iter().find(|it| *it == route) {
+            return known.clone();
+        }
+        routes.truncate(ROUTES_KEPT - 1);
+        routes.push_front(route.clone());
+        route.clone()
+    }
+
+    fn take(&self, link: &Link, mut job: Job, at: Instant) -> Result<(), Unwanted> {
         let Node { config, membership, endpoint, sessions, queue, .. } = &*self.node;
         let (pool, stage, from) = (&*config.pool, config.stage(), link.peer());
         let (gateway, mac_key) =
@@ -169,10 +188,10 @@ impl LinkHandler {
         noted?;
         link.accept(config.job_bytes);
 
-        let arrival = Arc::new(Arrival { job, from, at });
+        job.ticket.ticket.route = self.shared(&job.ticket.ticket.route);
+        let arrival = Box::new(Arrival { job, from, at });
         let (job, ticket) = (&arrival.job, &arrival.job.ticket.ticket);
-        let vouched = Arc::new(OnceLock::new());
-        let fail = |failure| {
+        let fail = |ticket: &Ticket, failure| {
             membership.report(ticket, failure);
             self.node.close(ticket.request);
             Ok(())
@@ -186,7 +205,11 @@ impl LinkHandler {
         });
         let Some(session) = session else {
             // A user who hangs up leaves a step on its way, which must not cost the cache.
-            return if sessions.is_parked(ticket.request) { Ok(()) } else { fail(Failure::BadHop) };
+            return if sessions.is_parked(ticket.request) {
+                Ok(())
+            } else {
+                fail(ticket, Failure::BadHop)
+            };
         };
         let room = |rows| config.booking.cache_rows(rows as usize);
         if ticket.position == 0 || room(ticket.rows) > room(ticket.position) {
@@ -196,29 +219,25 @@ impl LinkHandler {
             self.pace_itself(ticket, at);
         }
         session.note_ticket(ticket);
-        let able = class == session.class && config.backend(class).is_some();
-        if !(able && queue.push(arrival.clone(), session.clone(), vouched.clone())) {
-            return fail(Failure::Unable);
+        if class != session.class || config.backend(class).is_none() {
+            return fail(ticket, Failure::Unable);
         }
-
-        // What follows overlaps with the arithmetic, and so adds nothing to the hop's time.
         // Dialling first replaces a link to an older address before the worker can use it.
-        if let Some(next) =
-            stage.next(ticket.route.len()).map(|next| &ticket.route[next.position()])
+        if ticket.position == session.reused
+            && let Some(next) = ticket.route.get(stage.position() + 1)
         {
             drop(endpoint.connect(next.key, &next.address));
         }
-        let is_vouched_for = || {
-            tickets::is_vouched_for(
+        let is_vouched_for = !pool.verification
+            || tickets::is_vouched_for(
                 pool,
                 stage,
                 job,
                 &mut session.input.lock(),
                 &mut self.last_checked.lock(),
-            )
-        };
-        vouched.get_or_init(|| !pool.verification || is_vouched_for());
-        Ok(())
+            );
+        let pushed = queue.push(arrival, session, is_vouched_for);
+        pushed.or_else(|arrival| fail(&arrival.job.ticket.ticket, Failure::Unable))
     }
 
     /// The rows that are taken over are kept once more, so the new hop ages and opens like any other.

@@ -16,9 +16,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bytes::Bytes;
 use hearthmesh_model::Tensor;
-use hearthmesh_protocol::{Digest, HOPS_KEPT, RequestId, decode, encode};
+use hearthmesh_protocol::{Digest, HOPS_KEPT, RequestId, decode, encode_into};
 use hearthmesh_system::files::{create_private_folder, is_deleted, read_exact_at};
 use rustc_hash::FxHashMap;
 
@@ -77,9 +76,10 @@ impl KeptStep {
     }
 
     /// The output comes last and has no tag, so format 1's records, which all have one, read the same.
-    fn to_record(&self) -> Bytes {
-        let rest = (self.request, self.position, self.digests, &self.input);
-        self.output.as_ref().map_or_else(|| encode(&rest), |output| encode(&(rest, output)))
+    fn write_record(&self, body: &mut Vec<u8>) {
+        body.clear();
+        encode_into(&(self.request, self.position, self.digests, &self.input), body);
+        self.output.iter().for_each(|output| encode_into(output, body));
     }
 
     fn from_record(body: &[u8]) -> Option<Self> {
@@ -207,9 +207,10 @@ impl Segments {
         &mut self,
         steps: impl IntoIterator<Item = (&'a KeptStep, Times)>,
     ) -> io::Result<()> {
-        let mut records = Records::default();
+        let (mut records, mut body) = (Records::default(), Vec::new());
         for (step, times) in steps {
-            self.add(&mut records, (step.request, step.position), &step.to_record(), times)?;
+            step.write_record(&mut body);
+            self.add(&mut records, (step.request, step.position), &body, times)?;
         }
         self.write(&records)
     }

@@ -25,12 +25,13 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
-use super::segments::{KeptStep, Tensors};
+use super::{
+    segments::{KeptStep, Tensors},
+    worker::Traveller,
+};
 
 /// With a large model's slack, longer than any step takes.
 pub const IDLE_MAX: Duration = Duration::from_secs(60);
-/// With so many open, a twentieth of the time between one's tokens brings three of the others'.
-const CROWD: usize = 60;
 /// Longer than most people take over their next turn.
 const PARKED_MAX: Duration = Duration::from_secs(600);
 
@@ -58,6 +59,8 @@ pub struct Session {
     pub ticket: Mutex<Option<Ticket>>,
     /// The latest step that had to wait for a dial. Later ones stay behind it.
     pub dialling: Mutex<Option<JoinHandle<()>>>,
+    /// At a first stage, once a step has left.
+    pub traveller: Mutex<Option<Traveller>>,
     is_closed: AtomicBool,
 }
 
@@ -79,6 +82,7 @@ impl Session {
             signed,
             ticket: Mutex::default(),
             dialling,
+            traveller: Mutex::default(),
             is_closed,
         }
     }
@@ -304,9 +308,9 @@ impl Sessions {
         self.open.lock().get(&request).is_some_and(|open| open.is_parked)
     }
 
-    /// The time between two tokens of one session, if enough are open for that to matter.
-    pub fn crowded_gap(&self) -> Option<Duration> {
-        (self.count() >= CROWD).then(|| *self.gap.lock())
+    /// The time between two tokens of one session.
+    pub fn gap(&self) -> Duration {
+        *self.gap.lock()
     }
 
     pub fn count(&self) -> usize {

@@ -50,6 +50,11 @@ impl Upload {
         upload
     }
 
+    /// How long it takes to send a row on.
+    pub fn row_time(&self, config: &Config) -> Duration {
+        line(config, config.class, *self.speed.borrow()).row_time
+    }
+
     fn set_speed(&self, config: &Config, measured: f64) {
         let line = if measured < UNLIMITED_BYTES_PER_S { measured } else { f64::INFINITY };
         let speed = USED_SHARE * config.upload_bytes_per_s.map_or(line, |cap| cap.min(line));
@@ -151,6 +156,7 @@ async fn measure(config: &Config, link: &Link) -> Option<f64> {
     speeds.into_iter().reduce(f64::max)
 }
 
-fn padding(config: &Config) -> f64 {
+/// How many times their real size its rows weigh on its line.
+pub fn padding(config: &Config) -> f64 {
     config.wire.as_ref().map_or(1.0, |wire| wire.padding())
 }

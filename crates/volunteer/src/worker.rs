@@ -7,12 +7,15 @@
 //! - Jobs hold their share of the backlog until they are passed on, so waiting for a dial cannot
 //!   pile up outputs either.
 
+mod company;
 mod only_steps;
+mod onward;
 mod waiting;
 
 use std::{
+    cell::Cell,
     io,
-    sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed, mpsc},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed, mpsc},
     time::{Duration, Instant},
 };
 
@@ -20,10 +23,9 @@ use hearthmesh_audit::Dither;
 use hearthmesh_engine::{Backend, BackendError, Computed, Step};
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    GUESSES_MAX, Hop, MacTicket, Pool, SignedHop, Stage, Ticket, encode,
-    message::{Failure, Job, ToVolunteer},
+    GUESSES_MAX, Hop, MacTicket, Pool, Stage, Ticket,
+    message::{Failure, Job},
 };
-use hearthmesh_transport::Link;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -32,15 +34,17 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 
+pub use self::company::Traveller;
 use self::{
+    company::{Company, WAIT_SHARE},
     only_steps::OnlySteps,
+    onward::Concluded,
     waiting::{Kind, Waiting},
 };
 use super::{
     Arrival, Node,
     segments::{Found, KeptStep, Times},
     sessions::Session,
-    upload,
 };
 
 /// The backlog is counted in these.
@@ -54,12 +58,8 @@ const BACKLOG_INPUTS: usize = 64;
 pub const NICENESS: i32 = 5;
 /// A batch always has room for so many tokens. Fewer cost nearly as much, since the weights are read once.
 const BATCH_TOKENS_MIN: usize = 12;
-/// Seconds of work for the busiest volunteer, so more than pass before a step is late.
-const TRACEABLE_STEPS: usize = 16_384;
-/// The share of the time between a session's tokens for which one waits for company at the first stage.
-/// The batch stays together from there on. A pool that slows down under load thus gets larger, cheaper batches.
-const LINGER_SHARE: f32 = 0.05;
-const LINGER_GAP_MAX: Duration = Duration::from_millis(800);
+/// More would save little, and their tickets and signed hops take a home line's time too. See journal/convoys.md.
+const QUICK_TOKENS_MAX: usize = 48;
 
 /// The most that may wait for the backend, and again for each link.
 pub fn backlog_bytes(pool: &Pool) -> usize {
@@ -81,11 +81,12 @@ enum Work {
 }
 
 struct Task {
-    arrival: Arc<Arrival>,
+    arrival: Box<Arrival>,
     session: Arc<Session>,
-    /// Whether the input is the one that was signed for. Set by the handler while the backend runs.
-    vouched: Arc<OnceLock<bool>>,
-    backlog: OwnedSemaphorePermit,
+    /// Whether the input is the one that was signed for.
+    is_vouched_for: bool,
+    /// Taken by whatever has it wait for a dial.
+    backlog: Cell<Option<OwnedSemaphorePermit>>,
 }
 
 /// The steps that backends are computing, by their sessions' numbers.
@@ -93,14 +94,6 @@ type Begun = FxHashMap<u64, Task>;
 
 /// A step, and what the backend made of it unless its input was not finite.
 type Ended = (Task, Option<Computed>);
-
-/// A step that is kept, and has only to be signed and passed on.
-struct Concluded {
-    task: Task,
-    /// None with verification off.
-    hop: Option<Hop>,
-    output: Tensor,
-}
 
 impl Task {
     fn ticket(&self) -> &Ticket {
@@ -110,6 +103,11 @@ impl Task {
     /// Whether it is one token's row and its guesses, for which a user is waiting in mid-stream.
     fn is_token(&self) -> bool {
         self.ticket().position > 0 && self.arrival.job.input.rows() <= 1 + GUESSES_MAX
+    }
+
+    /// Whether it is the first of its attempt.
+    fn is_first(&self) -> bool {
+        self.ticket().position == self.session.reused
     }
 
     fn is_finite(&self) -> bool {
@@ -136,31 +134,30 @@ impl Inbox {
         let serve = move || {
             hearthmesh_system::give_way(NICENESS);
             let (mut waiting, mut begun) = (Waiting::default(), Begun::default());
-            let mut only_steps = OnlySteps::default();
+            let (mut only_steps, mut batching) = (OnlySteps::default(), Batching::default());
             loop {
                 let is_idle =
                     waiting.is_empty() && begun.is_empty() && only_steps.oldest().is_none();
-                let first = if is_idle { self.0.recv().unwrap_or_default() } else { Vec::new() };
+                let first = match batching.held_until {
+                    _ if !is_idle => None,
+                    Some(until) => self.0.recv_timeout(until - Instant::now()).ok(),
+                    None => self.0.recv().ok(),
+                };
                 let Some(node) = node.upgrade() else { return };
-                let worker = Worker { node, runtime: &runtime };
-                if matches!(first.first(), Some(Work::Step(task)) if task.is_token()) {
-                    worker.linger();
-                }
-                for work in first.into_iter().chain(self.0.try_iter().flatten()) {
+                let mut worker = Worker { node, runtime: &runtime, batching: &mut batching };
+                for work in first.into_iter().chain(self.0.try_iter()).flatten() {
                     match work {
                         Work::Step(task) if task.ticket().is_only_step => {
                             only_steps.push(task.arrival.at, task);
                         }
-                        Work::Step(task) => {
-                            waiting.push(task.session.number, worker.kind(&task), task)
-                        }
+                        Work::Step(task) => worker.take(task, &mut waiting),
                         Work::Free(session) => worker.free(&session),
                     }
                 }
                 worker.serve_one_of(&mut only_steps);
+                worker.review_held(&mut waiting);
                 waiting.retain(|task| !task.session.is_closed());
-                let new =
-                    waiting.pop_next(worker.share_of_sessions(), begun.keys().copied().collect());
+                let new = waiting.pop_next(worker.tokens_max(), begun.keys().copied().collect());
                 worker.serve_sessions(new, &mut begun);
             }
         };
@@ -175,18 +172,24 @@ impl Queue {
         (Self { work, gathered: Arc::default(), runtime: Handle::current(), backlog }, Inbox(inbox))
     }
 
-    /// False if the backlog is full. Otherwise the caller must set `vouched` without delay.
+    /// Gives the `arrival` back if the backlog is full.
     pub fn push(
         &self,
-        arrival: Arc<Arrival>,
+        arrival: Box<Arrival>,
         session: Arc<Session>,
-        vouched: Arc<OnceLock<bool>>,
-    ) -> bool {
+        is_vouched_for: bool,
+    ) -> Result<(), Box<Arrival>> {
         let units = TICKET_AND_HOPS_UNITS + arrival.job.input.bytes().len() / UNIT_BYTES;
-        self.backlog.clone().try_acquire_many_owned(units as u32).is_ok_and(|backlog| {
-            self.send(Work::Step(Task { arrival, session, vouched, backlog }));
-            true
-        })
+        let Ok(room) = self.backlog.clone().try_acquire_many_owned(units as u32) else {
+            return Err(arrival);
+        };
+        self.send(Work::Step(Task {
+            arrival,
+            session,
+            is_vouched_for,
+            backlog: Some(room).into(),
+        }));
+        Ok(())
     }
 
     /// Frees the KV caches of sessions that were closed.
@@ -207,36 +210,87 @@ impl Queue {
     }
 }
 
+/// What decides the sizes of batches.
+#[derive(Default)]
+struct Batching {
+    /// Only a first stage's is used. Its batches stay together from there on.
+    company: Company,
+    held: Vec<Task>,
+    held_until: Option<Instant>,
+    /// The least that a pass has taken for each of its steps.
+    step_time: Option<Duration>,
+}
+
 struct Worker<'a> {
     node: Arc<Node>,
     runtime: &'a Handle,
+    batching: &'a mut Batching,
 }
 
 impl Worker<'_> {
-    /// Over long links, each token would come alone and pay for a whole pass and its wake-ups.
-    fn linger(&self) {
-        if self.node.config.stage() == Stage::FIRST
-            && let Some(gap) = self.node.sessions.crowded_gap()
-        {
-            std::thread::sleep(gap.min(LINGER_GAP_MAX).mul_f32(LINGER_SHARE));
+    /// Has a session's step wait for company, if it is a token, or else for its turn.
+    fn take(&mut self, task: Task, waiting: &mut Waiting<Task>) {
+        let is_held = task.session.traveller.lock().as_mut().is_some_and(|it| {
+            self.batching.company.handle_arrival(task.arrival.at, it, task.is_token());
+            task.is_token()
+        });
+        if is_held {
+            return self.batching.held.push(task);
         }
+        if self.batching.held.iter().any(|it| it.session.number == task.session.number) {
+            self.let_go(waiting);
+        }
+        waiting.push(task.session.number, self.kind(&task), task);
+    }
+
+    fn review_held(&mut self, waiting: &mut Waiting<Task>) {
+        if self.batching.held.is_empty() && self.batching.held_until.is_none() {
+            return;
+        }
+        let crowd = (self.node.sessions.count() as f32 * WAIT_SHARE) as usize;
+        let wanted = crowd.max(self.tokens_that_cost_no_time() / 2);
+        self.batching.held_until = self.batching.company.poll(Instant::now(), wanted);
+        if self.batching.held_until.is_none() {
+            self.let_go(waiting);
+        }
+    }
+
+    fn let_go(&mut self, waiting: &mut Waiting<Task>) {
+        for task in self.batching.held.drain(..) {
+            task.session
+                .traveller
+                .lock()
+                .iter_mut()
+                .for_each(|it| it.spend(task.arrival.at.elapsed()));
+            waiting.push(task.session.number, Kind::Token, task);
+        }
+    }
+
+    /// How many can go through all stages together, and make their trip hardly longer. On home lines that is
+    /// dozens of a small model's.
+    fn tokens_that_cost_no_time(&self) -> usize {
+        let Node { config, upload, sessions, .. } = &*self.node;
+        let Some(step_time) = self.batching.step_time else { return 0 };
+        let each = (step_time + upload.row_time(config)) * config.pool.stages as u32;
+        ((2.0 * WAIT_SHARE * sessions.gap().div_duration_f32(each)) as usize).min(QUICK_TOKENS_MAX)
     }
 
     /// The most tokens in a batch. Tokens that are computed together travel on together, so if a batch
     /// held all sessions, one stage would work while the others waited.
-    fn share_of_sessions(&self) -> usize {
-        self.node.sessions.count().div_ceil(self.node.config.pool.stages).max(BATCH_TOKENS_MIN)
+    fn tokens_max(&self) -> usize {
+        let share = self.node.sessions.count().div_ceil(self.node.config.pool.stages);
+        share.max(BATCH_TOKENS_MIN).max(self.tokens_that_cost_no_time())
     }
 
-    fn serve_one_of(&self, only_steps: &mut OnlySteps<Task>) {
+    fn serve_one_of(&mut self, only_steps: &mut OnlySteps<Task>) {
         let now = Instant::now();
         while let Some(expired) = only_steps.pop_expired(now) {
             self.node.membership.report(expired.ticket(), Failure::Unable);
         }
         if let Some(task) = only_steps.pop_next(now) {
             let came = only_steps.oldest().map_or(task.arrival.at, |it| it.min(task.arrival.at));
-            self.timed(came, || {
-                let run = || self.backend(task.session.class).run_steps(&[task.step()]).remove(0);
+            self.timed(came, |this| {
+                let run = || this.backend(task.session.class).run_steps(&[task.step()]).remove(0);
                 let computed = task.is_finite().then(run);
                 vec![(task, computed)]
             });
@@ -244,18 +298,18 @@ impl Worker<'_> {
     }
 
     /// Adds `new` steps to those that have `begun`, and has each backend that has any compute one batch.
-    fn serve_sessions(&self, mut new: Vec<Task>, begun: &mut Begun) {
+    fn serve_sessions(&mut self, mut new: Vec<Task>, begun: &mut Begun) {
         let tasks = new.iter().chain(begun.values());
         let Some(came) = tasks.clone().map(|task| task.arrival.at).min() else { return };
-        for class in tasks.map(|task| task.session.class).unique().collect_vec() {
-            self.timed(came, || {
+        for class in tasks.map(|task| task.session.class).dedup().unique().collect_vec() {
+            self.timed(came, |this| {
                 let own = new.extract_if(.., |task| task.session.class == class);
                 let (finite, broken): (Vec<_>, Vec<_>) = own.partition(Task::is_finite);
                 let steps = finite.iter().map(Task::step).collect_vec();
                 begun.extend(finite.into_iter().map(|task| (task.session.number, task)));
                 let mut ended = broken.into_iter().map(|task| (task, None)).collect_vec();
                 if begun.values().any(|task| task.session.class == class) {
-                    for (session, computed) in self.backend(class).advance(&steps) {
+                    for (session, computed) in this.backend(class).advance(&steps) {
                         let task = begun.remove(&session).filter(|it| !it.session.is_closed());
                         ended.extend(task.map(|task| (task, Some(computed))));
                     }
@@ -266,53 +320,43 @@ impl Worker<'_> {
     }
 
     /// Finishes the steps that `compute` ends. The volunteer is as far behind as a step that `came` then.
-    fn timed(&self, came: Instant, compute: impl FnOnce() -> Vec<Ended>) {
+    fn timed(&mut self, came: Instant, compute: impl FnOnce(&Self) -> Vec<Ended>) {
         let began = Instant::now();
         self.node.backlog.lock().handle_start(began - self.node.started, came - self.node.started);
-        let ended = compute();
-        let has_first = ended.iter().any(|(task, _)| task.ticket().position == task.session.reused);
+        let ended = compute(self);
+        let has_first = ended.iter().any(|(task, _)| task.is_first());
+        let computed = ended.iter().filter(|(_, it)| matches!(it, Some(Ok(_)))).count();
+        let step_time = began.elapsed().checked_div(computed as u32);
+        self.batching.step_time = self.batching.step_time.into_iter().chain(step_time).min();
         self.finish(ended);
         self.node.backlog.lock().handle_end(began.elapsed(), has_first);
     }
 
-    fn finish(&self, ended: Vec<Ended>) {
-        let mut concluded = Vec::new();
+    fn finish(&mut self, ended: Vec<Ended>) {
+        let mut concluded = Vec::with_capacity(ended.len());
         for (task, computed) in ended {
-            let (session, is_only_step) = (task.session.clone(), task.ticket().is_only_step);
+            let (request, is_only_step) = (task.session.request, task.ticket().is_only_step);
             match self.conclude(&task, computed) {
                 Some((hop, output)) => concluded.push(Concluded { task, hop, output }),
                 None => {
                     // By now its name may be another session's.
-                    session.close();
-                    self.node.close(session.request);
+                    task.session.close();
+                    self.node.close(request);
                 }
             }
             if is_only_step {
-                self.node.config.conduct.closed(session.request);
+                self.node.config.conduct.closed(request);
             }
         }
         self.node.store.write_kept();
-        let signed = self.sign(concluded);
-        // What was computed together arrives together, and so is one batch at the next stage too.
-        let links = signed.iter().filter(|_| signed.len() > 1).flat_map(|it| self.next_link(&it.0));
-        let _corks = links.map(Link::cork).collect_vec();
-        for (task, signed_hops, output) in signed {
-            let Ticket { request, rows, position, .. } = *task.ticket();
-            let is_first = position == task.session.reused;
-            self.pass_on(task, signed_hops, output);
-            let mut passed_on = self.node.passed_on.lock();
-            passed_on.truncate(TRACEABLE_STEPS - 1);
-            passed_on.push_front((request, rows));
-            self.node.hops_served.fetch_add(u64::from(is_first), Relaxed);
+        if self.node.config.stage() == Stage::FIRST && !concluded.is_empty() {
+            let new = self.batching.company.handle_departure(Instant::now(), concluded.len());
+            for Concluded { task, .. } in &concluded {
+                let mut traveller = task.session.traveller.lock();
+                *traveller = Some(new.with_savings_of(*traveller));
+            }
         }
-    }
-
-    /// The link on which `task` is passed on, if that is up.
-    fn next_link(&self, task: &Task) -> Option<Link> {
-        match task.ticket().route.get(self.node.config.stage().position() + 1) {
-            Some(next) => self.node.endpoint.connected(&next.key),
-            None => self.node.membership.link(task.ticket()),
-        }
+        self.sign_and_pass_on(concluded);
     }
 
     fn backend(&self, class: Class) -> &dyn Backend {
@@ -337,7 +381,7 @@ impl Worker<'_> {
         let ticket = task.ticket();
         // The digests run over every row, so one that was passed over would shift all after it.
         let signed_rows = task.session.signed.lock().map_or(0, |(rows, _)| rows);
-        if !task.vouched.wait() || config.pool.verification && signed_rows != ticket.position {
+        if !task.is_vouched_for || config.pool.verification && signed_rows != ticket.position {
             membership.report(ticket, Failure::BadHop);
             return None;
         }
@@ -391,27 +435,6 @@ impl Worker<'_> {
         Some(hop)
     }
 
-    /// Gives each of `steps` with all its signed hops so far.
-    fn sign(&self, mut steps: Vec<Concluded>) -> Vec<(Task, Vec<SignedHop>, Tensor)> {
-        let config = &self.node.config;
-        // So that each gateway has few signatures to check.
-        steps.sort_by_key(|it| it.task.ticket().gateway);
-        let hops = steps.iter().flat_map(|it| it.hop).collect_vec();
-        let mut signed = Hop::sign_all(&hops, &config.identity).into_iter();
-        let add_own = |Concluded { task, hop, output }| {
-            let mut signed_hops = task.arrival.job.signed_hops.clone();
-            if let Some(hop) = hop
-                && let Some(own) = signed.next()
-                && let Some(own) = config.conduct.signed_hop(&hop, own, &config.identity)
-            {
-                let mac = task.session.mac_key.mac(&hop, &own, &signed_hops);
-                signed_hops.push(SignedHop { mac, ..own });
-            }
-            (task, signed_hops, output)
-        };
-        steps.into_iter().map(add_own).collect()
-    }
-
     fn free(&self, session: &Session) {
         self.node.config.backend(session.class).inspect(|backend| backend.close(session.number));
         self.node.config.conduct.closed(session.request);
@@ -419,7 +442,7 @@ impl Worker<'_> {
 
     /// Sends back an input that is not finite, or too large for its class. Whether that is overflow or cheating is for an auditor
     /// to say. All rows so far go with it, since only those together match the signed hash.
-    fn refuse(&self, arrival: Arc<Arrival>) {
+    fn refuse(&self, arrival: Box<Arrival>) {
         let Ticket { request, position, .. } = arrival.job.ticket.ticket;
         let node = self.node.clone();
         let give_back = move |earlier: Option<Found>| {
@@ -436,41 +459,5 @@ impl Worker<'_> {
         } else {
             self.node.store.find(request, position, give_back)
         }
-    }
-
-    fn pass_on(&self, task: Task, signed_hops: Vec<SignedHop>, output: Tensor) {
-        let Some(next) = task.ticket().route.get(self.node.config.stage().position() + 1).cloned()
-        else {
-            return self.node.give_back(task.ticket(), signed_hops, output);
-        };
-        let (whole, stages) = (&task.arrival.job.ticket, task.ticket().route.len());
-        let is_first = task.ticket().position == task.session.reused;
-        let knows_route = self.node.config.stage().next(stages).filter(|_| !is_first);
-        let ticket = knows_route.map_or_else(|| whole.clone(), |stage| whole.abridged_for(stage));
-        let (flow, priority) = (task.session.request.0, upload::priority(task.ticket(), &output));
-        let onward = Job { ticket, signed_hops, input: output };
-        let message = encode(&ToVolunteer::Job(Box::new(onward)));
-        let (node, session) = (self.node.clone(), task.session.clone());
-        let mut dialling = session.dialling.lock();
-        let earlier = dialling.take().filter(|earlier| !earlier.is_finished());
-        let link = node.endpoint.connected(&next.key).filter(|_| earlier.is_none());
-        if link.is_some_and(|link| {
-            node.upload.pacer.send(&link, message.clone(), flow, priority).is_ok()
-        }) {
-            return;
-        }
-        *dialling = Some(self.runtime.spawn(async move {
-            if let Some(earlier) = earlier {
-                _ = earlier.await;
-            }
-            let link = node.endpoint.connect(next.key, &next.address).await;
-            if !link
-                .is_ok_and(|link| node.upload.pacer.send(&link, message, flow, priority).is_ok())
-            {
-                node.membership.report(task.ticket(), Failure::NextUnreachable);
-                node.close(task.session.request);
-            }
-            drop(task.backlog);
-        }));
     }
 }

@@ -19,7 +19,7 @@ use hearthmesh_dispatch::{Departure, Event, Steps};
 use hearthmesh_model::{Class, Rewind, Rewinds, Tensor, Tokens};
 use hearthmesh_protocol::{
     Digest, GUESSES_MAX, MacKey, PerStage, Pool, REWINDS_MAX, RequestId, RunningDigest, Stage,
-    Ticket, Trail, encode,
+    Ticket, Trail, Waypoints, encode,
     message::{AuditJob, Job, Part, Resume, Return, Scope, ToVolunteer},
 };
 use hearthmesh_transport::Link;
@@ -105,6 +105,7 @@ pub(crate) struct Exchange {
     /// The attempts that had been begun with each of its volunteers when its latest step was ordered.
     pub(crate) begun: PerStage<u64>,
     contacts: Vec<Contact>,
+    route: Waypoints,
     input_digest: RunningDigest,
     output_digest: RunningDigest,
     /// The steps that are out, oldest first. None once it is closed.
@@ -132,6 +133,7 @@ impl Exchange {
             serial,
             has_released,
             begun,
+            route: contacts.iter().map(|it| it.waypoint.clone()).collect(),
             contacts,
             input_digest,
             output_digest,
@@ -282,7 +284,7 @@ impl Exchange {
             is_replay: self.departure.is_replay,
             width: input.width() as u32,
             input: pool.verification.then(|| self.input_digest.add(&input)).flatten(),
-            route: self.contacts.iter().map(|contact| contact.waypoint.clone()).collect(),
+            route: self.route.clone(),
         };
         self.out.push_back((ticket.clone(), input.clone(), Instant::now()));
         let (mut ticket, first) = (ticket.mac(&self.transcript.mac_keys), &self.contacts[0]);

@@ -112,7 +112,8 @@ fn job_of_addresses(pool: &Pool) -> AuditJob {
         is_replay: false,
         width: 1,
         input: None,
-        route: vec![Waypoint { key: pool.root, class: Class::Exact, address, link: 0 }.into()],
+        route: vec![Waypoint { key: pool.root, class: Class::Exact, address, link: 0 }.into()]
+            .into(),
     };
     AuditJob {
         trail: Trail { ticket, signed_hops: Vec::new() },

@@ -128,22 +128,9 @@ impl Handler for Peer {
     }
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
-        let Ok(mut message) = decode(&body) else { return };
-        if let ToVolunteer::Job(job) = &mut message {
-            let (ticket, mut tickets) = (&mut job.ticket, self.tickets.lock());
-            if ticket.is_abridged() {
-                let Some(before) = tickets.get(&ticket.ticket.request) else { return };
-                ticket.restore(before);
-            }
-            tickets.insert(ticket.ticket.request, ticket.ticket.clone());
-        }
+        let Ok(message) = decode(&body) else { return };
         match (message, reply, self.trick) {
             (ToVolunteer::Ping, Some(reply), _) => reply.send(Bytes::new()),
-            (ToVolunteer::Job(job), _, Trick::Refuse) => self.fail(&job, Failure::BadHop),
-            (ToVolunteer::Job(job), _, Trick::Decline) => self.fail(&job, Failure::Unable),
-            (ToVolunteer::Job(_), _, Trick::Sit | Trick::SitAndDodge) => {}
-            (ToVolunteer::Job(job), _, Trick::Redial) => self.redial(job.ticket.ticket.gateway),
-            (ToVolunteer::Job(job), ..) => _ = self.jobs.send(*job),
             (ToVolunteer::Trace(..), Some(reply), Trick::SitAndDodge) => {
                 tokio::spawn(sleep(LONG).map(|()| drop(reply)));
             }
@@ -151,12 +138,28 @@ impl Handler for Peer {
             (ToVolunteer::Close(request), _, Trick::SitAndDodge) => {
                 _ = link.send(encode(&ToGateway::Failure(request, Failure::Unable)));
             }
-            _ => {}
+            (other, ..) => other.into_jobs().into_iter().for_each(|job| self.take(job)),
         }
     }
 }
 
 impl Peer {
+    fn take(&self, mut job: Job) {
+        let (ticket, mut tickets) = (&mut job.ticket, self.tickets.lock());
+        if ticket.is_abridged() {
+            let Some(before) = tickets.get(&ticket.ticket.request) else { return };
+            ticket.restore(before);
+        }
+        tickets.insert(ticket.ticket.request, ticket.ticket.clone());
+        match self.trick {
+            Trick::Refuse => self.fail(&job, Failure::BadHop),
+            Trick::Decline => self.fail(&job, Failure::Unable),
+            Trick::Sit | Trick::SitAndDodge => {}
+            Trick::Redial => self.redial(job.ticket.ticket.gateway),
+            _ => _ = self.jobs.send(job),
+        }
+    }
+
     async fn join(&self, pool: &Pool, invitation: Invitation) -> Result<Name> {
         let mut name = None;
         for (gateway, slot) in pool.gateways.iter().zip(&self.gateways) {

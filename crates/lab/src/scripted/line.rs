@@ -163,10 +163,12 @@ impl Home {
             }
             Kind::Message if is_among(peer, &self.pool.gateways) => match decode(body) {
                 Ok(ToGateway::Return(step)) => size(step.output),
+                Ok(ToGateway::Returns(steps)) => steps.tensors().cloned().map(size).sum(),
                 _ => 0,
             },
             Kind::Message => match decode(body) {
                 Ok(ToVolunteer::Job(job)) => size(job.input),
+                Ok(ToVolunteer::Jobs(jobs)) => jobs.tensors().cloned().map(size).sum(),
                 _ => 0,
             },
             _ => 0,

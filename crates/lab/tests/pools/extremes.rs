@@ -64,8 +64,8 @@ impl Handler for Claimant {
 
     fn on_message(&self, _: &Link, body: Bytes, reply: Option<Reply>) {
         match (decode(&body), reply) {
-            (Ok(ToVolunteer::Job(job)), None) => _ = self.serve(*job),
             (Ok(ToVolunteer::Ping), Some(reply)) => reply.send(Bytes::new()),
+            (Ok(other), None) => other.into_jobs().into_iter().for_each(|job| _ = self.serve(job)),
             _ => {}
         }
     }

@@ -52,7 +52,9 @@ impl Handler for Intruder {
 
     fn on_message(&self, _: &Link, body: Bytes, reply: Option<Reply>) {
         match (decode(&body), reply) {
-            (Ok(ToVolunteer::Job(job)), _) => self.serve(*job),
+            (Ok(jobs @ (ToVolunteer::Job(_) | ToVolunteer::Jobs(_))), _) => {
+                jobs.into_jobs().into_iter().for_each(|job| self.serve(job));
+            }
             (_, Some(reply)) => reply.send(garbage().into()),
             _ => {}
         }

@@ -85,8 +85,8 @@ impl Handler for Impostor {
                     binding: None,
                 }))
             }
-            (Role::Gateway, Ok(ToGateway::Return(back)), _) => {
-                return loot.returns.lock().push(back);
+            (Role::Gateway, Ok(back @ (ToGateway::Return(_) | ToGateway::Returns(_))), _) => {
+                return loot.returns.lock().extend(back.into_returns());
             }
             (Role::Gateway, Ok(ToGateway::Question(question)), _) => {
                 loot.lies.fetch_add((question[0] == for_roster()).into(), Relaxed);

@@ -7,19 +7,19 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use tinyvec::ArrayVec;
 
 use super::{Digest, SignedHop};
-use crate::{HopSignature, Signature};
+use crate::{HopSignature, Signature, hop_signature::LEVELS_MAX};
 
-const BYTES_MAX: usize = 256;
+/// Its element, its hash, its signature, its path and its MAC.
+const BYTES_MAX: usize = 1 + 32 + 64 + 32 * LEVELS_MAX + 16;
 
 impl SignedHop {
-    /// All but its MAC.
-    pub(super) fn to_bytes(self) -> ArrayVec<[u8; BYTES_MAX]> {
+    /// Gives `write` all but its MAC, piece by piece.
+    pub(super) fn write(&self, mut write: impl FnMut(&[u8])) {
         let Self { output: Digest { element, hash }, signature, .. } = self;
-        let mut bytes = postcard::to_extend(&element, ArrayVec::new()).expect("it is one byte");
-        bytes.extend_from_slice(&hash);
-        bytes.extend_from_slice(signature.on_root.0.as_flattened());
-        bytes.extend_from_slice(signature.path.as_flattened());
-        bytes
+        write(postcard::to_slice(element, &mut [0]).expect("it is one byte"));
+        write(hash);
+        write(signature.on_root.0.as_flattened());
+        write(signature.path.as_flattened());
     }
 
     fn from_bytes(bytes: &[u8], mac: [u8; 16]) -> Option<Self> {
@@ -32,7 +32,8 @@ impl SignedHop {
 
 impl Serialize for SignedHop {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let mut bytes = self.to_bytes();
+        let mut bytes = ArrayVec::from_array_empty([0; BYTES_MAX]);
+        self.write(|piece| bytes.extend_from_slice(piece));
         bytes.extend_from_slice(&self.mac);
         to.serialize_bytes(&bytes)
     }

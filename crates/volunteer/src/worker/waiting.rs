@@ -73,7 +73,9 @@ impl<T> Waiting<T> {
 
     /// Takes out tokens and sliced chunks that are the next steps of sessions which were not `seen`.
     fn pop_light(&mut self, tokens_max: usize, mut seen: HashSet<u64>) -> Vec<T> {
-        let mut places = 0..tokens_max;
+        // In even parts, or the last would be a few that pay for a whole pass.
+        let tokens = self.entries.iter().filter(|it| it.kind == Kind::Token).count();
+        let mut places = 0..tokens.div_ceil(tokens.div_ceil(tokens_max).max(1));
         let mut has_room = |kind| match kind {
             Kind::Token => places.next().is_some(),
             Kind::SlicedChunk => true,
@@ -107,6 +109,12 @@ mod tests {
         assert_eq!(waiting.pop_next(1, [].into()), [0, 2, 3]);
         assert_eq!(waiting.pop_next(8, [1].into()), [4]);
         assert_eq!(waiting.pop_next(8, [].into()), [1]);
+    }
+
+    #[test]
+    fn too_many_tokens_for_one_batch_are_shared_out_evenly() {
+        let mut waiting = waiting(&Vec::from_iter((0..50).map(|it| (it, Token))));
+        assert_eq!([(); 2].map(|()| waiting.pop_next(48, [].into()).len()), [25, 25]);
     }
 
     #[test]

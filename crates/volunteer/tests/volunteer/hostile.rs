@@ -112,10 +112,15 @@ async fn a_ticket_that_is_forged_or_meant_for_others_costs_the_link() {
         .ticket
         .ticket
         .mac(&[MacKey::of(&scene.upstream.identity, scene.rig.pool.gateways[0].key); 8]);
+    let put_upstream_at = |at: usize, ticket: &mut Ticket| {
+        let mut route = ticket.route.to_vec();
+        route[at] = scene.upstream.waypoint().into();
+        ticket.route = route.into();
+    };
     let mut rerouted = scene.job(scene.ticket());
-    rerouted.ticket.ticket.route[2] = scene.upstream.waypoint().into();
+    put_upstream_at(2, &mut rerouted.ticket.ticket);
     let mut for_another = scene.ticket();
-    for_another.route[1] = scene.upstream.waypoint().into();
+    put_upstream_at(1, &mut for_another);
     let no_such_gateway = Ticket { gateway: 9, ..scene.ticket() };
     for job in [forged, rerouted, scene.job(for_another), scene.job(no_such_gateway)] {
         let link = scene.link().await;

@@ -7,7 +7,15 @@ mod serving;
 mod sessions;
 mod turns;
 
-use std::{cell::Cell, collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    collections::{HashMap, HashSet},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use hearthmesh_audit::Calibrated;
@@ -36,6 +44,8 @@ struct FakePeer {
     heard: mpsc::UnboundedReceiver<Heard>,
     /// What volunteers that were behind said an attempt costs. A busy machine can make any say so.
     costs_us: Vec<u32>,
+    /// How many have come. Their steps are heard one by one.
+    convoys: Arc<AtomicUsize>,
     /// Bound and not listening, so that the system gives its port to nobody else while it is down.
     _port: TcpSocket,
 }
@@ -43,13 +53,10 @@ struct FakePeer {
 struct Ear {
     heard: mpsc::UnboundedSender<Heard>,
     latest_tickets: parking_lot::Mutex<HashMap<RequestId, Ticket>>,
+    convoys: Arc<AtomicUsize>,
 }
 
 impl Ear {
-    fn new(heard: mpsc::UnboundedSender<Heard>) -> Self {
-        Self { heard, latest_tickets: Default::default() }
-    }
-
     /// If `body` is a job, its ticket is made whole, as the next stage would.
     fn restored(&self, body: Bytes) -> Bytes {
         let Ok(ToVolunteer::Job(mut job)) = decode(&body) else { return body };
@@ -68,9 +75,22 @@ impl Handler for Ear {
     }
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
-        if !matches!(decode(&body), Ok(ToGateway::Line(_) | ToGateway::NeedsExact(_))) {
-            let _ = self.heard.send((link.clone(), self.restored(body), reply));
-        }
+        let steps = match (decode(&body), decode(&body)) {
+            (Ok(ToGateway::Line(_) | ToGateway::NeedsExact(_)), _) => return,
+            (Ok(convoy @ ToGateway::Returns(_)), _) => Vec::from_iter(
+                convoy.into_returns().into_iter().map(|it| encode(&ToGateway::Return(it))),
+            ),
+            (_, Ok(convoy @ ToVolunteer::Jobs(_))) => convoy
+                .into_jobs()
+                .into_iter()
+                .map(|it| encode(&ToVolunteer::Job(it.into())))
+                .collect(),
+            _ => return drop(self.heard.send((link.clone(), self.restored(body), reply))),
+        };
+        self.convoys.fetch_add(1, Relaxed);
+        steps
+            .into_iter()
+            .for_each(|it| _ = self.heard.send((link.clone(), self.restored(it), None)));
     }
 }
 
@@ -95,8 +115,9 @@ impl FakePeer {
         let config = change(hearthmesh_transport::Config::new(identity.clone(), listen));
         let endpoint = Endpoint::bind(config).await.unwrap();
         let (ear, heard) = mpsc::unbounded_channel();
-        endpoint.serve(Arc::new(Ear::new(ear)));
-        Self { identity, endpoint, heard, costs_us: Vec::new(), _port: held }
+        let (latest_tickets, convoys): (_, Arc<AtomicUsize>) = Default::default();
+        endpoint.serve(Arc::new(Ear { heard: ear, latest_tickets, convoys: convoys.clone() }));
+        Self { identity, endpoint, heard, costs_us: Vec::new(), convoys, _port: held }
     }
 
     fn peer(&self) -> Peer {

@@ -198,14 +198,18 @@ async fn tokens_run_together_and_take_turns_with_chunks_of_prompts() {
 }
 
 #[tokio::test]
-async fn a_token_waits_for_company_only_where_many_sessions_are_open() {
-    for (open, is_crowded) in [(40, false), (64, true)] {
+async fn a_token_waits_for_company_only_where_some_is_expected() {
+    for is_expected in [false, true] {
         let mut scene = Scene::new(None).await;
-        let mut streams: Vec<_> = (0..open).map(|_| scene.session()).collect();
+        let mut streams: Vec<_> = (0..64).map(|_| scene.session()).collect();
         for stream in &mut streams {
             scene.step(stream, 5).await;
         }
-        tokio::time::sleep(Duration::from_millis(500)).await;
+        // Then each that comes back is the last to have left.
+        if !is_expected {
+            streams.reverse();
+        }
+        tokio::time::sleep(Duration::from_millis(800)).await;
         for pair in streams.chunks_mut(2).take(20) {
             scene.send(&mut pair[0], 1);
             tokio::time::sleep(Duration::from_millis(8)).await;
@@ -213,8 +217,35 @@ async fn a_token_waits_for_company_only_where_many_sessions_are_open() {
             scene.rig.passed_on().await;
         }
         let together = scene.calls.try_iter().filter(|it| *it == Call::Run(vec![5; 2])).count();
-        assert_eq!(together > 8, is_crowded, "{together} of 20 pairs, with {open} sessions");
+        assert_eq!(together > 8, is_expected, "{together} of 20 pairs");
     }
+}
+
+#[tokio::test]
+async fn tokens_that_run_together_leave_in_one_frame_and_under_one_signature() {
+    let mut scene = Scene::new(None).await;
+    let mut streams = [(); 12].map(|()| scene.session());
+    for stream in &mut streams {
+        scene.step(stream, 5).await;
+        scene.call().await;
+    }
+    let (mut other, spy) = (scene.session(), scene.spy.clone());
+    let gate = spy.gate.lock().await;
+    scene.send(&mut other, 20);
+    scene.call().await;
+    streams.iter_mut().for_each(|stream| scene.send(stream, 1));
+    scene.member.gateway.call(encode(&ToVolunteer::Ping), LONG).await.unwrap();
+    drop(gate);
+    scene.rig.passed_on().await;
+    let (mut signatures, model) = (HashSet::new(), scene.rig.pool.model);
+    for stream in &streams {
+        let (link, body, _) = scene.rig.gateway.hear().await;
+        let [job] = &decode::<ToVolunteer>(&body).unwrap().into_jobs()[..] else { panic!() };
+        assert!(job.ticket.ticket == stream.ticket && link.peer() == scene.member.waypoint.key);
+        stream.ticket.check(model, stage(1), &job.signed_hops).unwrap();
+        signatures.insert(job.signed_hops[0].signature.on_root);
+    }
+    assert_eq!((signatures.len(), scene.rig.gateway.convoys.load(Relaxed)), (1, 1));
 }
 
 #[tokio::test]
