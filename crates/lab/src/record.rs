@@ -55,6 +55,9 @@ pub struct Record {
     /// of its usual one. They are asked once a second.
     #[serde(default)]
     pub quarantines: BTreeMap<Name, Vec<(f64, f64)>>,
+    /// Now and then: the time, and the processor time that gateways and volunteers had used by then.
+    #[serde(default)]
+    pub cpu_s: Vec<(f64, f64)>,
     /// When the last read ended.
     pub end_s: f64,
 }

@@ -176,6 +176,12 @@ pub struct FaultReport {
 pub struct Pauses {
     /// How many there were.
     pub open_streams: u64,
+    /// Of those, the share that went on through another volunteer.
+    #[serde(default)]
+    pub moved_share: f64,
+    /// What a token cost gateways and volunteers in the ten seconds before, and from ten to twenty seconds after.
+    #[serde(default)]
+    pub token_cpu_us: [Option<f64>; 2],
     /// Of each one's longest wait for a token in the next ten seconds.
     pub pause_ms: Latency,
     /// The longest of all.
@@ -203,6 +209,9 @@ pub struct Second {
     /// The tokens, first ones apart, that any stream got in this second.
     #[serde(default)]
     pub tokens: u32,
+    /// What each cost gateways and volunteers, if their processor time is known.
+    #[serde(default)]
+    pub token_cpu_us: Option<f64>,
     /// How long those were waited for.
     #[serde(default)]
     pub token_gap_ms: Latency,

@@ -84,8 +84,15 @@ fn enter_streams(history: &History, report: &mut Report) {
         second.tokens = gaps_s.len() as u32;
         second.token_gap_ms = Latency::of(gaps_s.into_iter().map(|it| Some(it * 1e3)));
     }
+    let tokens_in = Vec::from_iter(report.timeline.iter().map(|it| it.tokens));
+    let cost = |from_s, for_s| token_cpu_us(&history.record.cpu_s, &tokens_in, from_s, for_s);
+    for (at_s, second) in (0..).zip(&mut report.timeline) {
+        second.token_cpu_us = cost(f64::from(at_s), 1.0);
+    }
     for (fault, applied) in report.faults.iter_mut().zip(&history.record.faults) {
-        fault.streams = Some(pauses(history, applied));
+        let at_s = applied.start_s();
+        let token_cpu_us = [cost(at_s - BEFORE_S, BEFORE_S), cost(at_s + AFTER_S, BEFORE_S)];
+        fault.streams = Some(Pauses { token_cpu_us, ..pauses(history, applied) });
     }
 
     let last_s = exchanges.iter().map(|it| it.done_s).fold(history.scenario.duration_s, f64::max);
@@ -121,6 +128,18 @@ fn enter_streams(history: &History, report: &mut Report) {
     report.figures.extend(figures.map(|(name, figure)| (name.into(), figure)));
 }
 
+/// Over whole seconds. `looks` are a record's `cpu_s`, and `tokens` has each second's.
+fn token_cpu_us(looks: &[(f64, f64)], tokens: &[u32], from_s: f64, for_s: f64) -> Option<f64> {
+    let (first, end) = (from_s as usize, tokens.len().min((from_s + for_s) as usize));
+    let used_s = |second: usize| {
+        let next = looks.partition_point(|it| it.0 < second as f64).max(1);
+        let [before, after] = looks.get(next - 1..)?.first_chunk()?;
+        Some(before.1 + (after.1 - before.1) * (second as f64 - before.0) / (after.0 - before.0))
+    };
+    let count = Some(tokens.get(first..end)?.iter().sum::<u32>()).filter(|it| *it > 0)?;
+    Some(1e6 * (used_s(end)? - used_s(first)?) / f64::from(count))
+}
+
 fn pauses(history: &History, applied: &AppliedFault) -> Pauses {
     let at_s = applied.start_s();
     let streams = || {
@@ -142,6 +161,10 @@ fn pauses(history: &History, applied: &AppliedFault) -> Pauses {
     let last_bad = (0..AFTER_S as u32).rfind(|it| p99(at_s + f64::from(*it), 1.0) > limit_ms);
 
     let open = streams().filter(|(_, it)| it.first() < Some(&at_s) && it.last() >= Some(&at_s));
+    let moved = open.clone().filter(|(exchange, _)| {
+        exchange.outcome.as_ref().is_ok_and(|it| it.route.len() > history.scenario.pool.stages)
+    });
+    let moved = moved.count() as f64;
     let longest = open.map(|(_, times_s)| {
         let hit = times_s.windows(2).filter(|it| it[1] >= at_s && it[0] < at_s + AFTER_S);
         hit.map(|it| (it[1] - it[0]) * 1e3).fold(0.0, f64::max)
@@ -151,6 +174,8 @@ fn pauses(history: &History, applied: &AppliedFault) -> Pauses {
     let firsts = firsts.filter(|it| (at_s - BEFORE_S..at_s).contains(&it.1));
     Pauses {
         open_streams: longest.len() as u64,
+        moved_share: moved / longest.len().max(1) as f64,
+        token_cpu_us: [None; 2],
         pause_ms: Latency::of(longest.iter().copied().map(Some)),
         pause_ms_most: longest.into_iter().fold(0.0, f64::max),
         replay_roofline_ms: replays::roofline_ms(history, applied),
@@ -191,5 +216,16 @@ fn fault(history: &History, applied: &AppliedFault) -> FaultReport {
         latency_before_ms: latency(due(history, applied.start_s() - BEFORE_S, applied.start_s())),
         verdicts_resumed_after_s: service::resumed_after_s(history, applied),
         streams: None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_tokens_cost_is_read_between_two_looks_and_never_beyond_the_last() {
+        let (looks, tokens) = ([(0.0, 5.0), (2.0, 7.0), (4.0, 15.0)], [1000, 1000, 1000, 0, 1000]);
+        let cost = |from_s, for_s| super::token_cpu_us(&looks, &tokens, from_s, for_s);
+        assert_eq!([cost(-9.0, 10.0), cost(1.0, 2.0)], [Some(1000.0), Some(2500.0)]);
+        assert_eq!([cost(3.0, 1.0), cost(4.0, 1.0), cost(9.0, 1.0)], [None; 3]);
     }
 }

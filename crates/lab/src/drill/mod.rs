@@ -1,5 +1,6 @@
 //! A drill: a scenario's traffic and faults on real processes, recorded and then judged.
 
+mod cost;
 mod counters;
 mod room;
 mod session;
@@ -52,6 +53,7 @@ pub async fn run(cluster: &Cluster, stop: impl Future) -> Result<(Report, Record
         let mut record = Record::default();
         let (checker, ()) = tokio::select! {
             ended = async { tokio::try_join!(load, faults) } => ended?,
+            () = cost::watch(cluster, clock, &mut record.cpu_s) => unreachable!("it never ends"),
             () = room::watch(cluster, clock, &mut record.room) => unreachable!("it never ends"),
         };
         injector.enter(&mut record);

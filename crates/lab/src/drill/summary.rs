@@ -42,6 +42,15 @@ pub fn summarise(report: &Report) -> String {
         let first = time(first_token_ms.p50);
         format!("At the median a stream got its first token in {first}, and then {speed:.1} tokens a second")
     }));
+    let figure = |name| report.figures.get(name).copied().filter(|it| *it > 0.0);
+    if let (Some(streams), Some(cached)) = (report.streams, figure("prompt_tokens_cached")) {
+        lines.push(format!(
+            "{:.1}% of prompt tokens were reused; the median first token took {}, and the lines alone {}",
+            100.0 * cached / streams.tokens.prompt as f64,
+            time(streams.first_token_ms.p50),
+            time(figure("lines_alone_first_token_ms_p50").unwrap_or_default()),
+        ));
+    }
     let bytes = report.wire_bytes_per_row.map(|it| format!("; a hop sent {it:.0} bytes for a row"));
     lines.push(format!(
         "{:.1}% on time{}",
@@ -96,10 +105,18 @@ fn fault(report: &FaultReport) -> String {
     )
 }
 
-fn pauses(Pauses { open_streams, pause_ms_most, gaps_back_after_s, .. }: Pauses) -> String {
-    let most = time(pause_ms_most);
+fn pauses(pauses: Pauses) -> String {
+    let Pauses { open_streams, moved_share, pause_ms, gaps_back_after_s, .. } = pauses;
+    let (moved, p99, most) = (100.0 * moved_share, time(pause_ms.p99), time(pauses.pause_ms_most));
+    let cost = match pauses.token_cpu_us {
+        [Some(before), Some(after)] => {
+            format!("; a token took {before:.0} µs, and then {after:.0}")
+        }
+        _ => String::new(),
+    };
     format!(
-        "; {open_streams} streams paused for {most} at most, gaps back in {gaps_back_after_s} s"
+        "; of {open_streams} streams {moved:.0}% moved, and they paused for {p99} at p99 and {most} at most, \
+         gaps back in {gaps_back_after_s} s{cost}"
     )
 }
 
