@@ -62,6 +62,12 @@ def is_from_volunteers(answer: Answer) -> bool:
     return "served_by" not in answer["hearthmesh"]
 
 
+def test_the_first_request_at_each_gateway_has_the_operators_prefix_and_so_has_a_plain_prompt(pool: Pool) -> None:
+    for at, gateway in enumerate(pool.gateways):
+        plain = gateway.call("POST", "/v1/completions", json={"prompt": operators(pool) + nonsense(9), "max_tokens": 2})
+        assert [cached(plain.json()), cached(chat(pool, operators(pool), at=at))] == [192, 192]
+
+
 def test_every_user_has_the_operators_prefix_on_every_route_and_passes_a_full_check(pool: Pool) -> None:
     routes = set()
 

@@ -1,5 +1,7 @@
 //! An attempt as the dispatcher knows it: a [`Departure`] while it is out, and then an [`Ended`].
 
+use std::ops::Range;
+
 pub use hearthmesh_protocol::CheckError;
 use hearthmesh_protocol::{
     PerStage, RequestId, Route, Stage, StageSet, Stamp, VolunteerId, digest_of,
@@ -46,11 +48,18 @@ impl Payload {
         digest.first_chunk().copied().map(u64::from_le_bytes)
     }
 
-    /// The rows of its prefix, for one attempt. If that fails for want of them, the next replays on the same
-    /// `route`, so that nobody sheds work by denying to hold a prefix.
-    pub(crate) fn take_prefix(&mut self, route: Route) -> u32 {
-        self.prefix_route = (self.prefix_rows > 0).then_some(route);
-        std::mem::take(&mut self.prefix_rows)
+    /// Somebody on `route` did not hold its prefix. The next attempt keeps to that route, so that nobody sheds
+    /// work by denying one. It tries the prefix once more if no route was named for that, and is otherwise sent whole.
+    pub(crate) fn handle_denied_prefix(&mut self, route: Route) {
+        if self.prefix_route.replace(route).is_some() {
+            self.prefix_rows = 0;
+        }
+    }
+
+    /// The rows that an earlier turn's route lacks, counted from the end of its prefix. Any other lacks all up to their end.
+    pub(crate) fn rows_to_send(&self) -> Range<u32> {
+        let reused = self.follows.map_or(0, |(_, rows)| rows);
+        reused.saturating_sub(self.prefix_rows)..self.rows.saturating_sub(self.prefix_rows)
     }
 }
 

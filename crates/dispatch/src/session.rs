@@ -254,11 +254,17 @@ impl Session {
             Event::Failed(request, stage) => {
                 let (at, now_ms) = (open(request)?, self.now_ms);
                 let Attempt {
-                    departure: Departure { route, reused, .. }, back_rows, phase, ..
+                    departure: Departure { route, reused, first, .. },
+                    back_rows,
+                    phase,
+                    ..
                 } = self.attempts[at];
                 // Anybody may have dropped a parked cache, and knows that at once. A replay shows
                 // whether more is wrong.
                 if reused > 0 && back_rows == reused && phase != Phase::Late {
+                    if first == request {
+                        self.payload.handle_denied_prefix(route);
+                    }
                     self.close(dispatcher, at, Ending::BrokenOff);
                     return Some(());
                 }

@@ -85,8 +85,8 @@ impl Dispatcher {
         earlier.and(follows).into_iter().for_each(|serial| self.hand_on(serial));
         let reused = match earlier.and(payload.follows) {
             Some((_, rows)) => rows,
-            None if history.is_retry() || exact != StageSet::first(route.len()) => 0,
-            None => payload.take_prefix(route),
+            None if exact != StageSet::first(route.len()) => 0,
+            None => payload.prefix_rows,
         };
         let departure = Departure {
             request,
@@ -152,8 +152,7 @@ impl Dispatcher {
             };
             history.need.is_none_or(is_met)
         };
-        let reused = payload.follows.map_or(0, |(_, rows)| rows);
-        let rows = reused..payload.rows;
+        let rows = payload.rows_to_send();
         let trip = self.timeouts.iter().map(|it| it.usual(1)).min().unwrap_or_default();
         let History { latest, is_replay, .. } = history;
         let wish = Wish {

@@ -46,9 +46,8 @@ impl Session {
             waited_ms: self.now_ms - since_ms,
             need: self.need(dispatcher),
         };
-        let prefix_rows = self.payload.prefix_rows;
         match dispatcher.start_after(self.now_ms, &mut self.payload, history) {
-            Ok(departure) => self.open(dispatcher, departure, prefix_rows.min(departure.reused)),
+            Ok(departure) => self.open(dispatcher, departure),
             Err(why) => {
                 self.unrouted = Some((since_ms, why));
                 if why == NoRoute::Congested {
@@ -76,11 +75,12 @@ impl Session {
             && let Ok(departure) = dispatcher.start_after(self.now_ms, &mut self.payload, history)
         {
             self.close(dispatcher, at, Ending::BrokenOff);
-            self.open(dispatcher, departure, 0);
+            self.open(dispatcher, departure);
         }
     }
 
-    fn open(&mut self, dispatcher: &Dispatcher, departure: Departure, shared_rows: u32) {
+    fn open(&mut self, dispatcher: &Dispatcher, departure: Departure) {
+        let shared_rows = self.payload.prefix_rows.min(departure.reused);
         if self.steps == Steps::Many && self.tries == 0 {
             self.moved_ms = self.now_ms;
         }

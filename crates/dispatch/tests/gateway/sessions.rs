@@ -4,6 +4,7 @@ mod caches;
 mod long_prompts;
 mod mass_failure;
 mod mending;
+mod prefixes;
 mod survivors;
 mod uplinks;
 
@@ -81,7 +82,12 @@ impl User {
                     assert_eq!(self.tokens.len(), self.released, "held tokens are replayed");
                     self.attempts.insert(
                         it.request,
-                        Attempt { route: it.route, exact: it.exact, ..Attempt::default() },
+                        Attempt {
+                            route: it.route,
+                            exact: it.exact,
+                            sent_rows: it.reused,
+                            ..Attempt::default()
+                        },
                     );
                 }
                 Action::Send(request, step) => {

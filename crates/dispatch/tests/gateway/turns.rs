@@ -255,18 +255,3 @@ fn a_turn_moves_to_one_other_gateway_with_its_route_and_its_age() {
     }
     assert_eq!(origins, [origins[0]; 8], "each turn cut the one cache back");
 }
-
-#[test]
-fn a_prefix_is_tried_once_in_exact_and_its_failure_costs_a_replay_on_the_same_route() {
-    let gateway = &mut Pool::new(8, 1, 1).gateways[0];
-    for _ in 0..20 {
-        let mut payload = Payload { rows: 99, prefix_rows: 64, exact: true, ..REAL };
-        let [tried, replay] = [(); 2].map(|()| {
-            let attempt = gateway.start(0, &mut payload, &[]).unwrap();
-            gateway.abandon(&attempt);
-            attempt
-        });
-        assert_eq!((tried.reused, tried.first), (64, tried.request));
-        assert_eq!((replay.reused, replay.route), (0, tried.route));
-    }
-}

@@ -12,7 +12,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared, join_all, ready},
+};
 use hearthmesh_engine::PAGE_ROWS;
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
@@ -21,8 +24,11 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::Link;
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep};
+use rand::seq::{IteratorRandom, SliceRandom};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{
     Handles,
@@ -39,10 +45,12 @@ use crate::{
 pub(super) const ROWS_MIN: usize = 2 * PAGE_ROWS;
 /// The routes that are remembered for a user's prefix.
 const ROUTES_MAX: usize = 64;
-/// How often volunteers who lack one of the operator's prefixes are looked for, and how many pipelines
-/// are taught at once.
+/// How often volunteers who lack one of the operator's prefixes are looked for, and how many are taught at once.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
-const TAUGHT_AT_ONCE: usize = 16;
+const TAUGHT_AT_ONCE: usize = 128;
+/// A request waits so long for one of the operator's to be computed, or learnt. Sent whole, it would take a
+/// home line longer, and hold up others there.
+const WAIT_MAX: Duration = Duration::from_secs(4);
 /// A user's prefix is offered to so many pipelines, until one has learnt it.
 const TRIED_MAX: usize = 3;
 /// A volunteer that could not learn a prefix, or has dropped it, is sent it again no sooner than this.
@@ -61,6 +69,8 @@ pub(crate) struct Prefix {
     user: u64,
     handles: Arc<Handles>,
     computed: OnceLock<Computed>,
+    /// Set once it is computed, and volunteers have been looked for.
+    is_on_its_way: SetOnce<()>,
     /// None in a pool without canaries.
     reference: Option<Arc<Reference>>,
     /// Its caches there. This is locked while they are computed.
@@ -78,12 +88,30 @@ struct Computed {
 struct Uses {
     /// An auditor has been asked to compute it.
     is_wanted: bool,
-    /// Those that are known to hold it, each with its name for its link then.
-    holders: HashMap<VolunteerId, u32>,
-    /// When each was last sent it, on that link.
-    taught: HashMap<(VolunteerId, u32), Instant>,
+    /// It is the operator's, and every stage has a volunteer who can hold it.
+    is_everywhere: bool,
+    /// Each volunteer's latest.
+    lessons: HashMap<VolunteerId, Lesson>,
     /// The latest on which everybody held it.
     routes: VecDeque<Route>,
+}
+
+/// Gives whether a volunteer holds the prefix afterwards.
+type Outcome = Shared<BoxFuture<'static, bool>>;
+
+struct Lesson {
+    /// The volunteer's name for its link then.
+    link: u32,
+    began: Instant,
+    outcome: Outcome,
+}
+
+impl Lesson {
+    /// Whether a volunteer that has this `link` now is due another.
+    fn is_spent(&self, link: u32) -> bool {
+        self.link != link
+            || self.outcome.peek() == Some(&false) && self.began.elapsed() >= TEACH_AGAIN_AFTER
+    }
 }
 
 impl Prefix {
@@ -104,6 +132,7 @@ impl Prefix {
             user: owner.map_or(0, |(user, _)| user),
             handles: handles.clone(),
             computed: OnceLock::new(),
+            is_on_its_way: SetOnce::new(),
             reference,
             kept: Arc::default(),
             uses: Mutex::default(),
@@ -121,9 +150,17 @@ impl Prefix {
         routes.iter().copied().choose(&mut rand::rng()).filter(|_| !self.is_operators())
     }
 
-    /// Whether some route has held it.
+    /// Whether sessions are to begin with it.
     pub(super) fn is_ready(&self) -> bool {
-        !self.uses.lock().routes.is_empty()
+        let uses = self.uses.lock();
+        uses.is_everywhere || !uses.routes.is_empty()
+    }
+
+    /// Waits a little for auditors that are computing it, as they are when a gateway has just started.
+    pub(super) async fn wait_for_auditors(&self) {
+        if !self.is_on_its_way.initialized() && self.handles.auditors.suffice() {
+            _ = timeout(WAIT_MAX, self.is_on_its_way.wait()).await;
+        }
     }
 
     /// The last row of a prompt has to be sent, for a token to come of it.
@@ -143,7 +180,8 @@ impl Prefix {
         routes.truncate(ROUTES_MAX);
     }
 
-    /// Has every stage of `exchange` begin with it, which `prompt` does. False if one could not.
+    /// Has every stage of `exchange` begin with it, which `prompt` does. False if one could not. That
+    /// one is then taught it, and for the operator's this waits, so that the next attempt finds it.
     pub(crate) async fn begin(self: &Arc<Self>, exchange: &mut Exchange, prompt: &Tensor) -> bool {
         let (request, route) = (exchange.departure.request, exchange.departure.route);
         let calls = Stage::all(route.len()).zip(exchange.links()).zip(exchange.begun);
@@ -156,9 +194,14 @@ impl Prefix {
         exchange.take_over(prompt, &tensors[route.len()..]);
         if held.contains(&false) {
             for (id, _) in route.into_iter().zip(held).filter(|(_, holds)| !holds) {
-                self.uses.lock().holders.remove(&id);
+                let lessons = &mut self.uses.lock().lessons;
+                let over = lessons.get_mut(&id).filter(|it| it.outcome.peek().is_some());
+                over.into_iter().for_each(|lesson| lesson.outcome = failed());
             }
-            tokio::spawn(self.clone().teach_route(route));
+            let taught = tokio::spawn(self.clone().teach_route(route));
+            if self.is_operators() {
+                _ = timeout(WAIT_MAX, taught).await;
+            }
             return false;
         }
         self.note_route(route);
@@ -179,19 +222,19 @@ impl Prefix {
             sleep(REVIEW_EVERY).await;
         }
         self.teach_reference();
-        let teach = |route| self.clone().teach_route(route);
         if let Some(owner) = self.owner {
             // Every gateway begins with the same pipeline.
             let lot = owner as u16;
             for route in self.pipelines().into_iter().cycle().skip(lot.into()).take(TRIED_MAX) {
                 if !self.is_ready() {
-                    teach(route).await;
+                    self.clone().teach_route(route).await;
                 }
             }
             return;
         }
         while is_declared() {
-            stream::iter(self.pipelines()).for_each_concurrent(TAUGHT_AT_ONCE, teach).await;
+            self.teach_everybody();
+            _ = self.is_on_its_way.set(());
             sleep(REVIEW_EVERY).await;
         }
     }
@@ -248,55 +291,93 @@ impl Prefix {
 
     /// Those of each pipeline's volunteers that serve in `exact`.
     fn pipelines(&self) -> Vec<Route> {
-        let roster = self.handles.members.lock().dispatcher.roster().clone();
+        let dispatcher = &self.handles.members.lock().dispatcher;
+        let members = &dispatcher.roster().members;
         let is_exact =
-            |id: &VolunteerId| roster.members.get(id).is_some_and(|it| it.class == Class::Exact);
-        let (stages, seats) =
-            (self.handles.node.pool.stages, roster.seats_in(self.handles.node.cell()));
-        Vec::from_iter((0..seats.pipelines()).map(|at| -> Route {
-            let seated = Stage::all(stages).filter_map(|stage| *seats.at(stage).get(at)?);
-            seated.filter(is_exact).collect()
-        }))
+            |id: &VolunteerId| members.get(id).is_some_and(|it| it.class == Class::Exact);
+        let routes = dispatcher.volunteers().routes();
+        routes.map(|route| route.into_iter().filter(is_exact).collect()).collect()
+    }
+
+    /// Those of `ids` that are linked to this gateway.
+    fn pupils(&self, ids: impl IntoIterator<Item = VolunteerId>) -> Vec<Pupil> {
+        let Crew { dispatcher, presences, .. } = &mut *self.handles.members.lock();
+        let roster = dispatcher.roster();
+        let pupil = |id| {
+            let contact = &presences.of(roster, id)?.contact;
+            let stage = roster.members.get(&id)?.name.stage;
+            Some(Pupil { id, stage, link: contact.link.clone(), link_name: contact.waypoint.link })
+        };
+        ids.into_iter().filter_map(pupil).collect()
+    }
+
+    /// Begins lessons for those in `exact` who are due one, spares too. It waits for none, so a slow one holds up no other.
+    fn teach_everybody(self: &Arc<Self>) {
+        let roster = self.handles.members.lock().dispatcher.roster().clone();
+        let exact = roster.members.iter().filter(|(_, it)| it.class == Class::Exact);
+        let mut pupils = self.pupils(exact.clone().map(|(id, _)| *id));
+        let Uses { is_everywhere, lessons, .. } = &mut *self.uses.lock();
+        *is_everywhere = Stage::all(self.handles.node.pool.stages)
+            .all(|stage| exact.clone().any(|(_, it)| it.name.stage == stage));
+        lessons.retain(|id, _| roster.members.contains_key(id));
+        let under_way = lessons.values().filter(|it| it.outcome.peek().is_none()).count();
+        pupils.retain(|it| lessons.get(&it.id).is_none_or(|last| last.is_spent(it.link_name)));
+        // Gateways that start together then teach different ones, and find that the rest have it.
+        pupils.shuffle(&mut rand::rng());
+        for pupil in pupils.into_iter().take(TAUGHT_AT_ONCE.saturating_sub(under_way)) {
+            drop(self.lesson(lessons, pupil));
+        }
     }
 
     async fn teach_route(self: Arc<Self>, route: Route) {
-        let lessons = Vec::from_iter(route.into_iter().map(|id| self.teach(id)));
-        if join_all(lessons).await.iter().flatten().count() == self.handles.node.pool.stages {
+        let pupils = self.pupils(route).into_iter();
+        let outcomes = pupils.map(|pupil| self.lesson(&mut self.uses.lock().lessons, pupil));
+        let held = join_all(Vec::from_iter(outcomes)).await.into_iter().filter(|holds| *holds);
+        if held.count() == self.handles.node.pool.stages {
             self.note_route(route);
         }
     }
 
-    /// None unless the volunteer holds it afterwards.
-    async fn teach(&self, id: VolunteerId) -> Option<()> {
-        let (contact, stage) = {
-            let Crew { dispatcher, presences, .. } = &mut *self.handles.members.lock();
-            let roster = dispatcher.roster();
-            (presences.of(roster, id)?.contact.clone(), roster.members.get(&id)?.name.stage)
-        };
-        let (hop, link) = (self.hop(stage)?, contact.waypoint.link);
-        {
-            let Uses { holders, taught, .. } = &mut *self.uses.lock();
-            if holders.get(&id) == Some(&link) {
-                return Some(());
-            }
-            taught.retain(|_, at| at.elapsed() < TEACH_AGAIN_AFTER);
-            if taught.contains_key(&(id, link)) {
-                return None;
-            }
-            taught.insert((id, link), Instant::now());
+    /// That of its latest lesson, which begins now if one is due.
+    fn lesson(self: &Arc<Self>, all: &mut HashMap<VolunteerId, Lesson>, pupil: Pupil) -> Outcome {
+        let (id, link) = (pupil.id, pupil.link_name);
+        if all.get(&id).is_none_or(|last| last.is_spent(link)) {
+            let outcome = self.clone().teach(pupil).map(|it| it.is_some()).boxed().shared();
+            tokio::spawn(outcome.clone());
+            all.insert(id, Lesson { link, began: Instant::now(), outcome });
         }
-        if !holds(&contact.link, PrefixCall::Holds(hop), RESUME_TIMEOUT).await {
+        all[&id].outcome.clone()
+    }
+
+    /// None unless the volunteer holds it afterwards.
+    async fn teach(self: Arc<Self>, Pupil { stage, link, .. }: Pupil) -> Option<()> {
+        let hop = self.hop(stage)?;
+        if !holds(&link, PrefixCall::Holds(hop), RESUME_TIMEOUT).await {
             let input = std::slice::from_ref(&self.computed.get()?.tensors[stage.position()]);
             for position in (0..hop.rows).step_by(STEP_ROWS_MAX as usize) {
                 let end = hop.rows.min(position + STEP_ROWS_MAX);
                 let rows = Tensor::join(input, position as usize..end as usize)?;
                 let call = PrefixCall::Learn(hop, position, rows);
-                holds(&contact.link, call, LEARN_TIMEOUT).await.then_some(())?;
+                holds(&link, call, LEARN_TIMEOUT).await.then_some(())?;
             }
         }
-        self.uses.lock().holders.insert(id, link);
         Some(())
     }
+}
+
+/// A volunteer, as it is reached now.
+struct Pupil {
+    id: VolunteerId,
+    stage: Stage,
+    link: Link,
+    link_name: u32,
+}
+
+/// That of a lesson which has come to nothing.
+fn failed() -> Outcome {
+    let outcome = ready(false).boxed().shared();
+    outcome.clone().now_or_never();
+    outcome
 }
 
 /// A volunteer's answer to `call`.

@@ -112,6 +112,15 @@ impl Prefixes {
         })
     }
 
+    /// Gives auditors a moment to finish the longest of the operator's that `prompt` begins with.
+    pub(crate) async fn wait_for(&self, prompt: &[u32]) {
+        let all = self.operators.lock().clone();
+        let longest = all.iter().filter(|it| it.begins(prompt)).max_by_key(|it| it.tokens.len());
+        if let Some(prefix) = longest {
+            prefix.wait_for_auditors().await;
+        }
+    }
+
     /// The prefixes of `prompt` that `owner` may use, the one that it has `declared` among them. Those that are
     /// not ready are made so for later prompts.
     pub(crate) fn find(
@@ -133,7 +142,7 @@ impl Prefixes {
         let ready = known.iter().filter(|prefix| prefix.is_ready()).cloned().collect();
         // The later turns of one conversation need no prefix.
         let is_first_turn = || self.handles.turns.lock().find(owner, prompt, reach).is_none();
-        let wanted = known.iter().filter(|it| it.is_operators() || is_first_turn());
+        let wanted = known.iter().filter(|it| !it.is_operators() && is_first_turn());
         wanted.for_each(|prefix| prefix.want(language));
         if let Some(Declared { tokens, is_urgent }) = declared
             && let Some(new) = Prefix::new(
@@ -171,23 +180,21 @@ impl Prefixes {
         }
     }
 
-    /// Each text may be a chat's system prompt, which is made ready at once, or begin a plain prompt.
+    /// Each text may be a chat's system prompt, or begin a plain prompt. Both are made ready at once.
     async fn render(&self, language: &Arc<Completions>, texts: Vec<String>) {
         let forms = language.aside(move |model| {
             Vec::from_iter(texts.iter().map(|text| openings(&model.text, text)))
         });
         let (forms, mut all) = (forms.await, Vec::new());
         let before = self.operators.lock().clone();
-        for (place, tokens) in forms.into_iter().flat_map(|it| it.into_iter().enumerate()) {
+        for tokens in forms.into_iter().flatten() {
             let tokens = &tokens[..tokens.len().min(language.context - 1)];
             let Some(new) = Prefix::new(&self.handles, self.reference.clone(), tokens, None) else {
                 tracing::warn!("a shared prefix needs {ROWS_MIN} tokens; one has {}", tokens.len());
                 continue;
             };
             let prefix = before.iter().find(|it| it.tokens == new.tokens).cloned().unwrap_or(new);
-            if place == 0 {
-                prefix.want(language);
-            }
+            prefix.want(language);
             all.push(prefix);
         }
         *self.operators.lock() = all;

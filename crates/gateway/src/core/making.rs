@@ -62,6 +62,7 @@ impl Gateway {
         let failure = &OnceLock::new();
         let sessions = generators.iter_mut().zip(prompts).map(|(generator, prompt)| async move {
             failure.get().copied().map_or(Ok(()), Err)?;
+            self.prefixes.wait_for(&prompt.tokens).await;
             self.moves.bring(user, &prompt.tokens, &prompt.thread.reach).await;
             let ended = self.make_choice(caller, prompt, draft, generator).await;
             self.moves.announce_answer(user, &prompt.tokens, generator.answer());

@@ -222,7 +222,11 @@ impl Load {
             self.note_real(&all[..rows])?;
             Ok(self.fingerprint(&all[..rows]))
         };
-        (prompt.len() + 1..=all.len().min(STEP_ROWS_MAX as usize)).map(note).collect()
+        // Its first step follows a shared prefix, or is a whole one.
+        let after_prefix = self.shared_rows + usual_chunk_rows(self.shared_rows as u32) as usize;
+        (prompt.len() + 1..=all.len().min(after_prefix.max(STEP_ROWS_MAX as usize)))
+            .map(note)
+            .collect()
     }
 
     /// Notes that a session which begins with `tokens` is no canary, if anybody reads that.
