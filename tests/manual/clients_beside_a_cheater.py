@@ -23,16 +23,17 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from secrets import token_hex
 from typing import Any
 
 import requests
-from common import eventually
+from common import eventually, fetch
 from pool import Pool
 
 from manual.codex_under_check import BEGIN, CALLS, END, scripted_model, session
 
 REQUESTS, AT_ONCE, PORT = 200, 4, 4000
-CHECKED = "hearthmesh:checked"
+CHECKED, KEY = "hearthmesh:checked", f"sk-{token_hex(32)}"
 SCENARIO = """
 cheater = [{{ volunteer = "s2-0", attack = "replay", share = 0.5 }}]
 [pool]
@@ -66,11 +67,12 @@ def proxy(program: str, pool: Pool, name: str) -> Iterator[None]:
     config = {"model_list": [{"model_name": "pool", "litellm_params": behind}], "router_settings": {"num_retries": 0}}
     (pool.folder / "litellm.yaml").write_text(json.dumps(config))
     clean = {"HOME": str(pool.folder), "PATH": os.environ["PATH"], "LITELLM_LOCAL_MODEL_COST_MAP": "True"}
+    clean["LITELLM_MASTER_KEY"] = KEY
     command = [program, "--config", "litellm.yaml", "--host", "127.0.0.1", "--port", str(PORT)]
     with (pool.folder / "litellm.log").open("w") as log:
         process = subprocess.Popen(command, cwd=pool.folder, env=clean, stdout=log, stderr=log)
     try:
-        eventually(lambda: "Uvicorn running" in (pool.folder / "litellm.log").read_text(), "LiteLLM listens", 180)
+        eventually(lambda: fetch(f"http://127.0.0.1:{PORT}/health/liveliness"), "LiteLLM listens", 120)
         yield
     finally:
         process.terminate()
@@ -83,7 +85,8 @@ def by_litellm(program: str, pool: Pool, name: str, count: int) -> Counter[str]:
     def outcome(number: int) -> str:
         said = [{"role": "user", "content": f"Question {number}"}]
         asked: dict[str, Any] = {"model": "pool", "messages": said, "max_tokens": 8, "stream": number % 2 == 1}
-        response = requests.post(f"http://127.0.0.1:{PORT}/v1/chat/completions", json=asked, timeout=120)
+        url, headers = f"http://127.0.0.1:{PORT}/v1/chat/completions", {"Authorization": f"Bearer {KEY}"}
+        response = requests.post(url, json=asked, headers=headers, timeout=120)
         if not response.ok or '"error"' in response.text:
             return "unanswered"
         chunks = [json.loads(it[5:]) for it in response.text.split("\n") if it.startswith("data: {")]
