@@ -1,5 +1,7 @@
 //! A scenario's faults: those that it lists, and those drawn from its seed.
 
+use std::collections::BTreeSet;
+
 use hearthmesh_protocol::Name;
 use rand::{
     Rng,
@@ -35,7 +37,7 @@ pub fn schedule(scenario: &Scenario) -> Vec<Fault> {
 pub fn nodes(target: Target, pool: &PoolPlan, present: &[Name], rng: &mut impl Rng) -> Vec<Node> {
     let all = pool.trusted().chain(present.iter().copied().map(Node::Volunteer));
     let candidates = all.filter(|node| may_hit(target, pool, *node));
-    match target {
+    let meant = match target {
         Target::One(node) => vec![node],
         Target::VerifierMajority => {
             (0..pool.verifiers).map(Node::Verifier).choose_multiple(rng, pool.majority())
@@ -45,7 +47,16 @@ pub fn nodes(target: Target, pool: &PoolPlan, present: &[Name], rng: &mut impl R
             present.iter().copied().map(Node::Volunteer).choose_multiple(rng, count)
         }
         _ => candidates.collect(),
-    }
+    };
+    let (all, mut seen) =
+        (meant.into_iter().flat_map(|it| whole_machine(pool, it)), BTreeSet::new());
+    all.filter(|node| seen.insert(*node)).collect()
+}
+
+/// What befalls one stage of a machine befalls all.
+pub(crate) fn whole_machine(pool: &PoolPlan, node: Node) -> Vec<Node> {
+    let Node::Volunteer(name) = node else { return vec![node] };
+    pool.stages_of(name).into_iter().map(Node::Volunteer).collect()
 }
 
 /// Leaves of such `nodes` those whom `target` means, now that the `leader` is known.
@@ -60,7 +71,7 @@ pub fn narrow(nodes: &mut Vec<Node>, target: Target, pool: &PoolPlan, leader: No
 /// Whether `node` can be among those whom `target` means.
 pub fn may_hit(target: Target, pool: &PoolPlan, node: Node) -> bool {
     match target {
-        Target::One(only) => node == only,
+        Target::One(only) => pool.host_of(node) == pool.host_of(only),
         Target::LeadersRegion => true,
         Target::Region(region) => pool.region_of(node) == region,
         Target::Leader | Target::VerifierMajority | Target::AllVerifiers => {

@@ -93,6 +93,10 @@ impl<'a> Lines<'a> {
         let (mut last, mut row_ms, mut slowest_ms) = (gateway, 0.0, 0f64);
         for machine in trip.route {
             let node = Node::Volunteer(machine.name);
+            // Its first stage has stood for its line.
+            if self.pool.are_one_machine(last, node) {
+                continue;
+            }
             delay_ms += self.apart_ms(last, node) + 2.0 * machine.delay_ms;
             let class = if trip.exact { Class::Exact } else { machine.arithmetic.class };
             let bytes = with_headers(self.row_bytes(class)) as f64;

@@ -52,8 +52,16 @@ pub fn founders(scenario: &Scenario) -> Vec<Machine> {
     names.map(|name| machine(scenario, name)).collect()
 }
 
-/// The machine of the volunteer called `name`. It depends on nobody else's.
+/// The machine of the volunteer called `name`. It depends on no other machine.
 pub fn machine(scenario: &Scenario, name: Name) -> Machine {
+    let first = scenario.pool.machines.get(&name).map_or(name, |both| both[0]);
+    if first != name {
+        let first = machine(scenario, first);
+        let class = scenario.cheater(name).and_then(|cheater| cheater.class);
+        let own =
+            class.map(|it| Arithmetic::draw(it, &mut scenario.rng("machine", number_of(name))));
+        return Machine { name, arithmetic: own.unwrap_or(first.arithmetic), ..first };
+    }
     let mut rng = scenario.rng("machine", number_of(name));
     let drawn = pick(&scenario.pool.classes, &mut rng);
     let class = scenario.cheater(name).and_then(|cheater| cheater.class).unwrap_or(drawn);
@@ -94,9 +102,11 @@ pub fn departures(scenario: &Scenario) -> impl Iterator<Item = Departure> + '_ {
         Target::One(Node::Volunteer(name)) => Some(name),
         _ => None,
     });
-    let named: BTreeSet<_> = cheaters.chain(quirky).chain(targets).collect();
+    let named = cheaters.chain(quirky).chain(targets);
+    let named: BTreeSet<_> = named.flat_map(|name| scenario.pool.stages_of(name)).collect();
     let mut present: Vec<_> = founders(scenario).iter().map(|machine| machine.name).collect();
-    present.retain(|name| !named.contains(name));
+    let is_first = |name: &Name| scenario.pool.stages_of(*name)[0] == *name;
+    present.retain(|name| !named.contains(name) && is_first(name));
 
     let rate = present.len() as f64 * scenario.pool.churn_per_hour / 3600.0;
     // By stage and cell. A newcomer's index puts it in its leaver's cell.
@@ -105,23 +115,34 @@ pub fn departures(scenario: &Scenario) -> impl Iterator<Item = Departure> + '_ {
         last_index.insert((name.stage, pool.cell_of(Node::Volunteer(name))), name.index);
     }
     let (mut rng, mut at_s) = (scenario.rng("churn", 0), 0.0);
-    std::iter::from_fn(move || {
+    let machines = std::iter::from_fn(move || {
         at_s += rng.sample::<f64, _>(Exp1) / rate;
         (at_s < scenario.duration_s).then(|| {
             let place = rng.random_range(0..present.len());
-            let (leaver, stage) = (present[place], present[place].stage);
-            let index =
-                last_index.entry((stage, pool.cell_of(Node::Volunteer(leaver)))).or_default();
-            *index += pool.cells as u32;
-            present[place] = Name { stage, index: *index };
-            Departure { at_s, leaver, newcomer: machine(scenario, present[place]) }
+            // Each stage of a large machine is replaced by a small one.
+            let replace = |leaver: Name| {
+                let (stage, cell) = (leaver.stage, pool.cell_of(Node::Volunteer(leaver)));
+                let index = last_index.entry((stage, cell)).or_default();
+                *index += pool.cells as u32;
+                Departure {
+                    at_s,
+                    leaver,
+                    newcomer: machine(scenario, Name { stage, index: *index }),
+                }
+            };
+            let all = Vec::from_iter(pool.stages_of(present[place]).into_iter().map(replace));
+            present.splice(place..=place, all.iter().map(|it| it.newcomer.name));
+            all
         })
-    })
+    });
+    machines.flatten()
 }
 
 /// Those of the invitation of the volunteer called `name`.
 pub fn terms(scenario: &Scenario, name: Name) -> Terms {
-    Terms::named(number_of(name), name, scenario.pool.cell_of(Node::Volunteer(name)))
+    let on_machine = |both: &[Name; 2]| name.serial_on_machine(number_of(both[0]) as u32);
+    let serial = scenario.pool.machines.get(&name).map_or(number_of(name), on_machine);
+    Terms::named(serial, name, scenario.pool.cell_of(Node::Volunteer(name)))
 }
 
 /// A different number for each name.

@@ -47,15 +47,15 @@ impl Handler for LinkHandler {
         let (at, peer) = (Instant::now(), link.peer());
         let gateway = || self.node.seat(Role::Gateway, peer);
         match (decode(&body), reply) {
-            (Ok(ToVolunteer::Job(job)), None) => self.receive(link, *job, at),
+            (Ok(ToVolunteer::Job(job)), None) => self.receive((peer, Some(link)), *job, at),
             (Ok(ToVolunteer::Jobs(convoy)), None) => match convoy.into_jobs() {
                 Some(jobs) => (jobs.into_iter().take_while(|_| !link.is_closed()))
-                    .for_each(|job| self.receive(link, job, at)),
+                    .for_each(|job| self.receive((peer, Some(link)), job, at)),
                 None => link.close(),
             },
             (Ok(ToVolunteer::Tokens(step)), None) if gateway().is_some() => match self.embed(*step)
             {
-                Some(job) => self.receive(link, job, at),
+                Some(job) => self.receive((peer, Some(link)), job, at),
                 None => link.close(),
             },
             (Ok(ToVolunteer::Ping), Some(reply)) if self.is_trusted(peer) => {
@@ -147,19 +147,20 @@ impl LinkHandler {
         Some(Job { ticket, signed_hops: Vec::new(), input })
     }
 
-    fn receive(&self, link: &Link, mut job: Job, at: Instant) {
+    /// Takes a `job` from the node with this key: over a link, unless that is a stage of this machine.
+    pub fn receive(&self, (from, link): (PublicKey, Option<&Link>), mut job: Job, at: Instant) {
         if job.ticket.is_abridged() {
             // Its gateway knows that the session has ended: it has said so, been told, or lost its link.
             let Some(session) = self.node.sessions.get(job.ticket.ticket.request) else { return };
             let Some(before) = &*session.ticket.lock() else { return };
             job.ticket.restore(before);
         }
-        match self.take(link, job, at) {
+        match self.take((from, link), job, at) {
             // An honest neighbour that was paused delivers old tickets too.
             Ok(()) | Err(Unwanted::Replayed | Unwanted::Overtaken) => {}
             Err(why) => {
-                tracing::debug!(peer = ?link.peer(), "closing a link: {why}");
-                link.close();
+                tracing::debug!(peer = ?from, "closing a link: {why}");
+                link.into_iter().for_each(Link::close);
             }
         }
     }
@@ -175,9 +176,14 @@ impl LinkHandler {
         route.clone()
     }
 
-    fn take(&self, link: &Link, mut job: Job, at: Instant) -> Result<(), Unwanted> {
+    fn take(
+        &self,
+        (from, link): (PublicKey, Option<&Link>),
+        mut job: Job,
+        at: Instant,
+    ) -> Result<(), Unwanted> {
         let Node { config, membership, endpoint, sessions, queue, .. } = &*self.node;
-        let (pool, stage, from) = (&*config.pool, config.stage(), link.peer());
+        let (pool, stage) = (&*config.pool, config.stage());
         let (gateway, mac_key) =
             self.node.gateway(job.ticket.ticket.gateway).ok_or(Unwanted::ForgedTicket)?;
         tickets::check_ticket(pool, (self.own_key, &mac_key, stage), (gateway, from), &job.ticket)?;
@@ -186,7 +192,7 @@ impl LinkHandler {
             membership.report(&job.ticket.ticket, Failure::BadHop);
         }
         noted?;
-        link.accept(config.job_bytes);
+        link.inspect(|it| it.accept(config.job_bytes));
 
         job.ticket.ticket.route = self.shared(&job.ticket.ticket.route);
         let arrival = Box::new(Arrival { job, from, at });
@@ -225,6 +231,7 @@ impl LinkHandler {
         // Dialling first replaces a link to an older address before the worker can use it.
         if ticket.position == session.reused
             && let Some(next) = ticket.route.get(stage.position() + 1)
+            && config.machine.stage(&next.key).is_none()
         {
             drop(endpoint.connect(next.key, &next.address));
         }

@@ -9,6 +9,7 @@ mod giving;
 mod handler;
 mod home;
 mod lessons;
+mod machine;
 mod membership;
 mod next_model;
 mod placing;
@@ -48,6 +49,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{Endpoint, Link, Listen, RelayPass, Scope, Wire};
 pub use home::{Home, fetch_stage};
+pub use machine::Machine;
 pub use membership::UNREACHABLE;
 use parking_lot::Mutex;
 pub use placing::Placing;
@@ -110,7 +112,9 @@ pub struct Config {
     pub advertise: Option<Address>,
     /// The most private addresses at which it dials the next stage.
     pub scope: Scope,
-    /// The most that it sends, packets' headers included.
+    /// What it shares with any other stages of this process.
+    pub machine: Machine,
+    /// The most that its machine sends, packets' headers included.
     pub upload_bytes_per_s: Option<f64>,
     /// A folder for its recent hops alone. With none they are kept in memory.
     pub hops_dir: Option<PathBuf>,
@@ -157,6 +161,7 @@ impl Config {
             listen: Listen::Tcp(([127, 0, 0, 1], 0).into()),
             advertise: None,
             scope: Scope::Machine,
+            machine: Machine::default(),
             upload_bytes_per_s: None,
             hops_dir: None,
             conduct: Arc::new(Honest),
@@ -231,7 +236,7 @@ struct Node {
     queue: Queue,
     hops_served: AtomicU64,
     rows_served: AtomicU64,
-    upload: Upload,
+    upload: Arc<Upload>,
     started: Instant,
     backlog: Mutex<hearthmesh_dispatch::Backlog>,
     /// The latest steps that it passed on, each by the row at which it ends.
@@ -325,7 +330,8 @@ impl Volunteer {
             queue,
             hops_served: AtomicU64::new(0),
             rows_served: AtomicU64::new(0),
-            upload: Upload::new(&config, worker::backlog_bytes(&config.pool)),
+            upload: (config.machine)
+                .upload(|| Upload::new(&config, worker::backlog_bytes(&config.pool))),
             started: Instant::now(),
             backlog: Mutex::default(),
             passed_on: Mutex::default(),
@@ -333,11 +339,13 @@ impl Volunteer {
             config,
         });
         inbox.serve(Arc::downgrade(&node))?;
-        node.endpoint.serve(Arc::new(LinkHandler::new(node.clone())));
+        let handler = Arc::new(LinkHandler::new(node.clone()));
+        node.endpoint.serve(handler.clone());
         let mut tasks = membership::keep_links(&node);
+        tasks.spawn(node.config.machine.serve(node.config.identity.public_key(), handler));
         tasks.spawn(node.clone().close_idle_sessions());
         tasks.spawn(node.clone().keep_a_relay());
-        tasks.spawn(node.upload.pacer.clone().run());
+        tasks.spawn(node.upload.clone().run());
         Ok(Self { _tasks: tasks, node })
     }
 

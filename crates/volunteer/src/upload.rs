@@ -39,13 +39,16 @@ pub struct Upload {
     speed: watch::Sender<f64>,
     /// Held for as long as one gateway's link is the one that measures. It has the latest result.
     measuring: Mutex<Option<f64>>,
+    /// Held by the one of the machine's stages that runs the pacer.
+    pacing: Mutex<()>,
 }
 
 impl Upload {
     /// At most `queue_bytes` wait to be sent.
     pub fn new(config: &Config, queue_bytes: usize) -> Self {
         let pacer = Pacer::new((queue_bytes as f64 * padding(config)) as usize);
-        let upload = Self { pacer, speed: watch::Sender::new(0.0), measuring: Mutex::default() };
+        let (measuring, pacing) = Default::default();
+        let upload = Self { pacer, speed: watch::Sender::new(0.0), measuring, pacing };
         upload.set_speed(config, f64::INFINITY);
         upload
     }
@@ -53,6 +56,12 @@ impl Upload {
     /// How long it takes to send a row on.
     pub fn row_time(&self, config: &Config) -> Duration {
         line(config, config.class, *self.speed.borrow()).row_time
+    }
+
+    /// Sends what waits. Never ends.
+    pub async fn run(self: Arc<Self>) {
+        let _turn = self.pacing.lock().await;
+        self.pacer.clone().run().await;
     }
 
     fn set_speed(&self, config: &Config, measured: f64) {

@@ -29,7 +29,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_system::{prepare_to_start_afresh, start_afresh};
 use hearthmesh_transport::{Listen, Scope, local_ip_towards};
-use hearthmesh_volunteer::{Config, Giving, Home, Placing, RamFolder, Volunteer};
+use hearthmesh_volunteer::{Config, Giving, Home, Machine, Placing, RamFolder, Volunteer};
 use tokio::{runtime::Builder, sync::watch, time::timeout};
 
 use self::{
@@ -110,7 +110,7 @@ pub struct Args {
     // metered line. See journal/uplinks.md.
     #[arg(long, env = "HEARTHMESH_UPLOAD_KBIT", value_name = "KBIT")]
     upload_kbit: Option<NonZero<u32>>,
-    /// Serve so many adjacent stages, which takes a shared link. Each has an equal share of --memory-mib and --upload-kbit [default: as many as its cards hold; else 1]
+    /// Serve so many adjacent stages, which takes a shared link. They pass rows on in memory, and each has an equal share of --memory-mib [default: as many as its cards hold; else 1]
     #[arg(long, env = "HEARTHMESH_ADJACENT_STAGES", value_name = "N")]
     #[arg(conflicts_with_all = ["listen", "backend"])]
     stages: Option<NonZero<u8>>,
@@ -253,10 +253,9 @@ fn load(
     let is_timed = class != Class::Exact && !args.skip_self_test;
     let exact_speed = is_timed.then(|| exact_speed(&backends, &model)).flatten().unwrap_or(1.0);
 
-    let bytes_per_kbit = 125.0 / args.stages() as f64;
     let config = Config {
         advertise: args.advertise.clone().map(Address::Tcp),
-        upload_bytes_per_s: args.upload_kbit.map(|kbit| f64::from(kbit.get()) * bytes_per_kbit),
+        upload_bytes_per_s: args.upload_kbit.map(|kbit| f64::from(kbit.get()) * 125.0),
         hops_dir: Some(home.hops_dir()),
         binding_file: Some(home.binding_file()),
         pool_file: Some(args.pool.pool.clone()),
@@ -305,6 +304,7 @@ fn serve_all((args, owner): (&Args, &Owner), all: &[Loaded]) -> Result<Ending> {
     let (runtime, mut ram) = (Builder::new_current_thread().enable_all().build()?, Vec::new());
     let ending = runtime.block_on(async {
         let (mut serving, has_ended) = (Vec::new(), &watch::Sender::new(false));
+        let machine = Machine::default();
         for loaded in all {
             // The network may have gone while it loaded. It waits for that with its memory free.
             let Ok(route) = route_to(&loaded.config.pool).await else {
@@ -315,7 +315,8 @@ fn serve_all((args, owner): (&Args, &Owner), all: &[Loaded]) -> Result<Ending> {
             let bound = args.listen.is_none().then_some(own.ip());
             // Whoever caps its memory has the hops on disk, and so has a machine with no shared memory.
             ram.extend(args.memory_mib.is_none().then(|| RamFolder::open(&loaded.home.hops_dir())));
-            let config = Config { listen, scope, ..loaded.config.clone() };
+            let config =
+                Config { listen, scope, machine: machine.clone(), ..loaded.config.clone() };
             let started = Volunteer::start(config).await;
             if started.is_err() && route_to(&loaded.config.pool).await.ok() != Some(route) {
                 return Ok(Ending::StartAfresh);

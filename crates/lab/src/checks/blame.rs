@@ -17,8 +17,9 @@ pub fn enter(history: &History, report: &mut Report) {
         Some(hops) => hops.iter().any(|hop| hop.altered && hop.at_s <= seen_s),
         None => scenario.cheater(*name).is_some(),
     };
-    let honest = history.flagged.iter().filter(|(name, seen_s)| !guilty(name, **seen_s));
-    report.honest_flagged = honest.map(|(name, _)| *name).collect();
+    // The verdict has to name a stage that cheated, though it holds for the whole machine.
+    let honest = record.flagged().into_iter().filter(|(name, seen_s)| !guilty(name, *seen_s));
+    report.honest_flagged = honest.map(|(name, _)| name).collect();
     let read_since = |since_s| record.good_reads().any(|(read, _)| read.start_s > since_s);
     let audited = record.answers().find(|(_, answer)| answer.audited);
     let tested = audited.is_some_and(|(exchange, _)| read_since(exchange.done_s));
@@ -26,7 +27,8 @@ pub fn enter(history: &History, report: &mut Report) {
 
     let (mut quarantined, mut all) = (0.0, 0.0);
     for (name, times) in history.volunteers() {
-        for at_s in times.iter().filter(|at_s| scenario.is_honest(&[name], **at_s)) {
+        let stages = scenario.pool.stages_of(name);
+        for at_s in times.iter().filter(|at_s| scenario.is_honest(&stages, **at_s)) {
             all += 1.0;
             quarantined += f64::from(history.is_quarantined(name, *at_s));
         }
@@ -88,10 +90,11 @@ fn shares(history: &History) -> Vec<Share> {
 /// From `from_s` until it leaves, slows down or begins to cheat, less the times of its faults.
 fn healthy(history: &History, name: Name, mut from_s: f64) -> Vec<(f64, f64)> {
     let scenario = history.scenario;
-    let quirks = scenario.quirks.iter().filter(|it| it.volunteer == name);
+    let stages = scenario.pool.stages_of(name);
+    let quirks = scenario.quirks.iter().filter(|it| stages.contains(&it.volunteer));
     let slow = quirks.filter(|it| it.change == QuirkChange::Slow).map(|it| it.at_s);
     let ends = slow
-        .chain(scenario.cheater(name).map(|it| it.from_s))
+        .chain(stages.iter().filter_map(|it| Some(scenario.cheater(*it)?.from_s)))
         .chain(history.record.departures.get(&name).copied());
     let until_s = ends.fold(scenario.duration_s, f64::min);
     let mut spans = Vec::new();

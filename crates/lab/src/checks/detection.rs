@@ -25,8 +25,16 @@ pub fn career(history: &History, plan: &CheaterPlan) -> Career {
 
     let (mut career, flagged_s) = (Career::new(scenario, plan), history.flagged.get(&name));
     let requests = Requests::new(history);
+    // Promise 2 counts a request against a machine, whichever of its stages has altered it.
+    let attempt = |hop: &LoggedHop| (hop.input, hop.gateway, hop.issued_s.to_bits());
+    let others = scenario.pool.stages_of(name).into_iter().filter(|it| *it != name);
+    let others = others.filter_map(|it| history.record.cheater_hops.get(&it)).flatten();
+    let altered_beside: FxHashMap<_, _> =
+        others.filter(|it| it.altered).map(|it| (attempt(it), it.beyond)).collect();
     for (hop, answer) in with_answers(history, name) {
         let LoggedHop { at_s, gateway, exact, altered, beyond, hidden_by_both, .. } = *hop;
+        let beside = altered_beside.get(&attempt(hop));
+        let (altered, beyond) = (altered || beside.is_some(), beyond || beside == Some(&true));
         let (later, route) = answer.map_or((None, &[][..]), |it| (it.later, &it.route));
         let audited =
             answer.is_some_and(|it| it.audited) && later != Some(ReceiptStatus::Unverified);

@@ -14,7 +14,7 @@ pub struct History<'a> {
     pub scenario: &'a Scenario,
     pub record: &'a Record,
     pub health: Health,
-    /// When a reader first saw each of the blamed.
+    /// When a reader first saw each of the blamed, under any name of its machine.
     pub flagged: BTreeMap<Name, f64>,
     /// When each was in quarantine, and the least speed that it had there as a share of its usual one.
     pub quarantines: BTreeMap<Name, (Spans, f64)>,
@@ -35,7 +35,10 @@ impl<'a> History<'a> {
         served.values_mut().for_each(|times| times.sort_by(f64::total_cmp));
         let (health, quarantines) =
             (Health::new(scenario, record), record.quarantines.iter().map(terms).collect());
-        Self { scenario, record, health, flagged: record.flagged(), quarantines, served }
+        let whole =
+            |(name, at_s)| scenario.pool.stages_of(name).into_iter().map(move |it| (it, at_s));
+        let flagged = record.flagged().into_iter().flat_map(whole).collect();
+        Self { scenario, record, health, flagged, quarantines, served }
     }
 
     pub fn is_quarantined(&self, name: Name, at_s: f64) -> bool {

@@ -33,6 +33,7 @@ pub use self::process::{Condition, Process, Recipe, Usage, launch_if_asked};
 use crate::{
     client::{Client, load::Load},
     clock::{Clock, unix_s},
+    faults,
     machines::{self, Machine},
     progress::Progress,
     report::ByRole,
@@ -95,7 +96,7 @@ impl Cluster {
             tokio::task::yield_now().await;
         }
         for Machine { name, .. } in founders {
-            let control = self.processes.lock()[&Node::Volunteer(name)].control()?;
+            let control = self.with(Node::Volunteer(name), |process| process.control())?;
             control.set_nonblocking(true)?;
             let mut control = tokio::net::UnixStream::from_std(control)?;
             if self.in_time(&format!("{name} did not join"), control.read_u8()).await?.is_err() {
@@ -129,7 +130,10 @@ impl Cluster {
     /// Starts the scenario's time, for cheaters and quirks too, and writes `cluster.json`.
     pub fn open(&self) -> Result<Clock> {
         let (site, processes) = (&self.site, self.processes.lock());
-        let processes = processes.iter().map(|(node, process)| {
+        let pool = &site.scenario.pool;
+        let nodes = processes.keys().flat_map(|host| faults::whole_machine(pool, *host));
+        let processes = nodes.map(|node| (node, &processes[&pool.host_of(node)]));
+        let processes = processes.map(|(ref node, process)| {
             json!({
                 "name": node.to_string(),
                 "role": node.role(),
@@ -159,9 +163,13 @@ impl Cluster {
         Ok(clock)
     }
 
-    /// Starts a volunteer.
+    /// Starts a volunteer, unless it is a second stage, which starts with its machine's first.
     pub fn add_volunteer(&self, machine: Machine) -> Result<()> {
-        self.add(Node::Volunteer(machine.name), self.site.volunteer(machine)?)
+        let node = Node::Volunteer(machine.name);
+        if self.site.scenario.pool.host_of(node) != node {
+            return Ok(());
+        }
+        self.add(node, self.site.volunteer(machine)?)
     }
 
     fn add(&self, node: Node, recipe: Recipe) -> Result<()> {
@@ -195,7 +203,8 @@ impl Cluster {
     }
 
     fn with<T>(&self, node: Node, act: impl FnOnce(&mut Process) -> T) -> T {
-        act(self.processes.lock().get_mut(&node).expect("nodes are never forgotten"))
+        let host = self.site.scenario.pool.host_of(node);
+        act(self.processes.lock().get_mut(&host).expect("nodes are never forgotten"))
     }
 
     /// The processes that have ended without being told to.
@@ -226,8 +235,10 @@ impl Cluster {
         let (mut bytes, mut rows) = (0, 0);
         for node in self.nodes() {
             if let Node::Volunteer(name) = node {
-                let sent = Counts::read(&self.site.sent_file(name));
-                (bytes, rows) = (bytes + sent.bytes, rows + sent.rows);
+                for name in self.site.scenario.pool.stages_of(name) {
+                    let sent = Counts::read(&self.site.sent_file(name));
+                    (bytes, rows) = (bytes + sent.bytes, rows + sent.rows);
+                }
             }
         }
         (rows > 0).then(|| bytes as f64 / rows as f64)

@@ -244,10 +244,22 @@ impl Site {
 
     /// Writes the script of a volunteer that is to take links at `listen`, and says where.
     pub fn write_script(&self, machine: Machine, listen: SocketAddr) -> Result<PathBuf> {
+        let (name, script) = (machine.name, self.script(machine, listen));
+        let path = self.dir.0.join(format!("scripts/{name}.json"));
+        fs::create_dir_all(self.dir.0.join("scripts"))?;
+        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+        file?.write_all(&serde_json::to_vec(&script)?)?;
+        Ok(path)
+    }
+
+    fn script(&self, machine: Machine, listen: SocketAddr) -> Script {
         let (name, scenario) = (machine.name, &self.scenario);
         let terms = machines::terms(scenario, name);
         let cheat = scenario.cheater(name).map(|plan| self.cheat(plan));
-        let script = Script {
+        let second = scenario.pool.stages_of(name).pop().filter(|it| *it != name);
+        let second = second.map(|it| machines::machine(scenario, it));
+        Script {
+            next_stage: second.map(|it| self.script(it, (listen.ip(), 0).into()).into()),
             machine,
             wire_width: scenario.pool.wire_width,
             flip_rate: if cheat.is_some() { 0.0 } else { scenario.pool.flip_rate },
@@ -262,12 +274,7 @@ impl Site {
             cheat,
             tap_dir: self.tap_dir(),
             tapped: self.tapped && self.is_in_coalition(name),
-        };
-        let path = self.dir.0.join(format!("scripts/{name}.json"));
-        fs::create_dir_all(self.dir.0.join("scripts"))?;
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
-        file?.write_all(&serde_json::to_vec(&script)?)?;
-        Ok(path)
+        }
     }
 
     pub(super) fn cheat(&self, plan: &CheaterPlan) -> Cheat {

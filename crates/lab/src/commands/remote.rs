@@ -210,6 +210,12 @@ fn write_scripts(site: &Site, hosts: &[IpAddr], whole_pipelines: bool) -> Result
     let newcomers = machines::departures(&site.scenario).map(|it| (it.newcomer, Some(it)));
     for (machine, departure) in founders.chain(newcomers) {
         let name = machine.name;
+        if let Node::Volunteer(first) = site.scenario.pool.host_of(Node::Volunteer(name))
+            && first != name
+        {
+            places.insert(name, places[&first]);
+            continue;
+        }
         let shift = if whole_pipelines { 0 } else { name.stage.position() };
         let place =
             departure.map_or((name.index as usize + shift) % hosts.len(), |it| places[&it.leaver]);

@@ -8,6 +8,7 @@ mod language;
 mod model;
 mod target;
 mod trace;
+mod two_stages;
 mod validate;
 
 use std::{collections::BTreeMap, path::Path, path::PathBuf, sync::Arc};
@@ -114,6 +115,12 @@ pub struct PoolPlan {
     /// volunteers have a card's guard, whose further passes count too.
     // Off, so that a drill runs as fast as it can. Set it to drill cards: a 70B's is [6, 16]. See journal/fewer-lines.md.
     pub pass_ms: [f64; 2],
+    /// The share of the founders' machines that serve two adjacent stages.
+    // Off, so that each name is a process that a fault can hit alone. Set it to drill large cards. See journal/fewer-lines.md.
+    pub two_stage_share: f64,
+    /// For each name of such a machine, both.
+    #[serde(skip)]
+    pub machines: BTreeMap<Name, [Name; 2]>,
     /// Volunteers whose delay is given, and not drawn.
     pub far_ms: BTreeMap<Name, f64>,
     /// The share of volunteers that take links over QUIC; the others have an open TCP port.
@@ -327,6 +334,7 @@ impl Scenario {
             })?;
             scenario.traffic.recorded = Some(Arc::new(trace));
         }
+        scenario.pool.pair_stages();
         scenario.traffic.phases.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let pairs: Vec<_> =
             scenario.cheaters.iter().filter_map(|c| Some((c.volunteer, c.partner?))).collect();

@@ -188,6 +188,7 @@ fn pool(pool: &PoolPlan) -> Checked {
     count(pool.regions, 1_000, "pool.regions")?;
     not_negative(pool.region_delay_ms, "pool.region_delay_ms")?;
     share(pool.flip_rate, "pool.flip_rate")?;
+    share(pool.two_stage_share, "pool.two_stage_share")?;
     share(pool.quic_share, "pool.quic_share")?;
     within(pool.exact_speed, 0.01..=1.0, "pool.exact_speed", "must be from 0.01 to 1")?;
     not_negative(pool.churn_per_hour, "pool.churn_per_hour")

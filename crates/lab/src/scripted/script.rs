@@ -49,6 +49,9 @@ pub struct Script {
     pub tap_dir: PathBuf,
     /// Whether it writes down there what it sees.
     pub tapped: bool,
+    /// That of its machine's second stage, which the same process serves.
+    #[serde(default)]
+    pub next_stage: Option<Box<Script>>,
 }
 
 /// A cheater's part of a [`Script`].

@@ -1,14 +1,15 @@
 //! A volunteer that follows a script.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{cell::OnceCell, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
+use futures::future::try_join_all;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::Arithmetic;
 use hearthmesh_engine::{Backend, Checked, Guarded, Options, References};
 use hearthmesh_model::{Class, Model, language::Compute};
 use hearthmesh_protocol::{Identity, Pool, message::Refusal};
-use hearthmesh_transport::Listen;
+use hearthmesh_transport::{Listen, Wire};
 use hearthmesh_volunteer::{Config, Volunteer};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -33,6 +34,18 @@ use crate::{
 
 const CLASS_TURN: Duration = Duration::from_secs(2);
 
+/// What the stages of one process share.
+struct Host {
+    pool: Arc<Pool>,
+    model: Model,
+    data_dir: PathBuf,
+    place: Place,
+    /// That of the first stage.
+    wire: OnceCell<Arc<dyn Wire>>,
+    passes: Option<Passes>,
+    machine: hearthmesh_volunteer::Machine,
+}
+
 /// Serves until SIGTERM, and then leaves in good order.
 pub async fn run(
     mut script: Script,
@@ -41,12 +54,27 @@ pub async fn run(
     data_dir: PathBuf,
     place: Place,
 ) -> Result<()> {
+    let passes = Passes::of(script.machine.pass_ms);
+    if model.is_converted() && (script.flip_rate > 0.0 || passes.is_some()) {
+        let device = guarded_card(script.flip_rate, passes.as_ref())?;
+        let cache_rows_min = pool.max_rows;
+        model.compute_on(Compute { device, cache_bytes: Compute::CACHE_BYTES, cache_rows_min });
+    }
+    let (wire, machine) = Default::default();
+    let host = Host { pool, model, data_dir, place, wire, passes, machine };
+    let next_stage = script.next_stage.take().map(|it| serve(*it, &host, "plus-1/hops"));
+    try_join_all([serve(script, &host, "hops")].into_iter().chain(next_stage)).await.map(drop)
+}
+
+/// Serves one stage, whose hops go into the folder `hops`.
+async fn serve(mut script: Script, host: &Host, hops: &str) -> Result<()> {
+    let Host { pool, model, data_dir, place, passes, .. } = host;
     let Machine { name, arithmetic, .. } = &mut script.machine;
     if script.cheat.is_some() && !model.admits(name.stage.position(), arithmetic.class) {
         tracing::warn!("{name} would be refused as {}, so it cheats as bf16", arithmetic.class);
         arithmetic.class = Class::Bf16;
     }
-    let (script, hops_dir) = (Arc::new(script), data_dir.join("hops"));
+    let (script, hops_dir) = (Arc::new(script), data_dir.join(hops));
     let Machine { name, arithmetic, quic, .. } = script.machine;
     let conduct = Arc::new(Scripted::new(script.clone(), hops_dir.clone())?);
     let begin = {
@@ -57,21 +85,17 @@ pub async fn run(
     };
     script.cheat.clone().map(begin.clone()).transpose()?;
     let identity = Identity::from_seed(script.key);
-    let wire =
-        Some(Line::of_volunteer(&place, script.clone(), pool.clone(), conduct.sent.clone())?);
+    let open_line =
+        || Line::of_volunteer(place, script.clone(), pool.clone(), conduct.sent.clone());
+    let wire = host.wire.get().cloned().map_or_else(open_line, Ok)?;
+    let wire = Some(host.wire.get_or_init(|| wire).clone());
     tokio::spawn(conduct.sent.clone().keep_saving(script.clone()));
     let position = name.stage.position();
-    let passes = Passes::of(script.machine.pass_ms);
-    if model.is_converted() && (script.flip_rate > 0.0 || passes.is_some()) {
-        let device = guarded_card(script.flip_rate, passes.as_ref())?;
-        let cache_rows_min = pool.max_rows;
-        model.compute_on(Compute { device, cache_bytes: Compute::CACHE_BYTES, cache_rows_min });
-    }
-    pool.reference.check(&model, position)?;
-    let coarse = (arithmetic.class != Class::Exact).then(|| backends(&model, &script.machine));
+    pool.reference.check(model, position)?;
+    let coarse = (arithmetic.class != Class::Exact).then(|| backends(model, &script.machine));
     let coarse = coarse.transpose()?;
     let sessions = coarse.as_ref().map_or(0, |[usual, _]| usual.sessions_max());
-    let References { floats, exact } = references(&model, &script, sessions)?;
+    let References { floats, exact } = references(model, &script, sessions)?;
     let timed = |it: Arc<dyn Backend>| passes.as_ref().map_or(it.clone(), |own| own.on_backend(it));
     let (floats, exact) = (timed(floats), if model.is_converted() { exact } else { timed(exact) });
     let checked = |coarse| {
@@ -87,15 +111,27 @@ pub async fn run(
         hops_dir: Some(hops_dir),
         conduct: conduct.clone(),
         wire,
-        ..Config::new(identity, pool, script.invitation.parse()?, arithmetic.class, backends)
-            .for_model(&model)
+        machine: host.machine.clone(),
+        ..Config::new(
+            identity,
+            pool.clone(),
+            script.invitation.parse()?,
+            arithmetic.class,
+            backends,
+        )
+        .for_model(model)
     };
 
     let mut terminate = signal(SignalKind::terminate())?;
     let mut order = signal(SignalKind::user_defined1())?;
     let turn = async {
-        order.recv().await;
-        let cheat = serde_json::from_slice(&fs::read(data_dir.join(ORDER))?)?;
+        let cheat = loop {
+            order.recv().await;
+            let cheat: Cheat = serde_json::from_slice(&fs::read(data_dir.join(ORDER))?)?;
+            if cheat.plan.volunteer == name {
+                break cheat;
+            }
+        };
         // It can take seconds to prepare the attack.
         spawn_blocking(move || begin(cheat)).await??;
         fs::remove_file(data_dir.join(ORDER))?;

@@ -107,7 +107,12 @@ impl Journey<'_, '_> {
     /// The stage at `position` sends its output, a frame of so many `bytes`.
     fn pass_on(&mut self, position: usize, at_us: u64, bytes: usize) {
         let (id, next, request) = (self.attempt.route[position], position + 1, self.step.request);
-        if self.pool.volunteers[id].uplink.is_none() {
+        let is_inner = self
+            .pool
+            .scenario
+            .pool
+            .are_one_machine(self.end(Some(position)).0, self.end(Some(next)).0);
+        if self.pool.volunteers[id].uplink.is_none() || is_inner {
             return self.go_on(next, at_us);
         }
         let task = match next < self.attempt.route.len() {
@@ -123,7 +128,10 @@ impl Journey<'_, '_> {
     fn delay_us(&self, position: usize) -> u64 {
         let [(from, out_us), (to, in_us)] =
             [position.checked_sub(1), Some(position)].map(|it| self.end(it));
-        out_us + self.pool.apart_us(from, to) + in_us
+        match self.pool.scenario.pool.are_one_machine(from, to) {
+            true => 0,
+            false => out_us + self.pool.apart_us(from, to) + in_us,
+        }
     }
 
     /// The volunteer at `position`, or else the gateway, with the delay of its own line.

@@ -198,6 +198,15 @@ impl<'a> Pool<'a> {
         let volunteer = &self.volunteers[verdict.volunteer];
         self.scorecard.flagged.push(verdict.name);
         self.scorecard.weigh_share(verdict.volunteer, volunteer, 1);
+        let stages = self.scenario.pool.stages_of(volunteer.name).into_iter();
+        let others = stages.filter(|it| *it != volunteer.name);
+        for id in others.filter_map(|it| self.volunteers.ids.get(&it)) {
+            self.scorecard.weigh_share(*id, &self.volunteers[*id], 1);
+            if let Some(cheater) = self.volunteers[*id].cheater.map(|it| &mut self.cheaters.0[it]) {
+                cheater.wait = cheater.clean.map(|clean| cheater.carried - clean);
+                cheater.account.handle_verdict(self.events.now_s());
+            }
+        }
         let cheater = volunteer.cheater.map(|index| &mut self.cheaters.0[index]);
         let Some(cheater) = cheater.filter(|cheater| cheater.clean.is_some()) else {
             return self.scorecard.report.honest_flagged.push(verdict.name);

@@ -7,7 +7,10 @@
 use bytes::Bytes;
 use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
 use hearthmesh_judge::{Judge, Verdict};
-use hearthmesh_protocol::{Batch, Cell, LoggedDraws, Progress, Settled, decode, encode};
+use hearthmesh_protocol::{
+    Batch, BatchId, Cell, Identity, LoggedDraws, Notice, Peer, Pool, Progress, Report, Settled,
+    decode, encode,
+};
 
 use super::settings::{Settings, budget_of};
 use crate::scenario::{Harm, Node, PoolPlan};
@@ -52,11 +55,39 @@ struct Replica {
     rejoins_with: Option<(Bytes, Vec<(Batch, usize)>)>,
 }
 
+/// Tells the judge that the pool has a language model, whose machines may serve their stages side by side.
+fn language_pool(plan: &PoolPlan) -> Batch {
+    let peer = |seed| {
+        let key = Identity::from_seed([seed; 32]).public_key();
+        vec![Peer { key, address: String::new(), url: String::new(), cell: Cell::FIRST }]
+    };
+    let (root, [gateways, auditors, verifiers]) =
+        (Identity::from_seed([0; 32]), [1, 2, 3].map(peer));
+    let pool = Pool {
+        root: root.public_key(),
+        manifest: vec![0; 32],
+        stages: plan.stages,
+        width: plan.width,
+        max_rows: 1,
+        gateways,
+        auditors,
+        verifiers,
+        ..Pool::default()
+    };
+    let reports = vec![Report::Notice(Notice::Pool(pool.sign(&root).expect("it makes sense")))];
+    let id = BatchId { gateway: BatchId::VERIFIER, incarnation: 0, sequence: 0 };
+    Batch { id, time_ms: 0, entropy: [0; 32], reports }
+}
+
 impl<'a> Verifiers<'a> {
     pub fn new(plan: &'a PoolPlan, settings: Settings) -> Self {
+        let mut judge = Judge::new(settings.budget.unwrap_or(budget_of(plan)));
+        if plan.model.is_some() && !plan.machines.is_empty() {
+            judge.apply_unnumbered(&language_pool(plan));
+        }
         Self {
             plan,
-            judge: Judge::new(settings.budget.unwrap_or(budget_of(plan))),
+            judge,
             draws: LoggedDraws::default(),
             replicas: (0..plan.verifiers).map(|_| Replica::default()).collect(),
             leader: Some(0),

@@ -7,6 +7,7 @@ mod floods;
 mod homes;
 mod hostile;
 mod language;
+mod machines;
 mod secrets;
 mod simulator;
 mod thieves;

@@ -105,7 +105,12 @@ impl Worker<'_> {
 
     /// All of the `group` have the same receiver.
     fn pass_on(&self, group: &[Concluded]) {
-        let link = match group[0].receiver(self.node.config.stage()) {
+        let (config, stage) = (&self.node.config, self.node.config.stage());
+        let link = match group[0].receiver(stage) {
+            Receiver::Stage(key) if let Some(next) = config.machine.stage(&key) => {
+                let jobs = group.iter().map(|it| it.to_job(stage)).collect();
+                return next.hand_over(config.identity.public_key(), jobs);
+            }
             Receiver::Stage(key) => self.node.endpoint.connected(&key),
             Receiver::Gateway(_) => self.node.membership.link(group[0].task.ticket()),
         };
