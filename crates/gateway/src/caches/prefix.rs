@@ -19,7 +19,8 @@ use futures::{
 use hearthmesh_engine::PAGE_ROWS;
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    Digest, PrefixCall, PrefixHop, Route, STEP_ROWS_MAX, Stage, VolunteerId, decode, encode,
+    Digest, PrefixCall, PrefixHop, Route, STEP_ROWS_MAX, Stage, StageSet, VolunteerId, decode,
+    encode,
     message::{ToAuditor, ToVolunteer},
 };
 use hearthmesh_transport::Link;
@@ -88,7 +89,7 @@ struct Computed {
 struct Uses {
     /// An auditor has been asked to compute it.
     is_wanted: bool,
-    /// It is the operator's, and every stage has a volunteer who can hold it.
+    /// It is the operator's, and no stage has only coarse volunteers, who cannot hold it.
     is_everywhere: bool,
     /// Each volunteer's latest.
     lessons: HashMap<VolunteerId, Lesson>,
@@ -315,10 +316,16 @@ impl Prefix {
     fn teach_everybody(self: &Arc<Self>) {
         let roster = self.handles.members.lock().dispatcher.roster().clone();
         let exact = roster.members.iter().filter(|(_, it)| it.class == Class::Exact);
-        let mut pupils = self.pupils(exact.clone().map(|(id, _)| *id));
+        let mut pupils = self.pupils(exact.map(|(id, _)| *id));
         let Uses { is_everywhere, lessons, .. } = &mut *self.uses.lock();
-        *is_everywhere = Stage::all(self.handles.node.pool.stages)
-            .all(|stage| exact.clone().any(|(_, it)| it.name.stage == stage));
+        let stages = |only_exact: bool| -> StageSet {
+            let members = roster.members.values();
+            members
+                .filter(|it| !only_exact || it.class == Class::Exact)
+                .map(|it| it.name.stage)
+                .collect()
+        };
+        *is_everywhere = stages(true) == stages(false);
         lessons.retain(|id, _| roster.members.contains_key(id));
         let under_way = lessons.values().filter(|it| it.outcome.peek().is_none()).count();
         pupils.retain(|it| lessons.get(&it.id).is_none_or(|last| last.is_spent(it.link_name)));
