@@ -51,6 +51,8 @@ tokio::task_local! {
     static PLACE: Arc<Place>;
     /// On the links to which the strand's present turns have sent.
     static CORKS: RefCell<Vec<Cork>>;
+    /// What is to be done once those turns are over.
+    static AFTERWARDS: RefCell<Vec<Box<dyn FnOnce() + Send>>>;
 }
 
 impl Strands {
@@ -97,10 +99,22 @@ pub(crate) fn send_step(link: &Link, step: Bytes) -> Result<(), LinkError> {
     link.send(step)
 }
 
+/// Does `work` once the other sessions that are ready on the caller's strand have had their turns. Elsewhere, now.
+pub(crate) fn after_turns(work: impl FnOnce() + Send + 'static) {
+    match AFTERWARDS.try_with(|_| ()) {
+        Ok(()) => AFTERWARDS.with(|it| it.borrow_mut().push(Box::new(work))),
+        Err(_) => work(),
+    }
+}
+
 async fn run(mut woken: UnboundedReceiver<Runnable>) {
     let mut turns = Vec::new();
     while woken.recv_many(&mut turns, TURNS_MAX).await > 0 {
-        CORKS.sync_scope(RefCell::default(), || turns.drain(..).for_each(|it| _ = it.run()));
+        let take_turns = || {
+            CORKS.sync_scope(RefCell::default(), || turns.drain(..).for_each(|it| _ = it.run()));
+            AFTERWARDS.with(RefCell::take)
+        };
+        AFTERWARDS.sync_scope(RefCell::default(), take_turns).into_iter().for_each(|work| work());
         if !woken.is_empty() {
             yield_now().await;
         }

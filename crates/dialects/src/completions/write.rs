@@ -2,6 +2,7 @@
 
 use hearthmesh_host::http::{LazyJson, Problem};
 use hearthmesh_text::Text;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{
@@ -22,6 +23,39 @@ pub struct Chunks {
     streams: bool,
     /// One for each choice, from the first token on.
     written: Vec<Written>,
+    /// What goes before and after the choice in a chunk, once that is the same for all.
+    around: Option<(String, String)>,
+}
+
+/// One choice in a response or a chunk.
+#[derive(Default, Serialize)]
+struct Choice<'a> {
+    index: usize,
+    /// They are put in later.
+    logprobs: (),
+    finish_reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    delta: Option<Message>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<Message>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token_ids: Option<Vec<u32>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prompt_token_ids: Option<&'a [u32]>,
+}
+
+/// The assistant's message, or in a stream the next part of it.
+#[derive(Serialize)]
+struct Message {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    role: Option<&'static str>,
+    content: Option<String>,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    reasoning_content: String,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    tool_calls: Vec<Value>,
 }
 
 /// What has been written of one choice.
@@ -35,7 +69,7 @@ struct Written {
 
 impl Chunks {
     pub fn new(form: Form) -> Self {
-        Self { form, streams: true, written: Vec::new() }
+        Self { form, streams: true, written: Vec::new(), around: None }
     }
 
     /// Whether the answer's own tokens are left out.
@@ -51,19 +85,19 @@ impl Chunks {
             (stretch.picks, stretch.said) = Default::default();
         }
         let written = &mut self.written[index];
-        let mut choice = json!({ "index": index, "logprobs": null, "finish_reason": null });
+        let mut choice = Choice { index, ..Choice::default() };
         match endpoint {
             Endpoint::Text => {
                 let said = stretch.said.into_iter().map(|it| it.text);
-                choice["text"] = [echoed].into_iter().chain(said).collect::<String>().into();
+                choice.text = Some([echoed].into_iter().chain(said).collect());
             }
-            _ if self.streams => choice["delta"] = written.message(stretch.said, true),
-            _ => choice["message"] = written.message(stretch.said, false),
+            _ if self.streams => choice.delta = Some(written.message(stretch.said, true)),
+            _ => choice.message = Some(written.message(stretch.said, false)),
         }
         if self.form.token_ids {
-            choice["token_ids"] = stretch.picks.iter().map(|pick| pick.token).collect();
+            choice.token_ids = Some(stretch.picks.iter().map(|pick| pick.token).collect());
             if endpoint == Endpoint::Text && !written.has_begun {
-                choice["prompt_token_ids"] = answer.choices[index].prompt[..].into();
+                choice.prompt_token_ids = Some(&answer.choices[index].prompt);
             }
         }
         written.has_begun = true;
@@ -73,7 +107,7 @@ impl Chunks {
             written.characters += length;
         }
         if is_last {
-            choice["finish_reason"] = json!(match answer.choices[index].ending {
+            choice.finish_reason = Some(match answer.choices[index].ending {
                 _ if self.is_only_echo() => "length",
                 Some(Ending::Called) => "tool_calls",
                 Some(Ending::Finished | Ending::Stopped(_)) => "stop",
@@ -83,7 +117,11 @@ impl Chunks {
         if placed.is_empty() {
             return LazyJson::of(choice);
         }
-        LazyJson::within(&choice, "logprobs", logprobs::of(endpoint, &answer.model, placed.into()))
+        LazyJson::within(
+            &json!(choice),
+            "logprobs",
+            logprobs::of(endpoint, &answer.model, placed.into()),
+        )
     }
 
     /// The prompt's text and scores, if they go before this `stretch`.
@@ -129,7 +167,21 @@ impl Chunks {
         envelope
     }
 
-    /// The same, once the answer has ended.
+    /// A chunk that is not the stream's first.
+    fn later_chunk(&mut self, answer: &Answer, stretch: Stretch) -> Event {
+        if self.around.is_none() || self.form.usage.continuous_usage_stats == Some(true) {
+            // No JSON has that character.
+            let gap = vec![LazyJson::written("\0".into())];
+            let whole = with_choices(&self.envelope(answer, false), gap).into_string();
+            self.around =
+                whole.split_once('\0').map(|(before, after)| (before.into(), after.into()));
+        }
+        let choice = self.choice(answer, stretch, false).into_string();
+        let (before, after) = self.around.as_ref().expect("it was just made");
+        Event { name: None, data: [before.as_str(), &choice, after].concat() }
+    }
+
+    /// The [envelope](Self::envelope), once the answer has ended.
     fn last_envelope(&self, answer: &Answer, about: &Value) -> Value {
         let mut envelope = self.envelope(answer, !self.streams);
         let integrity = about["integrity"].as_str().unwrap_or_default();
@@ -162,15 +214,17 @@ impl Writer for Chunks {
     /// those in order. Only the stream's very first chunk both opens a choice and has a token: the
     /// `openai` package counts the log-probabilities of any other such chunk twice.
     fn go_on(&mut self, answer: &Answer, stretch: Stretch) -> Vec<Event> {
-        let is_first = self.written.is_empty();
+        if !self.written.is_empty() {
+            return vec![self.later_chunk(answer, stretch)];
+        }
         self.written.resize(answer.choices.len(), Written::default());
-        let openings = (0..if is_first { answer.choices.len() } else { 0 }).map(Stretch::empty);
+        let openings = (0..answer.choices.len()).map(Stretch::empty);
         let stretches: Vec<_> = match stretch.choice {
             0 => [stretch].into_iter().chain(openings.skip(1)).collect(),
             _ => openings.chain([stretch]).collect(),
         };
         let chunks = stretches.into_iter().map(|stretch| {
-            let envelope = self.envelope(answer, is_first && stretch.choice == 0);
+            let envelope = self.envelope(answer, stretch.choice == 0);
             with_choices(&envelope, vec![self.choice(answer, stretch, false)])
         });
         chunks.map(|chunk| Event::unnamed(chunk.into_string())).collect()
@@ -223,8 +277,7 @@ impl Writer for Chunks {
 }
 
 impl Written {
-    /// The assistant's message, or in a stream the next part of it.
-    fn message(&mut self, said: Vec<Said>, streams: bool) -> Value {
+    fn message(&mut self, said: Vec<Said>, streams: bool) -> Message {
         let (mut thought, mut words, mut calls) = (String::new(), String::new(), Vec::new());
         for Said { kind, begins, text } in said {
             match kind {
@@ -243,15 +296,12 @@ impl Written {
                 }
             }
         }
-        let mut message = if self.has_begun { json!({}) } else { json!({ "role": "assistant" }) };
-        message["content"] = (calls.is_empty() || !words.is_empty()).then_some(words).into();
-        if !thought.is_empty() {
-            message["reasoning_content"] = thought.into();
+        Message {
+            role: (!self.has_begun).then_some("assistant"),
+            content: (calls.is_empty() || !words.is_empty()).then_some(words),
+            reasoning_content: thought,
+            tool_calls: calls,
         }
-        if !calls.is_empty() {
-            message["tool_calls"] = calls.into();
-        }
-        message
     }
 }
 

@@ -30,6 +30,7 @@ use crate::{
     shard::{
         exchange::Exchange,
         flights::{Listener, News, Passage},
+        input::Input,
     },
     strands::start_now,
 };
@@ -111,7 +112,7 @@ pub(super) async fn carry(
         core,
         session,
         steps,
-        input: vec![prompt],
+        input: Input::new(prompt),
         listener,
         exchanges: Vec::new(),
         closed: Vec::new(),
@@ -135,7 +136,7 @@ pub(super) async fn carry(
             match action {
                 Action::Open(Departure { request, first, reused: 1.., .. }) if first == request => {
                     let prefix = prefix.as_ref().expect("its rows were in the payload");
-                    let prompt = driver.input[0].clone();
+                    let prompt = driver.input.prompt.clone();
                     drop(turn.take());
                     if !prefix.begin(driver.exchange(request), &prompt).await {
                         _ = driver.listener.send(News::Event(Event::Failed(request, None)));
@@ -143,7 +144,7 @@ pub(super) async fn carry(
                 }
                 Action::Open(Departure { request, reused: 1.., .. }) => {
                     let (earlier, _) = earlier.take().expect("only one attempt follows it");
-                    let prompt = driver.input[0].clone();
+                    let prompt = driver.input.prompt.clone();
                     drop(turn.take());
                     driver.exchange(request).resume(&earlier.exchange, prompt).await;
                 }
@@ -159,7 +160,7 @@ pub(super) async fn carry(
                     generator.release(count as usize, entry);
                 }
                 Action::Rewind(count) => {
-                    driver.input.truncate(1 + count as usize);
+                    driver.input.rewind(count as usize);
                     generator.rewind(count as usize);
                 }
                 Action::Done(result) => {
@@ -169,8 +170,8 @@ pub(super) async fn carry(
                     {
                         let to_match = rows_to_match(tokens.len(), prefixes.declared());
                         let made_up = generator.made_up().map(Vec::from);
-                        let made_up =
-                            made_up.and_then(|it| Some((it, Tensor::join(&driver.input, 0..1)?)));
+                        let made_up = made_up
+                            .and_then(|it| Some((it, driver.input.get(&core.node.model, 0..1)?)));
                         let tokens =
                             tokens.iter().chain(generator.tokens()).copied().take(rows).collect();
                         let kept = generator.take_kept();
@@ -210,7 +211,7 @@ pub(super) async fn carry(
                 driver.guesses = generator.guess(trip).await.map(|rows| (request, rows));
             }
             event = Some(Event::Picked { is_last: row.is_none() });
-            driver.input.extend(row);
+            row.into_iter().for_each(|row| driver.input.push(row));
             continue;
         }
         let alarm = driver.session.next_alarm_ms().map(|at_ms| core.instant(at_ms));
@@ -233,8 +234,7 @@ struct Driver<'a> {
     core: &'a Arc<Core>,
     session: Session,
     steps: Steps,
-    /// The prompt, and then a row for each token.
-    input: Vec<Tensor>,
+    input: Input,
     listener: Listener,
     /// One for each attempt, until the session is done.
     exchanges: Vec<Exchange>,
@@ -271,7 +271,7 @@ impl Driver<'_> {
         }
         // Every token takes the lock twice, and the allocator has locks of its own to wait for.
         let mut actions = Vec::with_capacity(2);
-        let ((), audits) = self.core.decide_and_order(|state, now_ms| {
+        let audits = self.core.decide_and_order(|state, now_ms| {
             if let Some(Passage { sent_ms, back_ms }) = self.passage.take() {
                 state.crew.dispatcher.handle_passage(back_ms, sent_ms);
             }
@@ -279,6 +279,10 @@ impl Driver<'_> {
             actions.extend(std::iter::from_fn(|| self.session.poll()));
             actions.retain(|action| !self.was_guessed(action));
             actions.iter().for_each(|action| self.record(state, now_ms, action));
+            let is_routine =
+                |it: &_| matches!(it, Action::Pick(_) | Action::Release(..) | Action::Send(..));
+            let is_token = matches!(event, Event::Returned(_) | Event::Picked { is_last: false });
+            !(is_token && actions.iter().all(is_routine))
         });
         // Ahead of the answer.
         audits.into_iter().for_each(start_now);
@@ -289,7 +293,7 @@ impl Driver<'_> {
     fn was_guessed(&mut self, action: &Action) -> bool {
         let Action::Send(request, _) = *action else { return false };
         let exchange = self.exchanges.iter_mut().rfind(|it| it.departure.request == request);
-        exchange.zip(self.input.last()).is_some_and(|(exchange, row)| exchange.take_guess(row))
+        exchange.zip(self.input.latest()).is_some_and(|(exchange, row)| exchange.take_guess(row))
             && self.listener.send(News::Event(Event::Foreseen(request))).is_ok()
     }
 
@@ -369,7 +373,7 @@ impl Driver<'_> {
     }
 
     fn send(&mut self, request: RequestId, rows: Range<u32>) {
-        let input = Tensor::join(&self.input, rows.start as usize..rows.end as usize);
+        let input = self.input.get(&self.core.node.model, rows.start as usize..rows.end as usize);
         let input = input.expect("a generator gives rows like those of the prompt");
         let (core, steps) = (self.core, self.steps);
         let (pool, issued) = (&core.node.pool, (core.index, core.started_ms, core.now_ms()));
@@ -423,7 +427,7 @@ impl Driver<'_> {
             News::Event(event) => Some(event),
             News::Returned(from, returned, passage) => {
                 self.passage = passage;
-                self.exchange(returned.request).take_return(&core.node.pool, from, returned)
+                self.exchange(returned.request).take_return(&core.node.pool, from, *returned)
             }
             News::Failed(request, stage, Failure::NextUnreachable) => {
                 liveness::ping(

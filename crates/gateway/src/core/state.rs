@@ -167,22 +167,43 @@ impl Core {
 
     /// Changes the state at the present time, and starts whatever work follows from that.
     pub(super) fn decide<T>(self: &Arc<Self>, change: impl FnOnce(&mut State, u64) -> T) -> T {
-        let (result, audits) = self.decide_and_order(change);
+        let mut result = None;
+        let audits = self.decide_and_order(|state, now_ms| {
+            result = Some(change(state, now_ms));
+            true
+        });
         audits.into_iter().for_each(|audit| drop(tokio::spawn(audit)));
-        result
+        result.expect("the change was made")
     }
 
-    /// As [`decide`](Self::decide), but the caller has to start the audits.
-    pub(super) fn decide_and_order<T>(
+    /// As [`decide`](Self::decide), but the caller has to start the audits. The `change` says whether any can
+    /// follow from it, as none can from a token in mid-answer.
+    pub(super) fn decide_and_order(
         self: &Arc<Self>,
-        change: impl FnOnce(&mut State, u64) -> T,
-    ) -> (T, Vec<Work>) {
-        let (mut state, now_ms, mut audits) = (self.lock(), self.now_ms(), Vec::new());
+        change: impl FnOnce(&mut State, u64) -> bool,
+    ) -> Vec<Work> {
+        let (mut state, now_ms) = (self.lock(), self.now_ms());
         let batch_was_due = state.crew.dispatcher.next_batch_ms();
         let draws_were_due = state.crew.dispatcher.next_draws_ms();
         state.crew.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
-        let result = change(&mut state, now_ms);
-        let State { crew: Crew { dispatcher, presences, .. }, records, counters, .. } = &mut *state;
+        let audits = if change(&mut state, now_ms) { self.order(&mut state) } else { Vec::new() };
+        let dispatcher = &mut state.crew.dispatcher;
+        if dispatcher.next_batch_ms() != batch_was_due {
+            self.signals.batch_due.notify_one();
+        }
+        if dispatcher.next_draws_ms() != draws_were_due {
+            self.signals.submit_due.notify_one();
+        }
+        if dispatcher.wants_leave() {
+            self.signals.progress_due.notify_one();
+        }
+        audits
+    }
+
+    /// Takes the audits and the calls to keep hops that are due.
+    fn order(self: &Arc<Self>, state: &mut State) -> Vec<Work> {
+        let mut audits = Vec::new();
+        let State { crew: Crew { dispatcher, presences, .. }, records, counters, .. } = state;
         while let Some(order) = dispatcher.poll_audit_if(|serial| records.reopen(serial)) {
             audits.push(self.clone().audit(order, records.job(&order)));
         }
@@ -195,16 +216,7 @@ impl Core {
             records.mark(serial, Fact::Doubted);
             counters.written_off += 1;
         }
-        if dispatcher.next_batch_ms() != batch_was_due {
-            self.signals.batch_due.notify_one();
-        }
-        if dispatcher.next_draws_ms() != draws_were_due {
-            self.signals.submit_due.notify_one();
-        }
-        if dispatcher.wants_leave() {
-            self.signals.progress_due.notify_one();
-        }
-        (result, audits)
+        audits
     }
 
     fn keep(self: Arc<Self>, keep: Keep, link: Link) -> Work {

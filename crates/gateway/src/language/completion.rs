@@ -34,8 +34,8 @@ const LINGER_MAX: Duration = Duration::from_millis(40);
 
 /// The user's end. To drop it is to hang up.
 pub struct Reader {
-    /// Closes when the session has ended.
-    pub pieces: UnboundedReceiver<Piece>,
+    /// Closes when the session has ended. Boxed, since a channel always has room for dozens.
+    pub pieces: UnboundedReceiver<Box<Piece>>,
     /// Set before the first piece comes.
     pub receipt: Arc<OnceLock<String>>,
 }
@@ -57,7 +57,7 @@ pub struct Completion {
     had: usize,
     /// If the gateway guesses.
     guesser: Option<Guesser>,
-    reader: UnboundedSender<Piece>,
+    reader: UnboundedSender<Box<Piece>>,
     receipt: Arc<OnceLock<String>>,
     released: usize,
     /// As it was after the last token released.
@@ -85,7 +85,7 @@ impl Completion {
             receipt: receipt.clone(),
             ..Self::blank(shared.clone(), settings, choice, reader.clone())
         });
-        (each.collect(), Reader { pieces, receipt })
+        (Vec::from_iter(each).into_boxed_slice().into(), Reader { pieces, receipt })
     }
 
     /// The same choice from its session's start, with this one's grammar. Nobody reads it, and the head does not
@@ -107,7 +107,7 @@ impl Completion {
         shared: Arc<Completions>,
         settings: Arc<Settings>,
         choice: usize,
-        reader: UnboundedSender<Piece>,
+        reader: UnboundedSender<Box<Piece>>,
     ) -> Self {
         Self {
             _counted: Arc::default(),
@@ -123,7 +123,7 @@ impl Completion {
             reader,
             receipt: Arc::default(),
             released: 0,
-            unreleased: VecDeque::new(),
+            unreleased: VecDeque::with_capacity(1),
             last_picked: None,
             hung_up: OnceLock::new(),
         }
@@ -317,7 +317,7 @@ impl Generator for Completion {
         {
             self.decoder = decoder;
             self.released += 1;
-            _ = self.reader.send(piece);
+            _ = self.reader.send(piece.into());
         }
     }
 
@@ -405,7 +405,7 @@ mod tests {
         }
         assert_eq!(reader.pieces.len(), 198, "only what was released is shown");
         generator.release(200, None);
-        std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect()
+        std::iter::from_fn(|| reader.pieces.try_recv().ok().map(|it| *it)).collect()
     }
 
     #[tokio::test]
@@ -443,7 +443,8 @@ mod tests {
                     answer.release(count, None);
                 }
             }
-            let pieces: Vec<_> = std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect();
+            let pieces: Vec<_> =
+                std::iter::from_fn(|| reader.pieces.try_recv().ok().map(|it| *it)).collect();
             assert_eq!(pieces.last().unwrap().finish, Some(Finish::Stop));
             let text: String = pieces.into_iter().map(|piece| piece.text).collect();
             let words: [String; 4] = serde_json::from_str(&text).expect(&text);

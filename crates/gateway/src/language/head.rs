@@ -2,14 +2,18 @@
 //!
 //! The head's weights are read once for a whole batch, so a row costs far less in company. A row
 //! therefore waits a little for others, one thread takes all that waits, and another joins in only
-//! for a batch of its own.
+//! for a batch of its own. A very quick head is run by each strand, for all that has come back together.
 //!
 //! Invariant: a session has at most one row here, so the queue is no longer than there are sessions.
 
 use std::{
+    cell::RefCell,
     collections::VecDeque,
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -20,6 +24,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use super::TextModel;
+use crate::strands::after_turns;
 
 /// With 262,144 tokens, the logits of so many rows take 32 MiB.
 const BATCH_MAX: usize = 32;
@@ -53,8 +58,14 @@ pub(super) struct Picked {
 
 type Waiting = (Order, oneshot::Sender<Picked>);
 
+thread_local! {
+    /// The rows for a quick head, of the turns that this thread's strand is taking. A strand serves one gateway.
+    static OF_STRAND: RefCell<Vec<Waiting>> = RefCell::default();
+}
+
 #[derive(Default)]
 pub(super) struct Head {
+    is_quick: AtomicBool,
     queue: Mutex<Queue>,
     wanted: Condvar,
     /// Each session holds a copy, so that they can be counted.
@@ -91,18 +102,22 @@ impl Head {
         Ok(head)
     }
 
-    pub(super) async fn pick(&self, model: &TextModel, order: Order) -> Picked {
+    pub(super) async fn pick(&self, model: &Arc<TextModel>, order: Order) -> Picked {
         self.begin(model, order).await.expect("the head's threads never end")
     }
 
-    fn begin(&self, model: &TextModel, mut order: Order) -> oneshot::Receiver<Picked> {
+    fn begin(&self, model: &Arc<TextModel>, mut order: Order) -> oneshot::Receiver<Picked> {
         let (reply, picked) = oneshot::channel();
-        let mut queue = self.queue.lock();
-        if queue.quickest_pass.is_some_and(|it| it < HAND_OVER) {
-            drop(queue);
-            pick_all(model, vec![(order, reply)]);
+        if self.is_quick.load(Relaxed) {
+            let is_first = OF_STRAND.with_borrow(Vec::is_empty);
+            OF_STRAND.with_borrow_mut(|it| it.push((order, reply)));
+            if is_first {
+                let model = model.clone();
+                after_turns(move || pick_all(&model, OF_STRAND.take()));
+            }
             return picked;
         }
+        let mut queue = self.queue.lock();
         let (sessions, now) = (Arc::strong_count(&self.sessions) - 1, Instant::now());
         let before = queue.due(sessions, now);
         order.due = order.due.min(now + WAITED_PASSES * queue.quickest_pass.unwrap_or_default());
@@ -132,6 +147,7 @@ impl Head {
                     queue.threads_at_work -= 1;
                     queue.quickest_pass =
                         Some(now.elapsed().min(queue.quickest_pass.unwrap_or(Duration::MAX)));
+                    self.is_quick.store(queue.quickest_pass < Some(HAND_OVER), Relaxed);
                 }
             }
         }

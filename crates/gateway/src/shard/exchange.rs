@@ -32,6 +32,8 @@ use crate::{
 
 /// Fewer rows take less time to compute than to ask for.
 pub(crate) const REUSED_ROWS_MIN: usize = 32;
+/// The outputs of so many steps are kept as one tensor. Each by itself would take more than a small model's row again.
+const JOINED_STEPS: usize = 16;
 /// Enough to read and hash a long conversation's tensors.
 pub(crate) const RESUME_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,11 +47,14 @@ pub(crate) struct Transcript {
     dithers: Vec<u64>,
     /// Shared by all attempts on those caches, and set once any of them is tainted.
     pub(crate) taint: Arc<CachesTaint>,
-    /// Step by step.
+    /// Step by step, unless it was made of tokens.
     input: Vec<Tensor>,
-    output: Vec<Tensor>,
-    /// What is left of the input once it has been dropped, if it was made of tokens. Wrong guesses are among them.
+    /// Else those. Wrong guesses are among them.
     tokens: Option<Tokens>,
+    /// The last part is the latest step's.
+    output: Vec<Tensor>,
+    /// How many of those parts are steps of the answer, and have not been joined.
+    loose_steps: usize,
     /// Its first row may then be no token's.
     is_canary: bool,
     /// The first row from which a token was picked.
@@ -85,12 +90,29 @@ impl Transcript {
     }
 
     pub(crate) fn drop_tensors(&mut self) {
-        let rows = self.trail.as_ref().map_or(0, |trail| trail.ticket.rows as usize);
-        if self.input.first().is_some_and(|step| step.tokens().is_some()) {
-            let all = Tensor::join(&self.input, 0..rows);
-            self.tokens = all.and_then(|all| Tokens::of(&all, self.is_canary));
+        (self.input, self.output, self.loose_steps) = Default::default();
+    }
+
+    fn add_input(&mut self, step: Tensor) {
+        match (&mut self.tokens, step.tokens()) {
+            (Some(tokens), Some(ids)) => tokens.ids.extend(ids),
+            (None, Some(_)) if self.input.is_empty() => {
+                self.tokens = Tokens::of(&step, self.is_canary)
+            }
+            _ => self.input.push(step),
         }
-        (self.input, self.output) = Default::default();
+    }
+
+    fn add_output(&mut self, step: Tensor) {
+        if self.loose_steps == JOINED_STEPS {
+            let from = self.output.len() - std::mem::take(&mut self.loose_steps);
+            let rows = self.output[from..].iter().map(Tensor::rows).sum();
+            if let Some(joined) = Tensor::join(&self.output[from..], 0..rows) {
+                self.output.splice(from.., [joined]);
+            }
+        }
+        self.loose_steps += usize::from(self.answer_from.is_some());
+        self.output.push(step);
     }
 }
 
@@ -106,8 +128,8 @@ pub(crate) struct Exchange {
     pub(crate) begun: PerStage<u64>,
     contacts: Vec<Contact>,
     route: Waypoints,
-    input_digest: RunningDigest,
-    output_digest: RunningDigest,
+    /// Of its input and its output, while it is open.
+    digests: Option<Box<[RunningDigest; 2]>>,
     /// The steps that are out, oldest first. None once it is closed.
     out: VecDeque<(Ticket, Tensor, Instant)>,
     /// The rows sent so far, and where it went back over some.
@@ -115,6 +137,8 @@ pub(crate) struct Exchange {
     rewinds: Rewinds,
     /// How many of the last of those are guesses that the session has not asked for.
     guessed: usize,
+    /// The input of the latest step to come back, if that had guesses.
+    guesses: Option<Tensor>,
     /// What came back last was of no use to a next stage.
     has_overflowed: bool,
     trips: Trips,
@@ -126,7 +150,7 @@ impl Exchange {
         let dithers = contacts.iter().map(|it| it.mac_key.dither(departure.first)).collect();
         let is_canary = departure.is_canary();
         let transcript = Transcript { mac_keys, dithers, is_canary, ..Transcript::default() };
-        let (serial, has_released, begun, input_digest, output_digest, out) = Default::default();
+        let (serial, has_released, begun, digests, guesses) = Default::default();
         Self {
             departure,
             transcript,
@@ -135,9 +159,9 @@ impl Exchange {
             begun,
             route: contacts.iter().map(|it| it.waypoint.clone()).collect(),
             contacts,
-            input_digest,
-            output_digest,
-            out,
+            digests,
+            guesses,
+            out: VecDeque::with_capacity(1),
             rows: departure.reused,
             rewinds: Rewinds::default(),
             guessed: 0,
@@ -178,9 +202,11 @@ impl Exchange {
         let rows = self.departure.reused as usize;
         let cut = |all| Tensor::join(all, 0..rows).expect("each token has its row");
         let (input, output) = (cut(std::slice::from_ref(prompt)), cut(output));
-        self.input_digest.add(&input);
-        self.output_digest.add(&output);
-        (self.transcript.input, self.transcript.output) = (vec![input], vec![output]);
+        let [input_digest, output_digest] = &mut **self.digests.get_or_insert_default();
+        input_digest.add(&input);
+        output_digest.add(&output);
+        self.transcript.add_input(input);
+        self.transcript.add_output(output);
     }
 
     /// To its volunteers, from the first stage on.
@@ -199,10 +225,12 @@ impl Exchange {
     /// Gives up its transcript, but for what a later turn needs: the gateway holds the output again then.
     pub(crate) fn hand_over(&mut self) -> Transcript {
         let input = std::mem::take(&mut self.transcript.input);
-        Transcript { input, ..self.transcript.clone() }
+        let tokens = self.transcript.tokens.take();
+        self.transcript.output.shrink_to_fit();
+        Transcript { input, tokens, ..self.transcript.clone() }
     }
 
-    /// What the last stage has given, step by step.
+    /// What the last stage has given, in parts.
     pub(crate) fn outputs(&self) -> &[Tensor] {
         &self.transcript.output
     }
@@ -218,7 +246,7 @@ impl Exchange {
     /// Whether `input` is the next of the guesses that came back.
     pub(crate) fn has_guessed(&self, input: &Tensor) -> bool {
         let Some(later) = self.guessed.checked_sub(1) else { return false };
-        let guess = self.transcript.input.last().and_then(|step| row_before(step, later));
+        let guess = self.guesses.as_ref().and_then(|step| row_before(step, later));
         guess.as_ref() == Some(input)
     }
 
@@ -267,8 +295,13 @@ impl Exchange {
     ) -> bool {
         self.guessed = guesses.as_ref().map_or(0, Tensor::rows);
         let (position, rows) = (self.rows, input.rows() + self.guessed);
-        let parts: Vec<_> = [input].into_iter().chain(guesses).collect();
-        let input = Tensor::join(&parts, 0..rows).expect("guesses are rows like any other");
+        let input = match guesses {
+            Some(it) => {
+                Tensor::join(&[input, it], 0..rows).expect("guesses are rows like any other")
+            }
+            None => input,
+        };
+        let input_digest = &mut self.digests.get_or_insert_default()[0];
         self.rows += rows as u32;
         let ticket = Ticket {
             request: self.departure.request,
@@ -283,7 +316,7 @@ impl Exchange {
             is_only_step: steps == Steps::One,
             is_replay: self.departure.is_replay,
             width: input.width() as u32,
-            input: pool.verification.then(|| self.input_digest.add(&input)).flatten(),
+            input: pool.verification.then(|| input_digest.add(&input)).flatten(),
             route: self.route.clone(),
         };
         self.out.push_back((ticket.clone(), input.clone(), Instant::now()));
@@ -338,17 +371,18 @@ impl Exchange {
             if let Err(stage) = ticket.check_trail(pool.model, volunteers, &signed_hops) {
                 return failed(stage);
             }
-            let digest =
-                if is_whole { self.output_digest.add(&output) } else { Some(Digest::of(&output)) };
+            let so_far = &mut self.digests.get_or_insert_default()[1];
+            let digest = if is_whole { so_far.add(&output) } else { Some(Digest::of(&output)) };
             if signed_hops.last().is_none_or(|last| Some(last.output) != digest) {
                 return failed(from);
             }
         }
         if is_refused {
-            transcript.output.clear();
+            (transcript.output, transcript.loose_steps) = Default::default();
         }
-        transcript.input.extend(overtaken.into_iter().chain([input]));
-        transcript.output.push(output);
+        self.guesses = (self.guessed > 0).then(|| input.clone());
+        overtaken.into_iter().chain([input]).for_each(|it| transcript.add_input(it));
+        transcript.add_output(output);
         transcript.trail = Some(Trail { ticket, signed_hops });
         self.has_overflowed = !is_finite;
         Some(if is_finite { Event::Returned(request) } else { Event::NotFinite(request, ran) })
@@ -356,7 +390,7 @@ impl Exchange {
 
     /// Has its volunteers park or free their KV caches.
     pub(crate) fn close(&mut self, steps: Steps) {
-        self.out.clear();
+        (self.out, self.digests, self.guesses) = Default::default();
         if steps == Steps::Many {
             self.tell(if self.rows_to_park().is_some() {
                 ToVolunteer::Park

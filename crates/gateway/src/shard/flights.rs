@@ -20,7 +20,8 @@ const SHARDS: usize = 32;
 
 /// What a session hears.
 pub(crate) enum News {
-    Returned(Stage, Return, Option<Passage>),
+    /// Boxed, since each session's channel has room for dozens.
+    Returned(Stage, Box<Return>, Option<Passage>),
     Failed(RequestId, Stage, Failure),
     Event(Event),
 }
@@ -119,7 +120,7 @@ impl Flights {
         flight.heard += u32::from(flight.listener.is_some());
         let passage = Passage { sent_ms: flight.sent_ms, back_ms: now_ms.max(flight.sent_ms) };
         let passage = (flight.route.last() == Some(&by)).then_some(passage);
-        flight.tell(News::Returned(stage, returned, passage));
+        flight.tell(News::Returned(stage, returned.into(), passage));
         passage.filter(|_| flight.listener.is_none())
     }
 

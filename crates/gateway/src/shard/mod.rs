@@ -4,3 +4,4 @@ pub(crate) mod caches_taint;
 pub(crate) mod contact;
 pub(crate) mod exchange;
 pub(crate) mod flights;
+pub(crate) mod input;

@@ -67,7 +67,7 @@ impl LazyJson {
 
     /// All of it at once.
     pub fn into_string(self) -> String {
-        self.0.fold(String::with_capacity(CHUNK_BYTES), |all, more| all + &more)
+        self.0.collect()
     }
 
     fn between(

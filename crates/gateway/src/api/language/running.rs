@@ -103,7 +103,8 @@ impl Running {
                 asked: Some(asked),
             };
             let served = if awaits_check {
-                checked::generate(&api, caller, &prompts, &mut choices, at_once).await
+                // Boxed, or every stream would have room for it.
+                Box::pin(checked::generate(&api, caller, &prompts, &mut choices, at_once)).await
             } else {
                 let served = api.core.generate(caller, &prompts, &mut choices, at_once).await;
                 served.map(|it| (it, None)).map_err(Problem::from)
@@ -155,7 +156,7 @@ impl Running {
             if checks {
                 more["check"] = match found {
                     Some(found) => found,
-                    None => await_check(&api, served.entry.receipt).await,
+                    None => Box::pin(await_check(&api, served.entry.receipt)).await,
                 };
                 if more["check"] != failure(CheckError::Unable) {
                     // Auditors keep what they have computed only in `exact`.
@@ -240,7 +241,7 @@ impl Running {
 
     async fn receive(&mut self) -> Option<Update> {
         // While the reader is the one behind, its connection counts as idle.
-        let Some(mut piece) = keep_open(self.reader.pieces.recv()).await else {
+        let Some(mut piece) = keep_open(self.reader.pieces.recv()).await.map(|it| *it) else {
             let end = keep_open(self.sessions.take()?).await.expect("a panic ends the process");
             // An answer that was made again has another receipt.
             end.iter().for_each(|it| self.answer.receipt.clone_from(&it.served.entry.id));

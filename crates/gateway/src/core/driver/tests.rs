@@ -93,12 +93,12 @@ async fn volunteers_hear_of_a_sessions_end_before_its_draw_is_made() {
         (Payload { rows: 1, canary: true, ..Payload::default() }, Steps::Many);
     let departure = core.lock().crew.dispatcher.start(0, &mut payload, &[]).unwrap();
     let session = Session::new(0, &core.lock().crew.dispatcher, payload, steps);
-    let (input, closed, guesses, passage, released_ms) = Default::default();
+    let (closed, guesses, passage, released_ms) = Default::default();
     let mut driver = Driver {
         core,
         session,
         steps,
-        input,
+        input: Input::new(Tensor::pack(&hearthmesh_model::Matrix::zeros(1, 32))),
         closed,
         guesses,
         passage,

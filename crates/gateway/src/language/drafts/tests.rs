@@ -90,7 +90,7 @@ async fn answer(
         output = guessed.pop_front().unwrap().1;
     }
     generator.release(generator.picked(), None);
-    std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect()
+    std::iter::from_fn(|| reader.pieces.try_recv().ok().map(|it| *it)).collect()
 }
 
 /// A model that drafts for itself is never wrong only if drafts have the answer's noise, penalties and biases.
