@@ -1,9 +1,11 @@
 //! Promise 1: nobody honest is flagged, quietly left without work, or often in quarantine.
 
+use hearthmesh_model::Class;
 use hearthmesh_protocol::{Name, Stage};
 
 use super::history::{History, count};
 use crate::{
+    lines::{Lines, with_headers},
     machines,
     report::Report,
     rules::{self, PART_S, RETURN_S, Share},
@@ -42,6 +44,11 @@ fn shares(history: &History) -> Vec<Share> {
     let (scenario, record, pool) = (history.scenario, history.record, &history.scenario.pool);
     // A request may wait long for its route, so it counts when it ends.
     let routed = record.answers().filter(|(_, answer)| !answer.route.is_empty());
+    let rows = routed.clone().map(|(exchange, answer)| {
+        let tokens = answer.stream.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));
+        exchange.rows.saturating_sub(answer.cached_tokens as usize) + tokens
+    });
+    let mean_rows = rows.sum::<usize>() as f64 / routed.clone().count() as f64;
     let mut all: Vec<_> = routed.map(|(exchange, _)| exchange.done_s).collect();
     all.sort_by(f64::total_cmp);
     let due = |span| count(&all, span) / f64::from(pool.per_stage());
@@ -53,22 +60,28 @@ fn shares(history: &History) -> Vec<Share> {
             whose: format!("from {:.1} s to {:.1} s, {who}", span.0, span.1),
             got,
             due,
+            line_carries: None,
             had_room,
         }
     };
 
     let mut shares = Vec::new();
-    for name in machines::founders(scenario).into_iter().map(|machine| machine.name) {
+    for machine in machines::founders(scenario) {
+        let name = machine.name;
+        // In the narrower of its classes, and with nothing else on the line.
+        let lines = Lines::new(pool, record.width);
+        let row_bytes =
+            lines.row_bytes(Class::Exact).min(lines.row_bytes(machine.arithmetic.class));
+        let request_bytes = with_headers(row_bytes) as f64 * mean_rows;
         for span in healthy(history, name, 0.0).into_iter().flat_map(with_parts) {
             let waived = history.quarantines.get(&name).map_or(0.0, |(terms, speed)| {
                 (1.0 - speed) * terms.iter().map(|term| due(overlap(term, span))).sum::<f64>()
             });
-            shares.push(share(
-                name.to_string(),
-                span,
-                history.served(name, span),
-                due(span) - waived,
-            ));
+            let share =
+                share(name.to_string(), span, history.served(name, span), due(span) - waived);
+            let line_carries =
+                machine.uplink_bytes_per_s.map(|it| it * (span.1 - span.0) / request_bytes);
+            shares.push(Share { line_carries, ..share });
         }
     }
     let came =

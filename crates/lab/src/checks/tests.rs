@@ -663,6 +663,26 @@ fn a_third_of_ones_share_is_too_little_in_the_long_run_with_room() {
 }
 
 #[test]
+fn a_volunteer_is_due_no_more_than_its_line_carries_and_half_of_that_in_any_case() {
+    // It serves one in `every` of its 100 requests a second, each of one row of 34,008 bytes.
+    let holds = |carries_per_s: f64, every: u32| {
+        let mut scenario = Scenario::parse(SCENARIO).unwrap();
+        scenario.pool.uplink_mbit = [carries_per_s * 34_008.0 * 8e-6; 2];
+        scenario.pool.wire_width = 8192;
+        scenario.pool.classes = [(hearthmesh_model::Class::Fp32, 1.0)].into();
+        let mut record = history(5.0);
+        record.room.push((0.0, 81.0));
+        change_answers(&mut record, 0.0..80.0, |it| {
+            it.route[5].index |=
+                u32::from(!it.receipt.parse::<u32>().unwrap().is_multiple_of(2 * every));
+        });
+        judge(&scenario, &record).promises.no_false_blame.unwrap()
+    };
+    assert_eq!([holds(100.0, 3), holds(70.0, 3), holds(60.0, 3)], [false, false, true]);
+    assert_eq!([holds(1.0, 100), holds(1.0, 10_000)], [true, false]);
+}
+
+#[test]
 fn starvation_is_caught_in_a_newcomer_and_in_one_that_will_slow_down_later() {
     let mut scenario = Scenario::parse(&format!(
         "{SCENARIO}\nquirk = [{{ volunteer = 's6-0', at_s = 70, change = 'slow' }}]"

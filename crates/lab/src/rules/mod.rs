@@ -85,14 +85,17 @@ pub struct Share {
     pub got: f64,
     /// An even share of all requests, scaled in quarantine by its speed there.
     pub due: f64,
+    /// The requests that its uplink could have carried in that time, if it has a limit.
+    pub line_carries: Option<f64>,
     /// Whether there was CPU to spare. Without, it may have been doing all that it could.
     pub had_room: bool,
 }
 
 impl Share {
-    /// The part of its due that it got, unless that is mostly chance.
+    /// The part of its due that it got, unless that is mostly chance. Nobody is due more than its line can carry.
     pub fn part(&self) -> Option<f64> {
-        (self.due >= ENOUGH_DUE).then(|| self.got / self.due)
+        let most = self.line_carries.unwrap_or(f64::INFINITY);
+        (self.due >= ENOUGH_DUE).then(|| self.got / self.due.min(most))
     }
 }
 

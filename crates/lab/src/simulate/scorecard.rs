@@ -220,8 +220,13 @@ impl Scorecard {
         if own.excuses == 0 && due >= ENOUGH_DUE && is_least {
             // Where uplinks are full, many attempts never get as far as a later stage.
             let had_room = volunteer.uplink.is_none() || self.failed == 0;
-            self.least_share =
-                Some(Share { whose: volunteer.name.to_string(), got, due, had_room });
+            self.least_share = Some(Share {
+                whose: volunteer.name.to_string(),
+                got,
+                due,
+                line_carries: None,
+                had_room,
+            });
         }
         let speed = volunteer.speed(volunteer.orders.is_held_in_exact());
         *own = Due { excuses: own.excuses + excuses, attempts, hops, speed };
