@@ -86,6 +86,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [exact-on-cuda](exact-on-cuda.md) | Kernels for NVIDIA's cards, and how they were checked without one. |
 | [exact-on-vulkan](exact-on-vulkan.md) | Kernels for other GPUs, and why small self-tests miss a fused multiply. |
 | [converting-models](converting-models.md) | Smoothing, GPTQ, the square law for rows between stages, and the loss beside llama.cpp's files. |
+| [one-copy-of-the-weights](one-copy-of-the-weights.md) | The guard against flipped bits: twin rows in one pass, and checksums on products. |
 | [integer-pools](integer-pools.md) | How pools serve a converted model, what that gains, and what is left to make it the default. |
 | [integers-by-default](integers-by-default.md) | Coarse classes in converted pools, and why one `exact` hop makes a route `exact` in place of dealing seats by class. |
 | [checking-the-move-to-integers](checking-the-move-to-integers.md) | An independent check: one leak, three small gaps, and a ruling on each changed test. |

@@ -96,7 +96,7 @@ A second timing, of three rounds, was cut off before it printed anything, so the
 | W4, prompts | | 1.28 and 1.30 | 1, met |
 | W4, 1 to 16 streams | 2.6 | 2.11 to 2.35 | 2, met |
 
-- **The guard doubles every time, so by default a card is slower than bf16:** 0.85 times for a stream, and 0.67 for a prompt. That costs more than tuning the kernels could gain, so it comes first.
+- **The guard doubles every time, so by default a card is slower than bf16:** 0.85 times for a stream, and 0.67 for a prompt. That costs more than tuning the kernels could gain, so it [came first](one-copy-of-the-weights.md).
 - One stream in W8 reads 3.0 TB/s, where cuBLAS read 3.9. W4 reads 2.2. Prompts reach 820 TOP/s, of the 1,356 that twice cuBLAS's rate would be.
 - The script put W8 at 110% of its roofline. It had taken the bandwidth from a copy of half a gigabyte, which gave 2.7 TB/s. It now times a long read, which has not yet given a figure.
 
@@ -106,4 +106,3 @@ A second timing, of three rounds, was cut off before it printed anything, so the
 2. One stream's attention has one block for each head of keys: 8 for a 70B. At 8,000 positions that may add a quarter to a layer on an H200. The cure is to split positions between blocks, at a further launch.
 3. Graphs, or launches that overlap, for the gaps between ten kernels a layer. That is W8's only way to twice bf16.
 4. Rows are copied from and to ordinary memory, and all stages on a card share one stream.
-5. The device has no cheap guard of its own, such as the processor's checksums. Computing twice halves its speed and doubles its memory.

@@ -34,7 +34,7 @@ changes no honest answer.
 context. So a user's only session books its prompt and at most 1,024 rows more, and further ones book in full. This overbooks if many users' answers run
 long together; the quarter of the caches that is kept for retries is the slack.
 
-**The guard loads everything twice.** Running one kernel twice would miss a flip in its weights or cache, and checksums would have to be written for each GPU.
+**The guard loaded everything twice,** until it [kept one copy](one-copy-of-the-weights.md). Running one kernel twice would miss a flip in its weights or cache, and checksums would have to be written for each GPU.
 Two copies catch all three, for twice the memory. A mismatch is tried again, up to four passes in all. One that lasts fails the batch, and if the batch read no cache it ends the process.
 It is on for a volunteer's or a gateway's GPU. An auditor goes without, since its hits are computed again. The processor has checksums of its own.
 

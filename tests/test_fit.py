@@ -90,12 +90,12 @@ def test_an_auditor_spreads_its_stages_over_its_cards(tmp_path: Path) -> None:
 def test_two_cards_get_adjacent_stages_unasked_and_take_one_use_of_the_link(tmp_path: Path) -> None:
     model = small.write(tmp_path / "deep.gguf", layers=4, heads=8, kv_heads=8, head_size=256, follows={65: 66})
     with Pool.by_hand(tmp_path, options=["--model", model, "--stages", 4], coarse=False) as pool:
-        # A stage with a fair cache takes some 140 MiB under the guard.
+        # A stage with a fair cache takes some 130 MiB under the guard.
         link, cards = pool.command("invite", "--uses", 2), Cards(tmp_path, 256, count=2, others_mib=0)
         large = pool.run("large", *cards.prefix, BINARY, "volunteer", "--join", link, "--device", "vulkan")
         large.says("(?s)Joined.*Joined", 300)
         assert sorted(re.findall(r"Joined as s(\d)", large.log.read_text())) == ["1", "2"]
-        assert min(cards.used_mib()) > 140
+        assert min(cards.used_mib()) > 120
         by_link(pool, "small", link, "--stages", 2).says("(?s)Joined.*Joined")
         eventually(lambda: complete(pool).ok, "the two serve all four stages", 60)
         by_link(pool, "late", link).says("this link is used up")

@@ -353,11 +353,16 @@ fn any_bits_stand_for_rows_near_their_tamed_values() {
 struct Flipping {
     flips: fn(u64) -> bool,
     passes: Arc<AtomicU64>,
+    is_card: bool,
 }
 
 impl Device for Flipping {
     fn name(&self) -> String {
         "flipping".into()
+    }
+
+    fn checks_products(&self) -> bool {
+        self.is_card
     }
 
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
@@ -388,7 +393,8 @@ fn rows_on(flips: fn(u64) -> bool, is_guarded: bool) -> Result<Vec<bool>, StepEr
     let stage = small_stage(&mut samples);
     let input = samples.plain_rows(stage.shape.width, PAGE_ROWS);
     let expected = definition::run_stage(&stage, &input);
-    let device: Arc<dyn Device> = Arc::new(Flipping { flips, passes: Arc::default() });
+    let device: Arc<dyn Device> =
+        Arc::new(Flipping { flips, passes: Arc::default(), is_card: false });
     let device = if is_guarded { Arc::new(Twice(device)) } else { device };
     let mut transcript = Transcript::new(Engine::new(&*device, &stage, 1).unwrap().into());
     let is_right =
@@ -407,6 +413,19 @@ fn a_lasting_flip_fails_the_step_and_in_the_weights_stops_the_node() {
     let in_a_cache = rows_on(|pass| pass > 20 && pass % 2 == 0, true);
     assert!(matches!(in_a_cache, Err(StepError::Device(_))));
     assert!(catch_unwind(AssertUnwindSafe(|| rows_on(|pass| pass % 2 == 0, true))).is_err());
+}
+
+#[test]
+fn on_a_card_the_guard_takes_one_pass_and_one_more_for_each_flip() {
+    let card = Flipping { flips: |pass| pass == 2, passes: Arc::default(), is_card: true };
+    let (mut samples, guarded) = (Samples::new(4), Twice(Arc::new(card.clone())));
+    let stage = small_stage(&mut samples);
+    let input = samples.plain_rows(stage.shape.width, 5);
+    let mut transcript = Transcript::new(Engine::new(&guarded, &stage, 1).unwrap().into());
+    let mut output = Rows::new(input.width);
+    (0..5).for_each(|at| output.append(&transcript.forward(at, input.slice(at..at + 1)).unwrap()));
+    assert!(output == definition::run_stage(&stage, &input));
+    assert_eq!(card.passes.load(Relaxed), 6);
 }
 
 /// A card that has been reset since it took its weights.

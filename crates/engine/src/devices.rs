@@ -46,7 +46,7 @@ pub struct DeviceKind {
     open: fn(usize, bool) -> Opened,
 }
 
-/// Whether each step is computed twice; see [`hearthmesh_batching::Twice`].
+/// Whether each row is computed twice; see [`hearthmesh_batching::Twice`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guard {
     /// On any device.
@@ -265,13 +265,14 @@ mod tests {
 
     #[test]
     fn a_volunteers_caches_shrink_to_what_its_card_has_free_whatever_its_driver_says() {
-        for (bytes, pages, is_guarded) in [(64 << 20, usize::MAX, true), (1 << 40, 300, false)] {
+        let cases = [(64 << 20, usize::MAX, true, 350..=390), (1 << 40, 300, false, 150..=300)];
+        for (bytes, pages, is_guarded, fitting) in cases {
             let card = FastCard::opened(bytes, pages);
             let machine = machine(std::slice::from_ref(&card), is_guarded);
             machine.expect(1, 32);
             let held = Engine::new(&machine, &stage(), 10_000).unwrap().cache_rows() / PAGE_ROWS;
             let copies = 1 + usize::from(is_guarded);
-            assert!((150..=320).contains(&held), "{held}");
+            assert!(fitting.contains(&held), "{held}");
             assert_eq!(
                 card.taken_bytes.load(Relaxed),
                 copies * held * Engine::page_bytes(&stage())

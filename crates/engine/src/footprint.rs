@@ -32,9 +32,9 @@ const ROWS_PER_TOKEN_A_SECOND: f64 = 100.0;
 pub struct Setup {
     /// The class that it declares.
     pub class: Class,
-    /// Whether its device holds the weights and the caches twice.
+    /// Whether its device holds the caches twice.
     pub is_guarded: bool,
-    /// Whether those are in a card's memory, and not in the machine's.
+    /// Whether those and the weights are in a card's memory, and not in the machine's.
     pub is_on_card: bool,
     /// How many stages share the process. They load one after another.
     pub stages: usize,
@@ -46,7 +46,7 @@ impl Setup {
         Self { class: Class::Exact, is_guarded: false, is_on_card: false, stages: 1 };
 }
 
-/// What one copy of a converted stage takes of a card.
+/// What a converted stage takes of a card.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CardNeed {
     /// Its weights, and the room between its kernels.
@@ -70,15 +70,19 @@ impl CardNeed {
 
     /// With a cache of so many `pages`.
     pub fn bytes(self, pages: usize, is_guarded: bool) -> usize {
-        let one = self.fixed_bytes.saturating_add(pages.saturating_mul(self.page_bytes));
-        one.saturating_mul(1 + usize::from(is_guarded))
+        let cache_bytes = pages.saturating_mul(caches(is_guarded) * self.page_bytes);
+        self.fixed_bytes.saturating_add(cache_bytes)
     }
 
     /// The most pages with which it fits into so many `bytes`.
     pub fn pages(self, bytes: usize, is_guarded: bool) -> usize {
-        let one = bytes / (1 + usize::from(is_guarded));
-        one.saturating_sub(self.fixed_bytes) / self.page_bytes.max(1)
+        bytes.saturating_sub(self.fixed_bytes) / (caches(is_guarded) * self.page_bytes).max(1)
     }
+}
+
+/// How often a device holds each cached row.
+fn caches(is_guarded: bool) -> usize {
+    1 + usize::from(is_guarded)
 }
 
 /// A row's intermediate values.
@@ -167,7 +171,7 @@ impl Footprint {
 
     /// The most that it takes with no session open, which is while it loads.
     pub fn fixed_mib(&self, setup: Setup) -> usize {
-        // A converted file is unpacked before the device takes its copies, and then both go.
+        // A converted file is unpacked before the device takes its copy, and then both go.
         let unpacking_bytes = match self.is_converted {
             true => {
                 let files = if self.own_copies(setup) == 0 { 2 } else { 1 };
@@ -243,15 +247,16 @@ impl Footprint {
     /// What that takes of the machine's memory.
     fn own_row_bytes(&self, setup: Setup) -> usize {
         let has_floats = setup.class != Class::Exact || !self.is_converted;
-        self.booked_row_bytes(setup) * self.own_copies(setup).max(usize::from(has_floats))
+        let own_caches = self.own_copies(setup) * caches(setup.is_guarded);
+        self.booked_row_bytes(setup) * own_caches.max(usize::from(has_floats))
     }
 
     fn copied_row_bytes(&self, setup: Setup) -> usize {
         COPIES_OF_A_ROW * self.row_bytes[usize::from(setup.class != Class::Exact)]
     }
 
-    /// How often the machine's memory holds the weights and the caches in integers.
+    /// How often the machine's memory holds the weights in integers.
     fn own_copies(&self, setup: Setup) -> usize {
-        usize::from(self.is_converted && !setup.is_on_card) * (1 + usize::from(setup.is_guarded))
+        usize::from(self.is_converted && !setup.is_on_card)
     }
 }

@@ -21,7 +21,7 @@ const SPARED_BYTES_MAX: usize = 512 << 20;
 /// A device that has passed the self-test.
 pub struct Tested {
     device: Arc<dyn Device>,
-    /// Whether it computes each step twice.
+    /// Whether it computes each row twice.
     pub is_guarded: bool,
     /// The device behind the guard.
     bare: Arc<dyn Device>,

@@ -3,7 +3,7 @@
 //!     check_cuda bits SEEDS                      every set of kernels that the card can run
 //!     check_cuda small-bits SEEDS                the same without real shapes, for a sanitizer
 //!     check_cuda speed MODEL[:LAYERS] w8|w4 [LOADS]
-//!     check_cuda guarded-speed ..                the same as a volunteer runs, with each step done twice
+//!     check_cuda guarded-speed ..                the same as a volunteer runs, with each row done twice
 //!     check_cuda ampere-speed ..                 the same with the kernels of home cards
 
 use std::{error::Error, sync::Arc};

@@ -7,6 +7,7 @@
 
 #include "arithmetic.cuh"
 #include "product.cuh"
+#include "checksums.cuh"
 #include "rows.cuh"
 #include "experts.cuh"
 #include "attention.cuh"

@@ -30,6 +30,26 @@ pub struct ProductArguments {
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
+pub struct BalanceArguments {
+    pub checks: Address,
+    pub panels: Address,
+    pub sums: Address,
+    pub balances: Address,
+    pub columns: u32,
+    pub results: u32,
+    pub stride: u32,
+    pub unused: u32,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct RunsArguments {
+    pub runs: Address,
+    pub damaged: Address,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub struct CodingArguments {
     pub floats: Address,
     pub bytes: Address,

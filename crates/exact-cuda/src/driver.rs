@@ -8,6 +8,9 @@ use hearthmesh_exact::DeviceError;
 /// Of the card's memory. Zero is null.
 pub type Address = u64;
 
+/// In a block of most kernels.
+pub const THREADS: usize = 256;
+
 /// What the choice of kernels and of buffers depends on.
 #[derive(Clone, Debug)]
 pub struct Card {
@@ -67,7 +70,7 @@ pub trait Driver: Send + Sync {
 /// A driver, shared by all that is loaded on it.
 #[derive(Clone)]
 pub struct Gpu {
-    driver: Arc<dyn Driver>,
+    pub driver: Arc<dyn Driver>,
     card: Arc<Card>,
 }
 
@@ -107,10 +110,6 @@ impl Gpu {
         let buffer = self.zeros::<T>(values.len())?;
         buffer.write(values)?;
         Ok(buffer)
-    }
-
-    pub fn copy_if_any(&self, values: Option<&Vec<f32>>) -> Result<Option<Buffer>, DeviceError> {
-        values.map(|values| self.copy_of(values)).transpose()
     }
 
     /// # Safety

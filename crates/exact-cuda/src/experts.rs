@@ -6,9 +6,10 @@ use hearthmesh_exact::{DeviceError, FeedForward, Router, Routes, Shape, Stage, V
 use crate::{
     Address, Launch,
     arguments::{Results, VisitArguments},
-    driver::{Buffer, Gpu},
+    checks::Checks,
+    driver::{Buffer, Gpu, THREADS},
     matrix::CudaProjection,
-    workspace::{Source, THREADS, Workspace},
+    workspace::{Source, Workspace},
 };
 
 pub struct CudaFeedForward {
@@ -29,9 +30,9 @@ pub struct Routing {
 }
 
 impl CudaFeedForward {
-    pub fn load(gpu: &Gpu, block: &FeedForward) -> Result<Self, DeviceError> {
-        let gate_up = CudaProjection::load(gpu, &block.gate_up)?;
-        Ok(Self { gate_up, down: CudaProjection::load(gpu, &block.down)? })
+    pub fn load(checks: &mut Checks, block: &FeedForward) -> Result<Self, DeviceError> {
+        let gate_up = CudaProjection::load(checks, &block.gate_up)?;
+        Ok(Self { gate_up, down: CudaProjection::load(checks, &block.down)? })
     }
 
     /// Its results for so many `rows` of `source`.
@@ -48,9 +49,9 @@ impl CudaFeedForward {
 }
 
 impl CudaRouter {
-    pub fn load(gpu: &Gpu, router: &Router) -> Result<Self, DeviceError> {
+    pub fn load(checks: &mut Checks, router: &Router) -> Result<Self, DeviceError> {
         Ok(Self {
-            projection: CudaProjection::load(gpu, &router.projection)?,
+            projection: CudaProjection::load(checks, &router.projection)?,
             chosen: router.chosen,
         })
     }

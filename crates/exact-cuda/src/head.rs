@@ -3,6 +3,7 @@
 use hearthmesh_exact::{DeviceError, Head, HeadKernel, Rows};
 
 use crate::{
+    checks::Checks,
     driver::{Buffer, Gpu},
     matrix::CudaProjection,
     workspace::Workspace,
@@ -20,10 +21,11 @@ pub struct CudaHead {
 
 impl CudaHead {
     pub fn load(gpu: &Gpu, head: &Head) -> Result<Self, DeviceError> {
-        let projection = CudaProjection::load(gpu, &head.projection)?;
+        let mut checks = Checks::new(gpu, SLICE_ROWS)?;
+        let projection = CudaProjection::load(&mut checks, &head.projection)?;
         Ok(Self {
             epsilon: head.epsilon,
-            workspace: Workspace::new(gpu, SLICE_ROWS, projection.columns, &[&projection])?,
+            workspace: Workspace::new(checks, projection.columns, &[&projection])?,
             logits: gpu.zeros::<f32>(SLICE_ROWS * projection.results)?,
             projection,
         })
@@ -44,6 +46,7 @@ impl HeadKernel for CudaHead {
                 &self.logits,
                 slice,
             )?;
+            self.workspace.checks.settle(count)?;
         }
         Ok(logits)
     }

@@ -8,6 +8,7 @@
 //! `scripts/check-gpu` checks one fully. See journal/exact-on-cuda.md.
 
 mod arguments;
+mod checks;
 mod driver;
 mod experts;
 mod head;
@@ -65,6 +66,11 @@ impl Cuda {
         Self(Gpu::new(driver))
     }
 
+    /// What it runs the kernels on.
+    pub fn driver(&self) -> Arc<dyn Driver> {
+        self.0.driver.clone()
+    }
+
     /// Runs every kernel, in each way that it is launched, and compares with the definition.
     pub fn self_test(&self) -> Result<(), Mismatch> {
         self_test::check(&Self(self.0.resized(1024)), &Self(self.0.resized(1)))
@@ -74,6 +80,10 @@ impl Cuda {
 impl Device for Cuda {
     fn name(&self) -> String {
         format!("cuda ({})", self.0.card().name)
+    }
+
+    fn checks_products(&self) -> bool {
+        true
     }
 
     fn card_memory(&self) -> Option<CardMemory> {

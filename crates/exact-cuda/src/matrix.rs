@@ -7,7 +7,7 @@
 use hearthmesh_exact::{DeviceError, GROUP, Matrix, Precision, Projection, Values};
 use rayon::prelude::*;
 
-use crate::driver::{Buffer, Gpu};
+use crate::{checks::Checks, driver::Buffer};
 
 pub const STRIP: usize = 32;
 pub const STEP: usize = 128;
@@ -20,6 +20,8 @@ pub struct CudaProjection {
     pub weights: Buffer,
     /// Only W4 has them.
     pub groups: Option<Buffer>,
+    /// As [`Matrix::checks`].
+    pub checks: Buffer,
     pub scales: Buffer,
     pub biases: Option<Buffer>,
     pub columns: usize,
@@ -29,8 +31,8 @@ pub struct CudaProjection {
 }
 
 impl CudaProjection {
-    pub fn load(gpu: &Gpu, projection: &Projection) -> Result<Self, DeviceError> {
-        let matrix = &projection.matrix;
+    pub fn load(checks: &mut Checks, projection: &Projection) -> Result<Self, DeviceError> {
+        let (gpu, matrix) = (&checks.gpu, &projection.matrix);
         let (weights, groups) = match &matrix.values {
             Values::W8(values) => {
                 let (groups, _) = bytemuck::cast_slice::<i8, u8>(values).as_chunks::<GROUP>();
@@ -55,16 +57,13 @@ impl CudaProjection {
                 (gpu.copy_of(&weights)?, Some(gpu.copy_of(&groups)?))
             }
         };
-        let padded = |values: &Vec<f32>| {
-            let buffer = gpu.zeros::<f32>(values.len().next_multiple_of(STRIP))?;
-            buffer.write(values).map(|()| buffer)
-        };
         Ok(Self {
-            multipliers: gpu.copy_of(&projection.multipliers)?,
+            checks: gpu.copy_of(&matrix.checks())?,
+            multipliers: checks.store(&projection.multipliers, 1)?,
             weights,
             groups,
-            scales: padded(&matrix.scales)?,
-            biases: projection.biases.as_ref().map(padded).transpose()?,
+            scales: checks.store(&matrix.scales, STRIP)?,
+            biases: projection.biases.as_ref().map(|it| checks.store(it, STRIP)).transpose()?,
             columns: matrix.columns,
             results: matrix.rows(),
             lines_per_row: match projection.precision {

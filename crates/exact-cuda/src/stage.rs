@@ -1,4 +1,4 @@
-//! A stage on the card: ten launches for each layer, with nothing read back until its output.
+//! A stage on the card: fourteen launches for each layer, with nothing read back until its output.
 //! [Mixtures of experts](crate::experts) take more.
 
 use hearthmesh_exact::{Chunk, DeviceError, Layer, PAGE_ROWS, Rows, Shape, Stage, StageKernel};
@@ -6,12 +6,13 @@ use hearthmesh_exact::{Chunk, DeviceError, Layer, PAGE_ROWS, Rows, Shape, Stage,
 use crate::{
     Address, Launch,
     arguments::{AttendArguments, Heads, PlaceArguments, Results},
-    driver::{Buffer, Gpu},
+    checks::Checks,
+    driver::{Buffer, Gpu, THREADS},
     experts::{CudaFeedForward, CudaRouter, Routing},
     matrix::CudaProjection,
     plan::{self, Limits, POSITIONS_MAX, Slice},
     turns::Turns,
-    workspace::{Source, THREADS, Workspace},
+    workspace::{Source, Workspace},
 };
 
 const WARP: usize = 32;
@@ -61,6 +62,8 @@ impl CudaStage {
     pub fn load(gpu: &Gpu, stage: &Stage, pages: usize) -> Result<Self, DeviceError> {
         let shape = &stage.shape;
         let cached_rows = pages.saturating_mul(PAGE_ROWS);
+        let slice_rows = gpu.card().slice_rows.min(cached_rows).max(1);
+        let mut checks = Checks::new(gpu, slice_rows)?;
         let (mut layers, mut turns) = (Vec::new(), Vec::<Turns>::new());
         for layer in &stage.layers {
             let index = turns.iter().take_while(|it| it.rotary != layer.rotary).count();
@@ -70,9 +73,8 @@ impl CudaStage {
             // For each head of keys, a row has a key, a value and their two scales.
             let row_bytes = shape.kv_heads * (2 * padded_head_size(shape) + 8);
             let cache = gpu.zeros::<u8>(cached_rows.saturating_mul(row_bytes))?;
-            layers.push(CudaLayer::load(gpu, layer, index, cache)?);
+            layers.push(CudaLayer::load(&mut checks, layer, index, cache)?);
         }
-        let slice_rows = gpu.card().slice_rows.min(cached_rows).max(1);
         let projections = Vec::from_iter(layers.iter().flat_map(|layer| {
             let blocks = layer.feed_forwards.iter().flat_map(|it| [&it.gate_up, &it.down]);
             let router = layer.router.iter().map(|it| &it.projection);
@@ -81,7 +83,7 @@ impl CudaStage {
         Ok(Self {
             shape: shape.clone(),
             limits: Limits { slice_rows, pages, run: shape.heads / shape.kv_heads },
-            workspace: Workspace::new(gpu, slice_rows, shape.width, &projections)?,
+            workspace: Workspace::new(checks, shape.width, &projections)?,
             layers,
             turns,
             queries: gpu.zeros::<i8>(slice_rows * shape.heads * padded_head_size(shape))?,
@@ -93,7 +95,8 @@ impl CudaStage {
     }
 
     fn upload(&mut self, slice: &Slice) -> Result<Tables, DeviceError> {
-        self.turns.iter_mut().try_for_each(|turns| turns.cover(slice.positions()))?;
+        let checks = &mut self.workspace.checks;
+        self.turns.iter_mut().try_for_each(|turns| turns.cover(checks, slice.positions()))?;
         let parts: [&[u32]; 3] = [
             bytemuck::cast_slice(&slice.places),
             bytemuck::cast_slice(&slice.bundles),
@@ -226,22 +229,28 @@ impl StageKernel for CudaStage {
 }
 
 impl CudaLayer {
-    fn load(gpu: &Gpu, layer: &Layer, turns: usize, cache: Buffer) -> Result<Self, DeviceError> {
-        let blocks = layer.feed_forwards.iter().map(|it| CudaFeedForward::load(gpu, it));
+    fn load(
+        checks: &mut Checks,
+        layer: &Layer,
+        turns: usize,
+        cache: Buffer,
+    ) -> Result<Self, DeviceError> {
+        let blocks = layer.feed_forwards.iter().map(|it| CudaFeedForward::load(checks, it));
+        let feed_forwards = blocks.collect::<Result<_, _>>()?;
         let head_norms = layer.head_norms.as_ref();
         Ok(Self {
-            query_key_value: CudaProjection::load(gpu, &layer.query_key_value)?,
-            query_gains: gpu.copy_if_any(head_norms.map(|norms| &norms.query))?,
-            key_gains: gpu.copy_if_any(head_norms.map(|norms| &norms.key))?,
+            query_key_value: CudaProjection::load(checks, &layer.query_key_value)?,
+            query_gains: checks.store_if_any(head_norms.map(|norms| &norms.query))?,
+            key_gains: checks.store_if_any(head_norms.map(|norms| &norms.key))?,
             turns,
             window: layer.window.unwrap_or(POSITIONS_MAX).min(POSITIONS_MAX),
-            sinks: gpu.copy_if_any(layer.sinks.as_ref())?,
+            sinks: checks.store_if_any(layer.sinks.as_ref())?,
             cache,
-            attention_output: CudaProjection::load(gpu, &layer.attention_output)?,
-            attention_norm: gpu.copy_if_any(layer.attention_norm.as_ref())?,
-            router: layer.router.as_ref().map(|it| CudaRouter::load(gpu, it)).transpose()?,
-            feed_forwards: blocks.collect::<Result<_, _>>()?,
-            down_norm: gpu.copy_if_any(layer.down_norm.as_ref())?,
+            attention_output: CudaProjection::load(checks, &layer.attention_output)?,
+            attention_norm: checks.store_if_any(layer.attention_norm.as_ref())?,
+            router: layer.router.as_ref().map(|it| CudaRouter::load(checks, it)).transpose()?,
+            feed_forwards,
+            down_norm: checks.store_if_any(layer.down_norm.as_ref())?,
         })
     }
 }

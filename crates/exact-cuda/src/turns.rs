@@ -5,6 +5,7 @@ use rayon::prelude::*;
 
 use crate::{
     Address,
+    checks::Checks,
     driver::{Buffer, Gpu},
 };
 
@@ -30,7 +31,7 @@ impl Turns {
     }
 
     /// Fills the table for at least so many `positions`.
-    pub fn cover(&mut self, positions: usize) -> Result<(), DeviceError> {
+    pub fn cover(&mut self, checks: &mut Checks, positions: usize) -> Result<(), DeviceError> {
         if positions <= self.positions {
             return Ok(());
         }
@@ -41,7 +42,7 @@ impl Turns {
                 (row[pair], row[pairs + pair]) = (cosine, sine);
             }
         });
-        self.table.write_at(self.positions * 2 * pairs, &added)?;
+        checks.store_at(&self.table, self.positions * 2 * pairs, &added)?;
         self.positions = end;
         Ok(())
     }

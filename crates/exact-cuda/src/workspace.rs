@@ -1,7 +1,7 @@
 //! The memory between kernels, and the launches that stages and the head share.
 //!
-//! Invariant: a workspace is given only the projections that it was made for, and at most the `capacity`
-//! of rows. So every launch here stays inside its buffers.
+//! Invariant: a workspace is given only the projections that it was made for, and at most the rows
+//! that its checks are for. So every launch here stays inside its buffers.
 
 use std::ops::Range;
 
@@ -10,17 +10,16 @@ use hearthmesh_exact::{Activation, BLOCK, DeviceError, Rows};
 use crate::{
     Address, Launch,
     arguments::{
-        BranchArguments, CodingArguments, LogitsArguments, PrepareArguments, ProductArguments,
-        Results,
+        BalanceArguments, BranchArguments, CodingArguments, LogitsArguments, PrepareArguments,
+        ProductArguments, Results,
     },
-    driver::{Buffer, Gpu},
+    checks::Checks,
+    driver::{Buffer, Gpu, THREADS},
     matrix::{BLOCK_RESULTS, CudaProjection, STEP, STRIP},
 };
 
 /// The lines that one block of the kernel for many lines takes.
 const MANY_LINES: usize = 128;
-/// In a block of most kernels.
-pub const THREADS: usize = 256;
 
 /// What a product's input is made of.
 #[derive(Clone, Copy)]
@@ -35,6 +34,7 @@ pub enum Source {
 
 pub struct Workspace {
     pub gpu: Gpu,
+    pub checks: Checks,
     width: usize,
     /// Those that it holds now.
     rows: usize,
@@ -50,11 +50,11 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn new(
-        gpu: &Gpu,
-        capacity: usize,
+        checks: Checks,
         width: usize,
         projections: &[&CudaProjection],
     ) -> Result<Self, DeviceError> {
+        let (gpu, capacity) = (checks.gpu.clone(), checks.rows);
         let most = |size: &dyn Fn(&CudaProjection) -> usize| {
             projections.iter().map(|projection| size(projection)).max().unwrap_or(0)
         };
@@ -62,7 +62,7 @@ impl Workspace {
         let panel_bytes = most(&|it| lines(it).next_multiple_of(MANY_LINES) * it.steps() * STEP);
         Ok(Self {
             gpu: gpu.clone(),
-
+            checks,
             width,
             rows: 0,
             bytes: gpu.zeros::<i8>(capacity * width)?,
@@ -87,9 +87,10 @@ impl Workspace {
         Ok(self.residual())
     }
 
-    /// Appends the residual stream to `output`.
-    pub fn take(&self, output: &mut Rows) -> Result<(), DeviceError> {
+    /// Ends a pass, and appends the residual stream to `output`.
+    pub fn take(&mut self, output: &mut Rows) -> Result<(), DeviceError> {
         self.code("encode")?;
+        self.checks.settle(self.rows)?;
         let start = output.values.len();
         output.values.resize(start + self.rows * self.width, 0);
         output.scales.resize(output.values.len() / BLOCK, 0);
@@ -151,6 +152,7 @@ impl Workspace {
         assert!(count <= self.rows, "more rows than the workspace holds");
         self.prepare(projection, source, epsilon, count)?;
         self.multiply(projection, count)?;
+        self.balance(projection, count)?;
         Ok(Results {
             sums: self.sums.address(),
             scales: projection.scales.address(),
@@ -262,6 +264,26 @@ impl Workspace {
             stride: projection.stride() as u32,
             unused: 0,
         };
+        // SAFETY: By the invariant.
+        unsafe { self.gpu.launch(launch, arguments) }
+    }
+
+    /// Adds the product that was just made to its lines' balances.
+    fn balance(&self, projection: &CudaProjection, count: usize) -> Result<(), DeviceError> {
+        let arguments = BalanceArguments {
+            checks: projection.checks.address(),
+            panels: self.panels.address(),
+            sums: self.sums.address(),
+            balances: self.checks.balances(),
+            columns: projection.columns as u32,
+            results: projection.results as u32,
+            stride: projection.stride() as u32,
+            unused: 0,
+        };
+        let lines = count * projection.lines_per_row;
+        let parts_max = projection.columns.max(projection.results).div_ceil(4 * THREADS);
+        let parts = (8 * self.gpu.card().multiprocessors / lines).clamp(1, parts_max);
+        let launch = Launch::new("balance_product", [lines, parts, 1], THREADS);
         // SAFETY: By the invariant.
         unsafe { self.gpu.launch(launch, arguments) }
     }

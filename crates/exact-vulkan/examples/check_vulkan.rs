@@ -2,9 +2,11 @@
 //!
 //!     check_vulkan bits SEEDS
 //!     check_vulkan speed MODEL[:LAYERS] w8|w4 [LOADS]
+//!     check_vulkan guarded-speed ..     the same as a volunteer runs, with each row done twice
 
-use std::error::Error;
+use std::{error::Error, sync::Arc};
 
+use hearthmesh_batching::Twice;
 use hearthmesh_exact::{
     Device, Precision, benchmark,
     benchmark::Model,
@@ -31,6 +33,9 @@ fn main() -> Outcome {
             ["135m", "70b"].into_iter().try_for_each(|name| check_model(&vulkan, name))
         }
         Some(("speed", rest)) => benchmark::program(&Vulkan::open_with(options)?, rest),
+        Some(("guarded-speed", rest)) => {
+            benchmark::program(&Twice(Arc::new(Vulkan::open_with(options)?)), rest)
+        }
         _ => Err("give `bits SEEDS` or `speed MODEL[:LAYERS] w8|w4 [LOADS]`".into()),
     }
 }

@@ -13,6 +13,8 @@ layout(push_constant) uniform Arguments {
     WordQuads lines;
     Floats input_scales;
     Floats results;
+    // One for each line.
+    Words balances;
     // Of 32 values, in a line.
     uint groups;
     // The slab's rows, and the whole matrix's.
@@ -22,6 +24,8 @@ layout(push_constant) uniform Arguments {
     uint lines_per_row;
     // Whether results are added to what is there.
     uint adds;
+    // Where the slab starts in the matrix.
+    uint slab_start;
 };
 
 // Thirty-two bytes.
@@ -50,6 +54,11 @@ Group read_weights(uint result, uint group) {
 Group read_line(uint line, uint group) {
     uint index = min(line, line_count - 1) * groups + group;
     return Group(lines.at[2 * index], lines.at[2 * index + 1]);
+}
+
+// What a result's `sum` adds to its line's balance.
+uint weighed(uint result, int sum) {
+    return result < slab_results ? factor_of(slab_start + result) * uint(sum) : 0;
 }
 
 // Stores the result whose first line is `line`, if there is one. `next_sum` is that of the line after it.

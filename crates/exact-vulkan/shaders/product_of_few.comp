@@ -6,6 +6,7 @@
 #define THREADS 128
 #include "scalar.glsl"
 #include "bytes.glsl"
+#include "checksums.glsl"
 #include "product.glsl"
 
 // A team of so many threads computes two results, which share each read of a line.
@@ -42,5 +43,12 @@ void main() {
 
     if (THREAD < RESULTS * LINES) {
         finish(first + THREAD / LINES, THREAD % LINES, totals[THREAD], totals[THREAD + 1]);
+    }
+    if (THREAD < line_count) {
+        uint balance = 0;
+        [[unroll]] for (uint result = 0; result < RESULTS; result++) {
+            balance += weighed(first + result, totals[result * LINES + THREAD]);
+        }
+        atomicAdd(balances.at[THREAD], balance);
     }
 }

@@ -7,6 +7,7 @@
 #define THREADS 128
 #include "scalar.glsl"
 #include "bytes.glsl"
+#include "checksums.glsl"
 #include "product.glsl"
 
 // Threads form a grid of so many across results, and each has four of those.
@@ -17,6 +18,7 @@ const uint TILE_LINES = THREADS / ACROSS * LINES;
 // Each has four runs of 16 bytes.
 shared uvec4 tile_weights[4][TILE_RESULTS];
 shared uvec4 tile_lines[4][TILE_RESULTS];
+shared uint tile_balances[TILE_RESULTS];
 
 void load_tiles(uint first_result, uint first_line, uint first_group) {
     uint index = THREAD / 2, run = THREAD % 2 * 2, group = first_group + THREAD % 2;
@@ -38,6 +40,9 @@ void load_tiles(uint first_result, uint first_line, uint first_group) {
 void main() {
     uint first_line = gl_WorkGroupID.x * TILE_LINES, first_result = gl_WorkGroupID.y * TILE_RESULTS;
     uint own_result = THREAD % ACROSS, own_line = THREAD / ACROSS * LINES;
+    if (THREAD < TILE_LINES) {
+        tile_balances[THREAD] = 0;
+    }
     ivec4 sums[LINES];
     [[unroll]] for (uint line = 0; line < LINES; line++) {
         sums[line] = ivec4(0);
@@ -61,8 +66,16 @@ void main() {
     // LINES is even, so both lines of a row are with one thread.
     [[unroll]] for (uint line = 0; line < LINES; line++) {
         ivec4 own = sums[line], next = sums[line | 1];
+        uint balance = 0;
         [[dont_unroll]] for (uint i = 0; i < 4; i++) {
-            finish(first_result + own_result + i * ACROSS, first_line + own_line + line, own[i], next[i]);
+            uint result = first_result + own_result + i * ACROSS;
+            finish(result, first_line + own_line + line, own[i], next[i]);
+            balance += weighed(result, own[i]);
         }
+        atomicAdd(tile_balances[own_line + line], balance);
+    }
+    barrier();
+    if (THREAD < TILE_LINES && first_line + THREAD < line_count) {
+        atomicAdd(balances.at[first_line + THREAD], tile_balances[THREAD]);
     }
 }

@@ -30,6 +30,14 @@ int64_t sum_of_all(int64_t own) {
     return int64_t(tallies[0]) + (int64_t(tallies[1]) << 24);
 }
 
+uvec2 wrapping_sums_of_all(uvec2 own) {
+    clear_tallies();
+    atomicAdd(tallies[0], own.x);
+    atomicAdd(tallies[1], own.y);
+    barrier();
+    return uvec2(tallies[0], tallies[1]);
+}
+
 // The values of thread `other`.
 vec4 swap(vec4 own, uint other) {
     barrier();

@@ -131,18 +131,23 @@ impl Recorder<'_> {
     /// Copies the first `bytes` of `source` to `offset` in `target`.
     pub fn copy(&self, source: &Buffer, target: &Buffer, offset: usize, bytes: usize) {
         assert!(0 < bytes && bytes <= source.bytes && offset + bytes <= target.bytes);
+        // SAFETY: the sizes were just checked.
+        unsafe { self.copy_unchecked((source.handle, 0), (target.handle, offset), bytes) }
+    }
+
+    /// # Safety
+    /// Both buffers have so many `bytes` from their offsets on.
+    pub unsafe fn copy_unchecked(
+        &self,
+        (source, from): (vk::Buffer, usize),
+        (target, to): (vk::Buffer, usize),
+        bytes: usize,
+    ) {
         self.finish_writes(Stages::TRANSFER, Access::TRANSFER_READ | Access::TRANSFER_WRITE);
         let region =
-            vk::BufferCopy { src_offset: 0, dst_offset: offset as u64, size: bytes as u64 };
-        // SAFETY: the region is within both.
-        unsafe {
-            self.0.gpu.device.cmd_copy_buffer(
-                self.0.buffer,
-                source.handle,
-                target.handle,
-                &[region],
-            )
-        }
+            vk::BufferCopy { src_offset: from as u64, dst_offset: to as u64, size: bytes as u64 };
+        // SAFETY: the caller has promised it.
+        unsafe { self.0.gpu.device.cmd_copy_buffer(self.0.buffer, source, target, &[region]) }
     }
 
     pub fn dispatch(&self, dispatch: Dispatch<'_>) -> Result<(), DeviceError> {
@@ -151,6 +156,8 @@ impl Recorder<'_> {
         if across.max(down) > WORKGROUPS_MAX {
             return Err(DeviceError::Failed(format!("the model is too large for {kernel:?}")));
         }
+        #[cfg(test)]
+        crate::flips::flip_if_due(gpu, self)?;
         let pipeline = gpu.pipeline(kernel)?;
         let mut arguments = [0; ARGUMENT_BYTES];
         let (first, rest) = arguments.split_at_mut(size_of_val(addresses));

@@ -21,11 +21,15 @@ pub struct Exchange {
 impl Exchange {
     /// With room for `bytes` at first. It grows if a batch has more.
     pub fn new(gpu: &Arc<Gpu>, bytes: usize) -> Result<Self, DeviceError> {
+        let on_gpu = Buffer::on_gpu(gpu, bytes)?;
+        // That much is rows, and the rest may be addresses.
+        #[cfg(test)]
+        crate::flips::expose(gpu, &on_gpu, 0, 4096);
         Ok(Self {
             gpu: gpu.clone(),
             commands: Commands::new(gpu)?,
             on_host: HostBuffer::new(gpu, bytes)?,
-            on_gpu: Buffer::on_gpu(gpu, bytes)?,
+            on_gpu,
         })
     }
 

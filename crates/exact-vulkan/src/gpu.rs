@@ -25,6 +25,8 @@ pub struct Gpu {
     /// What its buffers take of its own memory.
     pub taken_bytes: AtomicUsize,
     pipelines: Mutex<HashMap<Kernel, vk::Pipeline>>,
+    #[cfg(test)]
+    pub planter: hearthmesh_exact::flips::Planter,
 }
 
 impl Gpu {
@@ -46,6 +48,8 @@ impl Gpu {
             buffer_bytes: options.buffer_bytes,
             taken_bytes: AtomicUsize::new(0),
             pipelines: Mutex::default(),
+            #[cfg(test)]
+            planter: Default::default(),
         };
         let ranges = [vk::PushConstantRange::default()
             .stage_flags(vk::ShaderStageFlags::COMPUTE)

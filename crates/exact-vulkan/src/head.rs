@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hearthmesh_exact::{DeviceError, Head, HeadKernel, Rows};
 
 use crate::{
+    checks::Checks,
     exchange::Exchange,
     gpu::Gpu,
     loader::Loader,
@@ -21,6 +22,7 @@ pub struct VulkanHead {
     projection: GpuProjection,
     room: InputRoom,
     exchange: Exchange,
+    checks: Checks,
     _buffers: Vec<Buffer>,
 }
 
@@ -28,12 +30,15 @@ impl VulkanHead {
     pub fn load(gpu: &Arc<Gpu>, head: &Head) -> Result<Self, DeviceError> {
         let (mut loader, matrix) = (Loader::new(gpu)?, &head.projection.matrix);
         let width = matrix.columns;
+        let projection = GpuProjection::load(&mut loader, &head.projection)?;
+        let checks = Checks::new(&mut loader, ROWS_MAX)?;
         Ok(Self {
             width,
             epsilon: head.epsilon,
-            projection: GpuProjection::load(&mut loader, &head.projection)?,
-            room: InputRoom::new(&mut loader, ROWS_MAX, width)?,
+            projection,
+            room: InputRoom::new(&mut loader, &checks, ROWS_MAX, width)?,
             exchange: Exchange::new(gpu, ROWS_MAX * width.max(matrix.rows()) * size_of::<f32>())?,
+            checks,
             _buffers: loader.into_buffers(),
         })
     }
@@ -51,9 +56,12 @@ impl HeadKernel for VulkanHead {
                 count * projection.results,
                 |recorder, [rows]| {
                     let source = Source::Normalised { rows, epsilon };
-                    projection.record(recorder, room, count, source, Target::Replace(rows))
+                    self.checks.record(recorder, || {
+                        projection.record(recorder, room, count, source, Target::Replace(rows))
+                    })
                 },
             )?);
+            self.checks.settle()?;
         }
         Ok(logits)
     }

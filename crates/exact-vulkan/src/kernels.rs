@@ -11,6 +11,7 @@ pub enum Kernel {
     Attend,
     AddNormalised,
     Visit,
+    CheckRuns,
 }
 
 macro_rules! spirv {
@@ -33,6 +34,7 @@ impl Kernel {
             (Self::Attend, true) => spirv!("attend.packed"),
             (Self::AddNormalised, _) => spirv!("add_normalised"),
             (Self::Visit, _) => spirv!("visit"),
+            (Self::CheckRuns, _) => spirv!("check_runs"),
         };
         words_of(bytes)
     }

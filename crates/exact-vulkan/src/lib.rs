@@ -8,8 +8,11 @@
 
 mod adapter;
 mod attention;
+mod checks;
 mod commands;
 mod exchange;
+#[cfg(test)]
+mod flips;
 mod gpu;
 mod head;
 mod kernels;
@@ -109,6 +112,10 @@ impl Device for Vulkan {
     fn name(&self) -> String {
         let remark = if self.0.has_packed_dots { "" } else { ", without packed dot products" };
         format!("vulkan ({}{remark})", self.0.adapter.name)
+    }
+
+    fn checks_products(&self) -> bool {
+        true
     }
 
     fn card_memory(&self) -> Option<CardMemory> {

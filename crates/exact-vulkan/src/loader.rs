@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::NoUninit;
-use hearthmesh_exact::DeviceError;
+use hearthmesh_exact::{DeviceError, checksums::Run};
 
 use crate::{
     commands::Commands,
@@ -24,6 +24,7 @@ pub struct Loader {
     buffers: Vec<Buffer>,
     /// Which of them small things go to, and how much of it is taken.
     shared: Option<(usize, usize)>,
+    runs: Vec<Run>,
 }
 
 impl Loader {
@@ -34,12 +35,15 @@ impl Loader {
             staging: HostBuffer::new(gpu, STAGING_BYTES.min(gpu.buffer_bytes))?,
             buffers: Vec::new(),
             shared: None,
+            runs: Vec::new(),
         })
     }
 
     /// Room for so many values, which may hold anything at first.
     pub fn reserve<T>(&mut self, count: usize) -> Result<Address, DeviceError> {
         let (index, offset) = self.place(count * size_of::<T>())?;
+        #[cfg(test)]
+        crate::flips::expose(&self.gpu, &self.buffers[index], offset, count * size_of::<T>());
         Ok(self.buffers[index].address() + offset as u64)
     }
 
@@ -47,6 +51,10 @@ impl Loader {
         let bytes: &[u8] = bytemuck::cast_slice(values);
         let (index, offset) = self.place(bytes.len())?;
         let (target, step) = (&self.buffers[index], self.staging.buffer.bytes);
+        #[cfg(test)]
+        if size_of::<T>() < size_of::<Address>() {
+            crate::flips::expose(&self.gpu, target, offset, bytes.len());
+        }
         for (part, at) in bytes.chunks(step).zip((offset..).step_by(step)) {
             self.staging.contents()[..part.len()].copy_from_slice(part);
             self.commands.run(|recorder| {
@@ -57,9 +65,21 @@ impl Loader {
         Ok(target.address() + offset as u64)
     }
 
+    /// For any floats that kernels only read. They are checked after each pass.
+    pub fn store_floats(&mut self, values: &[f32]) -> Result<Address, DeviceError> {
+        let address = self.store(values)?;
+        self.runs.extend(Run::all_of(address, values));
+        Ok(address)
+    }
+
+    /// Those of all floats so far.
+    pub fn take_runs(&mut self) -> Vec<Run> {
+        std::mem::take(&mut self.runs)
+    }
+
     /// Gives [`ABSENT`] for `None`.
     pub fn store_optional(&mut self, values: Option<&[f32]>) -> Result<Address, DeviceError> {
-        values.map_or(Ok(ABSENT), |values| self.store(values))
+        values.map_or(Ok(ABSENT), |values| self.store_floats(values))
     }
 
     /// The addresses that it gave are good for as long as these live.

@@ -7,6 +7,7 @@ use hearthmesh_exact::{
 };
 
 use crate::{
+    checks::Checks,
     commands::{Dispatch, Recorder, WORKGROUPS_MAX},
     kernels::Kernel,
     loader::Loader,
@@ -30,6 +31,7 @@ pub struct GpuProjection {
     precision: Precision,
     is_w4: bool,
     multipliers: Address,
+    checks: Address,
     slabs: Vec<Slab>,
 }
 
@@ -48,6 +50,7 @@ pub struct InputRoom {
     sizes: Address,
     lines: Address,
     scales: Address,
+    balances: Address,
 }
 
 /// Rows of floats, and what is done to them before they are multiplied.
@@ -70,12 +73,18 @@ pub enum Target {
 }
 
 impl InputRoom {
-    pub fn new(loader: &mut Loader, rows: usize, columns: usize) -> Result<Self, DeviceError> {
+    pub fn new(
+        loader: &mut Loader,
+        checks: &Checks,
+        rows: usize,
+        columns: usize,
+    ) -> Result<Self, DeviceError> {
         Ok(Self {
             mixed: loader.reserve::<f32>(rows * columns)?,
             sizes: loader.reserve::<u32>(rows * columns.div_ceil(PART_VALUES))?,
             lines: loader.reserve::<i8>(2 * rows * columns)?,
             scales: loader.reserve::<f32>(rows)?,
+            balances: checks.balances(),
         })
     }
 }
@@ -94,7 +103,8 @@ impl GpuProjection {
             results,
             precision: *precision,
             is_w4: matches!(matrix.values, Values::W4 { .. }),
-            multipliers: loader.store(multipliers)?,
+            multipliers: loader.store_floats(multipliers)?,
+            checks: loader.store(&matrix.checks())?,
             slabs,
         })
     }
@@ -129,6 +139,7 @@ impl GpuProjection {
                     room.lines,
                     room.scales,
                     own_results,
+                    room.balances,
                 ],
                 numbers: &[
                     (self.columns / GROUP) as u32,
@@ -137,6 +148,7 @@ impl GpuProjection {
                     lines as u32,
                     self.lines_per_row() as u32,
                     u32::from(adds),
+                    slab.results.start as u32,
                 ],
             })?;
         }
@@ -171,7 +183,15 @@ impl GpuProjection {
         recorder.dispatch(Dispatch {
             kernel: Kernel::RoundInput,
             workgroups,
-            addresses: &[to_normalise, room.mixed, room.sizes, room.lines, room.scales],
+            addresses: &[
+                to_normalise,
+                room.mixed,
+                room.sizes,
+                room.lines,
+                room.scales,
+                self.checks,
+                room.balances,
+            ],
             numbers: &[
                 quads,
                 self.lines_per_row() as u32,
@@ -218,7 +238,7 @@ impl Slab {
                 (loader.store(&codes[start / 2..end / 2])?, loader.store(&spacings)?)
             }
         };
-        let scales = loader.store(&matrix.scales[results.clone()])?;
+        let scales = loader.store_floats(&matrix.scales[results.clone()])?;
         let biases =
             loader.store_optional(projection.biases.as_ref().map(|it| &it[results.clone()]))?;
         Ok(Self { results, weights, spacings, scales, biases })

@@ -7,6 +7,7 @@ use hearthmesh_exact::{Chunk, DeviceError, Layer, Rows, Shape, Stage, StageKerne
 
 use crate::{
     attention::{Attention, AttentionBatch},
+    checks::Checks,
     commands::{Dispatch, Recorder},
     exchange::Exchange,
     gpu::Gpu,
@@ -27,6 +28,7 @@ pub struct VulkanStage {
     layers: Layers,
     routing: Routing,
     exchange: Exchange,
+    checks: Checks,
     _buffers: Vec<Buffer>,
 }
 
@@ -65,18 +67,21 @@ impl VulkanStage {
         let results =
             shape.width.max(2 * shape.hidden).max(shape.query_width() + 2 * shape.kv_width());
         let weights = stage.layers.iter().map(|layer| LayerWeights::load(&mut loader, layer));
+        let weights = weights.collect::<Result<_, _>>()?;
+        let attention = Attention::load(&mut loader, stage, pages, ROWS_MAX)?;
+        let checks = Checks::new(&mut loader, ROWS_MAX)?;
         let layers = Layers {
             shape: shape.clone(),
-            weights: weights.collect::<Result<_, _>>()?,
-            attention: Attention::load(&mut loader, stage, pages, ROWS_MAX)?,
-            room: InputRoom::new(&mut loader, ROWS_MAX, columns)?,
+            weights,
+            attention,
+            room: InputRoom::new(&mut loader, &checks, ROWS_MAX, columns)?,
             projected: loader.reserve::<f32>(ROWS_MAX * results)?,
         };
         // A usual batch has at most two rotations, a place for each row, and each page once.
         let row_bytes = (shape.width + 2 * shape.head_size + 2) * size_of::<f32>();
         let exchange = Exchange::new(gpu, ROWS_MAX * row_bytes + pages * size_of::<Address>())?;
         let routing = Routing::new(&mut loader, stage, ROWS_MAX)?;
-        Ok(Self { layers, routing, exchange, _buffers: loader.into_buffers() })
+        Ok(Self { layers, routing, exchange, checks, _buffers: loader.into_buffers() })
     }
 }
 
@@ -97,13 +102,12 @@ impl StageKernel for VulkanStage {
                 [cast_slice(values), cast_slice(own), cast_slice(&all.pages), cast_slice(&turns)];
             let results = self.exchange.run(inputs, values.len(), |recorder, addresses| {
                 let ([stream, places, pages, turns], projected) = (addresses, layers.projected);
-                layers.record(
-                    recorder,
-                    &mut self.routing,
-                    (stream, layers_at_once),
-                    AttentionBatch { rows: own.len(), places, pages, turns, projected },
-                )
+                let batch = AttentionBatch { rows: own.len(), places, pages, turns, projected };
+                self.checks.record(recorder, || {
+                    layers.record(recorder, &mut self.routing, (stream, layers_at_once), batch)
+                })
             })?;
+            self.checks.settle()?;
             output.append(&Rows::encode(width, results));
         }
         Ok(output)

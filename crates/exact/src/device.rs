@@ -20,6 +20,12 @@ pub trait Device: Send + Sync {
         false
     }
 
+    /// Whether it tests its products' results by [checksums](crate::checksums). If not, a weight that flips on its
+    /// way from memory can change all rows of a batch unseen.
+    fn checks_products(&self) -> bool {
+        false
+    }
+
     /// What a GPU has free now. None for the processor.
     fn card_memory(&self) -> Option<CardMemory> {
         None
@@ -44,7 +50,8 @@ pub struct CardMemory {
 /// A stage on a device. It knows nothing of sessions: its caller deals out the pages.
 pub trait StageKernel: Send {
     /// The output for `input`, which holds the rows of each of `chunks` in turn. Writes their keys and
-    /// values to the cache. No chunk writes to a page that another of the batch has.
+    /// values to the cache. No chunk writes to a page that another of the batch has. It fails with
+    /// [`DeviceError::Damaged`] if a flipped bit in the stored weights would change the output.
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError>;
 
     /// The pages that it has, if its device had room for fewer than were asked for.
@@ -58,7 +65,7 @@ pub trait StageKernel: Send {
     }
 
     /// Whether two full pages are known to hold different keys or values. A GPU does not look, since either
-    /// its memory corrects errors or a second copy of it computes every step too.
+    /// its memory corrects errors or the guard computes every step on a second cache too.
     fn pages_differ(&mut self, _pages: [u32; 2]) -> bool {
         false
     }
@@ -103,7 +110,7 @@ impl Stage {
 
 /// The head on a device.
 pub trait HeadKernel: Send {
-    /// All logits for each of `rows`, in turn.
+    /// All logits for each of `rows`, in turn. It checks its weights as [`StageKernel::run`] does.
     fn logits(&mut self, rows: &Rows) -> Result<Vec<f32>, DeviceError>;
 }
 

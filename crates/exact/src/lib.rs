@@ -5,10 +5,12 @@
 //! [`conformance`] holds it to the definition.
 
 pub mod benchmark;
+pub mod checksums;
 pub mod conformance;
 pub mod cpu;
 pub mod definition;
 mod device;
+pub mod flips;
 mod kinds;
 mod matrix;
 mod progress;

@@ -19,10 +19,10 @@ pub struct DeviceArgs {
     /// What computes it: cpu, cuda or vulkan [default: each card that is faster than the processor, or else that]
     #[arg(long, env = "HEARTHMESH_DEVICE", value_name = "DEVICE")]
     device: Option<DeviceKind>,
-    /// Compute each step twice, in twice the memory, so that no flipped bit gets out [default: on a GPU]
+    /// Compute each row twice, with twice the caches, so that no flipped bit gets out [default: on a GPU]
     // With it, a flip in the arithmetic, the weights or a KV cache is never signed. Off on a processor,
-    // which has checksums on its weights and caches, since it halves the speed. Turn it on if the
-    // processor itself is in doubt. See journal/integer-pools.md.
+    // which has checksums on its weights and caches, since there it halves the speed. Turn it on if the
+    // processor itself is in doubt. See journal/one-copy-of-the-weights.md.
     #[arg(long, env = "HEARTHMESH_GUARD", value_name = "on|off")]
     #[arg(num_args = 0..=1, default_missing_value = "on", hide_possible_values = true)]
     #[arg(value_parser = clap::builder::BoolishValueParser::new())]

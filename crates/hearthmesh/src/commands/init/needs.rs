@@ -135,8 +135,7 @@ impl fmt::Display for Needs {
                 size(disk)
             )?;
         }
-        let [volunteer, auditor] =
-            [stage + cache, all_stages + all_caches].map(|it| size(2.0 * it));
+        let [volunteer, auditor] = [stage + 2.0 * cache, all_stages + 2.0 * all_caches].map(size);
         write!(
             f,
             "On cards, with the guard, a volunteer needs {volunteer} and an auditor {auditor}."

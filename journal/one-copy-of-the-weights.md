@@ -1,0 +1,42 @@
+# A guard with one copy of the weights
+
+## The problem
+
+A home card corrects no errors in its memory, and in `exact` one flipped bit is a hit. So the guard loaded everything twice and ran both copies.
+On an H200 that doubled every time (5.75 ms for a stream's token in ten layers of a 70B, against 2.87), and it doubled the memory: two stages of a 70B in W4 took 18 GB of a 24 GB card.
+The goal was one copy, and at most a tenth more on a trip.
+
+## The options
+
+| | covers | costs | |
+| --- | --- | --- | --- |
+| A second pass after the rows have left, and the signature after it | a step's values. The weights and the cache need checksums besides, since both passes would read the same flip. | half of the card's capacity, and signatures that travel apart from their rows | not built |
+| Checksums on products alone | the matrices and the sums | little | Norms, rounding and attention are not linear, and have no checksum. |
+| Reading all weights again for a checksum | what has flipped for good | a second pass's time | not built |
+| **Each row twice in one batch, and checksums on products** | all three | twice the cache, and twice the arithmetic, which a short step has to spare | **built** |
+| The same with one product, and only the rest done twice | all three | a long prompt would cost little more | Both GPUs' pipelines would have to know of twins. Not built. |
+
+A short step only waits for its weights: 16 streams had taken 3.17 ms where one took 2.87. And a prompt crosses home lines in chunks of 8 to 16 rows, which are short steps too.
+
+## The design
+
+- **A row's *twin* is one more row of the batch,** with pages of its own. So it shares no value of the step and none of the cache, and no kernel knows of it.
+- **Twins share the weights, so each product is checked.** The results, each times an odd factor, must add up to the input's product with one stored row. That tests the weights as they were multiplied, whether they flipped in memory or on their way.
+  CUDA takes one more launch for each product, which left its tuned kernels untouched. Vulkan's products write no sums, so they add their share themselves.
+- **Each line has a balance of its own.** With one for all, a flipped weight would hide whenever its column's inputs add up to zero.
+- **Scales, biases, gains and the table of turns** are read again after each pass. They are about a thousandth of the bytes.
+- The checksums are always on, as the processor's are. So a card with `--guard off` now notices damaged weights too.
+- **The processor runs the twins in a second pass.** Its checksums are of memory and not of results, and it expands W4 once for all rows, so a flip there would reach both. It keeps one copy too, but its guard, which is off by default, still halves its speed.
+
+**What both twins share unchecked:** the kernels' code, as before, and a vector of floats that is misread once and is right again when it is checked.
+
+## Planted flips
+
+`hearthmesh_exact::flips` flips one bit between two launches, in each buffer of a stage in W8, one in W4 and a head. Tables of addresses and mixtures of experts are left out.
+
+| under emulation | harmless | pass repeated | pass failed | device gave up | **wrong** | wrong without twins | without products' checksums | without vectors' |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| CUDA | 239 | 50 | 7 | 48 | **0** | 31 | 75 | 98 |
+| Vulkan | 159 | 21 | 8 | 59 | **0** | 21 | 130 | 116 |
+
+A buffer gets further flips until one makes the device give up, so the last columns come of more flips.
