@@ -53,32 +53,50 @@ impl Transcript {
 
     /// The output for `input`, which replaces all rows from `position` on. Blocks.
     pub fn forward(&mut self, position: usize, input: Rows) -> Result<Rows, StepError> {
+        let step = self.take_in(position, &input);
+        let output = self.engine.run(vec![step]).remove(0);
+        self.give_out(output, position)
+    }
+
+    /// The output for each one's input, which follows its rows. They are of one engine, and share its batches. Blocks.
+    pub fn forward_together(mut all: Vec<(&mut Self, Rows)>) -> Vec<Result<Rows, StepError>> {
+        let Some(engine) = all.first().map(|it| it.0.engine.clone()) else { return Vec::new() };
+        assert!(all.iter().all(|it| Arc::ptr_eq(&it.0.engine, &engine)), "several engines");
+        let steps = all.iter_mut().map(|(it, input)| it.take_in(it.rows(), input)).collect();
+        let outputs = engine.run(steps).into_iter().zip(all);
+        outputs
+            .map(|(output, (it, input))| it.give_out(output, it.rows() - input.count()))
+            .collect()
+    }
+
+    /// Puts `input` at `position`. Gives the step that computes it, with any earlier rows that have lost their pages.
+    fn take_in(&mut self, position: usize, input: &Rows) -> Step {
         assert!(position <= self.rows(), "a gap in a transcript");
         self.truncate(position);
         let cached = self.cached_rows();
-        self.input.append(&input);
-        match self.compute(cached, position) {
-            // Its pages went while it waited.
-            Err(StepError::MissingRows) => self.compute(0, position),
-            output => output,
-        }
+        self.input.append(input);
+        self.step_from(cached)
     }
 
-    /// Computes its rows from `position` on, and gives the output from `wanted` on.
-    fn compute(&self, position: usize, wanted: usize) -> Result<Rows, StepError> {
-        let step = Step {
+    /// That step's `output`, for the rows from `wanted` on.
+    fn give_out(&self, output: Result<Rows, StepError>, wanted: usize) -> Result<Rows, StepError> {
+        let output = match output {
+            // Its pages went while it waited.
+            Err(StepError::MissingRows) => self.engine.run(vec![self.step_from(0)]).remove(0),
+            output => output,
+        }?;
+        let extra = output.count() - (self.rows() - wanted);
+        Ok(if extra == 0 { output } else { output.slice(extra..output.count()) })
+    }
+
+    fn step_from(&self, position: usize) -> Step {
+        Step {
             session: self.session,
             position,
             input: self.input.slice(position..self.rows()),
             keeping: Keeping::Spare,
             deadline: self.deadline,
-        };
-        let output = self.engine.run(vec![step]).remove(0)?;
-        Ok(if wanted == position {
-            output
-        } else {
-            output.slice(wanted - position..output.count())
-        })
+        }
     }
 }
 

@@ -2,23 +2,30 @@
 //!
 //! Invariant: a step is computed on exactly the rows that its gateway sent before it, or else refused.
 
+mod batches;
 mod shelf;
 mod timing;
 
 use std::{
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use hearthmesh_dispatch::floor::Costs;
 use hearthmesh_model::{ExactSession, ExactStage, Model, Tensor};
 use hearthmesh_protocol::{
     PublicKey,
-    displaced::{AnswerStep, Roll, RollCall, StepInput},
+    displaced::{AnswerStep, Roll, RollCall, Speed, StepInput},
 };
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-use self::{shelf::Shelf, timing::Timing};
+use self::{
+    batches::{Batches, Step},
+    shelf::Shelf,
+    timing::Timing,
+};
 use crate::hangs::{Arithmetic, Hangs};
 
 /// A later deadline counts as this one.
@@ -32,6 +39,7 @@ pub(super) struct Displaced {
     max_rows: usize,
     shelf: Mutex<Shelf<Arc<Mutex<Answer>>>>,
     timing: Arc<Timing>,
+    batches: Batches,
     hangs: Hangs,
 }
 
@@ -64,6 +72,7 @@ impl Displaced {
             max_rows,
             shelf: Shelf::new(room.max(CONTEXTS_MIN * max_rows)).into(),
             timing: Timing::measure(held.into(), model.width()).into(),
+            batches: Batches::new(),
             hangs,
         }))
     }
@@ -113,15 +122,37 @@ impl Displaced {
             *answer = begun;
         }
         let stages = answer.first_stage..answer.first_stage + answer.caches.len();
-        (step.position <= answer.rows && stages == step.stages).then_some(())?;
+        (step.position <= answer.rows && stages == step.stages && !stages.is_empty())
+            .then_some(())?;
         (answer.rows, answer.sequence) = (rows, step.sequence);
-        let output = answer.caches.iter_mut().fold(input, |x, cache| {
+        for cache in &mut answer.caches {
             cache.truncate(step.position);
             cache.set_deadline(Some(deadline));
-            cache.step(&x)
-        });
+        }
+        let output = self.pass_stages(answer, input, (step.position..rows, deadline));
         let count = output.rows();
         if step.wants_all_rows { Some(output) } else { Tensor::join(&[output], count - 1..count) }
+    }
+
+    /// The output for an `input` that has these `rows` of `answer`. Blocks.
+    fn pass_stages(
+        &self,
+        answer: &mut Answer,
+        input: Tensor,
+        (rows, deadline): (Range<usize>, Instant),
+    ) -> Tensor {
+        // Floats share no batch, so each answer takes a thread.
+        if !self.model.is_converted() {
+            return answer.caches.iter_mut().fold(input, |x, cache| cache.step(&x));
+        }
+        let Speed { row, lone_row, attention } = self.timing.speed();
+        let (stages, costs) =
+            (answer.caches.len() as f64, Costs { row, attention, ..Costs::default() });
+        let (caches, first_stage) = (std::mem::take(&mut answer.caches), answer.first_stage);
+        let work = (stages * costs.in_a_batch(rows), stages * lone_row);
+        let ended = self.batches.run(Step { caches, first_stage, rows: input }, deadline, work);
+        answer.caches = ended.caches;
+        ended.rows
     }
 
     fn input(&self, input: &StepInput) -> Option<Tensor> {
@@ -192,6 +223,36 @@ mod tests {
             {
                 assert_eq!(compute((answer, 5), None, position, &[token]).await, None);
             }
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn answers_that_share_batches_each_get_the_bits_that_they_would_alone() {
+        let model = Form::open(None, "tiny".as_ref(), 2).unwrap().0;
+        let held = [0, 1].map(|at| model.exact(at).unwrap());
+        let displaced = Displaced::new(&model, &held, 400, Default::default()).unwrap();
+        let gateway = Identity::generate().public_key();
+        let write = async |answer: u64| {
+            let (tokens, mut outputs) = (Vec::from_iter(5..25 + answer as u32 % 40), Vec::new());
+            let prompt = 1 + answer as usize % 40;
+            for rows in std::iter::once(0..prompt).chain((prompt..tokens.len()).map(|it| it..it + 1)) {
+                let step = AnswerStep {
+                    answer,
+                    sequence: rows.end as _,
+                    user: answer,
+                    fork_of: None,
+                    position: rows.start,
+                    stages: 0..2,
+                    due_in: Duration::from_millis((7 * answer + rows.end as u64) % 11),
+                    input: StepInput::Tokens(tokens[rows].into()),
+                    wants_all_rows: true,
+                };
+                outputs.push(displaced.clone().compute(gateway, step).await.unwrap());
+            }
+            outputs
+        };
+        for (answer, together) in (40..).zip(futures::future::join_all((0..40).map(write)).await) {
+            assert_eq!(write(answer).await, together);
         }
     }
 

@@ -68,6 +68,8 @@ pub struct Costs {
     pub head: f64,
     /// How many the model has.
     pub stages: usize,
+    /// The share of them that even the auditor with most lacks. Others work on those meanwhile, a chunk apart.
+    pub overlap: f64,
 }
 
 impl Costs {
@@ -93,9 +95,19 @@ impl Costs {
         self.row * rows.len() as f64 + self.attending(rows)
     }
 
+    /// Each chunk of these `rows` of a prompt, with the time until it has passed all stages.
+    pub fn parts(self, rows: Range<usize>) -> impl Iterator<Item = (Range<usize>, Time)> {
+        let (mut all, mut longest) = (Time::default(), 0.0);
+        self.chunks(rows).map(move |chunk| {
+            let time = self.step(chunk.clone());
+            (all, longest) = (all + time, time.work.max(longest));
+            (chunk, Time { work: all.work - self.overlap * (all.work - longest), ..all })
+        })
+    }
+
     /// Of these `rows` of a prompt, with its first token.
     pub fn prompt(self, rows: Range<usize>) -> Time {
-        self.chunks(rows).map(|it| self.step(it)).fold(self.pick(), Add::add)
+        self.parts(rows).last().map(|it| it.1).unwrap_or_default() + self.pick()
     }
 
     /// Of so many `tokens` more, after so many `rows`.

@@ -10,6 +10,7 @@
 //! - A session waits behind its own user's prompts, and behind nobody else's.
 
 mod costs;
+mod deadlines;
 mod prompts;
 mod steering;
 
@@ -17,6 +18,7 @@ use std::{ops::Range, time::Duration};
 
 pub use self::{
     costs::{Costs, Time},
+    deadlines::{Deadlines, Waiting},
     prompts::Prompts,
     steering::{Multiples, Steering, TICK},
 };
@@ -31,7 +33,8 @@ const LISTING_S: f64 = 0.01;
 /// idles for twice as long.
 const LEAD_MAX_S: f64 = 30.0;
 /// One user's displaced answers come before others' for one part in so many of an auditor's time at most.
-const USERS_PART: f64 = 2.0;
+/// So the others take at most half as long again.
+const USERS_PART: f64 = 3.0;
 
 /// All that floors are made of. It changes only at fixed times.
 #[derive(Clone, Debug, Default)]

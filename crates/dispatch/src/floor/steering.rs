@@ -17,7 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub const TICK: Duration = Duration::from_millis(500);
 /// K stays within these. The feature takes the floor away, for the control of a drill: see journal/one-floor.md.
 const LEAST: f64 = if cfg!(feature = "no-floor") { 0.0 } else { 2.0 };
-const MOST: f64 = 8.0 * LEAST;
+const MOST: f64 = 16.0 * LEAST;
 const LATE_SHARE: f64 = 0.005;
 const HEADROOM: f64 = 1.25;
 /// Needs are kept for so many ticks.
@@ -25,8 +25,8 @@ const WINDOW: usize = 300;
 /// At a tick K grows or shrinks by these factors at most. So one stall costs little, and the floor is back within
 /// five minutes of any overload.
 const RISE: f64 = 1.5;
-const FALL: f64 = 0.99;
-/// An auditor is steadily as slow as the median of so many made-up answers.
+const FALL: f64 = 0.985;
+/// An auditor is steadily as slow as the median of so many made-up answers. That takes K only half way to its cap.
 const STEADY_ANSWERS: usize = 3;
 /// Auditors are too few if, at the highest K, canaries were late in so many of so many last ticks.
 const LASTING: (usize, usize) = (3, 10);
@@ -154,7 +154,10 @@ impl Steering {
         let mut slowness = Vec::from_iter(self.slowness.iter().copied());
         slowness.sort_unstable_by(|a, b| b.total_cmp(a));
         let steady = HEADROOM * slowness.get(STEADY_ANSWERS / 2).unwrap_or(&0.0);
-        Multiples { common: self.steered.common.max(steady).min(MOST), ..self.steered.clone() }
+        Multiples {
+            common: self.steered.common.max(steady.min(MOST / 2.0)),
+            ..self.steered.clone()
+        }
     }
 }
 

@@ -1,10 +1,75 @@
 //! The floor in virtual time. A late share of 4% would break promise 5.
 
-use hearthmesh_dispatch::floor::{Costs, Multiples, Prompts, Steering, Terms};
+mod world;
 
-/// Of a 135M on eight cores.
-const COSTS: Costs =
-    Costs { row: 4e-4, lone_row: 4e-3, attention: 1e-7, trips: 5e-4, head: 0.0, stages: 8 };
+use hearthmesh_dispatch::floor::{Multiples, Prompts, Steering, Terms};
+
+use self::world::{Asked, COSTS, World, traffic};
+
+const GOAL: f64 = 0.005;
+
+#[test]
+fn from_a_cold_start_on_a_slow_auditor_few_canaries_are_late_and_without_steering_most_are() {
+    for (rate, slowness) in [(1.0, 5.0), (3.0, 3.0)] {
+        let late_share = |is_steered| {
+            let asked = traffic(rate, 0.0..1_200.0, 1);
+            World::run(asked, (0.3, 1_300.0), |_| slowness, is_steered).late_share(|_| true)
+        };
+        let (steered, fixed) = (late_share(true), late_share(false));
+        // So few canaries end within five minutes that this misses the goal.
+        assert!(steered <= 0.03 && fixed > 0.5, "{steered} and {fixed} at {rate} a second");
+    }
+}
+
+#[test]
+fn an_auditor_that_keeps_slowing_at_once_makes_few_canaries_late_in_a_pool_that_has_few() {
+    let slowness = |now_s: f64| if now_s % 900.0 > 600.0 { 5.0 } else { 1.0 };
+    let world = World::run(traffic(2.0, 0.0..18_000.0, 2), (0.02, 18_000.0), slowness, true);
+    assert!(world.late_share(|_| true) <= 2.0 * GOAL, "{}", world.late_share(|_| true));
+}
+
+#[test]
+fn the_floor_is_back_within_five_minutes_of_an_overload_and_auditors_are_too_few_only_in_it() {
+    let slowness = |now_s| if (100.0..160.0).contains(&now_s) { 60.0 } else { 1.0 };
+    let world = World::run(traffic(50.0, 0.0..600.0, 3), (0.02, 600.0), slowness, true);
+    let at_cap = Vec::from_iter(world.ticks.iter().filter(|it| it.2).map(|it| it.0));
+    assert!(
+        at_cap[0] > 100.0 && at_cap[0] < 120.0 && at_cap[at_cap.len() - 1] < 170.0,
+        "{at_cap:?}"
+    );
+    assert_eq!(world.highest(150.0..160.0), 32.0);
+    let quiet = World::run(traffic(50.0, 0.0..600.0, 3), (0.02, 600.0), |_| 1.0, true);
+    let usual = quiet.highest(0.0..600.0);
+    assert!(world.ticks.iter().any(|it| (160.0..460.0).contains(&it.0) && it.1 <= usual));
+    assert!(world.highest(460.0..600.0) <= 1.5 * usual);
+}
+
+/// Beside 50 requests a second of others, one user sends so many prompts at once in every 20 s.
+fn flooded(count: usize, is_chosen: bool) -> World {
+    let flood = Asked { at_s: 0.0, user: 0, rows: 300, tokens: 100, is_chosen };
+    let floods = (0..50 * count).map(|it| Asked { at_s: (20 * (it / count)) as f64, ..flood });
+    let asked = floods.chain(traffic(50.0, 0.0..1_000.0, 4)).collect();
+    World::run(asked, (0.02, 1_100.0), |_| 1.0, true)
+}
+
+#[test]
+fn a_user_who_floods_waits_for_its_own_canaries_and_slows_the_others_by_half_at_most() {
+    let (quiet, world) = (flooded(0, false), flooded(1_000, false));
+    let (own, others) = (world.late_share(|it| it.user == 0), world.late_share(|it| it.user > 0));
+    let [before, highest] = [quiet, world].map(|it| it.highest(0.0..1_000.0));
+    assert!(
+        own <= 2.0 * GOAL && others <= 2.0 * GOAL && highest <= 1.5 * before,
+        "{own} {others} {before} {highest}"
+    );
+}
+
+#[test]
+fn one_who_keeps_only_displaced_answers_does_no_more_to_them() {
+    let (quiet, world) = (flooded(0, true), flooded(64, true));
+    let others = world.late_share(|it| it.user > 0);
+    let [before, highest] = [quiet, world].map(|it| it.highest(0.0..1_000.0));
+    assert!(others <= 2.0 * GOAL && highest <= 1.5 * before, "{others} {before} {highest}");
+}
 
 /// After a minute, in each tick of which this `happens`.
 fn after(steering: &mut Steering, happens: impl Fn(&mut Steering, u64)) -> Multiples {
@@ -23,7 +88,7 @@ fn one_users_late_canaries_raise_its_own_floor_and_the_others_by_one_step_at_mos
     let mut steering = Steering::default();
     (1..50).for_each(|user| steering.handle_end(user, 100.0));
     let multiples = after(&mut steering, |it, _| it.handle_late(0, 100.0));
-    assert_eq!([multiples.of(0), multiples.of(1)], [16.0, 3.0]);
+    assert_eq!([multiples.of(0), multiples.of(1)], [32.0, 3.0]);
     assert!(!steering.is_at_cap());
 }
 

@@ -1,7 +1,7 @@
 //! The right to one conversation's caches at its auditors.
 
 use std::{
-    collections::HashSet,
+    collections::{HashSet, VecDeque},
     ops::Range,
     sync::{
         Arc,
@@ -10,10 +10,14 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::displaced::{AnswerStep, StepInput};
 use parking_lot::Mutex;
-use tokio::{sync::SetOnce, time::timeout};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, timeout},
+};
 
 use super::{Reference, Trace};
 
@@ -49,8 +53,17 @@ pub(super) struct Rows<'a> {
     pub(super) position: usize,
     /// Has the rows before `position`, if this is the first step after a shared prefix.
     pub(super) fork_of: Option<&'a Kept>,
-    pub(super) due_in: Duration,
+    pub(super) due: Instant,
     pub(super) wants_all: bool,
+}
+
+/// Those, on their way from one auditor to the next.
+struct Passing<'a> {
+    rows: Rows<'a>,
+    sequence: u64,
+    /// The legs that they have passed, and the output of the last.
+    legs: usize,
+    output: Option<Tensor>,
 }
 
 impl Kept {
@@ -89,36 +102,67 @@ impl Kept {
         self.rows.load(Relaxed)
     }
 
-    /// The last stage's output for `rows`. None if an auditor has failed, and then the caches are lost.
-    pub(super) async fn step(&self, rows: Rows<'_>) -> Option<Tensor> {
-        // If the step is dropped half way, the auditors may have any rows from here on.
-        self.rows.store(if rows.fork_of.is_some() { 0 } else { rows.position }, Relaxed);
-        let output = self.pass_on(&rows).await;
-        match output {
-            Some(_) => self.rows.store(rows.position + rows.tokens.len(), Relaxed),
-            None => _ = self.reference.wanted.lock().numbers.remove(&self.number),
+    /// The last stage's output for each of the `steps`, which follow each other. None if an auditor has failed, and then
+    /// the caches are lost.
+    pub(super) async fn compute<'a>(
+        &self,
+        steps: impl Iterator<Item = Rows<'a>>,
+    ) -> Option<Vec<Tensor>> {
+        let outputs = self.run_pipeline(steps).await;
+        if outputs.is_none() {
+            self.reference.wanted.lock().numbers.remove(&self.number);
         }
-        output
+        outputs
     }
 
-    async fn pass_on(&self, rows: &Rows<'_>) -> Option<Tensor> {
-        let (sequence, mut output) = (self.steps.fetch_add(1, Relaxed) + 1, None);
-        for (seat, stages) in &self.legs {
-            let step = AnswerStep {
-                answer: self.number,
-                sequence,
-                user: self.user,
-                fork_of: rows.fork_of.map(|it| it.number),
-                position: rows.position,
-                stages: stages.clone(),
-                input: output
-                    .map_or_else(|| StepInput::Tokens(rows.tokens.into()), StepInput::Rows),
-                due_in: rows.due_in,
-                wants_all_rows: rows.wants_all || stages.end < self.reference.stages,
-            };
-            output = Some(self.call(*seat, step).await?);
+    /// Each auditor works on the step that the one before it has just passed.
+    async fn run_pipeline<'a>(
+        &self,
+        mut steps: impl Iterator<Item = Rows<'a>>,
+    ) -> Option<Vec<Tensor>> {
+        let (mut passing, mut outputs) = (VecDeque::new(), Vec::new());
+        loop {
+            if let Some(rows) = steps.next() {
+                // If it is dropped half way, the auditors may have any rows from here on.
+                self.rows
+                    .fetch_min(if rows.fork_of.is_some() { 0 } else { rows.position }, Relaxed);
+                let sequence = self.steps.fetch_add(1, Relaxed) + 1;
+                passing.push_back(Passing { rows, sequence, legs: 0, output: None });
+            }
+            if passing.is_empty() {
+                return Some(outputs);
+            }
+            join_all(passing.iter_mut().map(|it| self.pass_leg(it)))
+                .await
+                .into_iter()
+                .collect::<Option<()>>()?;
+            if let Some(Passing { rows, output, .. }) =
+                passing.pop_front_if(|it| it.legs == self.legs.len())
+            {
+                self.rows.store(rows.position + rows.tokens.len(), Relaxed);
+                outputs.extend(output);
+            }
         }
-        output
+    }
+
+    async fn pass_leg(&self, passing: &mut Passing<'_>) -> Option<()> {
+        let Passing { rows, sequence, legs, output } = passing;
+        let (seat, stages) = self.legs.get(*legs)?;
+        let step = AnswerStep {
+            answer: self.number,
+            sequence: *sequence,
+            user: self.user,
+            fork_of: rows.fork_of.map(|it| it.number),
+            position: rows.position,
+            stages: stages.clone(),
+            input: output
+                .take()
+                .map_or_else(|| StepInput::Tokens(rows.tokens.into()), StepInput::Rows),
+            due_in: rows.due - Instant::now(),
+            wants_all_rows: rows.wants_all || stages.end < self.reference.stages,
+        };
+        (*legs, *output) = (*legs + 1, Some(self.call(*seat, step).await?));
+        Some(())
     }
 
     async fn call(&self, seat: usize, step: AnswerStep) -> Option<Tensor> {

@@ -54,8 +54,9 @@ impl Reference {
         let mut seat = Seat::new(self, schedule.clone(), 0, None);
         seat.begin(&PROMPT, 0, false).await?;
         let first_s = floors.now_s();
+        // These are due at once, so they show the auditor's speed and not its queue.
         for _ in 0..TOKENS {
-            seat.go_on(0).await?;
+            seat.step(0, first_s).await?;
         }
         let (last_s, mut tokens) = (floors.now_s(), terms.costs.tokens(PROMPT.len(), TOKENS));
         tokens.work += NOISE_S;

@@ -8,6 +8,8 @@
 
 mod kept;
 mod made_up;
+#[cfg(test)]
+mod pipeline_tests;
 mod seat;
 #[cfg(test)]
 pub(super) mod tests;
@@ -149,7 +151,8 @@ impl Reference {
             costs.trips +=
                 holders().map(|it| it.2 / it.0.iter().count() as f64).reduce(f64::max)?;
         }
-        Some(costs)
+        let most = ready.iter().map(|it| it.0.iter().count()).max()?.min(self.stages);
+        Some(Costs { overlap: 1.0 - most as f64 / self.stages as f64, ..costs })
     }
 
     /// How often an auditor may have lost its caches.
@@ -198,17 +201,14 @@ impl Reference {
     /// Has auditors compute a prefix that `user` declared, behind all answers that somebody waits for.
     pub(super) async fn compute(self: &Arc<Self>, user: u64, prefix: &[u32]) -> Option<Kept> {
         let (kept, costs) = (Kept::new(self, user, None), self.costs()?);
-        for chunk in costs.chunks(0..prefix.len()) {
-            let (position, tokens) = (chunk.start, &prefix[chunk]);
-            kept.step(Rows {
-                tokens,
-                position,
-                fork_of: None,
-                due_in: ROOM_WAIT,
-                wants_all: false,
-            })
-            .await?;
-        }
+        let steps = costs.chunks(0..prefix.len()).map(|chunk| Rows {
+            position: chunk.start,
+            tokens: &prefix[chunk],
+            fork_of: None,
+            due: Instant::now() + ROOM_WAIT,
+            wants_all: false,
+        });
+        kept.compute(steps).await?;
         Some(kept)
     }
 

@@ -1,10 +1,10 @@
 //! One displaced answer's share of the reference: its room, and when each of its steps is due.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use hearthmesh_dispatch::floor::{Schedule, Time, deadline_in};
+use hearthmesh_dispatch::floor::{Schedule, deadline_in};
 use hearthmesh_model::Tensor;
-use tokio::sync::SetOnce;
+use tokio::{sync::SetOnce, time::Instant};
 
 use super::{Kept, Reference, Taken, Trace, kept::Rows};
 
@@ -73,13 +73,17 @@ impl Seat {
     ) -> Option<Vec<Tensor>> {
         self.rows = reused.min(self.prefix.as_ref().unwrap_or(&self.kept).rows());
         self.prefix.take_if(|_| self.rows == 0);
-        let (mut outputs, mut time) = (Vec::new(), Time::default());
-        let costs = self.reference.floors.terms.load().costs;
-        for chunk in costs.chunks(self.rows..prompt.len()) {
-            time = time + costs.step(chunk.clone());
-            let due_s = self.schedule.part_of_prompt_s(time);
-            outputs.push(self.step(&prompt[chunk], due_s, wants_all).await?);
-        }
+        let (costs, prefix) = (self.reference.floors.terms.load().costs, self.prefix.take());
+        let mut fork_of = prefix.as_deref();
+        let steps = costs.parts(self.rows..prompt.len()).map(|(chunk, time)| Rows {
+            position: chunk.start,
+            fork_of: fork_of.take(),
+            due: self.deadline(chunk.clone(), self.schedule.part_of_prompt_s(time)),
+            tokens: &prompt[chunk],
+            wants_all,
+        });
+        let outputs = self.kept.compute(steps).await?;
+        self.rows = prompt.len();
         let used = if wants_all { 0 } else { outputs.len().saturating_sub(1) };
         outputs[used..].iter().for_each(|it| self.trace.output.add(it));
         self.trace.tokens = prompt.into();
@@ -90,26 +94,28 @@ impl Seat {
     pub async fn go_on(&mut self, token: u32) -> Option<Tensor> {
         self.tokens += 1;
         let due_s = self.schedule.token_s(&self.reference.floors.terms.load(), self.tokens);
-        let output = self.step(&[token], due_s, false).await?;
+        let output = self.step(token, due_s).await?;
         self.trace.tokens.push(token);
         self.trace.output.add(&output);
         Some(output)
     }
 
-    async fn step(&mut self, tokens: &[u32], due_s: f64, wants_all: bool) -> Option<Tensor> {
-        let (Reference { floors, seats, .. }, position) = (&*self.reference, self.rows);
-        self.rows += tokens.len();
-        let work = floors.terms.load().costs.in_a_batch(position..self.rows);
-        let under_way = {
-            let mut seats = seats.lock();
-            seats.entry(self.number).and_modify(|it| it.under_way = work);
-            let own = seats.values().filter(|it| it.user == self.schedule.user());
-            own.map(|it| it.under_way).sum()
-        };
-        let (prefix, due_in) = (self.prefix.take(), deadline_in(due_s - floors.now_s(), under_way));
-        self.kept
-            .step(Rows { tokens, position, fork_of: prefix.as_deref(), due_in, wants_all })
-            .await
+    /// The output for one more `token`, which is due then.
+    pub(super) async fn step(&mut self, token: u32, due_s: f64) -> Option<Tensor> {
+        let (tokens, position) = (&[token], self.rows);
+        self.rows += 1;
+        let due = self.deadline(position..self.rows, due_s);
+        let rows = Rows { tokens, position, fork_of: None, due, wants_all: false };
+        self.kept.compute([rows].into_iter()).await?.pop()
+    }
+
+    /// For these `rows`, which are due then, and now count as under way.
+    fn deadline(&self, rows: Range<usize>, due_s: f64) -> Instant {
+        let (floors, mut seats) = (&self.reference.floors, self.reference.seats.lock());
+        let work = floors.terms.load().costs.in_a_batch(rows);
+        seats.entry(self.number).and_modify(|it| it.under_way = work);
+        let own = seats.values().filter(|it| it.user == self.schedule.user());
+        Instant::now() + deadline_in(due_s - floors.now_s(), own.map(|it| it.under_way).sum())
     }
 }
 

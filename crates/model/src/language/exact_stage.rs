@@ -110,6 +110,24 @@ impl ExactSession {
         y.rewinds = x.rewinds.clone();
         y
     }
+
+    /// Puts the output of a [step](Self::step) in the place of each input. The sessions are of one stage, and in
+    /// integers they share a batch.
+    pub fn step_together<'a>(steps: impl Iterator<Item = (&'a mut Self, &'a mut Tensor)>) {
+        let (mut batch, mut places) = (Vec::new(), Vec::new());
+        for (session, x) in steps {
+            match (session, x.rewinds.0.is_empty()) {
+                (Self(Kept::Integers(transcript)), true) => {
+                    batch.push((transcript, x.to_rows()));
+                    places.push(x);
+                }
+                (session, _) => *x = session.step(x),
+            }
+        }
+        for (x, y) in places.into_iter().zip(Transcript::forward_together(batch)) {
+            *x = Tensor::of_rows(y.expect("the device computes the stage"));
+        }
+    }
 }
 
 /// The output for `input`, going back wherever `rewinds` say.

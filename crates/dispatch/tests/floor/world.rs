@@ -1,0 +1,195 @@
+//! One gateway and one auditor in virtual time. Volunteers take none, so only the floor hides a canary.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    ops::Range,
+};
+
+use hearthmesh_dispatch::floor::{
+    Costs, Deadlines, Prompts, Schedule, Steering, TICK, Terms, Time, Waiting, deadline_in,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+/// Of a 135M on eight cores.
+pub const COSTS: Costs = Costs {
+    row: 4e-4,
+    lone_row: 4e-3,
+    attention: 1e-7,
+    trips: 5e-4,
+    head: 0.0,
+    stages: 8,
+    overlap: 0.0,
+};
+const MADE_UP: Asked = Asked { at_s: 0.0, user: u64::MAX, rows: 8, tokens: 2, is_chosen: true };
+
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub at_s: f64,
+    pub user: u64,
+    pub rows: usize,
+    /// After the first.
+    pub tokens: usize,
+    /// Its user has seen to it that it is displaced.
+    pub is_chosen: bool,
+}
+
+/// Users from 1 on, at this `rate` over these `seconds`.
+pub fn traffic(rate: f64, seconds: Range<f64>, seed: u64) -> Vec<Asked> {
+    let (mut rng, mut at_s) = (StdRng::seed_from_u64(seed), seconds.start);
+    let next = || {
+        at_s -= rng.random::<f64>().ln() / rate;
+        let (user, rows) = (rng.random_range(1..1_000), 2f64.powf(rng.random_range(3.0..9.0)));
+        let (rows, tokens) = (rows as usize, rng.random_range(0..40));
+        (at_s < seconds.end).then_some(Asked { at_s, user, rows, tokens, is_chosen: false })
+    };
+    std::iter::from_fn(next).collect()
+}
+
+struct Answer {
+    asked: Asked,
+    schedule: Schedule,
+    /// The rows that are computed, and what those of its prompt would take an idle auditor.
+    done: usize,
+    time: Time,
+    /// The rows of its next step.
+    step: Range<usize>,
+    first_s: f64,
+    need: f64,
+    is_late: bool,
+}
+
+pub struct World {
+    now_s: f64,
+    terms: Terms,
+    steering: Steering,
+    /// Steps on their way to the auditor, with when they arrive, and those that are there.
+    sent: VecDeque<(f64, Waiting<Answer>)>,
+    deadlines: Deadlines<Answer>,
+    /// The work of each user's steps.
+    under_way: HashMap<u64, f64>,
+    /// Each canary, and whether it was late.
+    pub canaries: Vec<(Asked, bool)>,
+    /// At each tick: the time, the common K, and whether auditors were too few.
+    pub ticks: Vec<(f64, f64, bool)>,
+}
+
+impl World {
+    /// The auditor takes `slowness` times its best, by the time. Unless it `is_steered`, K stays at its least.
+    pub fn run(
+        mut asked: Vec<Asked>,
+        (share, until_s): (f64, f64),
+        slowness: impl Fn(f64) -> f64,
+        is_steered: bool,
+    ) -> Self {
+        asked.extend((0..until_s as usize).map(|it| Asked { at_s: it as f64, ..MADE_UP }));
+        asked.sort_by(|a, b| b.at_s.total_cmp(&a.at_s));
+        let (steering, sent, deadlines, under_way, canaries, ticks) = Default::default();
+        let terms = Terms { costs: COSTS, ..Terms::default() };
+        let mut this =
+            Self { now_s: 0.0, terms, steering, sent, deadlines, under_way, canaries, ticks };
+        let (mut prompts, mut rng) = (Prompts::new(share), StdRng::seed_from_u64(1));
+        let (mut next_tick_s, mut coin) = (0.0, StdRng::seed_from_u64(2));
+        while this.now_s < until_s {
+            while let Some(it) = asked.pop_if(|it| it.at_s <= this.now_s) {
+                let (schedule, _) = prompts.enter(it.at_s, &this.terms, it.user, 0..it.rows);
+                let is_busy = this.under_way.get(&MADE_UP.user).is_some_and(|it| *it > 1e-9);
+                if (it.is_chosen || coin.random_bool(share))
+                    && !(it.user == MADE_UP.user && is_busy)
+                {
+                    this.begin(it, schedule);
+                }
+            }
+            while is_steered && next_tick_s <= this.now_s {
+                this.terms.multiples = this.steering.tick();
+                let common = this.terms.multiples.common();
+                this.ticks.push((next_tick_s, common, this.steering.is_at_cap()));
+                next_tick_s += TICK.as_secs_f64();
+            }
+            this.compute_batch(slowness(this.now_s) * rng.random_range(1.0..1.3));
+        }
+        this
+    }
+
+    /// Of the canaries that `count`, of which there have to be enough.
+    pub fn late_share(&self, counts: impl Fn(&Asked) -> bool) -> f64 {
+        let counted = Vec::from_iter(self.canaries.iter().filter(|it| counts(&it.0)));
+        assert!(counted.len() >= 200, "only {} canaries", counted.len());
+        counted.iter().filter(|it| it.1).count() as f64 / counted.len() as f64
+    }
+
+    /// The highest common K in these `seconds`.
+    pub fn highest(&self, seconds: Range<f64>) -> f64 {
+        let within = self.ticks.iter().filter(|it| seconds.contains(&it.0));
+        within.map(|it| it.1).reduce(f64::max).unwrap()
+    }
+
+    fn begin(&mut self, asked: Asked, schedule: Schedule) {
+        let (done, time, step, first_s, need, is_late) = Default::default();
+        self.send(Answer { asked, schedule, done, time, step, first_s, need, is_late });
+    }
+
+    fn send(&mut self, mut answer: Answer) {
+        let (rows, due_s) = match COSTS.chunks(answer.done..answer.asked.rows).next() {
+            Some(chunk) => {
+                answer.time = answer.time + COSTS.step(chunk.clone());
+                (chunk, answer.schedule.part_of_prompt_s(answer.time))
+            }
+            None if answer.asked.user == MADE_UP.user => (answer.done..answer.done + 1, self.now_s),
+            None => {
+                let earlier = answer.done + 1 - answer.asked.rows;
+                (answer.done..answer.done + 1, answer.schedule.token_s(&self.terms, earlier))
+            }
+        };
+        let (work, under_way) =
+            (COSTS.in_a_batch(rows.clone()), self.under_way.entry(answer.asked.user).or_default());
+        (*under_way, answer.step) = (*under_way + work, rows);
+        let due_s = self.now_s + deadline_in(due_s - self.now_s, *under_way).as_secs_f64();
+        self.sent
+            .push_back((self.now_s + COSTS.trips, Waiting { due_s, work, stage: 0, step: answer }));
+    }
+
+    fn compute_batch(&mut self, slowness: f64) {
+        while let Some((_, step)) = self.sent.pop_front_if(|it| it.0 <= self.now_s) {
+            self.deadlines.push(step);
+        }
+        let batch = self.deadlines.poll_batch(COSTS.lone_row);
+        if batch.is_empty() {
+            self.now_s = self.sent.front().map_or(self.now_s + 0.005, |it| it.0);
+            return;
+        }
+        let work: f64 = batch.iter().map(|it| it.work).sum();
+        self.now_s += slowness * work.max(COSTS.lone_row) / COSTS.stages as f64;
+        for mut it in batch {
+            it.stage += 1;
+            if it.stage < COSTS.stages {
+                self.deadlines.push(it);
+            } else {
+                self.under_way.entry(it.step.asked.user).and_modify(|all| *all -= it.work);
+                self.take_output(it.step);
+            }
+        }
+    }
+
+    fn take_output(&mut self, mut answer: Answer) {
+        let (Asked { user, rows, tokens, .. }, now_s) = (answer.asked, self.now_s);
+        answer.done = answer.step.end;
+        let Some(earlier) = answer.done.checked_sub(rows) else { return self.send(answer) };
+        answer.need = answer.need.max(answer.schedule.need(&self.terms, earlier, now_s));
+        if earlier == 0 {
+            answer.first_s = now_s;
+        }
+        if now_s > answer.schedule.token_s(&self.terms, earlier) && user != MADE_UP.user {
+            answer.is_late = true;
+            self.steering.handle_late(user, answer.need);
+        }
+        if earlier < tokens {
+            self.send(answer);
+        } else if user == MADE_UP.user {
+            let slowness = COSTS.tokens(rows, tokens).multiple_in(now_s - answer.first_s);
+            self.steering.handle_made_up(answer.need, slowness);
+        } else {
+            self.steering.handle_end(user, answer.need);
+            self.canaries.push((answer.asked, answer.is_late));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! A displaced prompt on auditors that hold one stage each.
+
+use futures::FutureExt;
+use hearthmesh_audit::Calibrated;
+use hearthmesh_model::Model;
+use hearthmesh_protocol::displaced::StepInput;
+
+use super::*;
+
+const SPEED: Speed = Speed { row: 1e-3, lone_row: 1e-3, attention: 0.0 };
+
+/// Each takes just the time that it says, changes nothing, and refuses rows that do not follow those that it has.
+struct Chain {
+    model: Model,
+    rows: Mutex<[usize; 2]>,
+}
+
+#[async_trait]
+impl Stages for Chain {
+    fn held(&self) -> Vec<StageSet> {
+        Stage::all(2).map(|it| StageSet::from_iter([it])).collect()
+    }
+
+    fn gateways(&self) -> usize {
+        1
+    }
+
+    async fn step(&self, seat: usize, step: AnswerStep, _: Duration) -> Option<Tensor> {
+        let rows = match step.input {
+            StepInput::Tokens(tokens) => self.model.language()?.input(&tokens),
+            StepInput::Rows(rows) => rows,
+        };
+        (self.rows.lock()[seat] == step.position).then_some(())?;
+        tokio::time::sleep(Duration::from_secs_f64(SPEED.row * rows.rows() as f64)).await;
+        self.rows.lock()[seat] += rows.rows();
+        Some(rows)
+    }
+
+    async fn call_roll(&self, _: usize, _: RollCall, _: Duration) -> Option<Roll> {
+        Some(Roll { lost: Vec::new(), speed: SPEED })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn auditors_work_on_one_prompt_side_by_side_and_its_floor_counts_on_that() {
+    let chain = Arc::new(Chain { model: Model::tiny(2), rows: Mutex::default() });
+    let (language, prompt) = (chain.model.language().unwrap(), Vec::from_iter(0..960));
+    let mut reference = Reference::new(chain.clone(), language, 1_000, 0.02);
+    Arc::get_mut(&mut reference).unwrap().head_s = 0.0;
+    (0..2).for_each(|seat| reference.call_roll(seat).now_or_never().unwrap());
+
+    let (floor, began) = (reference.floors.enter(1, 0..960), Instant::now());
+    let mut seat = Seat::new(&reference, floor.schedule(), 960, None);
+    let outputs = seat.begin(&prompt, 0, true).await.unwrap();
+    assert_eq!(Tensor::join(&outputs, 0..960), Some(language.input(&prompt)));
+    let (took_s, floor_s) =
+        (began.elapsed().as_secs_f64(), reference.costs().unwrap().prompt(0..960).work);
+    // One after the other they would take 1.92 s.
+    assert!([took_s, floor_s].iter().all(|it| (1.0..1.05).contains(it)), "{took_s} and {floor_s}");
+}
