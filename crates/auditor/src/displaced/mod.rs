@@ -235,7 +235,9 @@ mod tests {
         let write = async |answer: u64| {
             let (tokens, mut outputs) = (Vec::from_iter(5..25 + answer as u32 % 40), Vec::new());
             let prompt = 1 + answer as usize % 40;
-            for rows in std::iter::once(0..prompt).chain((prompt..tokens.len()).map(|it| it..it + 1)) {
+            for rows in
+                std::iter::once(0..prompt).chain((prompt..tokens.len()).map(|it| it..it + 1))
+            {
                 let step = AnswerStep {
                     answer,
                     sequence: rows.end as _,

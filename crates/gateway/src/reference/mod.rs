@@ -59,6 +59,10 @@ const ROLL_EVERY: Duration = Duration::from_millis(250);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The trip is the shortest of late. It may grow so many times at each roll call.
 const TRIP_GROWTH: f64 = 1.1;
+/// Answers go to auditors whose trip is within so many times the nearest one's, and so many seconds more. Floors count
+/// a wider circle, since an answer stays where it began while trips vary.
+const USED: (f64, f64) = (1.5, 0.005);
+const COUNTED: (f64, f64) = (2.0, 0.015);
 const HEAD_TIMINGS: usize = 5;
 
 /// The pool's auditors, as the reference needs them.
@@ -273,11 +277,13 @@ impl Reference {
         (self.auditors.gateways() as f64 / auditors.max(1) as f64).max(1.0)
     }
 
-    /// The stages, speed and round trip of each auditor that is ready.
+    /// The stages, speed and round trip of each auditor that is ready, and near enough to count.
     fn ready(&self) -> Vec<(StageSet, Speed, f64)> {
-        let all = self.auditors.held().into_iter().zip(self.known.lock().clone());
-        let ready = all.filter(|(held, _)| !held.is_empty());
-        ready.filter_map(|(held, known)| known.speed.map(|it| (held, it.0, it.1))).collect()
+        let (held, known) = (self.auditors.held(), self.known.lock());
+        let is_near =
+            |seat: usize| held[seat].iter().any(|it| is_near((&held, &known), seat, it, COUNTED));
+        let ready = (0..held.len()).filter(|seat| is_near(*seat));
+        ready.filter_map(|seat| known[seat].speed.map(|it| (held[seat], it.0, it.1))).collect()
     }
 
     /// Auditors for all stages. Each `turn` begins its search at another. One that has stalled is passed over long
@@ -286,11 +292,15 @@ impl Reference {
         let (held, mut legs, mut start) = (self.auditors.held(), Vec::new(), 0);
         let known = self.known.lock();
         while start < self.stages {
+            let stage = Stage::at(start)?;
             let round = (0..held.len()).map(|step| (turn % held.len() + step) % held.len());
             let leg = round
                 .map(|seat| (seat, held[seat].run_from(start)))
                 .filter(|it| !it.1.is_empty())
-                .min_by_key(|(seat, _)| (known[*seat].is_away, known[*seat].overdue))?;
+                .min_by_key(|(seat, _)| {
+                    let is_far = !is_near((&held, &known), *seat, stage, USED);
+                    (known[*seat].is_away, is_far, known[*seat].overdue)
+                })?;
             start = leg.1.end;
             legs.push(leg);
         }
@@ -308,4 +318,16 @@ impl Reference {
         seats.insert(number, Taken { booked: taken.booked.max(self.room / ANSWERS_MAX), ..taken });
         number
     }
+}
+
+/// Whether the auditor at `seat` is within this `circle`, beside each that has answered of late and holds that `stage`.
+fn is_near(
+    (held, known): (&[StageSet], &[Known]),
+    seat: usize,
+    stage: Stage,
+    circle: (f64, f64),
+) -> bool {
+    let others = held.iter().zip(known).filter(|(held, it)| held.contains(stage) && !it.is_away);
+    let mut trips_s = others.filter_map(|(_, it)| Some(it.speed?.1));
+    known[seat].speed.is_some_and(|(_, own_s)| trips_s.all(|it| own_s <= circle.0 * it + circle.1))
 }
