@@ -78,6 +78,11 @@ impl Device for Card<Cpu> {
         format!("{} that flips bits", self.inner.name())
     }
 
+    /// As a card does, so that its guard makes one pass.
+    fn checks_products(&self) -> bool {
+        true
+    }
+
     fn has_lazy_caches(&self) -> bool {
         self.inner.has_lazy_caches()
     }

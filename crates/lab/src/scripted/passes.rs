@@ -50,6 +50,10 @@ impl Device for Timed<Arc<dyn Device>> {
         format!("{} at a card's pace", self.inner.name())
     }
 
+    fn checks_products(&self) -> bool {
+        self.inner.checks_products()
+    }
+
     fn has_lazy_caches(&self) -> bool {
         self.inner.has_lazy_caches()
     }
