@@ -16,6 +16,9 @@ None of the others was built.
   The price is that a user has to keep the request as it was sent. Hints, `stream`, nulls, the order of keys and the spelling of numbers do not count.
 - **One signature covers both digests,** so a refusal cannot say which file was changed. With two, whoever had the proof could guess at a short answer without knowing the prompt.
 - **A stream of `/v1/responses` says each word five times.** A reader who is shown an edited delta beside an intact last event would be misled, so all five have to agree.
+- **The first reader passed over what it did not know (bug 3380).** With the true words moved to `text`, a chat's `content` could be any list of parts, and the check held. So could a message's `content`, beside an added `choices`.
+  A list of forbidden fields would have missed the next one. The reader now remembers each value that it took, and refuses any other text where some API has its answer. A field that a library adds there, such as `parsed`, is refused by name.
+  Still not covered: the response's own `hearthmesh.integrity`, for which the receipt speaks, and the first of two equal keys, which JSON's readers drop.
 - **A proof dies with a stolen key.** A receipt can be looked up again, but no gateway knows the texts any more.
 - A proxy that rewrites requests or responses, as LiteLLM's does, breaks the proof, as it should. An integer of more than 64 bits counts only as far as a double holds it, except in the `arguments` of OpenAI's calls, which are text.
 

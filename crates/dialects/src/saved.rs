@@ -1,8 +1,15 @@
 //! Reads back a response that a client has saved: whole, or as the events of a stream.
 //!
-//! Invariant: where a stream says something several times, all of them have to agree.
+//! Invariants:
+//! - Where a stream says something several times, all of them have to agree.
+//! - Where any of the APIs has its answer, there is no text that the digest leaves out.
 
-use std::collections::BTreeMap;
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, HashSet},
+    fmt::Display,
+    ptr,
+};
 
 use hearthmesh_grammar::literals;
 use serde_json::Value;
@@ -13,6 +20,35 @@ use super::{
     messages::input_of,
     responses::kind_of,
 };
+
+/// Where a client of some API looks for an answer, in a response or in an event.
+const ANSWERS: [&str; 11] = [
+    "/choices",
+    "/content",
+    "/content_block",
+    "/delta",
+    "/message/content",
+    "/output",
+    "/output_text",
+    "/item",
+    "/part",
+    "/response/output",
+    "/response/output_text",
+];
+/// The keys in there that have none of the model's words.
+const FRAMING: [&str; 11] = [
+    "id",
+    "call_id",
+    "type",
+    "role",
+    "status",
+    "finish_reason",
+    "stop_reason",
+    "stop_sequence",
+    "signature",
+    "logprobs",
+    "prompt_logprobs",
+];
 
 /// A response, in any of the APIs.
 #[derive(Debug)]
@@ -35,6 +71,9 @@ pub enum SavedError {
     /// It was edited.
     #[error("the response says one thing in one place, and another in another")]
     Contradictory,
+    /// It was edited, or a library has added to it.
+    #[error("the response has a text at {0:?}, where a pool signs none")]
+    Unsigned(String),
 }
 
 impl Saved {
@@ -46,11 +85,18 @@ impl Saved {
         }
         let about = values.iter().rev().map(|it| &it["hearthmesh"]).find(|it| it.is_object());
         let about = about.ok_or(SavedError::Unlabelled)?.clone();
-        let choices = match text_at(&values[0], "/type") {
-            _ if values[0].get("choices").is_some() => choices(&values),
-            "message" | "message_start" | "ping" => vec![message(&values)],
-            _ => vec![agreed(tellings(&values))?],
+        let reader = Reader::default();
+        let choices = match kind(&values[0]) {
+            _ if values[0].get("choices").is_some() => reader.choices(&values),
+            "message" | "message_start" | "ping" => vec![reader.message(&values)],
+            _ => vec![agreed(reader.tellings(&values))?],
         };
+        let unread = |it: &Value| {
+            ANSWERS.iter().find_map(|at| Some(format!("{at}{}", reader.unread(it.pointer(at)?)?)))
+        };
+        if let Some(place) = values.iter().find_map(unread) {
+            return Err(SavedError::Unsigned(place));
+        }
         let places = ["/model", "/message/model", "/response/model"];
         let names =
             values.iter().flat_map(|it| places.map(|at| it.pointer(at)?.as_str())).flatten();
@@ -87,77 +133,132 @@ fn agreed<T: PartialEq>(tellings: impl IntoIterator<Item = T>) -> Result<T, Save
     tellings.all(|it| it == first).then_some(first).ok_or(SavedError::Contradictory)
 }
 
-/// Those of a chat or a completion, from all of it or from its `chunks`.
-fn choices(chunks: &[Value]) -> Vec<Spoken> {
-    let mut all = BTreeMap::<_, Spoken>::new();
-    for choice in chunks.iter().flat_map(|it| list(&it["choices"])) {
-        let spoken = all.entry(choice["index"].as_f64().map(|it| it as u64)).or_default();
-        spoken.words += text_at(choice, "/text");
-        spoken.is_cut |= choice["finish_reason"] == "length";
-        for message in [&choice["message"], &choice["delta"]] {
-            spoken.words.extend(["/content", "/refusal"].map(|at| text_at(message, at)));
-            spoken.thought += text_at(message, "/reasoning_content");
-            for call in list(&message["tool_calls"]) {
-                let name = text_at(call, "/function/name");
-                spoken.go_on_calling(name, text_at(call, "/function/arguments"));
-            }
-        }
-    }
-    all.into_values().collect()
-}
+/// Takes what a response says, and remembers which of its values those were.
+#[derive(Default)]
+struct Reader(RefCell<HashSet<*const Value>>);
 
-/// From all of a message, or from its `events`.
-fn message(events: &[Value]) -> Spoken {
-    let mut spoken = Spoken::default();
-    for event in events {
-        let blocks = list(&event["content"]).iter().chain(list(&event["message"]["content"]));
-        for block in blocks.chain([event, &event["content_block"], &event["delta"]]) {
-            spoken.words += text_at(block, "/text");
-            spoken.thought += text_at(block, "/thinking");
-            spoken.is_cut |= block["stop_reason"] == "max_tokens";
-            let is_yet_to_come = event["type"] == "content_block_start"
-                && block["input"].as_object().is_some_and(|it| it.is_empty());
-            let arguments = match &block["input"] {
-                input if input.is_null() && block["type"] != "tool_use" || is_yet_to_come => {
-                    text_at(block, "/partial_json").into()
-                }
-                input => input.to_string(),
+impl Reader {
+    /// Those of a chat or a completion, from all of it or from its `chunks`.
+    fn choices(&self, chunks: &[Value]) -> Vec<Spoken> {
+        let mut all = BTreeMap::<_, Spoken>::new();
+        for choice in chunks.iter().flat_map(|it| list(&it["choices"])) {
+            let spoken = all.entry(choice["index"].as_f64().map(|it| it as u64)).or_default();
+            spoken.is_cut |= choice["finish_reason"] == "length";
+            // A choice has only one of the three, so that no words can be moved out of a client's sight.
+            let Some(message) =
+                [&choice["message"], &choice["delta"]].into_iter().find(|it| it.is_object())
+            else {
+                spoken.words += self.text(choice, "/text");
+                continue;
             };
-            spoken.go_on_calling(text_at(block, "/name"), &arguments);
+            spoken.words += self.text(message, "/content");
+            spoken.thought += self.text(message, "/reasoning_content");
+            for call in list(&message["tool_calls"]) {
+                let name = self.text(call, "/function/name");
+                spoken.go_on_calling(name, self.text(call, "/function/arguments"));
+            }
         }
+        all.into_values().collect()
     }
-    spoken.calls.iter_mut().for_each(|(_, text)| *text = fingerprint(&input_of(text)));
-    spoken
-}
 
-/// What a response says, each time that its `events` say it.
-fn tellings(events: &[Value]) -> Vec<Spoken> {
-    let last = events.last().expect("one has the label");
-    let response = last.get("response").unwrap_or(last);
-    let blank = Spoken { is_cut: response["status"] == "incomplete", ..Spoken::default() };
-    let [mut whole, mut items, mut deltas, mut texts, mut parts] = [(); 5].map(|()| blank.clone());
-    list(&response["output"]).iter().for_each(|it| whole.add_item(it));
-    // Some libraries add this.
-    let words =
-        response["output_text"].as_str().map(|it| Spoken { words: it.into(), ..whole.clone() });
-    for event in events {
-        let name = text_at(event, "/type").trim_start_matches("response.");
-        match name.split_once('.').unwrap_or_default() {
-            ("output_item", "added") => {
-                [&mut deltas, &mut texts].into_iter().for_each(|it| it.add_item(&event["item"]));
-            }
-            ("output_item", _) => items.add_item(&event["item"]),
-            ("content_part" | "reasoning_summary_part", _) => parts.add_part(&event["part"]),
-            (channel, "delta") => deltas.add_to(channel, text_at(event, "/delta")),
-            (channel, _) => {
-                texts.add_to(channel, text_at(event, "/text"));
-                texts.add_to(channel, text_at(event, "/arguments"));
+    /// From all of a message, or from its `events`.
+    fn message(&self, events: &[Value]) -> Spoken {
+        let mut spoken = Spoken::default();
+        for event in events {
+            let blocks = list(&event["content"]).iter().chain(list(&event["message"]["content"]));
+            for block in blocks.chain([event, &event["content_block"], &event["delta"]]) {
+                spoken.words += self.text(block, "/text");
+                spoken.thought += self.text(block, "/thinking");
+                spoken.is_cut |= block["stop_reason"] == "max_tokens";
+                let is_yet_to_come = event["type"] == "content_block_start"
+                    && block["input"].as_object().is_some_and(|it| it.is_empty());
+                let arguments = match &block["input"] {
+                    input if input.is_null() && block["type"] != "tool_use" || is_yet_to_come => {
+                        self.text(block, "/partial_json").into()
+                    }
+                    input => self.take(input).to_string(),
+                };
+                spoken.go_on_calling(self.text(block, "/name"), &arguments);
             }
         }
+        spoken.calls.iter_mut().for_each(|(_, text)| *text = fingerprint(&input_of(text)));
+        spoken
     }
-    parts.calls.clone_from(&whole.calls);
-    let streamed = [items, deltas, texts, parts].into_iter().filter(|_| events.len() > 1);
-    streamed.chain(words).chain([whole]).collect()
+
+    /// What a response says, each time that its `events` say it.
+    fn tellings(&self, events: &[Value]) -> Vec<Spoken> {
+        let last = events.last().expect("one has the label");
+        let response = last.get("response").unwrap_or(last);
+        let blank = Spoken { is_cut: response["status"] == "incomplete", ..Spoken::default() };
+        let [mut whole, mut items, mut deltas, mut texts, mut parts] =
+            [(); 5].map(|()| blank.clone());
+        list(&response["output"]).iter().for_each(|it| self.add_item(&mut whole, it));
+        // Some libraries add this.
+        let words = self
+            .take_text(&response["output_text"])
+            .map(|it| Spoken { words: it.into(), ..whole.clone() });
+        for event in events {
+            let name = kind(event).trim_start_matches("response.");
+            match name.split_once('.').unwrap_or_default() {
+                ("output_item", "added") => {
+                    [&mut deltas, &mut texts]
+                        .into_iter()
+                        .for_each(|it| self.add_item(it, &event["item"]));
+                }
+                ("output_item", _) => self.add_item(&mut items, &event["item"]),
+                ("content_part" | "reasoning_summary_part", _) => {
+                    self.add_part(&mut parts, &event["part"])
+                }
+                (channel, "delta") => deltas.add_to(channel, self.text(event, "/delta")),
+                (channel, _) => {
+                    texts.add_to(channel, self.text(event, "/text"));
+                    texts.add_to(channel, self.text(event, "/arguments"));
+                }
+            }
+        }
+        parts.calls.clone_from(&whole.calls);
+        let streamed = [items, deltas, texts, parts].into_iter().filter(|_| events.len() > 1);
+        streamed.chain(words).chain([whole]).collect()
+    }
+
+    fn add_item(&self, spoken: &mut Spoken, item: &Value) {
+        let parts = list(&item["summary"]).iter().chain(list(&item["content"]));
+        parts.for_each(|it| self.add_part(spoken, it));
+        let name = full_name(self.take(&item["namespace"]), self.text(item, "/name"));
+        spoken.go_on_calling(&name, self.text(item, "/arguments"));
+    }
+
+    fn add_part(&self, spoken: &mut Spoken, part: &Value) {
+        spoken.add_to(kind(part), self.text(part, "/text"));
+    }
+
+    fn take<'a>(&self, value: &'a Value) -> &'a Value {
+        self.0.borrow_mut().insert(value);
+        value
+    }
+
+    fn take_text<'a>(&self, value: &'a Value) -> Option<&'a str> {
+        value.as_str().inspect(|_| _ = self.take(value))
+    }
+
+    fn text<'a>(&self, value: &'a Value, pointer: &str) -> &'a str {
+        value.pointer(pointer).and_then(|it| self.take_text(it)).unwrap_or_default()
+    }
+
+    /// The place within `value` of a text that has not been taken.
+    fn unread(&self, value: &Value) -> Option<String> {
+        let within = |key: &dyn Display, it| Some(format!("/{key}{}", self.unread(it)?));
+        match value {
+            _ if self.0.borrow().contains(&ptr::from_ref(value)) => None,
+            Value::String(text) => (!text.is_empty()).then(String::new),
+            Value::Array(items) => items.iter().enumerate().find_map(|(at, it)| within(&at, it)),
+            Value::Object(fields) => fields
+                .iter()
+                .filter(|it| !FRAMING.contains(&&**it.0))
+                .find_map(|(key, it)| within(key, it)),
+            _ => None,
+        }
+    }
 }
 
 impl Spoken {
@@ -168,20 +269,6 @@ impl Spoken {
             None if name.is_empty() && arguments.is_empty() => {}
             None => self.calls.push((name.into(), arguments.into())),
         }
-    }
-
-    fn add_item(&mut self, item: &Value) {
-        list(&item["summary"])
-            .iter()
-            .chain(list(&item["content"]))
-            .for_each(|it| self.add_part(it));
-        let name = full_name(&item["namespace"], text_at(item, "/name"));
-        self.go_on_calling(&name, text_at(item, "/arguments"));
-    }
-
-    fn add_part(&mut self, part: &Value) {
-        self.add_to(text_at(part, "/type"), text_at(part, "/text"));
-        self.words += text_at(part, "/refusal");
     }
 
     fn add_to(&mut self, channel: &str, text: &str) {
@@ -197,6 +284,6 @@ fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 
-fn text_at<'a>(value: &'a Value, pointer: &str) -> &'a str {
-    value.pointer(pointer).and_then(Value::as_str).unwrap_or_default()
+fn kind(value: &Value) -> &str {
+    value["type"].as_str().unwrap_or_default()
 }

@@ -61,6 +61,30 @@ fn a_word_that_is_changed_in_any_one_place_is_noticed() {
 }
 
 #[test]
+fn no_words_can_be_put_where_a_client_would_show_them_and_the_digest_leaves_them_out() {
+    let parts = json!([{ "type": "text", "text": "No" }]);
+    let call = json!({ "name": "go", "arguments": "{}" });
+    let choices = |choice: Value| json!({ "choices": [choice] });
+    let beside = |message: Value| choices(json!({ "index": 0, "text": "Yes", "message": message }));
+    let message = |message: Value| choices(json!({ "index": 0, "message": message }));
+    for (endpoint, forged) in [
+        (Chat, beside(json!({ "content": parts }))),
+        (Chat, beside(json!({ "content": "" }))),
+        (Chat, message(json!({ "content": "Y", "refusal": "es" }))),
+        (Chat, message(json!({ "content": "Yes", "reasoning": "No" }))),
+        (Chat, message(json!({ "content": "Yes", "function_call": call }))),
+        (Messages, json!({ "content": parts, "choices": [{ "index": 0, "text": "Yes" }] })),
+        (Responses, json!({ "output_text": "No", "choices": [{ "index": 0, "text": "Yes" }] })),
+    ] {
+        let body = greeting(endpoint, json!({}));
+        let (mut whole, _) = write(endpoint, &body, "</think>Yes", Finish::Stop);
+        assert!(holds(&whole));
+        whole.as_object_mut().unwrap().extend(forged.as_object().unwrap().clone());
+        assert!(!holds(&whole), "{whole}");
+    }
+}
+
+#[test]
 fn no_damaged_file_is_read_with_a_panic() {
     let mut rng = StdRng::seed_from_u64(1);
     let junk =
