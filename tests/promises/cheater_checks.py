@@ -30,9 +30,12 @@ def caught_at(h: History, name: str) -> float:
 
 @check("H1")
 def nobody_is_flagged_before_a_hop_of_its_own_is_beyond_the_bound(h: History) -> Findings:
-    for name, hops in diaries(h).items():
+    """A machine's stages are one volunteer."""
+    hops = diaries(h)
+    for name in hops:
         if at := h.flagged.get(name):
-            has_cause = any(it["beyond"] and it["began"] < at for it in hops)
+            stages = next((names for names in h.machines if name in names), [name])
+            has_cause = any(it["beyond"] and it["began"] < at for stage in stages for it in hops.get(stage, []))
             # A diary has only sessions that have closed.
             kills = [it["began"] for it in h.hurt([name], 0, math.inf, RESTARTS)]
             if has_cause or not any(h.cheats_from.get(name, math.inf) < it < at for it in kills):

@@ -12,6 +12,7 @@ from errands import KEYS
 from guests import ALTERING
 from mishaps import KEYS as MISHAP_KEYS
 from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, cell_of, in_cell, use_cells
+from wary_errands import KEYS as WARY_KEYS
 from workload import is_hard
 
 TICK, PAGE_ROWS, HEAD_TOKENS_MAX = .05, 64, 10
@@ -37,9 +38,10 @@ def divergence(a, b):
 
 class History:
     """A record, with what follows from it."""
+    machines = ()
 
     def __init__(self, record):
-        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", "roster", "sights", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS, *AGENT_KEYS)} | {"diaries": {}} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", "roster", "sights", *WARY_KEYS, *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS, *AGENT_KEYS)} | {"diaries": {}} | record
         use_cells(2 if "cells" in self.more else 1)
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
@@ -54,6 +56,11 @@ class History:
         self.chain = max(self.chains, key=len)
         self.seen_at = [min(it["ended"] for it in self.reads if it["code"] == 200 and len(self.chains[it["chain"]]) > at) for at in range(len(self.chain))]
         self.flagged, self.stopped = ({it["volunteer"]: self.seen_at[it["index"] - 1] for it in reversed(self.chain) if it["kind"] == kind} for kind in ("flagged", "stopped"))
+        # A machine with two stages is one node: it cheats from when either does, and a flag falls on both.
+        self.guilty_from = dict(self.cheats_from)
+        for names, times in product(self.machines, (self.guilty_from, self.flagged)):
+            if known := [times[name] for name in names if name in times]:
+                times |= dict.fromkeys(names, min(known))
         self.said = defaultdict(list)
         for lookup in sorted(self.lookups, key=lambda it: it["ended"]):
             if "status" in lookup:
@@ -175,7 +182,7 @@ class History:
         return [f"{it['do']} {it.get('how') or ''} {','.join(it['targets'][:3])}".replace("  ", " ") for it in self.faults if it["began"] <= ended and began - 5 <= it["undone"]]
 
     def tell(self, request):
-        wishes = "".join(f" {key}" for key in ("stream", "exact", "check") if request[key])
+        wishes = "".join(f" {key}" for key in ("stream", "exact", "check") if request[key]) + f" by {request.get('by')}" * bool(request.get("by"))
         return (f"request {request['id']} ({request['gateway']}{wishes}, {request['began']:.2f} to {request['ended']:.2f} s, {request['end']}, "
                 f"{request['integrity']}, at last {request['last']}, cheaters {request['cheaters']}, faults {self.around(request['began'], request['ended'])})")
 
@@ -236,7 +243,7 @@ def a_stream_begins_or_is_refused_within_30_s(h):
 
 def must_pass(h, request):
     """Whether it has to pass its check before any of it is handed over."""
-    return request["check"] and "tools" in h.catalogue[request["entry"]]["body"]
+    return request.get("by") or request["check"] and "tools" in h.catalogue[request["entry"]]["body"]
 
 
 def may_fail_its_check(h, it):
@@ -751,7 +758,7 @@ def answers_stay_audited_with_one_node_of_a_role_away(h):
 def nobody_honest_is_flagged(h):
     """Nor is a guest that only fails, stalls or floods."""
     for name in h.joined - {None}:
-        yield h.flagged.get(name, math.inf) < h.cheats_from.get(name, math.inf) and f"{name} was flagged at {h.flagged[name]:.1f} s"
+        yield h.flagged.get(name, math.inf) < h.guilty_from.get(name, math.inf) and f"{name} was flagged at {h.flagged[name]:.1f} s"
 
 
 @check("H3 F9")

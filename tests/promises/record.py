@@ -28,6 +28,9 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks
     customers with errands: streams of taints, signed receipts, tokens that expire or have a budget, and Responses and Messages
     agents   with a language model: checked calls, stored responses, recent lists, schemas with no coercion, pasted marks and guesses at a message
+    wary     with a language model: `hearthmesh:checked` and `token --check`, many receipts at once, proofs of exchanges, and tokenizing
+    far      the nodes are in two regions, 10 ms apart; not with cells
+    pairs    half of the volunteers' machines serve two stages, and fail whole; a machine's stages both cheat, or neither
     guests   stock volunteers that join, leave, crash, are revoked, keep hours, are invited back, or have no right to join
     oddities stock volunteers behind a link that breaks or lies, with a cap on their upload, or with a backend that gives no finite result
     mishaps  weights that are damaged in memory, a second Ctrl-C, daily backups, and requests that cannot be honoured

@@ -14,8 +14,9 @@ from errands import KEYS, Errands
 from guests import Guests
 from mishaps import KEYS as MISHAP_KEYS, Mishaps
 from oddities import Oddities
-from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run, use_cells
+from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run, unproved, use_cells
 from rows import Rows
+from wary_errands import CHECKED_MODEL, KEYS as WARY_KEYS, Wary
 from workload import CASTS, SHARED_PREFIX, ask_quiet_pool, blank, coercing, chat_prompts, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
 
 LOST = (aiohttp.ClientError, OSError)
@@ -37,8 +38,9 @@ class Recorder:
         self.rows, self.flooder, self.floods, self.free_bytes = rows, rig.new_token("flooder"), floods(), 1 << 62
         self.tokens = [[rig.new_token(f"user{user}") for _ in range(2)] for user in range(self.USERS)]
         self.operator = rig.new_token("watcher", "--operator")
-        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits cheaters".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS + AGENT_KEYS} | {"diaries": {}}
+        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits cheaters".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS + AGENT_KEYS + WARY_KEYS} | {"diaries": {}}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
+        self.wary = Wary(self, random.Random(rng.random())) if "wary" in more else None
         # The stand-in has no /v1/models, and says so to any token.
         self.needs_token = "/v1/tainted" if rows else "/v1/models"
         # Every other key of a gateway is replaced as a routine. No dice are thrown, so a seed keeps its faults.
@@ -88,14 +90,18 @@ class Recorder:
             body.pop("logprobs", None), body.pop("top_logprobs", None)
         if unsaid:
             del body["hearthmesh"]["exact"]
+        by = self.wary.rng.choice(["name", "token", None]) if self.wary and check and (exact or unsaid) else None
+        if by:
+            body |= {"hearthmesh": coercing(body)} | ({"model": CHECKED_MODEL} if by == "name" else {})
         if stream:
             body["stream_options"] = {"include_usage": True}
         if self.rows:
             body, stream, check = self.rows.bodies[entry] | {"parameters": {"exact": exact}}, False, False
-        seen = blank() | dict(id=len(self.record["requests"]), entry=entry, user=user, gateway=gateway, stream=stream, exact=exact, check=check, unsaid=unsaid,
+        seen = blank() | dict(id=len(self.record["requests"]), entry=entry, user=user, gateway=gateway, stream=stream, exact=exact, check=check, unsaid=unsaid, by=by,
                               began=self.now(), first=None, pauses=[], status=None, error=None, end="hang", receipt=None)
         self.record["requests"].append(seen)
-        url, headers = self.rig.nodes[gateway]["url"] + path_of(body), {"Authorization": f"Bearer {self.tokens[user][0]}"}
+        token, got = self.wary.tokens[user] if by == "token" else self.tokens[user][0], bytearray()
+        url, headers = self.rig.nodes[gateway]["url"] + path_of(body), {"Authorization": f"Bearer {token}"}
         try:
             async with asyncio.timeout(cancel_s or self.PATIENCE_S), self.http.post(url, json=body, headers=headers) as reply:
                 seen["status"], seen["receipt"], seen["first"] = reply.status, reply.headers.get("Hearthmesh-Receipt"), self.now()
@@ -105,25 +111,29 @@ class Recorder:
                     self.rows.take(seen, await reply.json(), self.rig)
                     seen["end"] = "answer"
                 elif not stream:
-                    take(seen, await reply.json())
+                    got += await reply.read()
+                    take(seen, json.loads(got))
                     seen["end"] = "answer"
                 else:
-                    await self.follow(reply, seen, cancel_after)
+                    await self.follow(reply, seen, cancel_after, got)
         except TimeoutError:
             seen["end"] = "cancelled" if cancel_s else "hang"
         except LOST as error:
             seen["end"], seen["error"] = "lost", repr(error)[:100]
         seen["ended"] = self.now()
+        if self.wary and seen["end"] == "answer":
+            self.wary.exchanges[seen["id"]] = body, got
         if seen["receipt"]:
             self.by_receipt[seen["receipt"]] = seen
             self.spawn(self.look_after(seen))
         return seen
 
-    async def follow(self, reply, seen, cancel_after):
+    async def follow(self, reply, seen, cancel_after, got):
         last, ends = self.now(), []
         seen["first"] = seen["first"] if seen["receipt"] else None
         heard, seen["silence"] = last, [seen["began"], last]
         async for line in reply.content:
+            got += line
             seen["silence"], heard = max(seen["silence"], [heard, self.now()], key=lambda it: it[1] - it[0]), self.now()
             if not line.startswith(b"data:"):
                 continue
@@ -173,10 +183,14 @@ class Recorder:
         path = f"/v1/receipts/{request['receipt']}" + ("/check" if method == "POST" else "")
         began, ended, code, body = await self.call(method, gateway, path, self.tokens[request["user"]][1])
         self.busy[gateway] -= 1
+        self.note_look_up(request, dict(gateway=gateway, began=began, ended=ended, code=code, method=method), body)
+
+    def note_look_up(self, request, call, body):
+        code = call["code"]
         said = {key: body[key] for key in ("status", "current", "route", "route_complete", "check", "flagged") if key in body} if code in (200, 202) else {}
         if code == 503 and isinstance(body, dict):
-            said = dict(warning=body.get("warning"), is_blunt=str(body.get("error")).startswith("Do not trust this answer"))
-        self.record["lookups"].append(dict(request=request["id"], gateway=gateway, began=began, ended=ended, code=code, method=method, **said))
+            said = dict(warning=body.get("warning"), is_blunt=str(body.get("error")).startswith(("Do not trust this answer", "Do not trust the answers")))
+        self.record["lookups"].append(dict(request=request["id"], **call, **said))
         if "tainted" in (said.get("status"), said.get("warning")):
             self.suspect(request)
 
@@ -314,16 +328,17 @@ class Recorder:
         await asyncio.sleep(at_s - self.now())
         leaders = [name for name in VERIFIERS if self.states.get(name, {}).get("phase") == "leading" and name not in self.hurt]
         targets = [(leaders or VERIFIERS)[0] if name == "leader" else name for name in targets]
+        targets = list(dict.fromkeys(it for name in targets for it in self.rig.machine_of(name)))
         note = dict(do=do, began=self.now(), leader=bool(set(leaders) & set(targets)))
         if do in ("rotate", "restore"):
             async with self.operating:
                 return await (self.rotate(targets, for_s, how or "kill") if do == "rotate" else self.restore(targets, for_s))
         if do in ("hang", "full", "clock", "flood", "crowd"):
             note |= dict(targets=targets, how=off_s if do == "clock" else how, applied=self.now())
-            await (self.flood(*targets, how, for_s) if do == "flood" else self.crowd(targets, how, for_s) if do == "crowd" else self.switch(*targets, do, off_s, for_s))
+            await (self.flood(*targets, how, for_s) if do == "flood" else self.crowd(targets, how, for_s) if do == "crowd" else self.switch(targets[0], do, off_s, for_s))
             return self.record["faults"].append(note | dict(undoing=self.now(), undone=self.now()))
         if do in ("cut", "slow"):
-            pairs = [(a, b) for a in targets for b in apart or self.rig.nodes if a != b]
+            pairs = [(a, b) for a in targets for b in apart or self.rig.nodes if b not in self.rig.machine_of(a)]
             await self.set_cuts(do, lambda: self.cuts[do].append(pairs))
             note |= dict(targets=targets, how=how, apart=apart, applied=self.now())
             await asyncio.sleep(for_s)
@@ -354,7 +369,7 @@ class Recorder:
         await asyncio.sleep(for_s)
         for name in targets if do in SWAPS else []:
             await asyncio.to_thread(self.rig.swap_disk, name, do)
-        for name in targets if do == "damaged" else []:
+        for name in self.rig.hosts(targets) if do == "damaged" else []:
             await asyncio.to_thread(self.rig.damage_disk, name, self.rng)
         note["undoing"] = self.now()
         if do == "pause":
@@ -494,6 +509,7 @@ class Recorder:
             loops += Customers(self, random.Random(self.rng.random())).loops() if "customers" in self.more else []
             self.agents = Agents(self, random.Random(self.rng.random())) if "agents" in self.more else None
             loops += self.agents.loops() if self.agents else []
+            loops += self.wary.loops() if self.wary else []
             for loop in loops + (self.errands.loops() if self.errands else []):
                 self.spawn(self.every(*loop))
             injuries = [self.spawn(self.injure(**it | {"at_s": start + it["at_s"]})) for it in faults + copies if it["at_s"] > 0]
@@ -581,7 +597,9 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
     with Rig(calm) as quiet:
         rows = Rows(quiet, seed, count) if model == "stand-in" else None
         catalogue = rows.catalogue if rows else asyncio.run(ask_quiet_pool(quiet, rngs[0], count, scale, "prefixes" in more, "rivals" in more))
-        with Rig(scenario(seed, model, per_stage, cheaters, classes, "drafts" in more)) as rig:
+        with Rig(scenario(seed, model, per_stage, cheaters, classes, more)) as rig:
+            if any(len({name in {it["volunteer"] for it in cheaters} for name in machine}) > 1 for machine in rig.machines):
+                unproved("a machine would cheat at only one of its stages, which the checks do not allow for")
             zero = time.monotonic()
             shutil.copy(rig.cluster["pool"], rig.folder / "first-edition.toml")
             rig.nodes[GATEWAYS[0]]["command"] += ["--canary-share", "0.2"] * ("canaries" in more)
@@ -601,7 +619,7 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
             busy.append(cpu_times())
             made["stalls"] = [[float(at) - zero for at in line.split()] for line in (rig.folder / "stalls.log").read_text().splitlines()]
             panics = [f"{log.stem}: {line}" for log in rig.folder.glob("*.log") for line in log.read_text(errors="replace").splitlines() if "panicked" in line]
-            made |= dict(more=more, seed=seed, model=model, catalogue=catalogue, cheaters=cheaters + made["cheaters"], volunteers=rig.role("volunteer"), panics=panics, unix_zero=time.time() - time.monotonic() + zero,
+            made |= dict(more=more, seed=seed, model=model, catalogue=catalogue, cheaters=cheaters + made["cheaters"], volunteers=rig.role("volunteer"), machines=rig.machines, panics=panics, unix_zero=time.time() - time.monotonic() + zero,
                          idle_share=(busy[1][0] - busy[0][0]) / (busy[1][1] - busy[0][1]))
             made["diaries"] |= {it["volunteer"]: read_diary(rig.folder / f"pool/logs/{it['volunteer']}.diary", made["unix_zero"]) for it in cheaters}
             if logs:

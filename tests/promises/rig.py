@@ -95,6 +95,8 @@ class Pool:
             self.__exit__()
             unproved(f"the pool did not start: {log}")
         self.nodes = {node["name"]: node for node in self.cluster["processes"]}
+        by_process = ([name for name, other in self.nodes.items() if other["pid"] == node["pid"]] for node in self.nodes.values())
+        self.machines = sorted({tuple(names) for names in by_process if len(names) > 1})
         self.url, self.token = self.nodes["gateway:0"]["url"], self.cluster["token"]
         return self
 
@@ -127,6 +129,14 @@ class Pool:
     def role(self, role):
         return [name for name, node in self.nodes.items() if node["role"] == role]
 
+    def machine_of(self, name):
+        """The names that share its process, by stage."""
+        return next((names for names in self.machines if name in names), (name,))
+
+    def hosts(self, names):
+        """One name for each of their processes."""
+        return list(dict.fromkeys(self.machine_of(name)[0] for name in names))
+
     def alive(self, name):
         """A process holds its ports until its last thread is gone."""
         process = Path(f"/proc/{self.nodes[name]['pid']}")
@@ -155,11 +165,12 @@ class Rig(Pool):
     environment: dict[str, str] = {}
 
     def start(self, *names):
-        for name in names:
+        for name in self.hosts(names):
             log = open(self.folder / f"{name.replace(':', '-')}.log", "a")
             machine = {"LD_PRELOAD": str(self.folder / "machine.so"), "MACHINE_SWITCHES": str(self.folder / f"{name}.switches")}
             self.children.append(subprocess.Popen(self.nodes[name]["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=self.groups.get(name), env=os.environ | machine | self.environment))
-            self.nodes[name]["pid"] = self.children[-1].pid
+            for stage in self.machine_of(name):
+                self.nodes[stage]["pid"] = self.children[-1].pid
 
     def kill(self, *names):
         """Waits for every thread: one that is stuck on the disk keeps the node's ports taken."""
@@ -178,8 +189,8 @@ class Rig(Pool):
         self.ports = {name: [f"{host} . {port}" for host, port, pid in found if int(pid) == node["pid"]] for name, node in self.nodes.items()}
         if any(not ports or "0.0.0.0" in " ".join(ports) for ports in self.ports.values()):
             unproved(f"some node has no address of its own to cut: {self.ports}")
-        self.groups = {name: FIRST_GROUP + i for i, name in enumerate(self.nodes)}
-        marks = ", ".join(f"{group} : {group}" for group in self.groups.values())
+        self.groups = {stage: FIRST_GROUP + i for i, name in enumerate(self.hosts(self.nodes)) for stage in self.machine_of(name)}
+        marks = ", ".join(f"{group} : {group}" for group in set(self.groups.values()))
         self.nft(f"""table ip cuts {{
             set pairs {{ type mark . ipv4_addr . inet_service; }}
             chain sent {{ type filter hook output priority 0; ct state new ct mark 0 ct mark set meta skgid map {{ {marks} }}; }}
@@ -220,7 +231,7 @@ class Rig(Pool):
         """From now on exactly these pairs of nodes cannot talk (`cut`), or share a `slow` link: 100 kB/s, which also loses 5% of its packets."""
         which = "pairs" if how == "cut" else "slow"
         both = {(a, b) for pair in pairs for a, b in (pair, pair[::-1])}
-        elements = ", ".join(f"{self.groups[a]} . {port}" for a, b in both for port in self.ports[b])
+        elements = ", ".join({f"{self.groups[a]} . {port}" for a, b in both for port in self.ports[b]})
         self.nft(f"flush set ip cuts {which}" + (f"\nadd element ip cuts {which} {{ {elements} }}" if elements else ""))
 
     def is_whole(self):
@@ -253,9 +264,9 @@ class Rig(Pool):
         # One that has just started on an empty disk may not have made its folder yet.
         Path(disk).mkdir(exist_ok=True)
         shutil.copytree(disk, disk + ".old", ignore=shutil.ignore_patterns("ram"))
-        for hop in Path(disk).glob("hops/ram/*"):
-            if hop.is_file():
-                shutil.copy(hop, disk + ".old/hops")
+        for ram in Path(disk).glob("**/hops/ram"):
+            for hop in filter(Path.is_file, ram.glob("*")):
+                shutil.copy(hop, Path(disk + ".old", ram.parent.relative_to(disk)))
         for file in self.beside_key(name):
             shutil.copy(file, f"{disk}.old{file.suffix}")
         self.resume(name)
@@ -267,7 +278,7 @@ class Rig(Pool):
     def damage_disk(self, name, rng):
         """Flips some bits in each of a dead node's files."""
         disk = Path(self.nodes[name]["data_dir"])
-        for path in sorted({*disk.rglob("*"), *disk.glob("hops/ram/*")}):
+        for path in sorted({*disk.rglob("*"), *disk.glob("**/hops/ram/*")}):
             # A folder's mark of its format version is refused if it is not understood, as docs/upgrading.md has it.
             if path.is_file() and path.stat().st_size > 64:
                 spoilt = bytearray(path.read_bytes())
@@ -281,9 +292,10 @@ class Rig(Pool):
         A volunteer without `power` loses its hops, in memory and unsynced on disk, and keeps the rest.
         """
         disk = self.nodes[name]["data_dir"]
-        shutil.rmtree(Path(disk, "hops/ram").resolve(), ignore_errors=True)
+        for ram in Path(disk).glob("**/hops/ram"):
+            shutil.rmtree(ram.resolve(), ignore_errors=True)
         if how == "power":
-            for file in Path(disk).glob("hops/*.hops"):
+            for file in Path(disk).glob("**/hops/*.hops"):
                 file.unlink()
             return
         shutil.rmtree(disk, ignore_errors=True)

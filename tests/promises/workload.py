@@ -324,9 +324,10 @@ def model_key(model):
     return "" if model == "stand-in" else f'model = "{model}", '
 
 
-def scenario(seed, model, per_stage, cheaters, classes, drafts=False):
+def scenario(seed, model, per_stage, cheaters, classes, more=()):
     pool = f'{model_key(model)}stages = {STAGES}, pipelines = {per_stage - 1}, spares = 1, classes = {{ {classes} }}, link_delay_ms = [1, 4]'
     pool += f", cells = {cell_count()}, gateways = {len(GATEWAYS)}, auditors = {len(AUDITORS)}" * (cell_count() > 1)
-    pool += f', draft_model = "{model}"' * drafts
+    pool += f', draft_model = "{model}"' * ("drafts" in more)
+    pool += ", regions = 2, region_delay_ms = 10" * ("far" in more) + ", two_stage_share = 0.5" * ("pairs" in more)
     tables = ["[[cheater]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in it.items()) for it in cheaters]
     return f"seed = {seed}\nduration_s = 100000\npool = {{ {pool} }}\n" + "".join(tables)
