@@ -126,7 +126,7 @@ impl Session {
             election_ends_ms: None,
             picked: 0,
             released: 0,
-            attempts: Vec::new(),
+            attempts: Vec::with_capacity(1),
             furthest_rows: 0,
             tries: 0,
             tries_in_all: 0,

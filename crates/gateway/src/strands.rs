@@ -110,12 +110,14 @@ pub(crate) fn after_turns(work: impl FnOnce() + Send + 'static) {
 async fn run(mut woken: UnboundedReceiver<Runnable>) {
     let mut turns = Vec::new();
     while woken.recv_many(&mut turns, TURNS_MAX).await > 0 {
+        let is_long = turns.len() > 1;
         let take_turns = || {
             CORKS.sync_scope(RefCell::default(), || turns.drain(..).for_each(|it| _ = it.run()));
             AFTERWARDS.with(RefCell::take)
         };
         AFTERWARDS.sync_scope(RefCell::default(), take_turns).into_iter().for_each(|work| work());
-        if !woken.is_empty() {
+        // To yield wakes another thread, which a stream that is alone would have to wait for.
+        if is_long && !woken.is_empty() {
             yield_now().await;
         }
     }

@@ -45,6 +45,24 @@ impl HopSignature {
     }
 }
 
+/// The nodes on the way from the latest hop to its root, each with its two children. The next hop of a convoy goes
+/// through nearly all of them, so it takes one hash on average, where it would take six.
+#[derive(Debug, Default)]
+pub(crate) struct Branch([Option<Fork>; LEVELS_MAX]);
+
+type Fork = ([[u8; 32]; 2], [u8; 32]);
+
+impl Branch {
+    /// The same as [`HopSignature::signed_root`] gives.
+    pub(crate) fn root(&mut self, signature: &HopSignature, digest: [u8; 32]) -> [u8; 32] {
+        let forks = self.0[..signature.path.len()].iter_mut().rev();
+        signature.path.iter().zip(forks).fold(digest, |node, (sibling, fork)| {
+            fork.take_if(|(children, _)| ![[node, *sibling], [*sibling, node]].contains(children));
+            fork.get_or_insert_with(|| ([node, *sibling], parent(node, *sibling))).1
+        })
+    }
+}
+
 /// Gives the root over `leaves`, and adds the way there to the path of each in `signatures`.
 fn grow_tree(leaves: &[[u8; 32]], signatures: &mut [HopSignature]) -> [u8; 32] {
     if let [leaf] = leaves {
@@ -89,6 +107,19 @@ mod tests {
             }
             let made = signatures.chunk_by(|a, b| a.on_root == b.on_root).count();
             assert_eq!(made, digests.len().div_ceil(CONVOY_MAX));
+        }
+    }
+
+    #[test]
+    fn a_remembered_branch_changes_no_root_whether_or_not_the_hop_is_the_one_signed() {
+        let (volunteer, mut branch) = (Identity::from_seed([1; _]), Branch::default());
+        for digests in [1, 2, 7, 37, 64].map(digests) {
+            for (at, signature) in HopSignature::sign_all(&volunteer, &digests).iter().enumerate() {
+                for digest in [digests[at], digests[0], [0; _], digests[at]] {
+                    let root = signature.signed_root(volunteer.public_key(), digest).root;
+                    assert_eq!(branch.root(signature, digest), root);
+                }
+            }
         }
     }
 

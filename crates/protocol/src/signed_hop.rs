@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BadSignature, HopSignature, Identity, PerStage, PublicKey, RequestId, SignedRoot, Signer,
-    Stage, Waypoint, Waypoints, digest_of,
+    Stage, Waypoint, Waypoints, digest_of, hop_signature::Branch,
 };
 
 /// Pins down a tensor's values; the ticket gives its shape.
@@ -191,6 +191,8 @@ impl Ticket {
         volunteers: impl IntoIterator<Item = (&'a MacKey, &'a Signer), IntoIter: Clone>,
         signed_hops: &[SignedHop],
     ) -> Result<(), Stage> {
+        // One thread checks a convoy's steps, one after another.
+        thread_local!(static BRANCHES: RefCell<[Branch; STAGES_MAX]> = RefCell::default());
         let count = signed_hops.len().min(self.route.len());
         let (volunteers, mut unchecked) = (Stage::all(count).zip(volunteers), Vec::new());
         let hop_of = |stage: Stage| {
@@ -199,7 +201,10 @@ impl Ticket {
         };
         for (stage, (_, signer)) in volunteers.clone() {
             let (hop, signed_hop) = hop_of(stage).ok_or(stage)?;
-            let root = hop.signed_root(&signed_hop.signature);
+            let signature = &signed_hop.signature;
+            let root =
+                BRANCHES.with_borrow_mut(|it| it[stage.position()].root(signature, hop.digest()));
+            let root = SignedRoot { root, signature: signature.on_root, volunteer: hop.volunteer };
             unchecked.extend((!signer.has_signed_lately(&root)).then_some((signer, root)));
         }
         if Signer::have_all_signed(unchecked) {

@@ -64,7 +64,8 @@ impl Gateway {
             failure.get().copied().map_or(Ok(()), Err)?;
             self.prefixes.wait_for(&prompt.tokens).await;
             self.moves.bring(user, &prompt.tokens, &prompt.thread.reach).await;
-            let ended = self.make_choice(caller, prompt, draft, generator).await;
+            // Boxed, or the stream below would have room for it three times.
+            let ended = Box::pin(self.make_choice(caller, prompt, draft, generator)).await;
             self.moves.announce_answer(user, &prompt.tokens, generator.answer());
             ended.inspect_err(|why| {
                 if *why != SessionError::Cancelled {
