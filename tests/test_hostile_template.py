@@ -73,7 +73,6 @@ def test_a_chat_whose_template_does_not_end_holds_up_nobody_elses(tmp_path: Path
         assert [it.result() for it in both] == [200, 200]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of K44: two prompts are prepared at a time")
 def test_nor_do_the_chats_of_two_users(tmp_path: Path) -> None:
     with Pool.up(tmp_path, small.scenario(small.write(tmp_path / "model.gguf"))) as pool, ThreadPoolExecutor() as threads:
 
@@ -94,8 +93,7 @@ def test_nor_do_the_chats_of_two_users(tmp_path: Path) -> None:
         assert say("ada").result() == 200
         try:
             assert one_is_answered(["eve", "bob"], 50)
-            if not one_is_answered(["mallory", "cy"], 5):
-                pytest.fail("everybody is held up")
+            assert one_is_answered(["mallory", "cy"], 50), "everybody is held up"
         finally:
             tell_templates(signal.SIGCONT)
 

@@ -14,7 +14,6 @@ from pool import Pool, ailments
 from test_hangs import SMALL, LateLines
 
 USERS, TOKENS, FURTHER_REQUESTS = 80, 400, 4
-CAN_FAIL = pytest.mark.xfail(strict=False, reason="the rest of bug 2278: links that vary can fail a trial")
 
 
 async def ask(http: aiohttp.ClientSession, token: str, tokens: int, has_begun: asyncio.Event | None = None) -> int:
@@ -54,7 +53,7 @@ async def use(pool: Pool, lines: LateLines, tokens: list[str], delays_s: list[fl
         return statuses
 
 
-@pytest.mark.parametrize("delays_s", [[0.4], pytest.param([0.35, 0.5], marks=CAN_FAIL)], ids=["steady", "varying"])
+@pytest.mark.parametrize("delays_s", [[0.4], [0.35, 0.5]], ids=["steady", "varying"])
 def test_eighty_users_further_requests_are_served_once_links_are_slower(tmp_path: Path, delays_s: list[float]) -> None:
     with Pool.up(tmp_path, SMALL) as pool, LateLines() as lines:
         [gateway] = tomllib.loads(Path(pool.cluster["pool"]).read_text())["gateways"]

@@ -27,6 +27,7 @@ mod keeping;
 mod long_sessions;
 mod look_backs;
 mod lost_rechecks;
+mod measuring;
 mod members;
 mod reports;
 mod room;
@@ -52,12 +53,12 @@ use self::{caches::CacheLine, turns::Turns};
 use crate::{
     attempts::{Departure, Ended},
     audits::{Durations, Ends, OpenDraws, Postponed, Queue, draw::Draw},
-    crowding::Crowding,
     holdings::Holdings,
     log::Log,
     outbox::Outbox,
     probes::Probes,
     routing::Router,
+    schedule::Meter,
     settlement::Settlement,
     shares::Quota,
     timeouts::TimeoutEstimator,
@@ -107,7 +108,7 @@ pub struct Dispatcher {
     /// That of routes in `exact` comes second: their speed may be far from the others'.
     pub(crate) timeouts: [TimeoutEstimator; 2],
     pub(crate) probes: Probes,
-    crowding: Crowding,
+    meter: Meter,
     attempts: Log<Ended>,
     draw: Draw,
     queue: Queue,
@@ -155,7 +156,7 @@ impl Dispatcher {
             cache_line: CacheLine::default(),
             timeouts: [config.slow_row_time; 2].map(TimeoutEstimator::new),
             probes: Probes::default(),
-            crowding: Crowding::default(),
+            meter: Meter::default(),
             attempts: Log::default(),
             draw: Draw::new(config.budget),
             queue: Queue::default(),

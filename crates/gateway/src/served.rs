@@ -6,7 +6,7 @@ use std::{
 };
 
 use hearthmesh_dialects::{Declared, reach::Thread};
-use hearthmesh_dispatch::{Carried, Payload};
+use hearthmesh_dispatch::Payload;
 use hearthmesh_host::operator::UserId;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::Name;
@@ -77,10 +77,6 @@ pub struct Health {
     pub reachable: Vec<usize>,
     /// Those in quarantine, each with its speed there as a share of its usual one.
     pub quarantined: Vec<(Name, f32)>,
-    /// The sessions that they have KV caches for.
-    pub sessions_max: usize,
-    /// How many the pool keeps moving, while it computes all that it can.
-    pub sessions_carried: Option<Carried>,
     /// Batches that the ledger has yet to save.
     pub batches_waiting: usize,
 }

@@ -10,7 +10,6 @@ use crate::{
     attempts::{Departure, History, Payload, Retention, Sent},
     audits::Kind,
     cache::Need,
-    crowding::Carried,
     routing::{NoRoute, Wish},
     settlement::Pressure,
     uplink::Booked,
@@ -88,6 +87,7 @@ impl Dispatcher {
             None if exact != StageSet::first(route.len()) => 0,
             None => payload.prefix_rows,
         };
+        self.meter.handle_prompt_rows(reused);
         let departure = Departure {
             request,
             route,
@@ -180,24 +180,24 @@ impl Dispatcher {
     /// An attempt of many steps has given its first token.
     pub(crate) fn handle_first_token(&mut self, route: &Route) {
         self.router.penalties.handle_first_token(route);
+        self.meter.handle_prompt_rows(1);
         let sizes = self.volunteers.cache_sizes;
         self.volunteers
             .update(route, |_, it| it.sessions_borne = it.sessions_borne.max(it.load(sizes)));
     }
 
     /// It has given a later one, which `took` so long.
-    pub(crate) fn handle_token(&mut self, now_ms: u64, route: &Route, took: Duration) {
-        self.crowding.handle_token(now_ms, route, took, self.out.len());
+    pub(crate) fn handle_token(&mut self, _now_ms: u64, route: &Route, took: Duration) {
+        self.meter.handle_token(route, took, || self.volunteers.uplinks(route).allowance(1, true));
         self.volunteers.update(route, |_, it| it.handle_token(took.as_millis() as f32));
-    }
-
-    /// How many sessions the pool keeps moving. None unless it has lately been given all that it can compute.
-    pub fn sessions_carried(&self, now_ms: u64) -> Option<Carried> {
-        self.crowding.sessions_max(now_ms)
     }
 
     /// An attempt that had so many rows to bring back through `route` `before` has so many `now`.
     pub(crate) fn rebook(&mut self, route: &Route, before: Booked, now: Booked) {
         self.volunteers.update(route, |_, it| it.uplink.rebook(before, now));
+        // With none it has been closed. A stream keeps one.
+        if now.rows > 0 {
+            self.meter.handle_prompt_rows(before.rows.saturating_sub(now.rows));
+        }
     }
 }

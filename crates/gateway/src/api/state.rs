@@ -9,7 +9,6 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use hearthmesh_dispatch::SessionError;
-use hearthmesh_engine::Booking;
 use hearthmesh_host::{
     Trusted, Witness,
     http::{Excess, Monitored, Problem, Registry, bearer},
@@ -20,7 +19,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use super::{
-    admission::{Admission, Resource, Room, Slot},
+    admission::{Admission, Resource, Slot, Survey},
     body,
     feed::Feed,
     kept_responses::Store,
@@ -58,14 +57,6 @@ pub struct Api {
 
 pub type Shared = State<Arc<Api>>;
 
-/// 0 if that is not known.
-fn machine_bytes() -> usize {
-    // SAFETY: these calls only read settings.
-    let (pages, bytes) =
-        unsafe { (libc::sysconf(libc::_SC_PHYS_PAGES), libc::sysconf(libc::_SC_PAGESIZE)) };
-    (pages.max(0) as usize).saturating_mul(bytes.max(0) as usize)
-}
-
 impl Api {
     /// Stored responses are given `responses_bytes`.
     pub fn new(
@@ -74,24 +65,8 @@ impl Api {
         book: Arc<AnswerBook>,
         responses_bytes: u64,
     ) -> Arc<Self> {
-        let (has_sessions, gateway) = (node.model.language().is_some(), core.clone());
-        let (input_bytes, machine_bytes) =
-            (node.pool.max_rows * node.pool.width * size_of::<f32>(), machine_bytes());
-        let (booking, cell) = (Booking::of(&node.model), node.cell());
-        let admission = Admission::new(has_sessions, move || {
-            let (health, seated) = (gateway.health(), gateway.roster().seats_in(cell).pipelines());
-            let volunteers = health.reachable.len() * health.reachable.iter().min().unwrap_or(&0);
-            let sessions = health.sessions_max;
-            Room {
-                pipelines: seated,
-                volunteers,
-                sessions,
-                sessions_carried: health.sessions_carried,
-                booking,
-                input_bytes,
-                machine_bytes,
-            }
-        });
+        let survey = Survey::new(node, core.clone());
+        let admission = Admission::new(node.model.language().is_some(), survey);
         let feed = Feed::new(core.clone(), book.clone(), Witness::new(&node.data_dir));
         let peers = Arc::new(Peers {
             core: core.clone(),
@@ -214,6 +189,7 @@ impl Monitored for Api {
 
     fn metrics(&self, registry: &mut Registry) {
         metrics::register(registry, &self.core, self.is_disk_failing(), &self.tally);
+        self.admission.register(registry);
         self.relays.register(registry);
     }
 }

@@ -12,7 +12,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -311,8 +311,6 @@ pub(crate) struct Draft<'a> {
     pub(crate) is_to_be_checked: bool,
     /// Its sessions whose place a canary took.
     pub(crate) displaced: Mutex<Vec<Arc<Displaced>>>,
-    /// The reference has let one of its sessions in.
-    pub(crate) is_admitted: AtomicBool,
     /// None before its first token.
     pub(crate) parts: Mutex<Option<Parts>>,
 }
@@ -335,7 +333,6 @@ impl<'a> Draft<'a> {
             streams: false,
             is_to_be_checked: false,
             displaced: Mutex::default(),
-            is_admitted: false.into(),
             parts: None.into(),
         }
     }

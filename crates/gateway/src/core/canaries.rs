@@ -1,18 +1,12 @@
 //! Puts a canary in the place of a user's session, when the secret coin says so.
 //!
 //! Invariants:
-//! - Whether a session is refused, and when it leaves, do not depend on the coin.
+//! - When a session leaves does not depend on the coin. Whether it is refused was decided before it came here.
 //! - An answer that is made again keeps its coin.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's. If that
 //!   fails, the canary ends and volunteers compute the rest.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use async_trait::async_trait;
@@ -37,7 +31,6 @@ use super::{
 };
 use crate::{
     audits::second_computing,
-    generator::Generator,
     language::{Completion, Completions, Displaced, Paced, ShortPrompts},
     members::Crew,
     reference::{Earlier, Reference, Seat, Stages},
@@ -151,14 +144,6 @@ impl Canaries {
         let (draft, payload, scores_prompt) =
             (request.draft, request.payload, answer.scores_prompt());
         let new_rows = |reused: usize| if scores_prompt { 0 } else { reused }..tokens.len();
-        if draft.waited().is_some() && !draft.is_admitted.load(Relaxed) && !reference.has_time() {
-            return Err(SessionError::Overloaded);
-        }
-        tokio::select! {
-            biased;
-            () = answer.cancelled() => return Err(SessionError::Cancelled),
-            room = admit(reference, (user, draft.waited().unwrap_or_default()), &draft.is_admitted) => room?,
-        }
         let reused;
         (request.earlier, reused) =
             self.core.turns.lock().take_with_caches(owner, (tokens, reach), reference.losses());
@@ -240,48 +225,5 @@ impl Gateway {
     pub(crate) fn has_spoilt_canary(&self, answer: u64) -> bool {
         let State { crew: Crew { dispatcher, .. }, records, .. } = &*self.core.lock();
         records.canaries_of(answer).iter().any(|it| dispatcher.release_of(*it) == Release::Never)
-    }
-}
-
-/// A request is refused only until one of its choices `is_admitted`. The others then take turns, since
-/// it may be their own siblings who fill the user's share, and a refusal would throw those away.
-async fn admit(
-    reference: &Reference,
-    (user, mut waited): (u64, Duration),
-    is_admitted: &AtomicBool,
-) -> Result<(), SessionError> {
-    while let Err(refusal) = reference.admit(user, std::mem::take(&mut waited)).await {
-        if !is_admitted.load(Relaxed) {
-            return Err(refusal);
-        }
-    }
-    is_admitted.store(true, Relaxed);
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::reference::tests::{open, seat};
-
-    #[tokio::test(start_paused = true)]
-    async fn a_choice_outwaits_its_displaced_siblings_and_another_request_is_refused() {
-        let (context, asker) = (1 << 30, (1, Duration::ZERO));
-        let (reference, _) = open(context, 1.0);
-        let ([request, other], mut seats) = ([false; 2].map(AtomicBool::new), Vec::new());
-        for _ in 0..2 {
-            admit(&reference, asker, &request).await.unwrap();
-            seats.push(seat(&reference, 1, context));
-        }
-        let siblings = async {
-            tokio::time::sleep(Duration::from_secs(600)).await;
-            seats.clear();
-        };
-        let (third, other, ()) = tokio::join!(
-            admit(&reference, asker, &request),
-            admit(&reference, asker, &other),
-            siblings
-        );
-        assert_eq!((third, other), (Ok(()), Err(SessionError::Overloaded)));
     }
 }

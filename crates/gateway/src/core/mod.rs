@@ -7,6 +7,7 @@ mod auditing;
 mod canaries;
 mod driver;
 mod held;
+mod load;
 mod making;
 mod state;
 mod stopping;
@@ -370,8 +371,6 @@ impl Gateway {
             audit_lag: Duration::from_millis(dispatcher.audit_lag_ms(now_ms)),
             reachable: dispatcher.volunteers().reachable(),
             quarantined: dispatcher.volunteers().in_quarantine().collect(),
-            sessions_max: dispatcher.volunteers().sessions_max(),
-            sessions_carried: dispatcher.sessions_carried(now_ms),
             batches_waiting,
         }
     }

@@ -40,8 +40,10 @@ pub use self::{
     template::{run_template, serve_templates},
 };
 
-/// Prompts that are turned into rows at once. One takes far less time than its session's head.
-const PREPARING_MAX: usize = 2;
+/// The fewest and the most prompts that are turned into rows at once, and else one for each core. A user has one at
+/// a time, so users take turns.
+const PREPARING_MIN: usize = 4;
+const PREPARING_MAX: usize = 16;
 
 /// What all of a gateway's completions share.
 pub struct Completions {
@@ -63,9 +65,10 @@ impl Completions {
     pub fn open(model: &Model, context: usize, corpus: &str) -> Result<Option<Arc<Self>>> {
         let Some(model) = TextModel::open(model)?.map(Arc::new) else { return Ok(None) };
         // One core is left to the links.
-        let head = Head::start(&model, (available_parallelism()?.get() - 1).max(1))?;
+        let cores = available_parallelism()?.get();
+        let head = Head::start(&model, (cores - 1).max(1))?;
         let prompts = Prompts::new(corpus, &model.text)?.into();
-        let preparing = Semaphore::new(PREPARING_MAX).into();
+        let preparing = Semaphore::new(cores.clamp(PREPARING_MIN, PREPARING_MAX)).into();
         Ok(Some(Arc::new(Self {
             grammars: Grammars::new(model.clone()),
             model,

@@ -23,20 +23,14 @@ use std::{
 
 use async_trait::async_trait;
 use futures::future::join_all;
-use hearthmesh_dispatch::{
-    SessionError,
-    floor::{Costs, TICK},
-};
+use hearthmesh_dispatch::floor::{Costs, TICK};
 use hearthmesh_model::{Language, Matrix, Tensor};
 use hearthmesh_protocol::{
     Stage, StageSet,
     displaced::{AnswerStep, Roll, RollCall, Speed},
 };
 use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{Instant, MissedTickBehavior, interval, sleep_until, timeout},
-};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use self::kept::{Leg, Rows, Wanted};
 pub(super) use self::seat::{Earlier, Seat};
@@ -53,8 +47,8 @@ const CONTEXTS_MIN: usize = 4;
 const ANSWERS_MAX: usize = 128;
 /// A user who has booked under one part in so many of the room is let in, whatever others have booked.
 const SURE_PART: usize = 8;
-/// A session that finds no room in this time is refused.
-const ROOM_WAIT: Duration = Duration::from_secs(20);
+/// Each chunk of a declared prefix, which nobody waits for.
+const PREFIX_DUE_IN: Duration = Duration::from_secs(20);
 const ROLL_EVERY: Duration = Duration::from_millis(250);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The trip is the shortest of late. It may grow so many times at each roll call.
@@ -92,7 +86,6 @@ pub(super) struct Reference {
     room: usize,
     /// Oldest first.
     seats: Mutex<BTreeMap<u64, Taken>>,
-    freed: Notify,
     wanted: Mutex<Wanted>,
 }
 
@@ -136,7 +129,6 @@ impl Reference {
             floors: Floors::new(share),
             room: ROOM_ROWS.max(CONTEXTS_MIN * context),
             seats: Mutex::default(),
-            freed: Notify::new(),
             wanted: Wanted { numbers: HashSet::new(), next: rand::random::<u64>() / 2 }.into(),
         })
     }
@@ -188,20 +180,6 @@ impl Reference {
             || own + seats.values().map(|it| it.booked).sum::<usize>() < self.room
     }
 
-    /// Waits until `user` [has room](Self::has_room).
-    pub(super) async fn admit(&self, user: u64, waited: Duration) -> Result<(), SessionError> {
-        let admitted = async {
-            while let freed = self.freed.notified()
-                && !self.has_room(user)
-            {
-                freed.await;
-            }
-        };
-        timeout(ROOM_WAIT.saturating_sub(waited), admitted)
-            .await
-            .map_err(|_| SessionError::Overloaded)
-    }
-
     /// Has auditors compute a prefix that `user` declared, behind all answers that somebody waits for.
     pub(super) async fn compute(self: &Arc<Self>, user: u64, prefix: &[u32]) -> Option<Kept> {
         let (kept, costs) = (Kept::new(self, user, None), self.costs()?);
@@ -209,7 +187,7 @@ impl Reference {
             position: chunk.start,
             tokens: &prefix[chunk],
             fork_of: None,
-            due: Instant::now() + ROOM_WAIT,
+            due: Instant::now() + PREFIX_DUE_IN,
             wants_all: false,
         });
         kept.compute(steps).await?;

@@ -123,6 +123,5 @@ impl Drop for Seat {
     fn drop(&mut self) {
         _ = self.whole_trace.set(std::mem::take(&mut self.trace));
         self.reference.seats.lock().remove(&self.number);
-        self.reference.freed.notify_waiters();
     }
 }

@@ -4,6 +4,7 @@ use futures::FutureExt;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_model::Model;
 use hearthmesh_protocol::displaced::StepInput;
+use tokio::time::timeout;
 
 use super::*;
 use crate::floor::Floor;
@@ -79,14 +80,13 @@ pub fn seat(reference: &Arc<Reference>, user: u64, rows: usize) -> Seat {
 async fn a_user_whose_every_answer_is_displaced_is_refused_while_others_are_let_in() {
     for rows in [1, 1 << 30] {
         let ((reference, _), mut seats) = (open(rows, 1.0), vec![]);
-        while reference.admit(1, Duration::ZERO).await.is_ok() {
+        while reference.has_room(1) {
             seats.push(seat(&reference, 1, rows));
         }
         assert!((2..=ANSWERS_MAX / 2 + 1).contains(&seats.len()), "{}", seats.len());
-        assert_eq!(reference.admit(2, Duration::ZERO).now_or_never(), Some(Ok(())));
-        let (admitted, ()) =
-            tokio::join!(reference.admit(1, Duration::ZERO), async { seats.clear() });
-        assert_eq!(admitted, Ok(()));
+        assert!(reference.has_room(2));
+        seats.clear();
+        assert!(reference.has_room(1));
         assert!(reference.seats.lock().is_empty() && reference.wanted.lock().numbers.is_empty());
     }
 }
@@ -97,15 +97,14 @@ async fn users_who_fill_the_room_together_shut_nobody_else_out() {
     let (reference, _) = open(context, 1.0);
     for user in 1..100 {
         for rows in [context / 100, context - 1].into_iter().cycle() {
-            if reference.admit(user, Duration::ZERO).await.is_err() {
+            if !reference.has_room(user) {
                 break;
             }
             seats.push(seat(&reference, user, rows));
         }
-        let admitted = || reference.admit(0, Duration::ZERO).now_or_never();
-        assert_eq!(admitted(), Some(Ok(())), "after {user} users");
+        assert!(reference.has_room(0), "after {user} users");
         let mut own = seat(&reference, 0, context / 4);
-        assert_eq!(admitted(), Some(Ok(())), "after {user} users");
+        assert!(reference.has_room(0), "after {user} users");
         assert_eq!(own.begin(&[5], 0, false).await.unwrap().len(), 1);
     }
 }

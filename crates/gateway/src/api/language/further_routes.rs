@@ -61,7 +61,7 @@ mod tests {
 
     #[test]
     fn neither_one_user_nor_all_can_add_routes_without_end_and_a_single_choice_is_always_free() {
-        let admission = Admission::new(true, || unreachable!("no session begins"));
+        let admission = crate::api::admission::tests::admission();
         // That leaves a gateway 64 routes, and a user 16.
         let charge = |user, count| {
             FurtherRoutes::charge(&admission, ROUTES_AN_HOUR / 64, UserId(user), count)

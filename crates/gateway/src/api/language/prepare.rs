@@ -181,7 +181,7 @@ impl Service {
             prepaid,
             routes,
             at_once,
-            asked: turn.since.into_std(),
+            asked: turn.since().into_std(),
         })
     }
 
