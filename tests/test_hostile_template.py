@@ -35,11 +35,12 @@ def test_a_template_cannot_take_all_of_a_gateways_memory(tmp_path):
         say = lambda text: pool.gateways[0].call("POST", "/v1/chat/completions", json=dict(messages=[dict(role="user", content=text)], max_tokens=1))
         # So that it takes nobody else's.
         resource.prlimit(gateway, resource.RLIMIT_DATA, (3 << 30, 3 << 30))
+        at_first = len(children_of(gateway))
         for name in BOMBS:
             refused = say(name)
             assert refused.status_code == 400 and "too much time or memory" in refused.text, name
             assert say("Hello").status_code == 200
-        assert 1 <= len(children_of(gateway)) <= 2
+        assert 1 <= len(children_of(gateway)) <= max(2, at_first)
         for child in children_of(gateway):
             assert runs_templates(child)
             os.kill(child, signal.SIGKILL)

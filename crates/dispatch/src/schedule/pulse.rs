@@ -13,8 +13,8 @@ use hearthmesh_protocol::{Route, VolunteerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A route is far if its trip takes so long, and its lines half of that. A queue gains nothing there, and a token may take
-/// only so many times its unloaded trip.
-const FAR: (f32, f32) = (0.08, 1.18);
+/// only so many times its unloaded trip. But users are content with the last of these.
+const FAR: (f32, f32, f32) = (0.08, 1.18, 0.2);
 /// Elsewhere the trip is arithmetic, which a larger batch shares. A token may take so long, or so many times as long.
 const NEAR: (f32, f32) = (0.5, 8.0);
 /// A period lasts so many trips, within these bounds.
@@ -152,7 +152,7 @@ impl Meter {
         // Times are in whole milliseconds.
         let unloaded_s = unloaded_s.max(0.001);
         let is_far = slowest.trip_s >= FAR.0 && lines_s >= slowest.trip_s / 2.0;
-        let allowed_s = if is_far { FAR.1 * unloaded_s } else { NEAR.0.max(NEAR.1 * unloaded_s) };
+        let allowed_s = if is_far { FAR.2.max(FAR.1 * unloaded_s) } else { NEAR.0.max(NEAR.1 * unloaded_s) };
         let (lateness, sending_s) = (took_s / allowed_s, sending_s / route.len() as f32);
         self.samples.push(Tokens { lateness, unloaded_s, sending_s, is_far });
         if (took_s > allowed_s || longer_s > LONGER_MIN_S) && !self.has_late_route {

@@ -7,7 +7,7 @@
 //! Invariants:
 //! - Of those that come together, the heaviest users' are refused first.
 //! - Nothing that a heavy user does costs the others their patience.
-//! - A batch keeps its place for as long as it moves and does not grow, unless it comes in an overload.
+//! - A batch keeps its place for as long as it moves and does not grow, unless the pool is overloaded.
 
 use std::collections::VecDeque;
 
@@ -130,7 +130,7 @@ impl Scheduler {
             return Ok(());
         }
         let (why, is_heavy) = (account.refusal, self.is_heavy(account));
-        let is_own = is_heavy || matches!(why, None | Some(Refusal::OverShare(Lack::Auditors)));
+        let is_own = is_heavy || why == Some(Refusal::OverShare(Lack::Auditors));
         let lack = why.map_or(Lack::Turn, Refusal::lack);
         let per_s = self.turns_per_s(now_ms, lack);
         let Verdicts { promised, stands_since_ms, patience, arrivals, .. } = self.verdicts;
@@ -153,7 +153,8 @@ impl Scheduler {
             Some(Refusal::Full(_)) if account.weight() < SEVERAL_REQUESTS => Refusal::Full(lack),
             _ => Refusal::OverShare(lack),
         };
-        let is_own = is_own || request.status == Some(Status::BehindOwn);
+        // One whose earlier request is slow to read shows no overload.
+        let is_own = is_own || why.is_none() || request.status == Some(Status::BehindOwn);
         let (request, account) = self.find(number);
         if status.is_none() {
             account.patience.handle_refusal(now_ms);
@@ -193,7 +194,7 @@ impl Scheduler {
             }
             Some(Status::BehindOwn) => {
                 let stands = now_ms >= account.moved_ms.max(request.came_ms) + OWN_WAIT_MAX_MS;
-                waited_ms >= BATCH_WAIT_MAX_MS
+                waited_ms >= if is_calm { BATCH_WAIT_MAX_MS } else { OWN_WAIT_MAX_MS }
                     || stands && !account.refusal.is_none_or(Refusal::is_of_window)
             }
             _ => waited_ms >= WAIT_MAX_MS,
