@@ -42,7 +42,8 @@ def test_once_displaced_answers_fill_a_users_room_it_is_refused_whatever_the_coi
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """If only would-be canaries were refused, volunteers would know every session of that time for real."""
-    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0.5")
+    # At this share the room is full long before the smallest window of sessions is.
+    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0.75")
     with Pool.up(tmp_path, FAR) as pool, contextlib.ExitStack() as streams:
 
         def served_of_a_wave() -> int:

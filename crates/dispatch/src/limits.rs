@@ -15,7 +15,7 @@ pub const WAIT_MAX_MS: u64 = 13_500;
 pub const HEAD_WAIT_MAX_MS: u64 = 14_000;
 /// The wait behind a user's own requests, if none of those begins meanwhile.
 pub const OWN_WAIT_MAX_MS: u64 = 25_000;
-/// The same if they do, or if they wait only for a window. Clients' libraries give a whole request ten minutes.
+/// The same if they do. Clients' libraries give a whole request ten minutes.
 pub const BATCH_WAIT_MAX_MS: u64 = 540_000;
 /// Either wait in a pool of the stand-in. It is no longer than a fault may hold up a healthy pool.
 pub const STAND_IN_WAIT_MAX_MS: u64 = 6_000;

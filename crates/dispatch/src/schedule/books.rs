@@ -22,8 +22,9 @@ use crate::{LIKELY_ANSWER_ROWS, SHORT_SESSION_ROWS};
 
 /// A window grows only while it is nearly full, so a user may hold more of that for each unit that stays free.
 const HELD_IN_A_WINDOW: usize = 16;
-/// A request that is due may begin while a window holds up to so many times what it should.
-const OVERDRAFT: usize = 2;
+/// A request that is due may begin while a window holds up to so many times what it should, or what has been on time.
+/// It is less than the two by which a window can fall short of what it holds, or an overdraft would have no end.
+const OVERDRAFT: f32 = 1.8;
 /// A prompt is short if a long one books so many times its rows. For it, those count as many times less.
 const SHORT_PROMPTS_IN_A_LONG: usize = 4;
 
@@ -175,12 +176,12 @@ impl Books<'_> {
         }
         let (sessions, for_sessions) = self.windows.sessions(self.room);
         let windows = [
-            (Resource::Sessions, sessions, for_sessions),
-            (Resource::Work, self.windows.prompt_rows(self.room), Lack::Prompts),
+            (Resource::Sessions, sessions, self.windows.peak(), for_sessions),
+            (Resource::Work, self.windows.prompt_rows(self.room), 0, Lack::Prompts),
         ];
-        for (what, window, lack) in windows {
+        for (what, window, peak, lack) in windows {
             let fits = match self.is_due {
-                true => counted[what] < OVERDRAFT * window,
+                true => (counted[what] as f32) < OVERDRAFT * window.max(peak) as f32,
                 false => self.own[what] < HELD_IN_A_WINDOW * window.saturating_sub(counted[what]),
             };
             if !fits {

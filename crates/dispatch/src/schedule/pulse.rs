@@ -12,19 +12,21 @@ use std::{collections::VecDeque, time::Duration};
 use hearthmesh_protocol::{Route, VolunteerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+/// Users are content with a token in this time.
+const ON_TIME_S: f32 = 0.2;
 /// A route is far if its trip takes so long, and its lines half of that. A queue gains nothing there, and a token may take
-/// only so many times its unloaded trip. But users are content with the last of these.
-const FAR: (f32, f32, f32) = (0.08, 1.18, 0.2);
-/// Elsewhere the trip is arithmetic, which a larger batch shares. A token may take so long, or so many times as long.
-const NEAR: (f32, f32) = (0.5, 8.0);
+/// only so many times its unloaded trip.
+const FAR: (f32, f32) = (0.08, 1.18);
+/// Elsewhere a trip is mostly arithmetic, which a larger batch shares. That may take so many times as long.
+const BATCHED: f32 = 8.0;
 /// A period lasts so many trips, within these bounds.
 const PERIOD: (f32, [u64; 2]) = (1.5, [250, 3_000]);
 /// About so many of a period's tokens are looked at.
 const SAMPLES: u32 = 256;
 /// The pongs of so many periods show how much longer all lines have become.
 const PONG_PERIODS: usize = 2;
-/// Lines that are longer by less are not watched.
-const LONGER_MIN_S: f32 = 0.001;
+/// A busy machine holds pongs up by less.
+const LONGER_MIN_S: f32 = 0.015;
 /// An unloaded trip is the quickest of this epoch and the last.
 const EPOCH_MS: u64 = 60_000;
 
@@ -53,7 +55,9 @@ pub struct Audits {
 /// The median token of a period.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tokens {
-    /// What it took, as a share of what it may.
+    /// What it took.
+    pub took_s: f32,
+    /// That, as a share of what it may.
     pub lateness: f32,
     /// What it would have taken in an idle pool.
     pub unloaded_s: f32,
@@ -146,16 +150,22 @@ impl Meter {
             let own = *now.insert(now.map_or(seen, |it| it.each(seen, f32::min)));
             slowest = slowest.each(before.map_or(own, |it| it.each(own, f32::min)), f32::max);
         }
-        let longer_s = self.longer_s.iter().copied().reduce(f32::min).unwrap_or(0.0);
-        let unloaded_s = slowest.trip_s.max((slowest.rest_s + lines_s).min(took_s))
-            + longer_s * route.len() as f32;
-        // Times are in whole milliseconds.
-        let unloaded_s = unloaded_s.max(0.001);
+        let least_s = slowest.trip_s.max((slowest.rest_s + lines_s).min(took_s));
         let is_far = slowest.trip_s >= FAR.0 && lines_s >= slowest.trip_s / 2.0;
-        let allowed_s = if is_far { FAR.2.max(FAR.1 * unloaded_s) } else { NEAR.0.max(NEAR.1 * unloaded_s) };
-        let (lateness, sending_s) = (took_s / allowed_s, sending_s / route.len() as f32);
-        self.samples.push(Tokens { lateness, unloaded_s, sending_s, is_far });
-        if (took_s > allowed_s || longer_s > LONGER_MIN_S) && !self.has_late_route {
+        let batched_s = if is_far { 0.0 } else { least_s + (BATCHED - 1.0) * (least_s - lines_s) };
+        let longer_s =
+            self.longer_s.iter().copied().reduce(f32::min).filter(|it| *it >= LONGER_MIN_S);
+        let added_s = longer_s.unwrap_or(0.0) * route.len() as f32;
+        let allowed_s = ON_TIME_S.max(FAR.1 * (least_s + added_s)).max(batched_s);
+        self.samples.push(Tokens {
+            // Times are in whole milliseconds.
+            took_s: took_s.max(0.001),
+            lateness: took_s / allowed_s,
+            unloaded_s: (least_s + added_s).max(0.001),
+            sending_s: sending_s / route.len() as f32,
+            is_far,
+        });
+        if (took_s > allowed_s || longer_s.is_some()) && !self.has_late_route {
             self.has_late_route = true;
             self.to_ping.extend(route);
         }

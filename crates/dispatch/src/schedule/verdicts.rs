@@ -29,6 +29,8 @@ const BATCH_COMES_IN_MS: u64 = 5_000;
 const YOUNG_LINE: (f32, f32) = (3_000.0, 4.0);
 /// An overload is over once requests come at this share of the rate at which they can begin.
 const OVER_AT: f32 = 0.6;
+/// A batch may stand still for so many times what a session is likely to take.
+const STILL_FOR_SESSIONS: f32 = 1.5;
 /// Until sessions are seen to end, one is taken to have at most so many tokens.
 const LIKELY_TOKENS: usize = 256;
 /// A request that cannot be given its verdict, or that has a promise, is looked at again so often.
@@ -193,9 +195,14 @@ impl Scheduler {
                 !is_calm && waited_ms >= WAIT_MAX_MS
             }
             Some(Status::BehindOwn) => {
-                let stands = now_ms >= account.moved_ms.max(request.came_ms) + OWN_WAIT_MAX_MS;
+                // A window frees nothing before the first sessions end.
+                let session_s = self.verdicts.tokens.get() * self.windows.token_s();
+                let is_of_window = account.refusal.is_none_or(Refusal::is_of_window);
+                let still_ms =
+                    if is_of_window { (STILL_FOR_SESSIONS * 1e3 * session_s) as u64 } else { 0 };
+                let moved_ms = account.moved_ms.max(request.came_ms);
                 waited_ms >= if is_calm { BATCH_WAIT_MAX_MS } else { OWN_WAIT_MAX_MS }
-                    || stands && !account.refusal.is_none_or(Refusal::is_of_window)
+                    || now_ms >= moved_ms + still_ms.max(OWN_WAIT_MAX_MS)
             }
             _ => waited_ms >= WAIT_MAX_MS,
         }

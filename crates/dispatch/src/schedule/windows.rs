@@ -79,6 +79,8 @@ pub(super) struct Windows {
     rows_per_s: Option<(f32, f32)>,
     are_sessions_growing: bool,
     are_prompts_growing: bool,
+    usual_tokens_per_s: f32,
+    peak_tokens_per_s: f32,
     peak_rows_per_s: f32,
     session_ms: Usual,
     /// The sessions that auditors get through in a second, their backlog, and when that was last long.
@@ -102,6 +104,9 @@ impl Windows {
         self.are_prompts_growing = latest > GROWING.1 * usual;
         let (_, usual) = *self.rows_per_s.insert((latest, usual + weight * (latest - usual)));
         let kept = (-(pulse.period_ms as f32) / PEAK_OVER_MS).exp();
+        let tokens_per_s = pulse.tokens.map_or(0.0, |it| sessions as f32 / it.took_s);
+        self.usual_tokens_per_s += STEP * (tokens_per_s - self.usual_tokens_per_s);
+        self.peak_tokens_per_s = self.usual_tokens_per_s.max(kept * self.peak_tokens_per_s);
         self.peak_rows_per_s = usual.max(kept * self.peak_rows_per_s);
 
         let latest = pulse.tokens.map_or(1.0 / GAINS[0], |it| {
@@ -195,9 +200,19 @@ impl Windows {
         }
     }
 
-    /// The tokens a second that the pool can give, which now has so many `sessions`. None until one has come back.
+    /// The most tokens that the pool has lately given in a second, or now gives its `sessions`. None until one has come back.
     pub(super) fn tokens_per_s(&self, sessions: usize) -> Option<f32> {
-        Some(self.peak.max(sessions as f32) / self.trip_s(self.tokens?))
+        self.tokens.map(|it| self.peak_tokens_per_s.max(sessions as f32 / it.took_s))
+    }
+
+    /// What the latest took.
+    pub(super) fn token_s(&self) -> f32 {
+        self.tokens.map_or(0.0, |it| it.took_s)
+    }
+
+    /// The most sessions that have lately been on time.
+    pub(super) fn peak(&self) -> usize {
+        self.peak as usize
     }
 
     /// Whether a request may have this `lack` only because its window has yet to grow.

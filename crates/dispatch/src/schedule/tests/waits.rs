@@ -8,8 +8,13 @@ const SMALL: Size = (1, 1, 300);
 /// It has seen tokens take 31 ms, so that a session of the likely length takes 8 s.
 fn warm() -> Desk {
     let mut desk = Desk::new(ROOM);
-    let tokens =
-        Some(Tokens { lateness: 0.1, unloaded_s: 8.0 / 256.0, sending_s: 0.0, is_far: false });
+    let tokens = Some(Tokens {
+        took_s: 8.0 / 256.0,
+        lateness: 0.1,
+        unloaded_s: 8.0 / 256.0,
+        sending_s: 0.0,
+        is_far: false,
+    });
     desk.scheduler
         .handle_pulse(0, Pulse { period_ms: 1_000, tokens, prompt_rows: 1 << 30, audits: None });
     desk
