@@ -22,7 +22,7 @@ pub const STAND_IN_WAIT_MAX_MS: u64 = 6_000;
 /// A step that has not come back by then has failed.
 pub const STEP_WAIT_MAX_MS: u64 = 24_000;
 /// A first step that has not come back so long after its request is refused, whatever the time went to.
-pub const FIRST_STEP_MAX_MS: u64 = 28_000;
+pub const FIRST_STEP_MAX_MS: u64 = 29_000;
 
 const _: () = {
     assert!(VERDICT_MS < DUE_MS && DUE_MS < BURST_MS && BURST_MS < WAIT_MAX_MS);

@@ -36,7 +36,7 @@ pub use self::{
 };
 use crate::limits::{DUE_MS, OWN_WAIT_MAX_MS};
 
-/// While any request waits, the scheduler is to be polled so often.
+/// While it [is busy](Scheduler::is_busy), the scheduler is to be polled so often.
 pub const TICK_MS: u64 = 50;
 /// A user is heavy with a third of all sessions and waiting requests, and so many more.
 const HEAVY_BY: usize = 7;
@@ -253,9 +253,9 @@ impl Scheduler {
         self.decisions.pop_front()
     }
 
-    /// When it has to be polled, whatever else happens.
-    pub fn next_alarm_ms(&self) -> Option<u64> {
-        (self.waiting > 0).then_some(self.ticked_ms + TICK_MS)
+    /// Whether it has to be polled, and told of the pool, every [`TICK_MS`].
+    pub fn is_busy(&self) -> bool {
+        self.waiting > 0 || self.room.has_sessions && self.used[Resource::Sessions] > 0
     }
 
     /// See [`Gauges`].

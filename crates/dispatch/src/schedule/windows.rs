@@ -20,6 +20,8 @@ use super::{
 const GAINS: [f32; 2] = [2.0, 0.5];
 /// It takes the greatest until tokens come this near to being late, and again once none has for so long.
 const PROBING: (f32, u64) = (0.91, 10_000);
+/// So it does at once if they come as early as this.
+const IDLE: f32 = 0.7;
 /// After that, each period moves it this share of the way to what that has shown. Whole steps would let sessions in by
 /// waves, and leave the pool idle between them.
 const STEP: f32 = 0.3;
@@ -53,8 +55,10 @@ const PROMPT_ROWS_MIN: [f64; 2] = [256.0, 8_192.0];
 const PROMPTS_QUEUE_S: f32 = 0.7;
 /// Their usual rate is a mean over about so long.
 const RATE_OVER_MS: f32 = 4_000.0;
-/// Windows are still growing while tokens come earlier than this, and rows at over so many times their usual rate.
-const GROWING: (f32, f32) = (0.95, 1.5);
+/// Tokens that come earlier than this show that the pool could give so many times as many.
+const EARLY: (f32, f32) = (0.95, 2.0);
+/// A rate of rows that is so many times the usual is still growing.
+const GROWING: f32 = 1.5;
 /// One prompt keeps one pipeline busy, however long it is. It books that one's part of the window, and so much less,
 /// so that the next is there when it ends.
 const PROMPTS_IN_A_PIPELINE: f64 = 1.1;
@@ -77,7 +81,6 @@ pub(super) struct Windows {
     tokens: Option<Tokens>,
     /// Rows of prompts a second: in the last period, and usually.
     rows_per_s: Option<(f32, f32)>,
-    are_sessions_growing: bool,
     are_prompts_growing: bool,
     usual_tokens_per_s: f32,
     peak_tokens_per_s: f32,
@@ -101,7 +104,7 @@ impl Windows {
         let latest = pulse.prompt_rows as f32 * 1e3 / pulse.period_ms as f32;
         let usual = self.rows_per_s.map_or(0.0, |(_, usual)| usual);
         let weight = (pulse.period_ms as f32 / RATE_OVER_MS).min(1.0);
-        self.are_prompts_growing = latest > GROWING.1 * usual;
+        self.are_prompts_growing = latest > GROWING * usual;
         let (_, usual) = *self.rows_per_s.insert((latest, usual + weight * (latest - usual)));
         let kept = (-(pulse.period_ms as f32) / PEAK_OVER_MS).exp();
         let tokens_per_s = pulse.tokens.map_or(0.0, |it| sessions as f32 / it.took_s);
@@ -118,8 +121,8 @@ impl Windows {
         if self.lateness > PROBING.0 || gain < 1.0 {
             self.loaded_ms = Some(now_ms);
         }
-        self.loaded_ms.take_if(|at_ms| now_ms > *at_ms + PROBING.1);
-        self.are_sessions_growing = self.loaded_ms.is_none() || latest < GROWING.0;
+        self.loaded_ms
+            .take_if(|at_ms| now_ms > *at_ms + PROBING.1 || gain >= 1.0 && self.lateness < IDLE);
         let (shown, before) = (gain * count + 1.0 + count.sqrt() / 8.0, self.sessions);
         let from = before.min(if gain < 1.0 { count } else { UNUSED_MAX * count });
         self.sessions = match self.loaded_ms {
@@ -202,7 +205,9 @@ impl Windows {
 
     /// The most tokens that the pool has lately given in a second, or now gives its `sessions`. None until one has come back.
     pub(super) fn tokens_per_s(&self, sessions: usize) -> Option<f32> {
-        self.tokens.map(|it| self.peak_tokens_per_s.max(sessions as f32 / it.took_s))
+        let Tokens { took_s, lateness, .. } = self.tokens?;
+        let spare = if lateness < EARLY.0 && !self.is_overloaded { EARLY.1 } else { 1.0 };
+        Some(self.peak_tokens_per_s.max(spare * sessions as f32 / took_s))
     }
 
     /// What the latest took.
@@ -218,7 +223,7 @@ impl Windows {
     /// Whether a request may have this `lack` only because its window has yet to grow.
     pub(super) fn is_growing(&self, lack: Lack) -> bool {
         match lack {
-            Lack::Sessions => self.are_sessions_growing,
+            Lack::Sessions => self.loaded_ms.is_none(),
             Lack::Prompts => self.are_prompts_growing,
             _ => false,
         }

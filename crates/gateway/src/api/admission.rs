@@ -124,7 +124,7 @@ impl Admission {
         while let Some((number, decision)) = state.scheduler.poll(now_ms, &auditors) {
             state.listeners.remove(&number).map(|it| it.send(decision));
         }
-        if state.scheduler.next_alarm_ms().is_some() && !state.is_ticking {
+        if state.scheduler.is_busy() && !state.is_ticking {
             state.is_ticking = true;
             tokio::spawn(self.clone().tick());
         }
@@ -149,17 +149,13 @@ impl Admission {
         }
     }
 
-    /// Until nobody waits.
+    /// Until the scheduler has nothing to do.
     async fn tick(self: Arc<Self>) {
-        loop {
-            let alarm_ms = self.decide(|it, _| {
-                let alarm_ms = it.scheduler.next_alarm_ms();
-                it.is_ticking = alarm_ms.is_some();
-                alarm_ms
-            });
-            if alarm_ms.is_none() {
-                return;
-            }
+        let go_on = |state: &mut State, _| {
+            state.is_ticking = state.scheduler.is_busy();
+            state.is_ticking
+        };
+        while self.decide(go_on) {
             sleep(Duration::from_millis(TICK_MS)).await;
         }
     }

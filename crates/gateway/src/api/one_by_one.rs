@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use hearthmesh_dispatch::limits::OWN_WAIT_MAX_MS;
 use hearthmesh_host::{http::Problem, operator::UserId};
 use parking_lot::Mutex;
 use tokio::{
@@ -9,7 +10,7 @@ use tokio::{
     time::timeout,
 };
 
-const WAIT_MAX: Duration = Duration::from_secs(25);
+const WAIT_MAX: Duration = Duration::from_millis(OWN_WAIT_MAX_MS);
 
 /// The users who have such a call under way.
 #[derive(Default)]
