@@ -7,6 +7,7 @@
 //! - Memory is never overbooked, and the largest request fits beside all that any one user holds.
 //! - Short sessions do not wait for others' caches, nor short prompts for long ones.
 //! - No user has over four fifths of the pool's caches, however short its sessions are.
+//! - Those who have several sessions shut out nobody who has none, however long those last.
 //! - What heavy users hold of a window does not count against anybody else.
 
 use std::ops::{Index, IndexMut};
@@ -25,6 +26,8 @@ const HELD_IN_A_WINDOW: usize = 16;
 /// A request that is due may begin while a window holds up to so many times what it should, or what has been on time.
 /// It is less than the two by which a window can fall short of what it holds, or an overdraft would have no end.
 const OVERDRAFT: f32 = 1.8;
+/// Users' first sessions may take this share of the window, whatever others hold. Those get no more until it is met.
+const FIRST_SESSIONS: f32 = 0.7;
 /// A prompt is short if a long one books so many times its rows. For it, those count as many times less.
 const SHORT_PROMPTS_IN_A_LONG: usize = 4;
 
@@ -79,6 +82,8 @@ pub(super) struct Books<'a> {
     pub(super) used: Amounts,
     pub(super) own: Amounts,
     pub(super) held: Amounts,
+    /// How many users have sessions.
+    pub(super) users: usize,
     /// By heavy users, unless its own is one.
     pub(super) excused: Amounts,
     /// It has waited for so long that it goes ahead of its user's share of windows and caches.
@@ -184,7 +189,10 @@ impl Books<'_> {
                 true => (counted[what] as f32) < OVERDRAFT * window.max(peak) as f32,
                 false => self.own[what] < HELD_IN_A_WINDOW * window.saturating_sub(counted[what]),
             };
-            if !fits {
+            let is_first = what == Resource::Sessions
+                && self.own[what] == 0
+                && (self.users as f32) < FIRST_SESSIONS * window as f32;
+            if !fits && !is_first {
                 return Err(Refusal::Full(lack));
             }
         }

@@ -91,6 +91,8 @@ pub struct Scheduler {
     requests: FxHashMap<Number, Request>,
     accounts: FxHashMap<User, Account>,
     used: Amounts,
+    /// Those who have sessions.
+    users: usize,
     /// The requests in all lines.
     waiting: usize,
     /// Those of them that have asked, in the order in which they are tried.
@@ -308,11 +310,13 @@ impl Scheduler {
         let (request, account) = self.find(number);
         request.held.subtract(&freed);
         account.held.subtract(&freed);
+        let was_last = freed[Resource::Sessions] > 0 && account.held[Resource::Sessions] == 0;
         let (first, lasted_ms) = (account.line.front().copied(), now_ms - request.began_ms);
         if freed[Resource::Sessions] > 0 {
             self.windows.handle_end(lasted_ms);
         }
         self.used.subtract(&freed);
+        self.users -= usize::from(was_last);
         self.verdicts.handle_release(now_ms, &freed);
         self.to_try.extend(first);
         // A flood of refusals frees only connections and bodies, for which nobody waits.
@@ -337,8 +341,11 @@ impl Scheduler {
                 .for_each(|it| excused.add(&it.held));
         }
         let (room, windows, own) = (&self.room, &self.windows, self.accounts[&user].held);
-        let mut books = Books { room, windows, used: self.used, own, held, excused, is_due };
+        let mut books =
+            Books { room, windows, used: self.used, users: self.users, own, held, excused, is_due };
         let result = change(&mut books)?;
+        self.users +=
+            usize::from(own[Resource::Sessions] == 0 && books.own[Resource::Sessions] > 0);
         let Books { used, own, held, .. } = books;
         self.used = used;
         let (request, account) = self.find(number);
@@ -403,12 +410,17 @@ impl Scheduler {
             0 => Ok(0),
             at_once => auditors(user).map(|()| at_once),
         });
+        // A line that moves only as its requests fail is no batch.
+        let is_answering = self.windows.is_answering(now_ms);
         let (request, account) = self.find(number);
         account.refusal = started.err();
         match started {
             Ok(at_once) => {
-                (request.began_ms, account.moved_ms) = (now_ms, now_ms);
-                let is_of_batch = request.status == Some(Status::BehindOwn);
+                request.began_ms = now_ms;
+                if is_answering {
+                    account.moved_ms = now_ms;
+                }
+                let is_of_batch = request.status == Some(Status::BehindOwn) && is_answering;
                 self.set_status(number, Some(Status::Begun));
                 self.decisions.push_back((number, Decision::Start { at_once, is_of_batch }));
                 self.release(now_ms, number, &[Resource::BodyBytes]);

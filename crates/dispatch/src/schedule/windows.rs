@@ -15,6 +15,7 @@ use super::{
     pulse::{Audits, Pulse, Tokens},
     resources::{Lack, Room},
 };
+use crate::limits::WAIT_MAX_MS;
 
 /// The most by which a window of sessions grows in a period, and shrinks.
 const GAINS: [f32; 2] = [2.0, 0.5];
@@ -75,6 +76,8 @@ pub(super) struct Windows {
     /// When tokens last came near to being late.
     loaded_ms: Option<u64>,
     late_since_ms: Option<u64>,
+    /// When anything last came back.
+    answered_ms: Option<u64>,
     /// By how much they may be later than the meter allows.
     excess: f32,
     /// The latest that came.
@@ -101,6 +104,7 @@ impl Windows {
         if pulse.tokens.is_none() && pulse.prompt_rows == 0 {
             return;
         }
+        self.answered_ms = Some(now_ms);
         let latest = pulse.prompt_rows as f32 * 1e3 / pulse.period_ms as f32;
         let usual = self.rows_per_s.map_or(0.0, |(_, usual)| usual);
         let weight = (pulse.period_ms as f32 / RATE_OVER_MS).min(1.0);
@@ -208,6 +212,10 @@ impl Windows {
         let Tokens { took_s, lateness, .. } = self.tokens?;
         let spare = if lateness < EARLY.0 && !self.is_overloaded { EARLY.1 } else { 1.0 };
         Some(self.peak_tokens_per_s.max(spare * sessions as f32 / took_s))
+    }
+
+    pub(super) fn is_answering(&self, now_ms: u64) -> bool {
+        self.answered_ms.is_some_and(|at_ms| now_ms < at_ms + WAIT_MAX_MS)
     }
 
     /// What the latest took.

@@ -231,3 +231,16 @@ fn private_answers_are_shared_and_none_begins_while_audits_lag() {
     desk.scheduler.handle_pulse(0, Pulse { period_ms: 1_000, audits, ..Pulse::default() });
     assert_eq!(hold(&mut desk, 3, Resource::PrivateAnswers, 1), Err(Refusal::Full(Lack::Auditors)));
 }
+
+#[test]
+fn a_window_that_has_shrunk_below_what_busy_users_hold_still_takes_first_sessions_but_not_without_end()
+ {
+    let mut desk = Desk::new(Room { sessions: 10_000, ..ROOM });
+    (0..400).for_each(|number| _ = desk.at_once(number % 20, SMALL).unwrap());
+    let late = Tokens { took_s: 2.0, lateness: 4.0, unloaded_s: 0.4, sending_s: 0.0, is_far: true };
+    let pulse = Pulse { period_ms: 1_000, tokens: Some(late), prompt_rows: 1 << 30, audits: None };
+    (0..20).for_each(|_| desk.scheduler.handle_pulse(0, pulse));
+    assert!(desk.at_once(0, SMALL).is_none());
+    let newcomers = (20..999).filter_map(|user| desk.at_once(user, SMALL)).count();
+    assert!((100..200).contains(&newcomers), "{newcomers}");
+}

@@ -106,8 +106,9 @@ fn whatever_users_do_in_any_order_all_is_given_back() {
         }
         open.retain(|it| desk.outcome(*it).is_none_or(|it| it.is_ok()));
         open.into_iter().for_each(|it| desk.scheduler.close(desk.now_ms, it));
-        let Scheduler { used, waiting, verdicts, accounts, .. } = &desk.scheduler;
+        let Scheduler { used, waiting, verdicts, accounts, users, .. } = &desk.scheduler;
         assert_eq!((*used, *waiting, verdicts.promised), (Amounts::default(), 0, 0), "seed {seed}");
+        assert_eq!(*users, 0, "seed {seed}");
         assert!(accounts.values().all(|it| it.promised == 0 && it.weight() == 0), "seed {seed}");
     }
 }

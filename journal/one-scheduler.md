@@ -1,0 +1,41 @@
+# One scheduler
+
+**The problem.** A full pool took everybody in and served nobody on time. [At full size](where-the-time-goes.md) 49% of requests failed, all by 30 s of silence. A request passed twelve gates, each with its own guess at capacity, and kept what it got at one while it waited at the next.
+
+**What there is now** is in [the manual](../docs/architecture.md#admission). This is how it came to be so. *The model* is `crates/dispatch/src/schedule/tests/world.rs`: real schedulers and meters before pipelines that are a delay and one bottleneck.
+
+## The shape
+
+- **A verdict after a second,** and not a forecast at the door. A burst of 10 s and an overload look alike at first, so some requests have to wait long in both. Those are promised a turn, and after 10 s may overdraw the windows. Refusing them late would have been a tenth of all refusals at twice the capacity, by calculation.
+- **Patience comes back at half a second a second.** In an overload of twice the capacity a line grows by a second a second, so it never gets long again. A state that merely expires would let a small pool build a new line of 12 s whenever chance gave it a pause.
+- **The window of prompts is the back pressure of all later gates.** A request holds its rows until its first token. So by Little's law few wait for a route, for settlement or for the floor, and none of those has to be a resource.
+- **The trip is measured, and not the gap.** The gap has the floor in it, and a user's slow grammar. The price is that a gateway whose head is the limit does not see it.
+
+## What was tried
+
+| try | what it gave | what replaced it |
+| --- | --- | --- |
+| Shrink the window by a tenth in each period while audits lag. | In the model, at five times the capacity, auditors did 48 to 55% of their work: the window fell to nothing, and then let the next wave in. | Hold sessions to what auditors get through in a session's time: 89 to 95%. |
+| Tokens may take 1.15 times their quickest trip. | On real processes and a busy machine, lightly loaded tokens took 1.05 to 1.35 times that, and the window sat at 8 to 25 sessions. | 1.18 times, at least 0.2 s, and at least 64 sessions unless those would fill half of the uplinks. |
+| A gateway whose tokens are late with the fewest sessions forgets its unloaded trips. | Two gateways took turns at it, and after 13 minutes gaps were 13 to 15 times the idle ones. | An excuse, once 40% of the sessions have gone with no relief. It is at most 1.3, unless the lateness came in a jump. Gaps stay at 1.18 to 1.35. |
+| Set the window to what the last two periods showed. | With answers of 12 tokens, sessions came by waves, and the pool did 77 to 86%. | Move it three tenths of the way: 89 to 92%. |
+| Serve equals oldest first. | At five times the capacity a first token came 0.8 to 1.0 s later than in an idle pool. | Newest first in an overload: 0.1 to 0.2 s. |
+| Forecast by sessions over the unloaded trip. | On one core, where trips took 15 times that, 1,100 turns were promised. | By the tokens that the pool is seen to give. |
+| A due request may begin below twice the window. | A window is never under half of what it holds, so that had no end: 1,800 sessions, and waits of 64 s. | 1.8 times. |
+| Lines that pongs show to be longer count as a part of the unloaded trip. | A starved gateway's pongs are slow too. Multiplied by eight for batches, that excused its overload. | Only 15 ms or more on every line counts, and it is not multiplied. |
+| Measure only when a request comes. | Lines had been slow for 10 s when 80 requests came, and 47 to 330 were refused before the pongs were back. | Measure while any session runs. |
+| The window holds for everybody. | After the loss of a fifth it stayed shut for 20 s, also to users who had nothing. | First sessions may take 70% of it, whatever others hold. |
+
+The last five showed only on real processes. The model has no processor that the gateway shares with its pool.
+
+## What the model shows
+
+Five pools, limited by processors, uplinks, caches, auditors, and processors with short answers, each with three gateways and 1,500 skewed users. Of 80 runs at twice the capacity, 4 missed one of the tests' figures, and so did 2 of 80 at five times, 1 of 80 at four fifths, and 1 of 80 with a greedy user.
+The tests allow 88% of a calculated capacity, and on uplinks a first token that is 2.5 s later. There it is 2.0 to 2.2 s later at twice the capacity, which misses the goal.
+
+## What is left
+
+- Auditors hear of a session only as it ends, so the first wave of an overload overfills them. If one user sends it to one gateway, the other gateways refused 20 to 30% of their users in the model.
+- A pool that becomes 1.4 to 3 times slower, with no sign in its pongs, refuses for about a minute.
+- A gateway that has never seen the pool idle takes a part of the queue for the trip.
+- A step with guesses counts like one without.
