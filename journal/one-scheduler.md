@@ -24,7 +24,7 @@
 | A due request may begin below twice the window. | A window is never under half of what it holds, so that had no end: 1,800 sessions, and waits of 64 s. | 1.8 times. |
 | Lines that pongs show to be longer count as a part of the unloaded trip. | A starved gateway's pongs are slow too. Multiplied by eight for batches, that excused its overload. | Only 15 ms or more on every line counts, and it is not multiplied. |
 | Measure only when a request comes. | Lines had been slow for 10 s when 80 requests came, and 47 to 330 were refused before the pongs were back. | Measure while any session runs. |
-| The window holds for everybody. | After the loss of a fifth it stayed shut for 20 s, also to users who had nothing. | First sessions may take 70% of it, whatever others hold. |
+| The window holds for everybody. | After the loss of a fifth it stayed shut for 20 s, also to users who had nothing. | First sessions may take 40% of it, whatever others hold. At 70%, two gateways' shares ended at one to four. |
 
 The last five showed only on real processes. The model has no processor that the gateway shares with its pool.
 

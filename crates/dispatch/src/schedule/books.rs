@@ -26,8 +26,9 @@ const HELD_IN_A_WINDOW: usize = 16;
 /// A request that is due may begin while a window holds up to so many times what it should, or what has been on time.
 /// It is less than the two by which a window can fall short of what it holds, or an overdraft would have no end.
 const OVERDRAFT: f32 = 1.8;
-/// Users' first sessions may take this share of the window, whatever others hold. Those get no more until it is met.
-const FIRST_SESSIONS: f32 = 0.7;
+/// Users' first sessions may take a share of the window, whatever others hold: the first of these, or the second up to so
+/// many. With more, gateways' shares would not converge.
+const FIRST_SESSIONS: (f32, f32, f32) = (0.4, 0.75, 48.0);
 /// A prompt is short if a long one books so many times its rows. For it, those count as many times less.
 const SHORT_PROMPTS_IN_A_LONG: usize = 4;
 
@@ -189,9 +190,11 @@ impl Books<'_> {
                 true => (counted[what] as f32) < OVERDRAFT * window.max(peak) as f32,
                 false => self.own[what] < HELD_IN_A_WINDOW * window.saturating_sub(counted[what]),
             };
+            let (usual, small, few) = FIRST_SESSIONS;
             let is_first = what == Resource::Sessions
                 && self.own[what] == 0
-                && (self.users as f32) < FIRST_SESSIONS * window as f32;
+                && (self.users as f32)
+                    < (usual * window as f32).max(few.min(small * window as f32));
             if !fits && !is_first {
                 return Err(Refusal::Full(lack));
             }

@@ -77,7 +77,7 @@ pub(super) struct Windows {
     loaded_ms: Option<u64>,
     late_since_ms: Option<u64>,
     /// When anything last came back.
-    answered_ms: Option<u64>,
+    pub(super) answered_ms: Option<u64>,
     /// By how much they may be later than the meter allows.
     excess: f32,
     /// The latest that came.

@@ -143,6 +143,7 @@ impl Desk {
             let now_ms = self.now_ms;
             ends.extract_if(.., |(at_ms, _)| *at_ms <= now_ms).for_each(|(_, it)| self.close(it));
             self.pass(TICK_MS);
+            self.scheduler.windows.answered_ms = Some(self.now_ms);
             for number in std::mem::take(&mut self.news) {
                 let ((place, came_ms), (outcome, at_ms)) = (sent[&number], self.outcomes[&number]);
                 all[place] = (at_ms - came_ms, outcome.is_ok());

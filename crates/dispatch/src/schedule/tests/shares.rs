@@ -242,5 +242,5 @@ fn a_window_that_has_shrunk_below_what_busy_users_hold_still_takes_first_session
     (0..20).for_each(|_| desk.scheduler.handle_pulse(0, pulse));
     assert!(desk.at_once(0, SMALL).is_none());
     let newcomers = (20..999).filter_map(|user| desk.at_once(user, SMALL)).count();
-    assert!((100..200).contains(&newcomers), "{newcomers}");
+    assert!((40..100).contains(&newcomers), "{newcomers}");
 }
