@@ -25,6 +25,8 @@ const SHORTEST_FOR_HEDGE: Duration = Duration::from_millis(250);
 /// paused is still replaced within 2 s.
 const SHORTEST_IN_SESSION: [Duration; 3] =
     [Duration::from_millis(400), Duration::from_millis(800), Duration::from_secs(3)];
+/// A session's step is overdue no sooner than this, however quick those of its size have been.
+const OVERDUE_IN_MEDIANS: f32 = 1.25;
 /// Each attempt moves the median by this factor: a hundredfold in 50 attempts.
 const MEDIAN_STEP: f32 = 1.1;
 /// An attempt counts as at most this many times as slow as a later one that is back already.
@@ -171,10 +173,16 @@ impl TimeoutEstimator {
         };
         let longest_usual =
             |it: Estimate| Duration::from_secs_f32(it.mean_s + 4.0 * it.deviation_s);
-        let overdue = self.time_for(rows, longest_usual).max(2 * self.median).max(least_overdue);
+        let unusual = self.time_for(rows, longest_usual).max(least_overdue);
+        let overdue = unusual.max(2 * self.median);
         // An attempt crosses nine links and a ping two, of which one volunteer's may be the slowest.
         let ping = (overdue / 2).max(least_ping);
         let hedge = least_hedge.max(2 * (overdue + ping));
+        // Pings cost little, and a session's are waited for long enough to move no stream that is only late.
+        let overdue = match steps {
+            Steps::One => overdue,
+            Steps::Many => unusual.max(self.median.mul_f32(OVERDUE_IN_MEDIANS)),
+        };
         let deadline = DEADLINE.max(DEADLINE_IN_ATTEMPTS * self.time_for(rows, |it| it.quickest));
         let chunk =
             self.time_for(STEP_ROWS_MAX, longest_usual).min(self.slow_row_time * STEP_ROWS_MAX);
@@ -293,6 +301,19 @@ mod tests {
         // Its volunteers turn out to have GPUs.
         (0..200).for_each(|turn| timeouts.learn([1, 128][turn % 2], Steps::Many, QUICK));
         assert!(timeouts.waits(1, Steps::Many).hedge < 4 * token);
+    }
+
+    #[test]
+    fn a_session_asks_soon_after_a_steady_trip_but_hedges_no_sooner_for_that() {
+        let mut timeouts = TimeoutEstimator::default();
+        for turn in 0..500 {
+            let took = Duration::from_millis(420 + turn * 7 % 60);
+            timeouts.note_return(turn, took);
+            timeouts.learn(1, Steps::Many, took);
+        }
+        let Waits { overdue, hedge, .. } = timeouts.waits(1, Steps::Many);
+        assert!((500..650).contains(&overdue.as_millis()), "{overdue:?}");
+        assert!(hedge >= Duration::from_millis(3_200), "{hedge:?}");
     }
 
     #[test]

@@ -569,3 +569,30 @@ fn flipped_bits_are_hits_in_exact_unless_a_volunteer_checks_its_hops() {
     };
     assert!(hits("exact") >= 3 && hits("fp32") == 0);
 }
+
+#[test]
+fn five_regions_cost_a_stream_little_and_the_loss_of_one_moves_few_of_the_others() {
+    let text = "duration_s = 60
+        fault = [{ at_s = 40, for_s = 15, do = 'power-cut', target = 'region:leader' }]
+        traffic = { rate = 20, output_tokens = { median = 40, p99 = 60, max = 60 } }
+        [pool]
+        model = 'tiny'
+        classes = { exact = 1 }
+        pipelines = 15
+        spares = 0
+        gateways = 5
+        auditors = 5
+        regions = 5
+        region_delay_ms = 30
+        link_delay_ms = [12.5, 12.5]";
+    let scenario = Scenario::parse(text).unwrap();
+    let report =
+        simulate::run(&scenario, &Stock::of(&scenario).unwrap(), Settings::new(1, Scores::Pooled))
+            .report;
+    assert!(report.passed() && report.requests.answered == report.requests.sent, "{report:?}");
+    let gap_ms = report.streams.unwrap().token_gap_ms.p50;
+    assert!((200.0..230.0).contains(&gap_ms), "{gap_ms} ms");
+    // Some 160 streams are open. A fifth of them begin again at another gateway, and a quarter of the rest may move.
+    let further_attempts = report.figures["attempts"] - report.requests.sent as f64;
+    assert!((20.0..=64.0).contains(&further_attempts), "{further_attempts}");
+}

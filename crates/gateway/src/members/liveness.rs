@@ -3,7 +3,7 @@
 
 use std::{collections::HashSet, future::pending, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use hearthmesh_dispatch::Departure;
 use hearthmesh_protocol::{
     PublicKey, Route, Stage, VolunteerId, decode, encode, message::ToVolunteer,
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{
     Crew, Members,
+    pongs::Pongs,
     presence::{Misses, Ping, Presence, Probe},
 };
 
@@ -23,6 +24,11 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// One that has not answered by now is left out of new routes. When many fall silent at once, the replays
 /// for the first to be given up would otherwise go through the others.
 const SLOW_AFTER: Duration = Duration::from_millis(300);
+/// If its silence [stands out](Pongs::show_up) by the first of these, all are pinged. If it still does by the second, it
+/// is taken for gone, and by then so much is known of all others. TCP has had time to send one lost packet again.
+const STANDS_OUT_AFTER: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(500)];
+/// One that has dawdled, and was not gone, has its full time for so long.
+const DAWDLING_COUNTS_FOR: Duration = Duration::from_secs(600);
 /// All are pinged at most this often, and never with a limit of more than this: a ping that is out stands for later ones.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 /// A pong that took longer tells of an outage, and not of the volunteer's line.
@@ -139,7 +145,9 @@ pub(crate) fn lose(
     now_ms: u64,
 ) {
     presences.review(dispatcher, key);
-    if let Some(id) = presences.id_of(&key).filter(|id| flights.strand(*id)) {
+    // Most of a lost region has no work from here, and to find its attempts takes a look at all.
+    let at_work = presences.id_of(&key).filter(|id| dispatcher.volunteers().is_at_work(*id));
+    if let Some(id) = at_work.filter(|id| flights.strand(*id)) {
         dispatcher.handle_desertion(now_ms, id);
     }
 }
@@ -147,13 +155,16 @@ pub(crate) fn lose(
 /// Pings those on `route`. One that takes longer than `limit` is taken for gone.
 pub(crate) fn ping(members: &Members, route: &[VolunteerId], limit: Duration) {
     let Crew { dispatcher, presences, .. } = &mut *members.lock();
+    let pongs = presences.pongs;
     for id in route {
         if let Some(it) =
             presences.of(dispatcher.roster(), *id).filter(|it| it.ping == Ping::Answered)
         {
             it.ping = Ping::Awaited;
-            let limits = [SLOW_AFTER.min(limit), limit].map(|limit| limit.max(2 * it.round_trip));
-            tokio::spawn(await_pong(members.clone(), it.contact.link.clone(), limits));
+            let has_dawdled = it.dawdled.is_some_and(|at| at.elapsed() < DAWDLING_COUNTS_FOR);
+            let asking =
+                Asking { limit, round_trip: it.round_trip, pongs: (!has_dawdled).then_some(pongs) };
+            tokio::spawn(await_pong(members.clone(), it.contact.link.clone(), asking));
         }
     }
 }
@@ -189,22 +200,49 @@ pub(crate) fn delays(members: &Members, route: &Route, limit: Duration) -> Durat
     total
 }
 
-async fn await_pong(members: Members, link: Link, [slow_after, limit]: [Duration; 2]) {
-    let asked = Instant::now();
-    let grow_late = async {
-        for (wait, ping) in [(slow_after, Ping::Slow), (limit, Ping::Overdue)] {
-            sleep_until(asked + wait).await;
-            members.decide(|state, now_ms| {
-                state.presences.on(&link)?.ping = ping;
-                state.presences.review(&mut state.dispatcher, link.peer());
-                (ping == Ping::Overdue).then(|| lose(state, link.peer(), now_ms))
-            });
-            if ping == Ping::Slow && slow_after < limit && limit <= SWEEP_EVERY {
-                sweep(&members, limit);
-            }
-        }
-        pending().await
+/// A ping that is out.
+struct Asking {
+    limit: Duration,
+    /// What the volunteer's last one took.
+    round_trip: Duration,
+    /// The counts as it was sent, unless the volunteer is to have its full time.
+    pongs: Option<Pongs>,
+}
+
+/// Draws more and more conclusions from the silence on `link`.
+async fn grow_late(members: &Members, link: &Link, asked: Instant, asking: Asking) {
+    let (least, limit) = (2 * asking.round_trip, asking.limit.max(2 * asking.round_trip));
+    let slow_after = SLOW_AFTER.max(least).min(limit);
+    let mark = |ping| {
+        members.decide(|state, now_ms| {
+            state.presences.on(link)?.ping = ping;
+            state.presences.review(&mut state.dispatcher, link.peer());
+            (ping == Ping::Overdue).then(|| lose(state, link.peer(), now_ms))
+        })
     };
+    let stands_out_after = async |wait: Duration| {
+        sleep_until(asked + wait).await;
+        let (pongs, late) = (members.lock().presences.pongs, asked.elapsed().saturating_sub(wait));
+        asking.pongs.is_some_and(|before| pongs.show_up(before, late))
+    };
+    let may_sweep = slow_after < limit && limit <= SWEEP_EVERY;
+    if may_sweep && stands_out_after(STANDS_OUT_AFTER[0].max(least)).await {
+        sweep(members, limit);
+    }
+    sleep_until(asked + slow_after).await;
+    mark(Ping::Slow);
+    if may_sweep {
+        sweep(members, limit);
+    }
+    if !stands_out_after(STANDS_OUT_AFTER[1].max(2 * least).min(limit)).await {
+        sleep_until(asked + limit).await;
+    }
+    mark(Ping::Overdue);
+}
+
+async fn await_pong(members: Members, link: Link, asking: Asking) {
+    let asked = Instant::now();
+    let grow_late = grow_late(&members, &link, asked, asking).then(|()| pending());
     let pong = tokio::select! {
         biased;
         pong = link.call(encode(&ToVolunteer::Ping), SILENCE_MAX) => pong,
@@ -216,10 +254,13 @@ async fn await_pong(members: Members, link: Link, [slow_after, limit]: [Duration
     if presence.ping == Ping::Overdue {
         presence.set_misses(Misses::default());
     }
-    presence.ping = Ping::Answered;
+    if std::mem::replace(&mut presence.ping, Ping::Answered) != Ping::Awaited {
+        presence.dawdled = Some(Instant::now());
+    }
     if asked.elapsed() < ROUND_TRIP_MAX {
         presence.round_trip = asked.elapsed();
     }
+    presences.pongs.count(asked.elapsed());
     presences.review(dispatcher, link.peer());
     members.room.notify_waiters();
 }

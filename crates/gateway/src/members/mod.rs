@@ -4,6 +4,7 @@ pub(crate) mod distance;
 mod handle;
 pub(crate) mod liveness;
 mod lost_bindings;
+mod pongs;
 pub(crate) mod presence;
 
 pub(crate) use self::handle::{Crew, Members, Owner};

@@ -18,6 +18,7 @@ use hearthmesh_protocol::{
 use hearthmesh_transport::Link;
 use tokio::time::{Instant, sleep};
 
+use super::pongs::Pongs;
 use crate::shard::contact::Contact;
 
 const DISMISS_AFTER: Duration = Duration::from_secs(2);
@@ -31,6 +32,8 @@ pub(crate) struct Presence {
     pub(crate) ping: Ping,
     /// What its last ping took. One that is far from a quick pool would else seem gone on every attempt.
     pub(super) round_trip: Duration,
+    /// When it last answered only after it had been left out of new routes.
+    pub(super) dawdled: Option<Instant>,
     pub(super) distance: Distance,
     pub(crate) needs_exact: bool,
     pub(crate) probe: Option<Probe>,
@@ -106,6 +109,7 @@ pub(crate) struct Presences {
     choices: Arc<()>,
     /// Where they are, by all of the cell's gateways.
     pub(crate) nearness: Nearness,
+    pub(super) pongs: Pongs,
     /// When all were last pinged together.
     pub(super) swept: Option<Instant>,
     /// When each invitation may next enrol. Grows only with the invitations that were issued.
@@ -120,6 +124,7 @@ impl Presences {
             ids,
             choices: Arc::default(),
             nearness: Nearness::default(),
+            pongs: Pongs::default(),
             swept: None,
             next_enrolment: HashMap::new(),
         }
@@ -223,6 +228,7 @@ impl Presences {
             contact,
             ping,
             round_trip,
+            dawdled: None,
             distance: Distance::default(),
             needs_exact: false,
             probe: None,

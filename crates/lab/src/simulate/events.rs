@@ -48,6 +48,8 @@ pub enum Event {
     /// A leaver goes, if nothing needs it any more.
     Drain(VolunteerId),
     Election,
+    /// Gateways tell each other who is near them.
+    Talk,
     Quirk(Box<Quirk>),
     Fault(Box<Fault>),
     Heal(Node, Harm),

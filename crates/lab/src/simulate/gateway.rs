@@ -65,6 +65,7 @@ impl Gateway {
         };
         let mut dispatcher = Dispatcher::new(config, roster);
         dispatcher.serve_cell(cell);
+        dispatcher.handle_dealing_secret(digest_of("dealing", &pool.secret.0));
         if plan.is_converted() {
             dispatcher.keep_classes_apart();
         }

@@ -14,6 +14,7 @@ mod events;
 mod gateway;
 mod hops;
 mod pool;
+mod regions;
 mod scorecard;
 mod scores;
 mod sessions;

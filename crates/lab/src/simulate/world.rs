@@ -11,6 +11,7 @@ use super::{
     events::{Event, GatewayId, MS, SECOND, moment},
     gateway::Gateway,
     pool::Pool,
+    regions::Regions,
     scorecard::Run,
     scores::Stock,
     settings::Settings,
@@ -32,6 +33,8 @@ const SILENCE_US: u64 = 1_500 * MS;
 const ELECTION_US: u64 = 1_500 * MS;
 /// How long a process takes to start and to be linked again.
 const START_US: u64 = 500 * MS;
+/// How often gateways tell each other who is near them.
+const TALK_US: u64 = 500 * MS;
 /// A volunteer that is silent for this long is taken off the roster.
 const AWAY_US: u64 = 60 * SECOND;
 
@@ -39,6 +42,7 @@ pub struct World<'a> {
     gateways: Vec<Gateway>,
     pool: Pool<'a>,
     conversations: Conversations,
+    regions: Regions,
     /// For the scenario's own choices: users' gateways, and whom a fault hits.
     rng: ChaCha8Rng,
 }
@@ -65,8 +69,17 @@ impl<'a> World<'a> {
             );
             pool.events.at(moment(fault.at_s), Event::Fault(fault.into()));
         }
+        if scenario.pool.regions > 1 {
+            pool.events.at(TALK_US, Event::Talk);
+        }
         let rng = ChaCha8Rng::from_rng(&mut scenario.rng("simulator", 0));
-        Self { gateways, pool, conversations: Conversations::default(), rng }
+        Self {
+            gateways,
+            pool,
+            conversations: Conversations::default(),
+            regions: Regions::default(),
+            rng,
+        }
     }
 
     pub fn run(mut self) -> Run {
@@ -157,6 +170,10 @@ impl<'a> World<'a> {
             Event::Election => {
                 pool.verifiers.elect(pool.events.now_ms());
                 self.mark_outages();
+            }
+            Event::Talk => {
+                self.regions.talk(pool, &mut self.gateways);
+                pool.events.after(TALK_US, Event::Talk);
             }
             Event::Quirk(quirk) => {
                 let Some(&id) = pool.volunteers.ids.get(&quirk.volunteer) else { return };
