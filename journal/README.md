@@ -152,7 +152,8 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [turns](turns.md) | A later turn is a new attempt that takes over an earlier one's KV caches, and signs for their rows again. Hits on one cache count once. |
 | [sessions](sessions.md) | Every request is a session of steps, numbered when it ends; a stream in quarantine is checked in bursts. |
 | [guesses](guesses.md) | Rows are guessed from the session's own text, if the operator asks. Wrong ones stay signed and audited. |
-| [short-routes](short-routes.md) | Pipelines are not dealt by distance: what that gains, colluders gain too. |
+| [short-routes](short-routes.md) | Pipelines are not sorted by distance: what that gains, colluders gain too. |
+| [regions](regions.md) | Gateways find out where volunteers are, deal each pipeline within one region, and mend it once for all streams. |
 | [direct-or-relayed](direct-or-relayed.md) | Activations go straight from volunteer to volunteer. |
 | [links](links.md) | TLS over TCP to trusted nodes; that or QUIC between volunteers. |
 | [receipts](receipts.md) | An answer's receipt id holds its route, and a look-up reads the ledger first. |

@@ -42,6 +42,11 @@ def test_each_cell_serves_through_its_own_volunteers_and_all_see_one_ledger(pool
         assert [gateway.warns_of(answer) for gateway in pool.gateways] == [expected, expected]
 
 
+def test_shared_links_lead_to_each_cell_in_turn(pool: Pool) -> None:
+    links = [pool.command("invite", "--uses", 2) for _ in pool.gateways]
+    assert all(link.startswith(gateway.url) for link, gateway in zip(links, pool.gateways, strict=True))
+
+
 def test_a_cell_is_added_with_no_restart_and_its_receipts_are_known_in_the_others(pool: Pool) -> None:
     host = own_loopback_address()
     pool.command("add-cell", "--gateways", host, "--auditors", host)

@@ -38,6 +38,9 @@ pub struct Args {
     operator: OperatorArgs,
 }
 
+/// Follows the number in the issuer's note of a shared link.
+const SHARED: &str = " uses";
+
 pub fn run(args: Args) -> Result<Outcome> {
     let (pool, issuer) = args.operator.load()?;
     let stage = args.stage.or(args.back.map(|name| name.stage));
@@ -58,12 +61,20 @@ pub fn run(args: Args) -> Result<Outcome> {
             )
         }
         (None, uses) => {
-            let terms = new_link(&issuer, uses, |earlier| cell_for(earlier / pool.stages))?;
-            (terms, if uses == 1 { "any stage".into() } else { format!("{uses} uses") })
+            let turn = |[single, shared]: [usize; 2]| {
+                if uses == 1 { single / pool.stages } else { shared }
+            };
+            let terms = new_link(&issuer, uses, |earlier| cell_for(turn(earlier)))?;
+            (terms, if uses == 1 { "any stage".into() } else { format!("{uses}{SHARED}") })
         }
     };
     if cells > 1 {
-        ensure!(args.cell.is_some() || args.uses == 1, "a link leads to one cell; give --cell");
+        if args.cell.is_none() && args.uses > 1 {
+            eprintln!(
+                "All who use this link work for cell {}. The next one leads to another.",
+                terms.cell()
+            );
+        }
         words += &format!(", cell {}", terms.cell());
     }
     let serial = terms.serial;
@@ -94,12 +105,17 @@ pub fn run(args: Args) -> Result<Outcome> {
     Ok(Outcome::Fine)
 }
 
-/// A link's id is short, so it is drawn until no earlier one has it. `cell_for` is given the number of
-/// earlier invitations.
-fn new_link(issuer: &Issuer, uses: u16, cell_for: impl FnOnce(usize) -> Cell) -> Result<Terms> {
+/// A link's id is short, so it is drawn until no earlier one has it. `cell_for` is given the numbers of
+/// earlier invitations for one machine, and for several.
+fn new_link(
+    issuer: &Issuer,
+    uses: u16,
+    cell_for: impl FnOnce([usize; 2]) -> Cell,
+) -> Result<Terms> {
     let issued = issuer.issued()?;
-    let cell =
-        cell_for(issued.iter().filter(|it| matches!(it.serial, Serial::Invitation(_))).count());
+    let invitations = issued.iter().filter(|it| matches!(it.serial, Serial::Invitation(_)));
+    let shared = invitations.clone().filter(|it| it.terms.contains(SHARED)).count();
+    let cell = cell_for([invitations.count() - shared, shared]);
     loop {
         let terms = LinkTerms::new(rand::random(), uses).in_cell(cell).terms();
         if issued.iter().all(|it| it.serial != Serial::Invitation(terms.serial)) {
