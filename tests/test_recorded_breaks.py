@@ -15,7 +15,7 @@ RUNS = {
 }
 
 
-@pytest.mark.xfail(run=False, reason="a pool admits as many sessions as fit in memory, however slowly it computes")
+@pytest.mark.xfail(run=False, reason="a gateway admits 64 sessions, however slowly the pool computes")
 @pytest.mark.parametrize("options", RUNS.values(), ids=list(RUNS))
 def test_a_whole_pool_on_one_core_keeps_its_promises_while_nodes_fail(options: str) -> None:
     on_one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]

@@ -44,6 +44,7 @@ use crate::{
     attempts::{Departure, Ending, Payload},
     audits::Conclusion,
     dispatcher::Dispatcher,
+    limits::{FIRST_STEP_MAX_MS, OWN_WAIT_MAX_MS, STEP_WAIT_MAX_MS},
     routing::NoRoute,
     timeouts::{Steps, Waits},
     uplink::RouteUplinks,
@@ -51,10 +52,6 @@ use crate::{
 
 /// One more takes the place of the oldest, which a volunteer has most likely dropped.
 const ATTEMPTS_OUT_MAX: usize = 3;
-/// A request may wait so long to be admitted at no cost to its first step.
-const WAIT_FREE_MS: u64 = 5_000;
-/// So much more of the wait is taken from the time of that step, which leaves it some seconds.
-const WAIT_COUNTED_MS: u64 = 20_000;
 
 /// One request.
 #[derive(Debug)]
@@ -149,8 +146,9 @@ impl Session {
 
     /// Its user has waited so long already. Many clients give up after 30 s, and never learn why.
     pub fn handle_wait(&mut self, waited: Duration) {
-        let waited_ms = (waited.as_millis() as u64).min(WAIT_FREE_MS + WAIT_COUNTED_MS);
-        let allowed_ms = self.waits.deadline.as_millis() as u64 + WAIT_FREE_MS - waited_ms;
+        let waited_ms = (waited.as_millis() as u64).min(OWN_WAIT_MAX_MS);
+        let free_ms = FIRST_STEP_MAX_MS - STEP_WAIT_MAX_MS;
+        let allowed_ms = self.waits.deadline.as_millis() as u64 + free_ms - waited_ms;
         self.refused_ms = Some(self.now_ms + allowed_ms);
     }
 

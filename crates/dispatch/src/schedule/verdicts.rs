@@ -142,6 +142,7 @@ impl Scheduler {
                 self.has_place_behind_own(now_ms, request, per_s).then_some(Status::BehindOwn)
             }
             Status::Unjudged => {
+                let per_s = per_s.filter(|_| !is_calm || !self.windows.is_growing(lack));
                 let is_over = per_s.is_some_and(|it| arrivals.per_s(now_ms) < OVER_AT * it);
                 let patience = if is_over { Patience::default() } else { patience };
                 let young = 1.0 - (now_ms - stands_since_ms) as f32 / YOUNG_LINE.0;
@@ -157,7 +158,7 @@ impl Scheduler {
         };
         // One whose earlier request is slow to read shows no overload.
         let is_own = is_own || why.is_none() || request.status == Some(Status::BehindOwn);
-        let (request, account) = self.find(number);
+        let account = self.find(number).1;
         if status.is_none() {
             account.patience.handle_refusal(now_ms);
             if !is_own {
@@ -165,7 +166,7 @@ impl Scheduler {
             }
             return Err(refusal);
         }
-        if request.came_ms <= account.since_ms + BATCH_COMES_IN_MS {
+        if now_ms <= account.since_ms + BATCH_COMES_IN_MS + VERDICT_MS {
             account.burst = account.burst.max(account.line.len());
         }
         self.set_status(number, status);
@@ -214,7 +215,6 @@ impl Scheduler {
         let is_calm = self.verdicts.is_calm(now_ms);
         let (seen, likely) = match lack {
             Lack::Turn => return None,
-            _ if self.windows.is_growing(lack) && is_calm => return None,
             Lack::Prompts => {
                 (first_tokens, self.windows.prompt_rows_per_s(is_calm)? / prompt_rows.get())
             }

@@ -112,3 +112,10 @@ fn whatever_users_do_in_any_order_all_is_given_back() {
         assert!(accounts.values().all(|it| it.promised == 0 && it.weight() == 0), "seed {seed}");
     }
 }
+
+#[test]
+fn a_flood_passes_for_a_batch_only_for_its_first_seconds() {
+    let all = waits(20, |_| 8_000);
+    let first_refused = all.iter().position(|it| !it.1).unwrap();
+    assert!(first_refused < 800 && all.iter().all(|it| it.0 < 45_000), "{first_refused}");
+}

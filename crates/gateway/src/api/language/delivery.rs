@@ -17,7 +17,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hearthmesh_dialects::{Endpoint, Event, RECEIPT, Token};
-use hearthmesh_dispatch::SessionError;
+use hearthmesh_dispatch::{SessionError, limits::HEAD_WAIT_MAX_MS};
 use hearthmesh_host::http::{Problem, hold_until_read, keep_open, note_streaming};
 use tokio::time::{Instant, timeout_at};
 
@@ -30,7 +30,7 @@ use super::{
 use crate::api::admission::Slot;
 
 /// A stream's head waits so long for its first token, from the request's arrival.
-const HEAD_WAIT_MAX: Duration = Duration::from_secs(14);
+const HEAD_WAIT_MAX: Duration = Duration::from_millis(HEAD_WAIT_MAX_MS);
 const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
