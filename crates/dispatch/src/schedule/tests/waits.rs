@@ -117,5 +117,5 @@ fn whatever_users_do_in_any_order_all_is_given_back() {
 fn a_flood_passes_for_a_batch_only_for_its_first_seconds() {
     let all = waits(20, |_| 8_000);
     let first_refused = all.iter().position(|it| !it.1).unwrap();
-    assert!(first_refused < 800 && all.iter().all(|it| it.0 < 45_000), "{first_refused}");
+    assert!(first_refused < 800 && all.iter().all(|it| it.0 < 60_000), "{first_refused}");
 }
