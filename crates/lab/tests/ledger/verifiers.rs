@@ -39,6 +39,7 @@ impl Verifiers {
         let site = Site::prepare(Arc::new(scenario), folder.path(), false).unwrap();
         let process = |seat| {
             let mut recipe = site.trusted(Node::Verifier(seat)).unwrap();
+            recipe.lab = env!("CARGO_BIN_EXE_hearthmesh-lab").into();
             recipe.command[0] = program().to_str().unwrap().into();
             Process::new(recipe)
         };
