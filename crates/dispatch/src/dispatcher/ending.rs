@@ -2,7 +2,10 @@
 
 use hearthmesh_protocol::{Route, StageSet};
 
-use super::{Dispatcher, Release, long_sessions::TOO_LONG_UNDER_WAY_MAX};
+use super::{
+    Dispatcher, Release,
+    long_sessions::{TOO_LONG_UNDER_WAY_MAX, length},
+};
 use crate::{
     attempts::{Audits, Departure, Ended, Ending},
     audits::{AuditOrder, Kind},
@@ -33,7 +36,9 @@ impl Dispatcher {
         let (rows, user) = (departure.rows, departure.payload.user);
         let is_usual_here = !self.durations.is_unusual(rows);
         let is_unusual = !is_usual_here
-            || user.is_some_and(|user| self.durations.is_unusual_for_others(rows, user));
+            || user.is_some_and(|user| {
+                self.durations.is_unusual_for_others(rows, user, self.out.values().map(length))
+            });
         let is_still_ahead = departure.is_ahead && self.is_ahead(user);
         let is_too_long = match is_usual_here {
             true => is_unusual && (self.has_given_way(user) || is_still_ahead),
@@ -46,7 +51,7 @@ impl Dispatcher {
             _ => false,
         };
         self.abandon(departure);
-        self.durations.handle_session(rows, user);
+        self.durations.handle_session((user, rows), self.out.values().map(length));
         self.volunteers.update_machines(&route, |id, it| {
             it.handle_end(serial, audited, self.settlement.below(id));
         });

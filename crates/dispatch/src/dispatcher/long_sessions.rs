@@ -3,7 +3,11 @@
 use hearthmesh_protocol::Waiting;
 
 use super::Dispatcher;
-use crate::{attempts::Ended, audits::Kind, settlement::STUCK_AFTER_MS};
+use crate::{
+    attempts::{Departure, Ended},
+    audits::Kind,
+    settlement::STUCK_AFTER_MS,
+};
 
 /// Sessions that are too long to be audited in time are still drawn, but only so many at once.
 pub(super) const TOO_LONG_UNDER_WAY_MAX: usize = 2;
@@ -14,6 +18,11 @@ const LONG_AUDITS_FOR_ONE_USER_MAX: usize = 64;
 const FORECAST_SLACK: u64 = 4;
 /// A long audit gives way only once it is this old: a short wait for room harms nobody.
 const GIVE_WAY_AFTER_MS: u64 = 2_000;
+
+/// The user of an attempt that is out, and the rows that it will have at least.
+pub(super) fn length(it: &Departure) -> (Option<u64>, u32) {
+    (it.payload.user, it.rows.max(it.payload.rows))
+}
 
 impl Dispatcher {
     /// Whether the audit of a session of so many `rows` would last until other requests had used up

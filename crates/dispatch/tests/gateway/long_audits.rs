@@ -351,6 +351,47 @@ fn so_is_one_that_most_users_reach_in_their_later_turns() {
 }
 
 #[test]
+fn a_short_first_session_does_not_make_the_usual_ones_after_it_long() {
+    let mut pool = Pool::new(1, 2, 7);
+    pool.smooth_attempt(Payload { rows: 20, ..REAL });
+    let is_drawn = |user: &u64| {
+        pool.attempt(0, Payload { rows: 1_400, user: Some(*user), ..REAL }).unwrap();
+        let order = pool.gateways[0].poll_audit();
+        for _ in 0..4 {
+            pool.now_ms += 500;
+            pool.sync_all();
+        }
+        let pass = |it| pool.gateways[0].handle_findings(pool.now_ms, &it, Some(clean(&it)));
+        order.map(pass).is_some()
+    };
+    let drawn = (0..100).filter(is_drawn).count();
+    assert!(drawn < 35, "{drawn}");
+}
+
+/// These users each open a long session, and 40 short ones of others end first. Gives how many of the
+/// long ones are then not left to the draw.
+fn long_after_short_ones_end(users: impl Iterator<Item = u64>) -> usize {
+    let mut pool = Pool::new(1, 1, 7);
+    let of = |user, rows| Payload { rows, user: Some(user), ..REAL };
+    let open = Vec::from_iter(
+        users.map(|user| pool.gateways[0].start(0, &mut of(user, 1_400), &[]).unwrap()),
+    );
+    (100..140).for_each(|user| drop(pool.smooth_attempt(of(user, 200))));
+    let gateway = &mut pool.gateways[0];
+    let was_long = |it: &&_| {
+        gateway.end(pool.now_ms, it, Ending::Complete).unwrap();
+        gateway.poll_audit().is_some_and(|order| order.scope.due && order.scope.user.is_some())
+    };
+    open.iter().filter(was_long).count()
+}
+
+#[test]
+fn open_sessions_make_a_length_usual_unless_they_are_all_one_user_s() {
+    assert_eq!(long_after_short_ones_end(0..48), 0);
+    assert_eq!(long_after_short_ones_end([5; 48].into_iter()), 48);
+}
+
+#[test]
 fn afterwards_sessions_of_that_size_are_unverified_before_any_draw_and_hold_nobody_up() {
     let (mut pool, order) = held_up(LONG);
     serve(&mut pool, 6, REAL);
