@@ -50,9 +50,8 @@ It now hangs up at a set time, and has not run on 32 cores since.
 1. **Too many audits of later turns:** 43 of 63. The cause is not confirmed. A session over four times the median is always audited until an audit of its size has been timed. A new gateway's median starts at the first session to end, which is short,
    and cached audits are not timed. Timing them by the rows that they computed is the first thing to try. Then measure a pool with real batches, three times over.
 2. **Displaced answers in a small pool.** One row reads all the weights, with every thread waiting for memory. Fewer threads for such a batch, or audits held back to ride along with it, should help. Neither was tried.
-3. **Rewinds.** Each run of rows between two is a step of its own, so the audit of an answer with wrong guesses is not one prefill.
-4. An heir reports a hit that it finds only as an erased draw.
-5. The simulator has audits from tokens and sequels. It has no cache and no takeover, and its volunteers still show outputs.
+3. An heir reports a hit that it finds only as an erased draw.
+4. The simulator has audits from tokens and sequels. It has no cache and no takeover, and its volunteers still show outputs.
 
 ## Why 43 of 63 later turns were audited
 
@@ -68,3 +67,32 @@ A model of that rule on 8,000 conversations with the trace's sizes gave 0.655, w
 
 The second was built. The figures are calculated, and no pool has been timed since. The draw alone costs about 0.42 here, so the goal of 0.45 leaves little room.
 Asking that a session be long for three quarters of the other users would remove most of the rest. It was not taken, since a quarter of the users could then hold up the others.
+
+## Open sessions count toward the usual length
+
+The first sessions to end are the shortest, and the rule knew only those. So in a young pool most ordinary sessions counted as long, and were all audited.
+The rule of commit e2203554 is now in: open sessions count with their rows so far, and the usual length begins as the median of the first 32.
+That commit's journal has the options. Its model gave 0.31 audited rows for each new row in place of 0.52, for 40 streams and 95 requests, and 0.48 for 0.49 in a pool that has run for long. No pool was timed again.
+
+## An audit with rewinds is one prefill
+
+Each run of rows between two rewinds was a step of its own, and read all the weights. The obstacle seemed to be that a wrong guess's rows write to the same page as the right ones, and that no device can copy a page.
+But only attention cares about order. So a batch may now have several chunks of one session: all share each product, and in each layer they use the cache in *rounds*. No kernel changed.
+Copying pages would let the runs attend side by side, but the processor's seals go by address, and a recurrence would replay its state for each run. It was not built.
+
+- A batch stops before a run that goes back beyond the batch's own first row. Otherwise the guard could not repeat it.
+- The runs of different sessions share rounds. On a card each round costs two launches a layer, which was not timed.
+
+## Audits have no guard
+
+A flipped bit cannot make a hash match, and a mismatch is computed again with the guard. The same holds for the second computing of a displaced answer. We first meant to guard that,
+but its check would then have taken twice as long as a real answer's, which a user's next turn could show to a volunteer. A flip can now stay in the cache, so the cache is emptied whenever the second run clears what the first did not.
+
+Three layers of the 1.7B's shape in W8, on three busy cores, for a prompt of 1,000 rows and 70 steps of 5 rows, of which 2 were wrong. These are seconds of processor time, in four alternating runs.
+
+| | no guard on the device | the processor's guard |
+| --- | --- | --- |
+| a step for each run | 1.88 to 2.42 | 3.68 to 4.50 |
+| one prefill | **1.17 to 1.54** | 2.14 to 2.89 |
+| one prefill, which drops the guard | | **1.08 to 1.60** |
+| as many rows with no rewind | 1.18 to 1.40 | |

@@ -14,7 +14,11 @@ use hearthmesh_protocol::{
     message::{AuditJob, AuditReply, PartEnd},
 };
 
-use super::{Auditor, baton::Baton, prefixes::Cleared};
+use super::{
+    Auditor,
+    baton::Baton,
+    prefixes::{Cleared, Prefixes},
+};
 
 /// How the stages of one part have come out.
 enum Run {
@@ -73,6 +77,7 @@ impl Auditor {
         Some(Run::Passed(cleared))
     }
 
+    /// With any guard that the device has.
     fn run_afresh(&self, job: &AuditJob, mut tensor: Tensor) -> Option<Run> {
         let Trail { ticket, signed_hops } = &job.trail;
         for position in job.part.stages.clone() {
@@ -93,6 +98,7 @@ impl Auditor {
                 (_, output) => tensor = output?,
             }
         }
+        self.prefixes.iter().for_each(Prefixes::forget_all);
         Some(Run::Passed(Cleared { output: Some(tensor), cached_rows: 0 }))
     }
 }

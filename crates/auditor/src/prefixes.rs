@@ -6,6 +6,7 @@
 //! Invariants:
 //! - It only ever clears hops. One that it does not clear is computed again from its first row.
 //! - All that it holds is the reference's own, whatever volunteers did on the turns that it came of.
+//! - Its results are only compared, so it has no guard against flipped bits: none can make two results match.
 //! - Beyond a declared prefix a key stands for its user too, so no audit's time tells what another has sent.
 
 use std::{collections::VecDeque, ops::Range, slice, sync::Arc};
@@ -91,6 +92,11 @@ impl Prefixes {
         Some(self.compute(model, &pass, is_signed)?.0)
     }
 
+    /// For when it did not clear a hop that was right. The flipped bit may be in any entry that shares a page.
+    pub(super) fn forget_all(&self) {
+        self.entries.lock().clear();
+    }
+
     /// The output that is asked for `again`. Blocks.
     pub(super) fn compute_again(&self, model: &Model, again: &Again) -> Option<Tensor> {
         let pass = Pass {
@@ -127,6 +133,7 @@ impl Prefixes {
                     StageState { session: model.exact(position).ok()?.begin(), digests: Vec::new() }
                 }
             };
+            state.session.drop_guard();
             rest.rewinds = input.rewinds.clone();
             rest = state.session.step(&rest);
             let (mut running, mut digest) =

@@ -155,7 +155,7 @@ impl Engine {
             return;
         }
         if let Some(batch) = state.scheduler.poll_batch() {
-            let run = || kernel.run(&batch.chunks(), &batch.input);
+            let run = || kernel.run_guarding(&batch.chunks(), &batch.are_guarded(), &batch.input);
             let output = MutexGuard::unlocked(state, run);
             if let Err(lasting @ (DeviceError::Damaged(_) | DeviceError::Lost(_))) = &output {
                 panic!("{lasting}");

@@ -2,13 +2,14 @@
 //!
 //! Invariants:
 //! - A page that several sessions have is full, and none of them writes to it.
-//! - A session has no more pages than its rows fill.
+//! - A session has no more pages than its rows fill, or than its running step reaches.
 //! - A step has all its pages before its first row is computed, so a step that has begun ends.
 //! - A step waits for pages only while another is being computed, so none waits for ever.
+//! - A batch writes over no row that was there before it and that it reads, so it can be run again.
 //! - Every batch takes the tokens that wait, and some rows of a prompt if one does.
 //! - Steps with a deadline get pages and rows first, the earliest first. The others still get a few rows.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{collections::VecDeque, ops::Range, time::Instant};
 
 use hearthmesh_exact::{Chunk, DeviceError, PAGE_ROWS, Rows};
 use rustc_hash::FxHashMap;
@@ -40,17 +41,66 @@ pub struct Step {
     pub keeping: Keeping,
     /// When its output is needed. That only sets the order, so a late step is computed all the same.
     pub deadline: Option<Instant>,
+    /// Where it goes back over its own rows, in order: a row of the input but the first, and that row's position.
+    pub rewinds: Vec<(usize, usize)>,
+    /// Whether the device's guard, if it has one, covers it. Then it must have covered the earlier rows too.
+    pub is_guarded: bool,
 }
 
 impl Step {
+    /// A guarded one, with no deadline and no rewinds.
+    pub fn new(session: u64, position: usize, input: Rows, keeping: Keeping) -> Self {
+        Self {
+            session,
+            position,
+            input,
+            keeping,
+            deadline: None,
+            rewinds: Vec::new(),
+            is_guarded: true,
+        }
+    }
+
+    /// Those of some `rows` of the input, in runs of neighbouring positions: the first position, and the rows.
+    fn runs(&self, rows: Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> {
+        let starts = [(0, self.position)].into_iter().chain(self.rewinds.iter().copied());
+        let ends = self.rewinds.iter().map(|it| it.0).chain([self.input.count()]);
+        let runs = starts.zip(ends).map(move |((row, position), end)| {
+            let own = row.max(rows.start)..end.min(rows.end);
+            (position + own.start - row, own)
+        });
+        runs.filter(|(_, own)| !own.is_empty())
+    }
+
+    /// The rows that its session has after each of its runs.
+    fn ends(&self) -> impl Iterator<Item = usize> {
+        self.runs(0..self.input.count()).map(|(position, rows)| position + rows.len())
+    }
+
+    /// The most of those.
+    fn reach(&self) -> usize {
+        self.ends().max().expect("it has a row")
+    }
+
+    /// Whether it has rows of this `width`, and goes back only over its own.
+    fn is_well_formed(&self, width: usize) -> bool {
+        let rows = self.rewinds.iter().map(|it| it.0);
+        let goes_back = |((_, position), end): (&(usize, usize), usize)| {
+            (self.position..end).contains(position)
+        };
+        self.input.width == width
+            && [0].into_iter().chain(rows).chain([self.input.count()]).is_sorted_by(|a, b| a < b)
+            && self.rewinds.iter().zip(self.ends()).all(goes_back)
+    }
+
     /// Sorts steps into the order in which they are served.
     fn rank(&self) -> (bool, Option<Instant>) {
         (self.deadline.is_none(), self.deadline)
     }
 
-    /// The pages that its session fills once it is done.
+    /// The pages that its session fills at most.
     fn pages(&self) -> usize {
-        (self.position + self.input.count()).div_ceil(PAGE_ROWS)
+        self.reach().div_ceil(PAGE_ROWS)
     }
 }
 
@@ -95,6 +145,7 @@ struct Part {
     pages: Vec<u32>,
     position: usize,
     rows: usize,
+    is_guarded: bool,
 }
 
 /// The sessions of one stage. One batch at most may be under way.
@@ -139,6 +190,11 @@ impl Batch {
     pub fn chunks(&self) -> Vec<Chunk<'_>> {
         let parts = self.parts.iter();
         parts.map(|it| Chunk { pages: &it.pages, position: it.position, rows: it.rows }).collect()
+    }
+
+    /// For each of those, whether it [is guarded](Step::is_guarded).
+    pub fn are_guarded(&self) -> Vec<bool> {
+        self.parts.iter().map(|it| it.is_guarded).collect()
     }
 }
 
@@ -192,7 +248,9 @@ impl Scheduler {
         // To be forked is to be used, so a popular prefix is kept.
         session.latest = latest;
         let running = self.running.iter().find(|it| it.step.session == source);
-        let computed = running.map_or(session.rows, |it| it.step.position + it.output.count());
+        let computed = running.map_or(session.rows, |Running { step, output, .. }| {
+            step.position + if step.rewinds.is_empty() { output.count() } else { 0 }
+        });
         let pages = session.pages[..rows.min(computed) / PAGE_ROWS].to_vec();
         self.pages.share(&pages);
         let (rows, had_deadline) = (pages.len() * PAGE_ROWS, session.had_deadline);
@@ -209,7 +267,7 @@ impl Scheduler {
 
     /// Queues a step.
     pub fn handle_step(&mut self, step: Step) -> StepId {
-        assert!(step.input.width == self.width && step.input.count() > 0, "a misshapen step");
+        assert!(step.is_well_formed(self.width), "a misshapen step");
         let id = self.next_id();
         self.waiting.push_back((id, step));
         id
@@ -235,8 +293,8 @@ impl Scheduler {
         let mut yielding_room = YIELDING_ROWS;
         let mut token_room = BATCH_TOKEN_ROWS;
         let mut prompt_room = if has_tokens { MIXED_PROMPT_ROWS } else { BATCH_PROMPT_ROWS };
-        let mut batch = Batch { parts: Vec::new(), input: Rows::new(self.width) };
-        for running @ Running { id, step, output } in &self.running {
+        let mut taken = Vec::new();
+        for running @ Running { step, output, .. } in &self.running {
             let (done, left) = (output.count(), running.rows_left());
             let room = if has_deadline && step.deadline.is_none() {
                 &mut yielding_room
@@ -245,13 +303,22 @@ impl Scheduler {
             } else {
                 &mut prompt_room
             };
-            let rows = left.min(*room);
-            if rows > 0 {
-                *room -= rows;
-                batch.input.append_some(&step.input, done..done + rows);
-                let pages = self.sessions[&step.session].pages.clone();
-                batch.parts.push(Part { step: *id, pages, position: step.position + done, rows });
+            let mut first = None;
+            for (round, (position, rows)) in step.runs(done..done + left.min(*room)).enumerate() {
+                if position < *first.get_or_insert(position) {
+                    break;
+                }
+                *room -= rows.len();
+                taken.push((round, running, position, rows));
             }
+        }
+        // So each round has a run of every session that has so many.
+        taken.sort_by_key(|it| it.0);
+        let mut batch = Batch { parts: Vec::new(), input: Rows::new(self.width) };
+        for (_, Running { id, step, .. }, position, rows) in taken {
+            let (pages, is_guarded) = (self.sessions[&step.session].pages.clone(), step.is_guarded);
+            batch.parts.push(Part { step: *id, pages, position, rows: rows.len(), is_guarded });
+            batch.input.append_some(&step.input, rows);
         }
         (!batch.parts.is_empty()).then_some(batch)
     }
@@ -291,7 +358,9 @@ impl Scheduler {
         if running.rows_left() > 0 {
             return self.running.push_back(running);
         }
-        self.sessions.entry(running.step.session).and_modify(|it| it.is_running = false);
+        let session = self.sessions.get_mut(&running.step.session).expect("its step has not ended");
+        self.pages.release(session.pages.drain(session.rows.div_ceil(PAGE_ROWS)..));
+        session.is_running = false;
         self.results.insert(running.id, Ok(running.output));
     }
 
@@ -311,7 +380,7 @@ impl Scheduler {
                 self.results.insert(id, Err(StepError::MissingRows));
                 continue;
             }
-            if step.position + step.input.count() > self.positions_max {
+            if step.reach() > self.positions_max {
                 let why = format!("a session here has at most {} positions", self.positions_max);
                 self.handle_close(step.session);
                 self.results.insert(id, Err(StepError::Device(why)));
@@ -386,7 +455,7 @@ impl Scheduler {
         pages.resize_with(step.pages(), || self.pages.take());
         let session = Session {
             pages,
-            rows: step.position + step.input.count(),
+            rows: step.ends().last().expect("it has a row"),
             keeping: step.keeping,
             latest: id,
             had_deadline: step.deadline.is_some(),

@@ -6,9 +6,11 @@
 //! - The two share only the weights, which every [kernel](StageKernel::run) holds to checksums.
 //! - They share a reading of the weights only on a device that [checks its products](Device::checks_products).
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use hearthmesh_exact::{Chunk, Device, DeviceError, Head, HeadKernel, Rows, Stage, StageKernel};
+use hearthmesh_exact::{
+    Chunk, Device, DeviceError, Head, HeadKernel, Round, Rows, Stage, StageKernel,
+};
 
 /// A pass may be repeated, since it writes the same keys and values again. A flip that outlasts so many is
 /// in memory.
@@ -42,17 +44,28 @@ impl Device for Twice {
     }
 }
 
-/// What `both` gives for the rows and for their twins, once they agree.
-fn agree<T: PartialEq>(
+/// A chunk as the kernel gets it.
+struct Part<'a> {
+    chunk: Chunk<'a>,
+    /// Of the input.
+    rows: Range<usize>,
+    is_twin: bool,
+    is_guarded: bool,
+}
+
+/// The first output of a `pass`, which gives none if a row and its twin disagree.
+fn agreed<T>(
     reads_cache: bool,
-    mut both: impl FnMut() -> Result<[T; 2], DeviceError>,
+    mut pass: impl FnMut() -> Result<Option<T>, DeviceError>,
 ) -> Result<T, DeviceError> {
     let mut tries = 0;
     loop {
-        let why = match both() {
-            Ok([output, twin]) if output == twin => return Ok(output),
-            Ok(_) if reads_cache => DeviceError::Failed("a bit has flipped in its memory".into()),
-            Ok(_) => DeviceError::Damaged("a step's values".into()),
+        let why = match pass() {
+            Ok(Some(output)) => return Ok(output),
+            Ok(None) if reads_cache => {
+                DeviceError::Failed("a bit has flipped in its memory".into())
+            }
+            Ok(None) => DeviceError::Damaged("a step's values".into()),
             Err(damaged @ DeviceError::Damaged(_)) => damaged,
             Err(other) => return Err(other),
         };
@@ -64,27 +77,66 @@ fn agree<T: PartialEq>(
     }
 }
 
-fn with_twins(rows: &Rows) -> Rows {
-    let mut all = rows.clone();
-    all.append(rows);
-    all
+impl Guarded<Box<dyn StageKernel>> {
+    /// The output for `input`, if its `parts` agree with their twins.
+    fn compare(&mut self, parts: &[Part<'_>], input: &Rows) -> Result<Option<Rows>, DeviceError> {
+        let [mut output, mut guarded, mut twins] = [(); 3].map(|()| Rows::new(input.width));
+        for pass in parts.chunk_by(|a, b| self.has_one_pass || a.is_twin == b.is_twin) {
+            let mut own = Rows::new(input.width);
+            pass.iter().for_each(|it| own.append_some(input, it.rows.clone()));
+            let (chunks, mut end) = (Vec::from_iter(pass.iter().map(|it| it.chunk)), 0);
+            let results = self.kernel.run(&chunks, &own)?;
+            for part in pass {
+                let rows = end..end + part.chunk.rows;
+                end = rows.end;
+                if part.is_twin {
+                    twins.append_some(&results, rows);
+                    continue;
+                }
+                let first = output.count();
+                output.append_some(&results, rows);
+                if part.is_guarded {
+                    guarded.append_some(&output, first..output.count());
+                }
+            }
+        }
+        Ok((guarded == twins).then_some(output))
+    }
 }
 
 impl StageKernel for Guarded<Box<dyn StageKernel>> {
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
-        let pages = Vec::from_iter([0, 1].into_iter().flat_map(|side| {
-            chunks.iter().map(move |it| Vec::from_iter(it.pages.iter().map(|page| 2 * page + side)))
+        self.run_guarding(chunks, &vec![true; chunks.len()], input)
+    }
+
+    fn run_guarding(
+        &mut self,
+        chunks: &[Chunk<'_>],
+        are_guarded: &[bool],
+        input: &Rows,
+    ) -> Result<Rows, DeviceError> {
+        let pages = Vec::from_iter(chunks.iter().map(|chunk| {
+            [0, 1].map(|side| Vec::from_iter(chunk.pages.iter().map(|page| 2 * page + side)))
         }));
-        let all = chunks.iter().cycle().zip(&pages).map(|(it, pages)| Chunk { pages, ..*it });
-        let (all, count) = (Vec::from_iter(all), input.count());
-        agree(chunks.iter().any(|chunk| chunk.position > 0), || {
-            if self.has_one_pass {
-                let output = self.kernel.run(&all, &with_twins(input))?;
-                return Ok([output.slice(0..count), output.slice(count..2 * count)]);
+        let mut parts = Vec::new();
+        for round in Round::all_of(chunks) {
+            for is_twin in [false, true] {
+                let mut end = round.rows.start;
+                for at in round.chunks.clone() {
+                    let chunk = Chunk { pages: &pages[at][usize::from(is_twin)], ..chunks[at] };
+                    let (rows, is_guarded) = (end..end + chunk.rows, are_guarded[at]);
+                    end = rows.end;
+                    parts.extend((is_guarded || !is_twin).then_some(Part {
+                        chunk,
+                        rows,
+                        is_twin,
+                        is_guarded,
+                    }));
+                }
             }
-            let (own, twins) = all.split_at(chunks.len());
-            Ok([self.kernel.run(own, input)?, self.kernel.run(twins, input)?])
-        })
+        }
+        parts.sort_by_key(|it| it.is_twin && !self.has_one_pass);
+        agreed(chunks.iter().any(|chunk| chunk.position > 0), || self.compare(&parts, input))
     }
 
     fn positions_max(&self) -> usize {
@@ -94,13 +146,17 @@ impl StageKernel for Guarded<Box<dyn StageKernel>> {
 
 impl HeadKernel for Guarded<Box<dyn HeadKernel>> {
     fn logits(&mut self, rows: &Rows) -> Result<Vec<f32>, DeviceError> {
-        agree(false, || {
-            if self.has_one_pass {
-                let mut logits = self.kernel.logits(&with_twins(rows))?;
+        agreed(false, || {
+            let (logits, twins) = if self.has_one_pass {
+                let mut both = rows.clone();
+                both.append(rows);
+                let mut logits = self.kernel.logits(&both)?;
                 let twins = logits.split_off(logits.len() / 2);
-                return Ok([logits, twins]);
-            }
-            Ok([self.kernel.logits(rows)?, self.kernel.logits(rows)?])
+                (logits, twins)
+            } else {
+                (self.kernel.logits(rows)?, self.kernel.logits(rows)?)
+            };
+            Ok((logits == twins).then_some(logits))
         })
     }
 }

@@ -36,7 +36,7 @@ fn small_stage(samples: &mut Samples) -> Stage {
 
 fn firm(session: u64, position: usize, rows: usize) -> Step {
     let input = Samples::new(session).plain_rows(WIDTH, rows);
-    Step { session, position, input, keeping: Keeping::Firm, deadline: None }
+    Step::new(session, position, input, Keeping::Firm)
 }
 
 /// Runs a batch on a kernel that changes nothing, and gives its chunks' sizes.
@@ -87,7 +87,7 @@ fn forks_of_a_long_recurrent_session_go_on_and_rewind_side_by_side() {
             let input = samples.plain_rows(32, rows);
             *all = all.slice(0..position);
             all.append(&input);
-            Step { session, position, input, keeping: Keeping::Firm, deadline: None }
+            Step::new(session, position, input, Keeping::Firm)
         };
         let outputs = engine.run((0..).zip(&mut inputs).map(step).collect());
         for (output, all) in outputs.into_iter().map(Result::unwrap).zip(&inputs) {
@@ -120,8 +120,7 @@ fn assert_any_order_gives_the_definitions_bits(small_stage: fn(&mut Samples) -> 
                 let (input, mut all) =
                     (samples.hostile_rows(width, rows), known.slice(0..position));
                 all.append(&input);
-                let step =
-                    Step { session, position, input, keeping: Keeping::Firm, deadline: None };
+                let step = Step::new(session, position, input, Keeping::Firm);
                 place.insert((scheduler.handle_step(step), position, all));
             }
             if samples.0.random_bool(0.5)
@@ -353,6 +352,7 @@ fn any_bits_stand_for_rows_near_their_tamed_values() {
 struct Flipping {
     flips: fn(u64) -> bool,
     passes: Arc<AtomicU64>,
+    rows: Arc<AtomicU64>,
     is_card: bool,
 }
 
@@ -379,6 +379,7 @@ struct FlippingKernel(Flipping, Box<dyn StageKernel>);
 impl StageKernel for FlippingKernel {
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
         let (mut output, pass) = (self.1.run(chunks, input)?, self.0.passes.fetch_add(1, Relaxed));
+        self.0.rows.fetch_add(input.count() as u64, Relaxed);
         if (self.0.flips)(pass) {
             let at = pass as usize % output.values.len();
             output.values[at] ^= 1;
@@ -394,7 +395,7 @@ fn rows_on(flips: fn(u64) -> bool, is_guarded: bool) -> Result<Vec<bool>, StepEr
     let input = samples.plain_rows(stage.shape.width, PAGE_ROWS);
     let expected = definition::run_stage(&stage, &input);
     let device: Arc<dyn Device> =
-        Arc::new(Flipping { flips, passes: Arc::default(), is_card: false });
+        Arc::new(Flipping { flips, passes: Arc::default(), rows: Arc::default(), is_card: false });
     let device = if is_guarded { Arc::new(Twice(device)) } else { device };
     let mut transcript = Transcript::new(Engine::new(&*device, &stage, 1).unwrap().into());
     let is_right =
@@ -417,7 +418,12 @@ fn a_lasting_flip_fails_the_step_and_in_the_weights_stops_the_node() {
 
 #[test]
 fn on_a_card_the_guard_takes_one_pass_and_one_more_for_each_flip() {
-    let card = Flipping { flips: |pass| pass == 2, passes: Arc::default(), is_card: true };
+    let card = Flipping {
+        flips: |pass| pass == 2,
+        passes: Arc::default(),
+        rows: Arc::default(),
+        is_card: true,
+    };
     let (mut samples, guarded) = (Samples::new(4), Twice(Arc::new(card.clone())));
     let stage = small_stage(&mut samples);
     let input = samples.plain_rows(stage.shape.width, 5);
@@ -426,6 +432,84 @@ fn on_a_card_the_guard_takes_one_pass_and_one_more_for_each_flip() {
     (0..5).for_each(|at| output.append(&transcript.forward(at, input.slice(at..at + 1)).unwrap()));
     assert!(output == definition::run_stage(&stage, &input));
     assert_eq!(card.passes.load(Relaxed), 6);
+}
+
+#[test]
+fn rows_without_the_guard_are_computed_once_even_beside_guarded_ones() {
+    for is_card in [true, false] {
+        let card =
+            Flipping { flips: |_| false, passes: Arc::default(), rows: Arc::default(), is_card };
+        let (mut samples, guarded) = (Samples::new(4), Twice(Arc::new(card.clone())));
+        let stage = small_stage(&mut samples);
+        let input = samples.plain_rows(stage.shape.width, 150);
+        let expected = definition::run_stage(&stage, &input);
+        let computed_rows = |all: Vec<(&mut Transcript, Range<usize>)>| {
+            let own = Vec::from_iter(all.iter().map(|it| Ok(expected.slice(it.1.clone()))));
+            let all = all.into_iter().map(|(it, rows)| (it, input.slice(rows))).collect();
+            assert!(Transcript::forward_together(all) == own);
+            card.rows.swap(0, Relaxed)
+        };
+        let engine = Arc::new(Engine::new(&guarded, &stage, 8).unwrap());
+        let (mut answer, mut other) = (Transcript::new(engine.clone()), Transcript::new(engine));
+        assert_eq!(computed_rows(vec![(&mut answer, 0..64)]), 2 * 64);
+        let mut audit = answer.fork(64);
+        audit.drop_guard();
+        assert_eq!(computed_rows(vec![(&mut audit, 64..140), (&mut other, 0..9)]), 76 + 2 * 9);
+        assert_eq!(computed_rows(vec![(&mut audit.fork(128), 128..150)]), 22);
+        assert_eq!(computed_rows(vec![(&mut answer, 64..70)]), 2 * 6);
+    }
+}
+
+/// Runs of 1 to 6 rows, after each of which some are forgotten, and now and then many.
+fn runs_with_rewinds(
+    samples: &mut Samples,
+    mut position: usize,
+    count: usize,
+) -> Vec<Range<usize>> {
+    let next = |_| {
+        let run = position..position + samples.0.random_range(1..=6);
+        let most = if samples.0.random_ratio(1, 40) { 80 } else { run.len() - 1 };
+        position = run.end.saturating_sub(samples.0.random_range(0..=most));
+        run
+    };
+    (0..count).map(next).collect()
+}
+
+/// Each pass is repeated, which must not find its earlier rows written over.
+#[test]
+fn rewinds_within_a_step_give_the_bits_of_a_step_for_each_run() {
+    for seed in 0..8 {
+        let mut samples = Samples::new(seed);
+        let stage = [small_stage, recurrent_stage][seed as usize % 2](&mut samples);
+        let flips = |pass| pass % 2 == 0;
+        let card = Flipping { flips, passes: Arc::default(), rows: Arc::default(), is_card: true };
+        let devices: [&dyn Device; 2] = [&Twice(Arc::new(card)), &cpu()];
+        let [mut whole, mut apart] =
+            devices.map(|it| Transcript::new(Engine::new(it, &stage, 12).unwrap().into()));
+        for _ in 0..2 {
+            let runs = runs_with_rewinds(&mut samples, whole.rows(), 90);
+            let [mut input, mut expected] = [(); 2].map(|()| Rows::new(stage.shape.width));
+            for run in &runs {
+                let own = samples.plain_rows(stage.shape.width, run.len());
+                input.append(&own);
+                expected.append(&apart.forward(run.start, own).unwrap());
+            }
+            assert!(whole.follow(&runs, &input) == Ok(expected), "seed {seed}");
+            assert_eq!((whole.rows(), whole.cached_rows()), (apart.rows(), apart.rows()));
+        }
+    }
+}
+
+#[test]
+fn a_session_with_rewinds_takes_the_passes_of_a_prompt_and_keeps_no_spare_page() {
+    let mut scheduler = Scheduler::new(WIDTH, 8);
+    // After a prompt of 100 rows, each of 50 steps had three rows, and the last two were wrong.
+    let rewinds =
+        Vec::from_iter((1..=50).map(|step| (100 + 3 * step, 100 + step)).chain([(251, 99)]));
+    let step = scheduler.handle_step(Step { rewinds, ..firm(1, 0, 252) });
+    assert_eq!(run_batch(&mut scheduler).iter().sum::<usize>(), 252);
+    assert!(scheduler.poll_result(step) == Some(Ok(firm(1, 0, 252).input)));
+    assert_eq!((scheduler.resumes_at(1, 999), scheduler.free_pages()), (100, 6));
 }
 
 /// A card that has been reset since it took its weights.

@@ -69,13 +69,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let x = language
                 .embed(&Vec::from_iter((0..it.next_rows).map(|_| rand::random_range(TOKENS))));
             let input = to_rows(x.width(), x.values());
-            Step {
-                session: it.session,
-                position: it.rows,
-                input,
-                keeping: Keeping::Firm,
-                deadline: None,
-            }
+            Step::new(it.session, it.rows, input, Keeping::Firm)
         };
         let (steps, began_s) = (open.iter().map(step).collect(), processor_s()?);
         let outputs = stage.engine.run(steps).into_iter().collect::<Result<Vec<_>, _>>()?;

@@ -84,8 +84,7 @@ impl Backend for Integers {
 }
 
 fn in_integers(session: u64, step: &Step) -> hearthmesh_batching::Step {
-    let (position, input) = (step.position, step.input.to_rows());
-    hearthmesh_batching::Step { session, position, input, keeping: Keeping::Firm, deadline: None }
+    hearthmesh_batching::Step::new(session, step.position, step.input.to_rows(), Keeping::Firm)
 }
 
 impl From<StepError> for BackendError {

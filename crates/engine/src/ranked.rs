@@ -240,6 +240,15 @@ impl StageKernel for Shrunk {
         self.0.run(chunks, input)
     }
 
+    fn run_guarding(
+        &mut self,
+        chunks: &[Chunk<'_>],
+        are_guarded: &[bool],
+        input: &Rows,
+    ) -> Result<Rows, DeviceError> {
+        self.0.run_guarding(chunks, are_guarded, input)
+    }
+
     fn fewer_pages(&self) -> Option<usize> {
         Some(self.1)
     }

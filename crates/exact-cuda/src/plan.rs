@@ -1,6 +1,8 @@
 //! Cuts a batch into slices, and tells the kernels where each row and each query belongs.
 
-use hearthmesh_exact::{Chunk, DeviceError, PAGE_ROWS};
+use std::ops::Range;
+
+use hearthmesh_exact::{Chunk, DeviceError, PAGE_ROWS, Round};
 
 use crate::arguments::{Bundle, Place};
 
@@ -18,6 +20,14 @@ pub struct Slice {
     pub bundles: Vec<Bundle>,
     /// Those of each chunk in turn.
     pub pages: Vec<u32>,
+    /// Its part of each [`Round`], in turn.
+    pub rounds: Vec<Part>,
+}
+
+/// Some of a slice's rows, and their bundles.
+pub struct Part {
+    pub rows: Range<usize>,
+    pub bundles: Range<usize>,
 }
 
 /// What a stage can take.
@@ -33,7 +43,8 @@ pub struct Limits {
 /// Refuses whatever would make a kernel leave the cache, since that would break the card for every stage.
 pub fn slices(chunks: &[Chunk<'_>], limits: Limits) -> Result<Vec<Slice>, DeviceError> {
     let (mut slices, mut slice) = (Vec::new(), Slice::default());
-    for chunk in chunks {
+    let rounds = Round::all_of(chunks).into_iter();
+    for (index, chunk) in rounds.flat_map(|round| chunks[round.chunks].iter().enumerate()) {
         let end = chunk.position + chunk.rows;
         if end > POSITIONS_MAX {
             let why = format!("a session on this card has at most {POSITIONS_MAX} positions");
@@ -47,7 +58,7 @@ pub fn slices(chunks: &[Chunk<'_>], limits: Limits) -> Result<Vec<Slice>, Device
         let mut position = chunk.position;
         while position < end {
             let rows = (end - position).min(limits.slice_rows - slice.places.len());
-            slice.add(Chunk { pages, position, rows }, limits.run);
+            slice.add(Chunk { pages, position, rows }, limits.run, index == 0);
             position += rows;
             if slice.places.len() == limits.slice_rows {
                 slices.push(std::mem::take(&mut slice));
@@ -59,7 +70,8 @@ pub fn slices(chunks: &[Chunk<'_>], limits: Limits) -> Result<Vec<Slice>, Device
 }
 
 impl Slice {
-    fn add(&mut self, Chunk { pages, position, rows }: Chunk<'_>, run: usize) {
+    fn add(&mut self, Chunk { pages, position, rows }: Chunk<'_>, run: usize, begins_round: bool) {
+        let (first_row, first_bundle) = (self.places.len(), self.bundles.len());
         let queries = rows * run;
         self.bundles.extend((0..queries).step_by(BUNDLE_QUERIES).rev().map(|first| Bundle {
             first_row: self.places.len() as u32,
@@ -71,6 +83,11 @@ impl Slice {
         let place = |at: usize| Place { position: at as u32, page: pages[at / PAGE_ROWS] };
         self.places.extend((position..position + rows).map(place));
         self.pages.extend(pages);
+        let (rows, bundles) = (first_row..self.places.len(), first_bundle..self.bundles.len());
+        match self.rounds.last_mut().filter(|_| !begins_round) {
+            Some(open) => (open.rows.end, open.bundles.end) = (rows.end, bundles.end),
+            None => self.rounds.push(Part { rows, bundles }),
+        }
     }
 
     /// One more than the latest position.

@@ -5,12 +5,12 @@ use hearthmesh_exact::{Chunk, DeviceError, Layer, PAGE_ROWS, Rows, Shape, Stage,
 
 use crate::{
     Address, Launch,
-    arguments::{AttendArguments, Heads, PlaceArguments, Results},
+    arguments::{AttendArguments, Bundle, Heads, Place, PlaceArguments, Results},
     checks::Checks,
     driver::{Buffer, Gpu, THREADS},
     experts::{CudaFeedForward, CudaRouter, Routing},
     matrix::CudaProjection,
-    plan::{self, Limits, POSITIONS_MAX, Slice},
+    plan::{self, Limits, POSITIONS_MAX, Part, Slice},
     turns::Turns,
     workspace::{Source, Workspace},
 };
@@ -50,12 +50,12 @@ struct CudaLayer {
 }
 
 /// Where a [`Slice`] is on the card.
-struct Tables {
+struct Tables<'a> {
     places: Address,
     bundles: Address,
     pages: Address,
     rows: usize,
-    bundle_count: usize,
+    rounds: &'a [Part],
 }
 
 impl CudaStage {
@@ -94,7 +94,7 @@ impl CudaStage {
         })
     }
 
-    fn upload(&mut self, slice: &Slice) -> Result<Tables, DeviceError> {
+    fn upload<'a>(&mut self, slice: &'a Slice) -> Result<Tables<'a>, DeviceError> {
         let checks = &mut self.workspace.checks;
         self.turns.iter_mut().try_for_each(|turns| turns.cover(checks, slice.positions()))?;
         let parts: [&[u32]; 3] = [
@@ -110,21 +110,23 @@ impl CudaStage {
         let places = self.tables.address();
         let bundles = places + size_of_val(parts[0]) as Address;
         let pages = bundles + size_of_val(parts[1]) as Address;
-        let (rows, bundle_count) = (slice.places.len(), slice.bundles.len());
-        Ok(Tables { places, bundles, pages, rows, bundle_count })
+        Ok(Tables { places, bundles, pages, rows: slice.places.len(), rounds: &slice.rounds })
     }
 
     /// Gives the next layer's input.
     fn run_layer(
         &self,
         layer: &CudaLayer,
-        tables: &Tables,
+        tables: &Tables<'_>,
         rows: Source,
     ) -> Result<Source, DeviceError> {
         let (workspace, epsilon) = (&self.workspace, Some(self.shape.epsilon));
         let projected = workspace.project(&layer.query_key_value, rows, epsilon)?;
-        self.place_heads(layer, tables, projected)?;
-        let attended = self.attend(layer, tables)?;
+        for round in tables.rounds {
+            self.place_heads(layer, (tables, round), projected)?;
+            self.attend(layer, (tables, round))?;
+        }
+        let attended = Source::Floats(self.attended.address());
         let branch = workspace.project(&layer.attention_output, attended, None)?;
         let rows = self.with_branch(branch, &layer.attention_norm)?;
 
@@ -145,11 +147,13 @@ impl CudaStage {
         Ok(self.workspace.residual())
     }
 
-    fn heads(&self, layer: &CudaLayer) -> Heads {
+    /// With the queries from `first_row` on.
+    fn heads(&self, layer: &CudaLayer, first_row: usize) -> Heads {
+        let skipped = first_row * self.shape.heads;
         Heads {
             cache: layer.cache.address(),
-            queries: self.queries.address(),
-            query_scales: self.query_scales.address(),
+            queries: after::<i8>(self.queries.address(), skipped * padded_head_size(&self.shape)),
+            query_scales: after::<f32>(self.query_scales.address(), skipped),
             count: self.shape.heads as u32,
             kv_count: self.shape.kv_heads as u32,
             size: self.shape.head_size as u32,
@@ -160,13 +164,18 @@ impl CudaStage {
     fn place_heads(
         &self,
         layer: &CudaLayer,
-        tables: &Tables,
+        (tables, Part { rows, .. }): (&Tables<'_>, &Part),
         projected: Results,
     ) -> Result<(), DeviceError> {
+        let row_sums = (projected.lines_per_row * projected.stride) as usize;
         let arguments = PlaceArguments {
-            projected,
-            heads: self.heads(layer),
-            places: tables.places,
+            projected: Results {
+                sums: after::<i32>(projected.sums, rows.start * row_sums),
+                input_scales: after::<f32>(projected.input_scales, rows.start),
+                ..projected
+            },
+            heads: self.heads(layer, rows.start),
+            places: after::<Place>(tables.places, rows.start),
             turns: self.turns[layer.turns].address(),
             query_gains: Buffer::address_or_null(&layer.query_gains),
             key_gains: Buffer::address_or_null(&layer.key_gains),
@@ -174,35 +183,38 @@ impl CudaStage {
             score_scale: self.shape.score_scale,
         };
         let heads = self.shape.heads + 2 * self.shape.kv_heads;
-        let blocks = [tables.rows, heads.div_ceil(THREADS / WARP), 1];
+        let blocks = [rows.len(), heads.div_ceil(THREADS / WARP), 1];
         // SAFETY: The buffers have room for a slice, and its plan has checked pages and positions.
         unsafe { self.workspace.gpu.launch(Launch::new("place_heads", blocks, THREADS), arguments) }
     }
 
-    fn attend(&self, layer: &CudaLayer, tables: &Tables) -> Result<Source, DeviceError> {
+    fn attend(
+        &self,
+        layer: &CudaLayer,
+        (tables, Part { bundles, .. }): (&Tables<'_>, &Part),
+    ) -> Result<(), DeviceError> {
         let (gpu, size) = (&self.workspace.gpu, padded_head_size(&self.shape));
         // With a warp for each, so few bundles would leave most of the card idle.
-        let is_shared = tables.bundle_count * self.shape.kv_heads <= 4 * gpu.card().multiprocessors;
+        let is_shared = bundles.len() * self.shape.kv_heads <= 4 * gpu.card().multiprocessors;
         let (bundles_per_block, threads) = if is_shared { (1, THREADS) } else { (4, 4 * WARP) };
         let blocks = [
-            tables.bundle_count.div_ceil(bundles_per_block),
+            bundles.len().div_ceil(bundles_per_block),
             self.shape.kv_heads,
             size.div_ceil(ATTENTION_OUTPUTS),
         ];
         let arguments = AttendArguments {
-            heads: self.heads(layer),
-            bundles: tables.bundles,
+            heads: self.heads(layer, 0),
+            bundles: after::<Bundle>(tables.bundles, bundles.start),
             pages: tables.pages,
             attended: self.attended.address(),
             sinks: Buffer::address_or_null(&layer.sinks),
-            bundle_count: tables.bundle_count as u32,
+            bundle_count: bundles.len() as u32,
             window: layer.window as u32,
             is_shared: is_shared.into(),
             unused: 0,
         };
         // SAFETY: The buffers have room for a slice, and its plan has checked pages and positions.
-        unsafe { gpu.launch(Launch::new(&format!("attend_{size}"), blocks, threads), arguments) }?;
-        Ok(Source::Floats(self.attended.address()))
+        unsafe { gpu.launch(Launch::new(&format!("attend_{size}"), blocks, threads), arguments) }
     }
 }
 
@@ -253,6 +265,11 @@ impl CudaLayer {
             down_norm: checks.store_if_any(layer.down_norm.as_ref())?,
         })
     }
+}
+
+/// What follows so many of `T` at `start`.
+fn after<T>(start: Address, count: usize) -> Address {
+    start + (count * size_of::<T>()) as Address
 }
 
 /// One of the three sizes that attention has kernels for.

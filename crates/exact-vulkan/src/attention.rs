@@ -2,6 +2,8 @@
 //!
 //! Invariant: kernels get only addresses of pages that exist. Nothing on the GPU would stop another.
 
+use std::ops::Range;
+
 use hearthmesh_exact::{
     Chunk, DeviceError, Layer, PAGE_ROWS, Rotary, Shape, Stage, definition::mixing_block,
 };
@@ -44,8 +46,10 @@ pub struct Places {
 
 /// What the kernels take and give for the rows of one submission.
 #[derive(Clone, Copy)]
-pub struct AttentionBatch {
+pub struct AttentionBatch<'a> {
     pub rows: usize,
+    /// Those of each [round](hearthmesh_exact::Round), in turn.
+    pub rounds: &'a [Range<usize>],
     /// Of [`Places::rows`], [`Places::pages`] and [`Attention::turns`].
     pub places: Address,
     pub pages: Address,
@@ -122,25 +126,34 @@ impl Attention {
         &self,
         recorder: &Recorder<'_>,
         index: usize,
-        batch: AttentionBatch,
+        batch: AttentionBatch<'_>,
     ) -> Result<(), DeviceError> {
         let Shape { heads, kv_heads, head_size, epsilon, score_scale, .. } = self.shape;
         let LayerAttention { query_gains, key_gains, rotary, window, sinks } = self.layers[index];
-        let turns = batch.turns + (rotary * batch.rows * head_size * size_of::<f32>()) as u64;
-        let addresses =
-            [batch.places, batch.pages, self.queries, self.query_scales, batch.projected];
         let sizes = [index * kv_heads, heads, kv_heads, head_size].map(|it| it as u32);
-        recorder.dispatch(Dispatch {
-            kernel: Kernel::StoreHeads,
-            workgroups: [heads + 2 * kv_heads, batch.rows],
-            addresses: &[&addresses[..], &[turns, query_gains, key_gains]].concat(),
-            numbers: &[&sizes[..], &[mixing_block(head_size) as u32, epsilon.to_bits()]].concat(),
-        })?;
-        recorder.dispatch(Dispatch {
-            kernel: Kernel::Attend,
-            workgroups: [heads, batch.rows],
-            addresses: &[&addresses[..], &[sinks]].concat(),
-            numbers: &[&sizes[..], &[window, score_scale.to_bits()]].concat(),
+        let after = |start: Address, heads: usize| {
+            start + (heads * head_size * size_of::<f32>()) as Address
+        };
+        batch.rounds.iter().try_for_each(|rows| {
+            let places = batch.places + (rows.start * size_of::<[u32; 2]>()) as Address;
+            let addresses = [places, batch.pages, self.queries, self.query_scales];
+            let turns = after(batch.turns, rotary * batch.rows + rows.start);
+            // Results are narrower than what they replace, so they never reach a later round's rows.
+            let [projected, attended] =
+                [heads + 2 * kv_heads, heads].map(|each| after(batch.projected, rows.start * each));
+            recorder.dispatch(Dispatch {
+                kernel: Kernel::StoreHeads,
+                workgroups: [heads + 2 * kv_heads, rows.len()],
+                addresses: &[&addresses[..], &[projected, turns, query_gains, key_gains]].concat(),
+                numbers: &[&sizes[..], &[mixing_block(head_size) as u32, epsilon.to_bits()]]
+                    .concat(),
+            })?;
+            recorder.dispatch(Dispatch {
+                kernel: Kernel::Attend,
+                workgroups: [heads, rows.len()],
+                addresses: &[&addresses[..], &[attended, sinks]].concat(),
+                numbers: &[&sizes[..], &[window, score_scale.to_bits()]].concat(),
+            })
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::cast_slice;
-use hearthmesh_exact::{Chunk, DeviceError, Layer, Rows, Shape, Stage, StageKernel};
+use hearthmesh_exact::{Chunk, DeviceError, Layer, Round, Rows, Shape, Stage, StageKernel};
 
 use crate::{
     attention::{Attention, AttentionBatch},
@@ -91,18 +91,22 @@ impl StageKernel for VulkanStage {
         let all = layers.attention.places(chunks);
         assert_eq!((input.width, input.count()), (width, all.rows.len()), "rows of other chunks");
         let mut output = Rows::new(width);
-        let decoded = input.decode();
+        let (decoded, all_rounds) = (input.decode(), Round::all_of(chunks));
         while let rest @ [_, ..] = &all.rows[output.count()..] {
             let own = &rest[..rows_at_once(rest)];
             let values = &decoded[output.count() * width..][..own.len() * width];
             let attended: usize = own.iter().map(attended).sum();
             let layers_at_once = (ROWS_MAX / own.len()).min(ATTENDED_MAX / attended).max(1);
+            let own_row = |row: usize| row.saturating_sub(output.count()).min(own.len());
+            let rounds = all_rounds.iter().map(|it| own_row(it.rows.start)..own_row(it.rows.end));
+            let rounds = &Vec::from_iter(rounds.filter(|it| !it.is_empty()));
             let turns = layers.attention.turns(own);
             let inputs =
                 [cast_slice(values), cast_slice(own), cast_slice(&all.pages), cast_slice(&turns)];
             let results = self.exchange.run(inputs, values.len(), |recorder, addresses| {
                 let ([stream, places, pages, turns], projected) = (addresses, layers.projected);
-                let batch = AttentionBatch { rows: own.len(), places, pages, turns, projected };
+                let batch =
+                    AttentionBatch { rows: own.len(), rounds, places, pages, turns, projected };
                 self.checks.record(recorder, || {
                     layers.record(recorder, &mut self.routing, (stream, layers_at_once), batch)
                 })
@@ -135,7 +139,7 @@ impl Layers {
         recorder: &Recorder<'_>,
         routing: &mut Routing,
         (stream, at_once): (Address, usize),
-        batch: AttentionBatch,
+        batch: AttentionBatch<'_>,
     ) -> Result<(), DeviceError> {
         let Shape { width, epsilon, activation, .. } = self.shape;
         let (rows, projected) = (batch.rows, self.projected);

@@ -1,5 +1,7 @@
 //! Holds a device to the definition, bit for bit.
 
+use std::collections::VecDeque;
+
 use rand::{Rng, seq::SliceRandom};
 
 use crate::{
@@ -124,31 +126,38 @@ pub fn check_head(device: &dyn Device, head: &Head, rows: &Rows) -> Result<(), M
     bits(given).eq(bits(definition::logits(head, rows))).then_some(()).ok_or(Mismatch::Logits)
 }
 
-/// Gives each session its next rows, or now and then wrong guesses, which are then rewound.
+/// Gives each session its next rows, or now and then wrong guesses, which this batch or a later one rewinds.
 fn run_batch(
     kernel: &mut dyn StageKernel,
     sessions: &mut [Session],
     samples: &mut Samples,
 ) -> Result<(), Mismatch> {
     let (width, batch) = (sessions[0].input.width, sessions.len());
-    let (mut input, mut chunks, mut are_guesses) = (Rows::new(width), Vec::new(), Vec::new());
-    for Session { input: own, pages, position, .. } in sessions.iter() {
+    let (mut input, mut chunks, mut owners) = (Rows::new(width), Vec::new(), Vec::new());
+    let mut turns = VecDeque::from_iter(sessions.iter().map(|it| it.position).enumerate());
+    while let Some((index, position)) = turns.pop_front() {
+        let Session { input: own, pages, .. } = &sessions[index];
         let left = own.count() - position;
         let rows = [1, 1, samples.0.random_range(1..=left), left][samples.0.random_range(0..4)];
         let is_guess = samples.0.random_ratio(1, 8);
         input.append(&if is_guess {
             samples.hostile_rows(width, rows)
         } else {
-            own.slice(*position..position + rows)
+            own.slice(position..position + rows)
         });
-        chunks.push(Chunk { pages, position: *position, rows });
-        are_guesses.push(is_guess);
+        chunks.push(Chunk { pages, position, rows });
+        owners.push((index, is_guess));
+        let next = if is_guess { position } else { position + rows };
+        if next < own.count() && samples.0.random_ratio(if is_guess { 4 } else { 1 }, 8) {
+            turns.push_back((index, next));
+        }
     }
     let output = kernel.run(&chunks, &input)?;
 
     let counts: Vec<_> = chunks.iter().map(|chunk| chunk.rows).collect();
     let mut first = 0;
-    for ((session, rows), is_guess) in sessions.iter_mut().zip(counts).zip(are_guesses) {
+    for (rows, (index, is_guess)) in counts.into_iter().zip(owners) {
+        let session = &mut sessions[index];
         let position = session.position;
         if !is_guess {
             if output.slice(first..first + rows)

@@ -3,6 +3,8 @@
 //! Invariant: a row's output depends only on the weights and on its session's rows so far. It does not
 //! depend on the device, its threads, the other chunks of a batch, or how the session was cut into chunks.
 
+use std::{collections::HashSet, ops::Range};
+
 use crate::{BLOCK, Head, Layer, Rows, Shape, Stage};
 
 /// The positions whose keys and values, in all of a stage's layers, make one page of the KV cache.
@@ -50,9 +52,20 @@ pub struct CardMemory {
 /// A stage on a device. It knows nothing of sessions: its caller deals out the pages.
 pub trait StageKernel: Send {
     /// The output for `input`, which holds the rows of each of `chunks` in turn. Writes their keys and
-    /// values to the cache. No chunk writes to a page that another of the batch has. It fails with
+    /// values to the cache. No chunk writes to a page that another of its [`Round`] has. It fails with
     /// [`DeviceError::Damaged`] if a flipped bit in the stored weights would change the output.
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError>;
+
+    /// As [`Self::run`], but any guard covers only the chunks that `are_guarded`. One that is must not follow on
+    /// rows that were not.
+    fn run_guarding(
+        &mut self,
+        chunks: &[Chunk<'_>],
+        _are_guarded: &[bool],
+        input: &Rows,
+    ) -> Result<Rows, DeviceError> {
+        self.run(chunks, input)
+    }
 
     /// The pages that it has, if its device had room for fewer than were asked for.
     fn fewer_pages(&self) -> Option<usize> {
@@ -124,6 +137,42 @@ pub struct Chunk<'a> {
     pub position: usize,
     /// How many there are; at least one.
     pub rows: usize,
+}
+
+/// Neighbouring chunks of a batch, no two of which are one session's.
+///
+/// A session that goes back over its rows has several chunks, with the same pages. All share each product, but
+/// in each layer the rounds use the KV cache one after the other.
+#[derive(Clone, Debug, Default)]
+pub struct Round {
+    /// Which of the batch's.
+    pub chunks: Range<usize>,
+    /// Likewise.
+    pub rows: Range<usize>,
+}
+
+impl Round {
+    /// As few as there can be, in order.
+    pub fn all_of(chunks: &[Chunk<'_>]) -> Vec<Self> {
+        let (mut all, mut open, mut last_pages) = (Vec::new(), Self::default(), HashSet::new());
+        for chunk in chunks {
+            // Sessions share only pages before those that they write.
+            if !last_pages.insert(chunk.pages.last()) {
+                last_pages = HashSet::from([chunk.pages.last()]);
+                all.push(open.clone());
+                (open.chunks.start, open.rows.start) = (open.chunks.end, open.rows.end);
+            }
+            open.chunks.end += 1;
+            open.rows.end += chunk.rows;
+        }
+        all.push(open);
+        all
+    }
+
+    /// Where its rows are among a batch's values, if each has this `width`.
+    pub fn values(&self, width: usize) -> Range<usize> {
+        self.rows.start * width..self.rows.end * width
+    }
 }
 
 /// A device could not do its work. No result is signed, and nobody is blamed.

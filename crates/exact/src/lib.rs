@@ -20,7 +20,7 @@ pub mod samples;
 mod stage;
 
 pub use self::{
-    device::{CardMemory, Chunk, Device, DeviceError, HeadKernel, PAGE_ROWS, StageKernel},
+    device::{CardMemory, Chunk, Device, DeviceError, HeadKernel, PAGE_ROWS, Round, StageKernel},
     kinds::{Activation, Precision},
     matrix::{GROUP, Group, Matrix, Values},
     progress::Progress,

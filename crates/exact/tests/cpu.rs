@@ -162,6 +162,7 @@ fn two_chunks_may_not_write_to_one_page() {
     let shape = samples.shape();
     let input = samples.plain_rows(shape.width, 2);
     let stage = samples.plain_stage(shape, 1, Storage::W8);
-    let mut kernel = Cpu::new(CpuOptions::default()).unwrap().load_stage(&stage, 1).unwrap();
-    let _ = kernel.run(&[Chunk { pages: &[0], position: 0, rows: 1 }; 2], &input);
+    let mut kernel = Cpu::new(CpuOptions::default()).unwrap().load_stage(&stage, 2).unwrap();
+    let of_two_sessions = [&[0][..], &[0, 1]].map(|pages| Chunk { pages, position: 0, rows: 1 });
+    let _ = kernel.run(&of_two_sessions, &input);
 }

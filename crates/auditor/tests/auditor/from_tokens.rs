@@ -1,8 +1,19 @@
 //! Audits of routes in integers. No volunteer is there, so an audit that asked for a tensor would fail.
 
-use std::{ops::Range, path::Path};
+use std::{
+    ops::Range,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
-use hearthmesh_model::{Rewind, Rewinds, Tokens, language::convert::Weights};
+use hearthmesh_exact::{
+    Chunk, Device, DeviceError, Head, HeadKernel, Rows, StageKernel,
+    cpu::{Cpu, CpuOptions},
+};
+use hearthmesh_model::{
+    Rewind, Rewinds, Tokens,
+    language::{Compute, convert::Weights},
+};
 
 use super::*;
 
@@ -98,6 +109,63 @@ async fn a_row_that_was_altered_is_a_hit_though_the_cache_has_its_page() {
     let spoilt = job(&rig, &Served { cheaters: vec![4], ..honest.clone() });
     assert_eq!(rig.call(spoilt).await.unwrap().0.hits(), StageSet::at(4..5));
     assert_eq!(cached_rows(&mut rig, &honest).await, 192);
+}
+
+/// A device or its kernel, which gets wrong what it is to compute without the guard, if it is told to.
+struct Card<Inner>(Inner, Arc<AtomicBool>);
+
+impl Device for Card<Cpu> {
+    fn name(&self) -> String {
+        "card".into()
+    }
+
+    fn load_stage(
+        &self,
+        stage: &hearthmesh_exact::Stage,
+        pages: usize,
+    ) -> Result<Box<dyn StageKernel>, DeviceError> {
+        Ok(Box::new(Card(self.0.load_stage(stage, pages)?, self.1.clone())))
+    }
+
+    fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+        self.0.load_head(head)
+    }
+}
+
+impl StageKernel for Card<Box<dyn StageKernel>> {
+    fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
+        self.0.run(chunks, input)
+    }
+
+    fn run_guarding(
+        &mut self,
+        chunks: &[Chunk<'_>],
+        are_guarded: &[bool],
+        input: &Rows,
+    ) -> Result<Rows, DeviceError> {
+        let mut output = self.0.run(chunks, input)?;
+        if let Some(at) = are_guarded.iter().position(|it| !it) {
+            let row: usize = chunks[..at].iter().map(|it| it.rows).sum();
+            output.values[row * input.width] ^= i8::from(self.1.load(Relaxed));
+        }
+        Ok(output)
+    }
+}
+
+#[tokio::test]
+async fn an_audit_has_no_guard_and_a_flip_in_it_blames_nobody_and_empties_the_cache() {
+    let (model, _) = Model::convert(Path::new("tiny"), STAGES_DEFAULT, Weights::W8).unwrap();
+    let (cpu, flips) = (Cpu::new(CpuOptions::default()).unwrap(), Arc::<AtomicBool>::default());
+    let device = Arc::new(Card(cpu, flips.clone()));
+    model.compute_on(Compute { device, cache_bytes: 0, cache_rows_min: 4096 });
+    let mut rig = Rig { class: Class::Exact, ..Rig::of(model) };
+    let rewinds = Rewinds(Vec::from_iter((0..10).map(|at| Rewind { row: 80 + 3 * at, back: 2 })));
+    let guessed = Served { rewinds, ..served(&[3..100, 3..20]) };
+    assert_eq!(cached_rows(&mut rig, &guessed).await, 0);
+    for (is_wrong, cached) in [(false, 64), (true, 0), (false, 0), (false, 64)] {
+        flips.store(is_wrong, Relaxed);
+        assert_eq!(cached_rows(&mut rig, &guessed).await, cached);
+    }
 }
 
 #[tokio::test]

@@ -38,9 +38,7 @@ pub fn test_device(device: &dyn Device, stage: &Stage) -> Result<DeviceReport, S
     let input = Samples::new(0).plain_rows(stage.shape.width, TIMED_ROWS + 1);
     let run = |position: usize, rows: usize| {
         let input = input.slice(position..position + rows);
-        engine
-            .run(vec![Step { session: 0, position, input, keeping: Keeping::Firm, deadline: None }])
-            .remove(0)
+        engine.run(vec![Step::new(0, position, input, Keeping::Firm)]).remove(0)
     };
     let mut output = run(0, PROMPT_ROWS)?;
     for position in PROMPT_ROWS..PROMPT_ROWS + STEPS {

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Chunk, Device, DeviceError, FeedForward, Head, HeadKernel, HeadNorms, Recurrence, Rotary,
-    Routes, Rows, Shape, Stage, StageKernel,
+    Round, Routes, Rows, Shape, Stage, StageKernel,
 };
 
 /// A [`Layer`](crate::Layer) on the processor.
@@ -183,13 +183,16 @@ impl<I: Isa> StageKernel for PackedStage<I> {
 impl<I: Isa> PackedStage<I> {
     fn run_layers(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
         let Self { processor, shape, layers, cache, states, room, .. } = self;
-        cache.assert_fit(chunks);
+        let rounds = Round::all_of(chunks);
+        let chunks_of = |round: &Round| &chunks[round.chunks.clone()];
+        rounds.iter().for_each(|round| cache.assert_fit(chunks_of(round)));
         let positions =
             Vec::from_iter(chunks.iter().flat_map(|it| it.position..it.position + it.rows));
         let (count, epsilon) = (positions.len(), Some(shape.epsilon));
         assert_eq!((input.width, input.count()), (shape.width, count), "rows unlike their chunks");
 
-        let (plans, mut turned) = (states.plan(chunks), None);
+        let plans = Vec::from_iter(rounds.iter().map(|round| states.plan(chunks_of(round))));
+        let mut turned = None;
         let rows = processor.decode(input, &mut room.residual);
         let branch = room.branch.take(count * shape.width);
         let inputs = &mut room.inputs;
@@ -198,16 +201,20 @@ impl<I: Isa> PackedStage<I> {
             let attended = room.attended.take(count * shape.query_width());
             let projected = room.inner.take(count * layer.query_key_value.layout.results);
             processor.project(&layer.query_key_value, (rows, epsilon), inputs, projected)?;
-            let output = Shared::new(attended);
-            if let Some(weights) = &layer.recurrence {
-                let kept = states.layer(index, shape);
-                let recurring = Recurring { isa, shape, weights, kept, projected, output };
-                // SAFETY: the chunks were seen to fit, and the plans were made for them.
-                unsafe { recurring.run(&processor.team, chunks, &plans)? };
-            } else {
-                let turns = room.turns.take(count * shape.head_size);
-                if turned.replace(&layer.rotary) != Some(&layer.rotary) {
-                    processor.write_turns(&layer.rotary, &positions, turns);
+            let turns = room.turns.take(count * shape.head_size);
+            if layer.recurrence.is_none() && turned.replace(&layer.rotary) != Some(&layer.rotary) {
+                processor.write_turns(&layer.rotary, &positions, turns);
+            }
+            for (round, plans) in rounds.iter().zip(&plans) {
+                let projected = &projected[round.values(layer.query_key_value.layout.results)];
+                let output = Shared::new(&mut attended[round.values(shape.query_width())]);
+                let (chunks, turns) = (chunks_of(round), &turns[round.values(shape.head_size)]);
+                if let Some(weights) = &layer.recurrence {
+                    let kept = states.layer(index, shape);
+                    let recurring = Recurring { isa, shape, weights, kept, projected, output };
+                    // SAFETY: the chunks were seen to fit, and the plans were made for them.
+                    unsafe { recurring.run(&processor.team, chunks, plans)? };
+                    continue;
                 }
                 let attention = Attention {
                     isa,

@@ -8,7 +8,7 @@
 //! Invariants:
 //! - A slot is dropped when the row before its position is written again. So it changes no result.
 //! - An entry, and a head's state, ends in a checksum.
-//! - In one batch, a slot that a chunk writes is used by no other.
+//! - In one round of a batch, a slot that a chunk writes is used by no other.
 
 use std::ops::Range;
 

@@ -78,6 +78,13 @@ impl ExactSession {
         }
     }
 
+    /// As [`Transcript::drop_guard`]. Floats have none.
+    pub fn drop_guard(&mut self) {
+        if let Kept::Integers(transcript) = &mut self.0 {
+            transcript.drop_guard();
+        }
+    }
+
     /// Forgets all but the first `rows` rows.
     pub fn truncate(&mut self, rows: usize) {
         match &mut self.0 {
@@ -132,10 +139,6 @@ impl ExactSession {
 
 /// The output for `input`, going back wherever `rewinds` say.
 fn follow(transcript: &mut Transcript, input: &Rows, rewinds: &Rewinds) -> Rows {
-    let (mut output, first) = (Rows::new(input.width), transcript.rows());
-    for run in rewinds.runs(first..first + input.count()) {
-        let own = input.slice(output.count()..output.count() + run.len());
-        output.append(&transcript.forward(run.start, own).expect("the device computes the stage"));
-    }
-    output
+    let runs = rewinds.runs(transcript.rows()..transcript.rows() + input.count());
+    transcript.follow(&runs, input).expect("the device computes the stage")
 }
