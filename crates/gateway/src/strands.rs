@@ -4,7 +4,9 @@
 //! the same signatures side by side, and then queue at the same link to write one step each. A *strand* is one task
 //! that polls them in turn, so the signatures are checked once, and the next steps leave in one write.
 //!
-//! Invariant: a strand holds a message back for at most [`TURNS_MAX`] polls, and never while it is idle.
+//! Invariants:
+//! - A strand holds a message back for at most [`TURNS_MAX`] polls, and never while it is idle.
+//! - Sessions that wake together keep their order until one has to wait. So a canary keeps its place in a convoy.
 
 use std::{
     cell::RefCell,
@@ -25,7 +27,7 @@ use tokio::{
         mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
         oneshot,
     },
-    task::yield_now,
+    task::{coop::unconstrained, yield_now},
 };
 
 /// Far more than threads, so that no strand has much of the work.
@@ -115,7 +117,10 @@ async fn run(mut woken: UnboundedReceiver<Runnable>) {
             CORKS.sync_scope(RefCell::default(), || turns.drain(..).for_each(|it| _ = it.run()));
             AFTERWARDS.with(RefCell::take)
         };
-        AFTERWARDS.sync_scope(RefCell::default(), take_turns).into_iter().for_each(|work| work());
+        // The runtime's budget for one task would put off whichever session spends the last of it, and a canary spends more.
+        let afterwards =
+            unconstrained(async { AFTERWARDS.sync_scope(RefCell::default(), take_turns) });
+        afterwards.await.into_iter().for_each(|work| work());
         // To yield wakes another thread, which a stream that is alone would have to wait for.
         if is_long && !woken.is_empty() {
             yield_now().await;
@@ -139,6 +144,35 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test]
+    async fn a_session_that_does_more_without_waiting_keeps_its_place_and_its_company() {
+        let (strands, done) = (Strands::start(), Arc::new(parking_lot::Mutex::new(Vec::new())));
+        let (wakers, all): (Vec<_>, Vec<_>) = (0..TURNS_MAX)
+            .map(|place| {
+                let ((wake, woken), done) = (oneshot::channel(), done.clone());
+                let ended = strands.spawn(async move {
+                    PLACE.with(|it| it.index.store(0, Relaxed));
+                    woken.await.unwrap();
+                    for _ in 0..if place % 5 == 0 { 20 } else { 1 } {
+                        tokio::task::coop::consume_budget().await;
+                    }
+                    done.lock().push(place);
+                    let (tell, company) = oneshot::channel();
+                    after_turns(move || _ = tell.send(done.lock().len()));
+                    company.await.unwrap()
+                });
+                (wake, ended)
+            })
+            .unzip();
+        // Until every strand has polled its sessions once.
+        for _ in 0..STRANDS {
+            yield_now().await;
+        }
+        wakers.into_iter().for_each(|it| it.send(()).unwrap());
+        assert!(join_all(all).await.into_iter().all(|company| company == Ok(TURNS_MAX)));
+        assert_eq!(*done.lock(), Vec::from_iter(0..TURNS_MAX));
+    }
+
     /// Far more is ready at once than one of the runtime's tasks may do in a turn.
     #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
     async fn all_work_ends_though_it_changes_strands_and_nobody_awaits_half_of_it() {
@@ -149,7 +183,7 @@ mod tests {
             strands.spawn(async move {
                 for step in 0..300 {
                     PLACE.with(|it| it.index.store(step % 3, Relaxed));
-                    tokio::task::coop::consume_budget().await;
+                    yield_now().await;
                     steps.fetch_add(1, Relaxed);
                 }
                 drop(alive);
