@@ -71,3 +71,8 @@ So the gateway was right, and a quick machine failed the test. Its requests now 
 
 The first test of `test_stops.py` failed twice in about 150 runs, and we suspected more than chance. In 174 further runs on busy cores both were stopped every time, after 6.0 wrong answers on average.
 That is one in six, as the draw has it, and leaves one run in 800 in which none of 2,000 requests is both altered and drawn. Two in 324 is that bad or worse one time in sixteen. So nothing shows another cause, and the test is unchanged.
+
+## The cheater that no user met
+
+The test of a spoilt prefix failed now and then for want of a wrong answer. It got its right answer from a check in the cheater's own pool. By reading, a check that meets the spoilt prefix puts the cheater in quarantine, where no wrong answer gets out.
+The right answer now comes from an honest pool, and some answers have to match it. That passed 12 of 12 runs on busy cores.

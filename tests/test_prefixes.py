@@ -127,15 +127,19 @@ def test_a_volunteer_that_restarts_costs_replays_until_it_has_learnt_the_prefix_
 
 
 @pytest.mark.no_canaries("after a spoilt canary the cheater is in quarantine, where no wrong answer gets out")
-def test_whoever_spoils_its_cache_of_a_prefix_is_flagged_and_its_wrong_answers_are_tainted(tmp_path: Any) -> None:
-    with Pool.up(tmp_path, SCENARIO + CHEATER) as pool:
+def test_whoever_spoils_its_cache_of_a_prefix_is_flagged_and_its_wrong_answers_are_tainted(
+    tmp_path: Any, pool: Pool
+) -> None:
+    # An honest pool gives the right answer. A check in the other could catch the cheater before any user has met it.
+    right = chat(pool, operators(pool), question="Who?", hearthmesh={"check": True})
+    while right["hearthmesh"]["integrity"] != "checked":
         right = chat(pool, operators(pool), question="Who?", hearthmesh={"check": True})
-        while right["hearthmesh"]["integrity"] != "checked":
-            right = chat(pool, operators(pool), question="Who?", hearthmesh={"check": True})
+    with Pool.up(tmp_path, SCENARIO + CHEATER) as pool:
         answers: list[Answer] = []
         while not pool.blamed():
             assert len(answers) < 2_000
             answers += [chat(pool, operators(pool), question="Who?", prompt_cache_key=nonsense(9)) for _ in range(10)]
         assert list(pool.blamed()) == ["s2-0"]
         wrong = [answer["hearthmesh"] for answer in answers if answer["choices"] != right["choices"]]
-        assert wrong and all(pool.gateways[0].status(about) == "tainted" for about in wrong)
+        assert 0 < len(wrong) < len(answers)
+        assert all(pool.gateways[0].status(about) == "tainted" for about in wrong)
