@@ -2,7 +2,7 @@
 
 The goal was 30,000 tokens a second in 15,000 streams, on the tiny model in eight stages, with default settings. **The streams are held, and the rate is missed:** 15,400 to 22,800.
 
-    cd tests && python -m manual.gateway_load DIR --pipelines 24 --users 4000 --delay-ms 22
+    cd tests && python -m manual.gateway_load DIR --pipelines 24 --users 4000 --delay-ms "22, 22"
 
 The gateway has eight cores, and real volunteers, auditors and users have the other 24. That machine is a virtual Zen 3 whose host took up to a fifth of its time, and runs differ by a third.
 Figures marked *small* are of 1,000 streams on two cores of a busy Zen 5, one run each. Old and new were not timed in turn three times.

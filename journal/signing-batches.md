@@ -9,6 +9,8 @@ So there are two changes: one for full batches, and one for batches of one.
 
 ## One signature for up to eight hops
 
+Trees now have up to 64: see [convoys](convoys.md).
+
 A volunteer sorts a batch by gateway, and signs the root of a Merkle tree over each eight hops. A hop takes its path along, so it is evidence by itself.
 A gateway remembers each volunteer's last 16 roots *with their signatures*: a good signature on a root must not excuse a bad one in another trail, which might be the one that is drawn.
 The next volunteer remembers one.
