@@ -104,5 +104,5 @@ A second timing, of three rounds, was cut off before it printed anything, so the
 
 1. Run `scripts/check-gpu` on a home card, and its pools with cheaters on any card.
 2. One stream's attention has one block for each head of keys: 8 for a 70B. At 8,000 positions that may add a quarter to a layer on an H200. The cure is to split positions between blocks, at a further launch.
-3. Graphs, or launches that overlap, for the gaps between ten kernels a layer. That is W8's only way to twice bf16.
+3. Graphs, or launches that overlap, for the gaps between fourteen kernels a layer. That is W8's only way to twice bf16.
 4. Rows are copied from and to ordinary memory, and all stages on a card share one stream.

@@ -36,7 +36,18 @@ A short step only waits for its weights: 16 streams had taken 3.17 ms where one 
 
 | under emulation | harmless | pass repeated | pass failed | device gave up | **wrong** | wrong without twins | without products' checksums | without vectors' |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| CUDA | 239 | 50 | 7 | 48 | **0** | 31 | 75 | 98 |
+| CUDA | 230 | 55 | 7 | 48 | **0** | 31 | 75 | 98 |
 | Vulkan | 159 | 21 | 8 | 59 | **0** | 21 | 130 | 116 |
 
-A buffer gets further flips until one makes the device give up, so the last columns come of more flips.
+A buffer gets further flips until one makes the device give up, so the last columns come of more flips. The processor's weights and caches have their own planted flips, in `cpu/tests.rs`.
+
+## What it costs
+
+**No card could be had, so the goal of a tenth is not shown.** `ptxas` 12.4 assembles the two new kernels for all three generations, with no spills. `scripts/check-gpu` plants the flips on a real card, and times the guard on both devices.
+
+- **Calculated from the H200's figures:** twins add at most 10% to one stream's pass in W8 and 17% in W4, which is what 16 streams added. Forty further launches may add 5 to 10% [guessed].
+  Passes are 91 ms of a trip of 604, so that would be 2 to 4% of it, and 6 to 10% of a trip of 250 ms.
+- A batch that is bound by arithmetic still takes twice as long. Vulkan has no tensor cores, and gets there soonest: a step of five rows and their twins already takes its kernel for prompts.
+- A card holds the weights once, and the caches twice. Two stages of a 70B in W4 now leave about 14 GB of a 24 GB card for caches, and not 5.
+- On the processor the guard still takes 1.8 times as long ([measured](audits-from-tokens.md#audits-have-no-guard)).
+- Loading computes each matrix's further row on the processor, which reads every weight once more. That was not timed.

@@ -4,7 +4,7 @@
 //! loaded at run time. So neither building nor running needs a toolkit. Tests run the same kernels on
 //! the processor, behind another [`Driver`].
 //!
-//! The only real card that has run them is an H200. [`Cuda::open`] gives none that fails its self-test.
+//! The only real card that has run them is an H200, before they had checksums. [`Cuda::open`] gives none that fails its self-test.
 //! `scripts/check-gpu` checks one fully. See journal/exact-on-cuda.md.
 
 mod arguments;

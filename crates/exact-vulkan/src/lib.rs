@@ -1,6 +1,6 @@
 //! The integer arithmetic on any GPU with a Vulkan 1.2 driver, such as AMD's and Intel's.
 //!
-//! The only real card that has run it is an H200. Tests run it on lavapipe, Mesa's driver for processors.
+//! The only real card that has run it is an H200, before it had checksums. Tests run it on lavapipe, Mesa's driver for processors.
 //! `scripts/check-gpu` checks a real card, and journal/exact-on-vulkan.md has the design.
 //!
 //! The kernels in `shaders/` are compiled ahead of time to the SPIR-V in `spirv/`, and the driver is
