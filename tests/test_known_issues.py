@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from pool import Pool
+from common import normal
+from pool import Pool, ailments
 from pool.gateway import Gateway, all_from_volunteers
 from test_kept_responses import respond
 from test_lists import current_list
@@ -81,3 +82,13 @@ def test_a_stream_that_is_refused_late_gets_a_status_that_sdks_try_again(tmp_pat
         pool.signal(pool.named("volunteer")[0], signal.SIGSTOP)
         reply = pool.gateways[0].call("POST", "/v1/completions", data=slow_upload())
         assert reply.status_code == 503
+
+
+@pytest.mark.no_canaries("the auditor is to have no work")
+@pytest.mark.xfail(strict=False, reason="3382: a hang shows only once there is work")
+def test_the_first_answer_after_an_idle_auditor_has_hung_is_not_audited(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, "pool = { stages = 2, pipelines = 1, verifiers = 1, gateways = 1, auditors = 1 }") as pool:
+        ailments.restart_hung(pool, "auditor:0")
+        time.sleep(6)
+        if pool.infer(normal(256))[1]["integrity"] == "audited":
+            raise StillOpen
