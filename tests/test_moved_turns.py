@@ -106,6 +106,27 @@ def test_a_gateway_that_hangs_or_is_dead_costs_only_a_replay(pool: Pool) -> None
     assert [(cached(answer), answer["choices"]) for answer in answers] == [(0, choices) for choices in right]
 
 
+def test_a_displaced_conversation_goes_on_from_its_auditors_caches_at_any_gateway(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """An auditor that did not hand its caches on would fail the step, and volunteers would finish the answer."""
+    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0.5")
+    with Pool.up(tmp_path, SCENARIO.replace("gateways = 12", "gateways = 2")) as pool:
+
+        def stays_displaced() -> bool:
+            prompt = words(150)
+            for turn in range(4):
+                answer = ask(pool.gateways[turn % 2], prompt)
+                if not answer["hearthmesh"].get("served_by") or turn and cached(answer) < 150:
+                    return False
+                afresh = ask(pool.gateways[0], prompt, prompt_cache_key=str(random.random()))
+                assert (cached(afresh), afresh["choices"]) == (0, answer["choices"])
+                prompt = prompt + answer["choices"][0]["token_ids"] + words(40)
+            return True
+
+        eventually(stays_displaced, "one conversation is displaced for four turns", 120)
+
+
 def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path: Path) -> None:
     def moves_before_it_is_drawn() -> bool:
         (folder := tmp_path / str(random.random())).mkdir()

@@ -16,8 +16,10 @@ pub struct AnswerStep {
     pub sequence: u64,
     /// Stands for its user.
     pub user: u64,
+    /// Whoever shows this may begin another answer with its rows.
+    pub secret: u128,
     /// The answer whose first `position` rows it begins with, if this is its first step.
-    pub fork_of: Option<u64>,
+    pub fork_of: Option<Source>,
     /// That of the first row. Any later ones are forgotten.
     pub position: usize,
     /// Counted from 0.
@@ -28,6 +30,15 @@ pub struct AnswerStep {
     pub due_in: Duration,
     /// Otherwise only the last row of the output is sent.
     pub wants_all_rows: bool,
+}
+
+/// An answer of any gateway, whose rows another is to begin with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// Its number.
+    pub answer: u64,
+    /// That of its steps. A gateway tells it only to the one that takes its conversation over.
+    pub secret: u128,
 }
 
 /// The rows of an [`AnswerStep`].

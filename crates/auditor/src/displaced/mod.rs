@@ -16,7 +16,7 @@ use hearthmesh_dispatch::floor::Costs;
 use hearthmesh_model::{ExactSession, ExactStage, Model, Tensor};
 use hearthmesh_protocol::{
     PublicKey,
-    displaced::{AnswerStep, Roll, RollCall, Speed, StepInput},
+    displaced::{AnswerStep, Roll, RollCall, Source, Speed, StepInput},
 };
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -50,6 +50,7 @@ struct Answer {
     first_stage: usize,
     rows: usize,
     sequence: u64,
+    secret: u128,
 }
 
 impl Displaced {
@@ -111,7 +112,7 @@ impl Displaced {
         let input = self.input(&step.input)?;
         let rows = step.position.checked_add(input.rows()).filter(|it| *it <= self.max_rows)?;
         let begun = match step.fork_of {
-            Some(source) => Some(self.fork(gateway, source, step.position)?),
+            Some(source) => Some(self.fork(source, step.position)?),
             None if step.position == 0 => Some(self.begin(&step)?),
             None => None,
         };
@@ -119,7 +120,7 @@ impl Displaced {
         let answer = &mut *answer.lock();
         (answer.sequence < step.sequence).then_some(())?;
         if let Some(begun) = begun {
-            *answer = begun;
+            *answer = Answer { secret: step.secret, ..begun };
         }
         let stages = answer.first_stage..answer.first_stage + answer.caches.len();
         (step.position <= answer.rows && stages == step.stages && !stages.is_empty())
@@ -169,14 +170,14 @@ impl Displaced {
         Some(Answer { caches, first_stage, ..Answer::default() })
     }
 
-    fn fork(&self, gateway: PublicKey, source: u64, rows: usize) -> Option<Answer> {
-        let source = self.shelf.lock().touch((gateway, source))?;
+    fn fork(&self, Source { answer, secret }: Source, rows: usize) -> Option<Answer> {
+        let source = self.shelf.lock().find(answer)?;
         let source = source.lock();
-        (rows <= source.rows).then(|| Answer {
+        (rows <= source.rows && secret == source.secret).then(|| Answer {
             caches: source.caches.iter().map(|cache| cache.fork(rows)).collect(),
             first_stage: source.first_stage,
             rows,
-            sequence: 0,
+            ..Answer::default()
         })
     }
 }
@@ -194,14 +195,16 @@ mod tests {
             let model = Form::open(form, "tiny".as_ref(), 2).unwrap().0;
             let held = [0, 1].map(|at| model.exact(at).unwrap());
             let displaced = Displaced::new(&model, &held, 400, Default::default()).unwrap();
-            let (gateway, tokens) = (Identity::generate().public_key(), Vec::from_iter(5..205));
-            let compute = |(answer, sequence), fork_of, position, tokens: &[u32]| {
+            let (gateways, tokens) =
+                ([(); 2].map(|()| Identity::generate().public_key()), Vec::from_iter(5..205));
+            let compute = |(answer, sequence): (u64, u64), fork_of, position, tokens: &[u32]| {
                 let (input, due_in) = (StepInput::Tokens(tokens.into()), Duration::ZERO);
                 let (user, stages, wants_all_rows) = (1, 0..2, false);
                 let step = AnswerStep {
                     answer,
                     sequence,
                     user,
+                    secret: 100 + u128::from(answer),
                     fork_of,
                     position,
                     stages,
@@ -209,13 +212,18 @@ mod tests {
                     due_in,
                     wants_all_rows,
                 };
-                displaced.clone().compute(gateway, step)
+                displaced.clone().compute(gateways[answer as usize % 2], step)
             };
             let whole = compute((1, 1), None, 0, &tokens).await;
             assert!(whole.is_some());
             // The earlier turn went on otherwise.
             compute((2, 1), None, 0, &[&tokens[..150], &[7; 40]].concat()).await.unwrap();
-            assert_eq!(compute((3, 1), Some(2), 150, &tokens[150..]).await, whole);
+            // At the same gateway or another, and only for whoever knows its secret.
+            for (answer, secret) in [(3, 102), (4, 102), (5, 103), (6, 103)] {
+                let fork =
+                    compute((answer, 1), Some(Source { answer: 2, secret }), 150, &tokens[150..]);
+                assert_eq!(fork.await, whole.clone().filter(|_| secret == 102));
+            }
             compute((2, 3), None, 150, &tokens[150..199]).await.unwrap();
             assert_eq!(compute((2, 2), None, 190, &[7]).await, None);
             assert_eq!(compute((2, 4), None, 199, &tokens[199..]).await, whole);
@@ -242,6 +250,7 @@ mod tests {
                     answer,
                     sequence: rows.end as _,
                     user: answer,
+                    secret: 0,
                     fork_of: None,
                     position: rows.start,
                     stages: 0..2,
@@ -272,6 +281,7 @@ mod tests {
                 answer,
                 sequence: rows.end as _,
                 user,
+                secret: 0,
                 fork_of: None,
                 position: rows.start,
                 stages: 0..2,

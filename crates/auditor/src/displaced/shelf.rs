@@ -51,8 +51,13 @@ impl<T: Clone + Default> Shelf<T> {
         self.touch(key)
     }
 
-    /// The caches of an answer, which count as used.
-    pub(super) fn touch(&mut self, key: Key) -> Option<T> {
+    /// The caches of any gateway's answer with this `number`, which count as used.
+    pub(super) fn find(&mut self, number: u64) -> Option<T> {
+        let key = *self.slots.keys().find(|key| key.1 == number)?;
+        self.touch(key)
+    }
+
+    fn touch(&mut self, key: Key) -> Option<T> {
         let slot = self.slots.get_mut(&key)?;
         self.uses += 1;
         slot.last_use = self.uses;

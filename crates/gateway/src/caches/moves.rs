@@ -6,7 +6,8 @@
 //!
 //! Invariants:
 //! - A turn is given only to a gateway that shows its tokens, and only on the terms on which a later turn
-//!   could follow it here. A canary's moves like any other.
+//!   could follow it here. A canary's moves like any other, and auditors' caches of its user's
+//!   answer go with it, if they are near. The next turn's floor then counts only its new rows, whichever it is.
 //! - A taint follows the caches to the gateway that has taken them. That one names its answers on them to all who
 //!   had them before, so those are tainted even if it has restarted.
 //! - A gateway that does not answer costs one wait, and then a replay for each of its conversations.
@@ -43,6 +44,7 @@ use super::{
 use crate::{
     answers::AnswerBook,
     members::Crew,
+    reference::{Kept, MovedCaches},
     shard::{
         caches_taint::{CachesTaint, Giver, ToGivers},
         exchange::{Exchange, REUSED_ROWS_MIN},
@@ -90,6 +92,10 @@ struct Given {
     prefix_rows: usize,
     guard: Guard,
     made_up: Option<(Vec<u32>, Tensor)>,
+    /// The auditors that might have its user's rows, were it a canary; none if those could be gone. And where
+    /// they are, if it is one.
+    auditors: Option<Vec<usize>>,
+    kept: Option<MovedCaches>,
     /// All who have had its caches so far.
     givers: Vec<Giver>,
 }
@@ -355,7 +361,7 @@ impl Moves {
     }
 
     fn adopt(&self, owner: Owner, prompt: &[u32], given: Given) -> Option<()> {
-        let Given { turn, output, dithers, turns, prefix_rows, guard, made_up, givers } = given;
+        let Given { turn, output, dithers, turns, prefix_rows, guard, made_up, givers, .. } = given;
         let (pool, rows) = (&self.handles.node.pool, output.rows());
         let tokens = prompt.get(..rows)?.to_vec();
         let fits = |it: &Tensor| it.width() == pool.width && it.rows() > 0;
@@ -369,16 +375,23 @@ impl Moves {
         };
         exchange.transcript.taint = self.taints.lock().of(exchange.departure.request);
         exchange.transcript.taint.note_givers(givers, self.to_givers.clone());
-        self.handles.turns.lock().park(Parked {
+        let reference = self.handles.reference.as_ref().filter(|reference| {
+            let near = reference.near_seats();
+            given.auditors.as_ref().is_some_and(|all| all.iter().all(|it| near.contains(it)))
+        });
+        let kept = reference
+            .zip(given.kept)
+            .and_then(|(reference, moved)| Kept::adopt(reference, owner.0, moved));
+        self.handles.lock_turns().park_moved(Parked {
             user: owner,
             tokens,
             guard,
             rows_to_match: rows,
             prefix_rows,
             made_up,
-            kept: None,
+            kept: kept.map(Arc::new),
             turns,
-            is_unknown_to_auditors: true,
+            is_unknown_to_auditors: reference.is_none(),
             exchange,
         });
         Some(())
@@ -391,11 +404,16 @@ impl Moves {
         owner: Owner,
         (prompt, reach): (&[u32], &Reach),
     ) -> Result<Given, Unmoved> {
-        let mut turns = self.handles.turns.lock();
+        let mut turns = self.handles.lock_turns();
         let serial = turns.find(owner, prompt, reach).and_then(|it| it.parked.serial_to_follow());
         let turn =
             dispatcher.give_turn(self.handles.members.now_ms(), serial.ok_or(Unmoved::Never)?)?;
-        let (mut parked, rows) = turns.take(owner, prompt, reach).ok_or(Unmoved::Never)?;
+        let reference = self.handles.reference.as_ref();
+        let losses = reference.map_or(0, |it| it.losses());
+        // One that moves on unused could outlast its caches.
+        let is_own = !turns.has_moved(owner, prompt, reach);
+        let (taken, reusable) = turns.take_with_caches(owner, (prompt, reach), losses);
+        let (mut parked, rows) = taken.ok_or(Unmoved::Never)?;
         let exchange = &mut parked.exchange;
         let output = Tensor::join(exchange.outputs(), 0..rows as usize).ok_or(Unmoved::Never)?;
         let taint = exchange.transcript.taint.clone();
@@ -419,6 +437,8 @@ impl Moves {
             prefix_rows: parked.prefix_rows,
             guard: parked.guard.for_another(),
             made_up: parked.made_up.take(),
+            auditors: reference.filter(|_| is_own && reusable > 0).map(|it| it.near_seats()),
+            kept: parked.kept.take().filter(|_| is_own).map(Kept::give_away),
             givers,
         })
     }

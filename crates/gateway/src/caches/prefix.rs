@@ -38,7 +38,7 @@ use super::{
 use crate::{
     language::Completions,
     members::Crew,
-    reference::{Kept, Reference},
+    reference::Kept,
     shard::exchange::{Exchange, RESUME_TIMEOUT},
 };
 
@@ -72,9 +72,7 @@ pub(crate) struct Prefix {
     computed: OnceLock<Computed>,
     /// Set once it is computed, and volunteers have been looked for.
     is_on_its_way: SetOnce<()>,
-    /// None in a pool without canaries.
-    reference: Option<Arc<Reference>>,
-    /// Its caches there. This is locked while they are computed.
+    /// Its caches at the reference. This is locked while they are computed.
     kept: Arc<tokio::sync::RwLock<Option<Arc<Kept>>>>,
     uses: Mutex<Uses>,
 }
@@ -119,7 +117,6 @@ impl Prefix {
     /// None if `tokens` are too few.
     pub(crate) fn new(
         handles: &Arc<Handles>,
-        reference: Option<Arc<Reference>>,
         tokens: &[u32],
         owner: Option<Owner>,
     ) -> Option<Arc<Self>> {
@@ -134,7 +131,6 @@ impl Prefix {
             handles: handles.clone(),
             computed: OnceLock::new(),
             is_on_its_way: SetOnce::new(),
-            reference,
             kept: Arc::default(),
             uses: Mutex::default(),
         }))
@@ -279,7 +275,7 @@ impl Prefix {
 
     fn teach_reference(&self) -> Option<()> {
         let (reference, mut kept) =
-            (self.reference.clone()?, self.kept.clone().try_write_owned().ok()?);
+            (self.handles.reference.clone()?, self.kept.clone().try_write_owned().ok()?);
         let (user, tokens) = (self.user, self.tokens.clone());
         tokio::spawn(async move {
             *kept = reference.compute(user, &tokens).await.map(Arc::from);

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     language::{Completions, openings},
-    reference::{Kept, Reference},
+    reference::Kept,
 };
 
 /// A user has so many, and none makes way for another before it is this old.
@@ -37,8 +37,6 @@ pub(crate) struct Prefixes {
     handles: Arc<Handles>,
     /// None unless the pool computes in integers, and has auditors.
     language: Option<Arc<Completions>>,
-    /// None in a pool without canaries.
-    reference: Option<Arc<Reference>>,
     operators: Mutex<Vec<Arc<Prefix>>>,
     /// Each user's, with the key of its caches.
     users: Mutex<HashMap<u64, Vec<Own>>>,
@@ -95,17 +93,12 @@ impl Found {
 }
 
 impl Prefixes {
-    pub(crate) fn new(
-        handles: Arc<Handles>,
-        language: Option<Arc<Completions>>,
-        reference: Option<Arc<Reference>>,
-    ) -> Arc<Self> {
+    pub(crate) fn new(handles: Arc<Handles>, language: Option<Arc<Completions>>) -> Arc<Self> {
         let can_share = handles.node.model.is_converted() && handles.node.pool.verification;
         let spare_bytes = hearthmesh_system::spare_memory_bytes();
         Arc::new(Self {
             handles,
             language: language.filter(|_| can_share),
-            reference,
             operators: Mutex::default(),
             users: Mutex::default(),
             bytes_max: spare_bytes.map_or(BYTES_MAX_DEFAULT, |spare| spare / MEMORY_PART),
@@ -145,12 +138,8 @@ impl Prefixes {
         let wanted = known.iter().filter(|it| !it.is_operators() && is_first_turn());
         wanted.for_each(|prefix| prefix.want(language));
         if let Some(Declared { tokens, is_urgent }) = declared
-            && let Some(new) = Prefix::new(
-                &self.handles,
-                self.reference.clone(),
-                &prompt[..tokens.min(prompt.len() - 1)],
-                Some(owner),
-            )
+            && let Some(new) =
+                Prefix::new(&self.handles, &prompt[..tokens.min(prompt.len() - 1)], Some(owner))
             && known.last().is_none_or(|longest| new.tokens.len() > longest.tokens.len())
             && self.admit(owner, &new)
         {
@@ -189,7 +178,7 @@ impl Prefixes {
         let before = self.operators.lock().clone();
         for tokens in forms.into_iter().flatten() {
             let tokens = &tokens[..tokens.len().min(language.context - 1)];
-            let Some(new) = Prefix::new(&self.handles, self.reference.clone(), tokens, None) else {
+            let Some(new) = Prefix::new(&self.handles, tokens, None) else {
                 tracing::warn!("a shared prefix needs {ROWS_MIN} tokens; one has {}", tokens.len());
                 continue;
             };

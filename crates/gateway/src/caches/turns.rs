@@ -12,7 +12,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -22,12 +22,12 @@ use hearthmesh_dialects::{
     reach::{Guard, Reach},
 };
 use hearthmesh_dispatch::{Dispatcher, canary::TURNS_MAX};
-use hearthmesh_engine::Booking;
+use hearthmesh_engine::{Booking, PAGE_ROWS};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::message::ToVolunteer;
 
 use crate::{
-    reference::Kept,
+    reference::{Kept, MOVED_FOR},
     shard::exchange::{Exchange, REUSED_ROWS_MIN},
 };
 
@@ -65,7 +65,7 @@ pub(crate) struct Parked {
     pub(crate) kept: Option<Arc<Kept>>,
     /// The turns of its conversation that came before it.
     pub(crate) turns: u32,
-    /// Were it a canary, its user's caches might be gone: it came from another gateway, or an auditor has failed or run out of room since.
+    /// Were it a canary, its user's caches might be gone: it came from another gateway some time ago, or an auditor has failed or run out of room since.
     pub(crate) is_unknown_to_auditors: bool,
     pub(crate) exchange: Box<Exchange>,
 }
@@ -106,6 +106,8 @@ pub(crate) struct Turns {
     /// By their numbers, so the oldest first.
     all: BTreeMap<u64, (Parked, Fingerprint)>,
     parkings: u64,
+    /// Those that have lately come from other gateways, and when, with the oldest first.
+    moved: VecDeque<(u64, tokio::time::Instant)>,
     auditors_failures: u64,
     auditors_losses: u64,
     by_fingerprint: BTreeSet<(Fingerprint, u64)>,
@@ -141,6 +143,7 @@ impl Turns {
         Self {
             all: BTreeMap::new(),
             parkings: 0,
+            moved: VecDeque::new(),
             auditors_failures: 0,
             auditors_losses: 0,
             by_fingerprint: BTreeSet::new(),
@@ -200,7 +203,11 @@ impl Turns {
         let is_kept = |it: &Match| {
             it.parked.serial_to_follow().is_some() && !it.parked.is_unknown_to_auditors
         };
-        self.find(owner, prompt, reach).filter(is_kept).map_or(0, |it| it.rows as usize)
+        self.find(owner, prompt, reach).filter(is_kept).map_or(0, |it| {
+            // Auditors give a moved turn only the whole pages of its caches.
+            let rows = it.rows as usize;
+            if self.is_moved(it.number) { rows / PAGE_ROWS * PAGE_ROWS } else { rows }
+        })
     }
 
     /// Auditors have failed so many times by now. Each failure costs all parked turns their lower floor, real ones
@@ -219,6 +226,7 @@ impl Turns {
         (prompt, reach): (&[u32], &Reach),
         losses: u64,
     ) -> (Option<(Parked, u32)>, usize) {
+        self.forget_moved_caches();
         if std::mem::replace(&mut self.auditors_losses, losses) != losses
             || self.find(owner, prompt, reach).is_some_and(|it| it.parked.has_just_lost_caches())
         {
@@ -242,6 +250,34 @@ impl Turns {
         let alike = self.users.values().filter(|it| rows(it, |_| true) >= least);
         for number in Vec::from_iter(alike.flat_map(|it| &it.numbers)) {
             self.all.entry(*number).and_modify(|(it, _)| it.is_unknown_to_auditors = true);
+        }
+    }
+
+    /// Another gateway keeps a displaced answer's caches only for a while. Real turns lose their lower floor then too.
+    fn forget_moved_caches(&mut self) {
+        while let Some((number, _)) = self.moved.pop_front_if(|it| it.1.elapsed() > MOVED_FOR) {
+            if let Some((parked, _)) = self.all.get_mut(&number) {
+                (parked.is_unknown_to_auditors, parked.kept) = (true, None);
+            }
+        }
+    }
+
+    /// Whether the attempt that `prompt` follows has lately come from another gateway.
+    pub(super) fn has_moved(&self, owner: Owner, prompt: &[u32], reach: &Reach) -> bool {
+        self.find(owner, prompt, reach).is_some_and(|it| self.is_moved(it.number))
+    }
+
+    fn is_moved(&self, number: u64) -> bool {
+        self.moved.binary_search_by_key(&number, |it| it.0).is_ok()
+    }
+
+    /// Parks one that has just come from another gateway.
+    pub(super) fn park_moved(&mut self, parked: Parked) {
+        self.forget_moved_caches();
+        let number = self.parkings;
+        self.park(parked);
+        if self.all.contains_key(&number) {
+            self.moved.push_back((number, tokio::time::Instant::now()));
         }
     }
 
@@ -415,6 +451,23 @@ pub(crate) mod tests {
         let (earlier, _) = earlier.expect("it begins anew, with another coin");
         assert!(earlier.made_up.is_some() && earlier.kept.is_none());
         assert_eq!((earlier.exchange.serial, reusable), (None, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_moved_turn_has_its_lower_floor_for_as_long_as_a_canarys_caches_would_be_kept() {
+        let (reference, _) = open(400, 0.02);
+        for (is_canary, is_late) in [(false, false), (true, false), (false, true), (true, true)] {
+            let mut turns = Turns::new(Some(usize::MAX), Booking::Paged, [0; 32]);
+            park(&mut turns, 0, 0);
+            let mut parked = turns.remove(0).unwrap();
+            parked.tokens = vec![0; PAGE_ROWS + 9];
+            parked.kept = is_canary.then(|| seat(&reference, 0, 400).keep());
+            turns.park_moved(parked);
+            tokio::time::sleep(if is_late { 2 * MOVED_FOR } else { MOVED_FOR / 2 }).await;
+            let (earlier, reusable) = turns.take_with_caches((0, 0), (&[0; 99], &Reach::All), 0);
+            assert_eq!(reusable, if is_late { 0 } else { PAGE_ROWS });
+            assert_eq!(earlier.unwrap().0.kept.is_some(), is_canary && !is_late);
+        }
     }
 
     #[tokio::test(start_paused = true)]

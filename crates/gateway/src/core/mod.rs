@@ -96,6 +96,7 @@ impl Gateway {
             node: core.node.clone(),
             members: members.clone(),
             auditors: core.auditors.clone(),
+            reference: canaries.reference.clone(),
             turns: core.turns.clone(),
         });
         let spoil: Spoil =
@@ -103,7 +104,7 @@ impl Gateway {
         let gateway = Arc::new(Self {
             ledger: Ledger::new(for_ledger, (index, incarnation), &endpoint)?,
             members,
-            prefixes: Prefixes::new(for_caches.clone(), completions, canaries.reference.clone()),
+            prefixes: Prefixes::new(for_caches.clone(), completions),
             canaries,
             moves: Moves::new(
                 for_caches,

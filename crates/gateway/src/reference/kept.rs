@@ -12,17 +12,21 @@ use std::{
 
 use futures::future::join_all;
 use hearthmesh_model::Tensor;
-use hearthmesh_protocol::displaced::{AnswerStep, StepInput};
+use hearthmesh_protocol::displaced::{AnswerStep, Source, StepInput};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::SetOnce,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use super::{Reference, Trace};
+use super::{COUNTED, Reference, Trace, is_near};
 
 /// A step that is so late is given up. A dead auditor is noticed sooner, by its pings.
 const LATE_MAX: Duration = Duration::from_secs(5);
+
+/// Caches that have gone to another gateway are counted on there for so long. They are kept for three times that.
+pub(crate) const MOVED_FOR: Duration = Duration::from_secs(10);
 
 /// An auditor's seat, and the stages that it computes of some answer.
 pub(super) type Leg = (usize, Range<usize>);
@@ -37,6 +41,9 @@ pub(super) struct Wanted {
 pub struct Kept {
     reference: Arc<Reference>,
     number: u64,
+    secret: u128,
+    /// Another gateway's answer, whose rows it begins with. None once a step has.
+    moved_from: Mutex<Option<Source>>,
     user: u64,
     legs: Vec<Leg>,
     /// How often each of those auditors had been away when it began.
@@ -45,6 +52,14 @@ pub struct Kept {
     rows: AtomicUsize,
     steps: AtomicU64,
     trace: Mutex<Arc<SetOnce<Trace>>>,
+}
+
+/// What another gateway needs to go on from some that are [`Kept`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MovedCaches {
+    source: Source,
+    legs: Vec<Leg>,
+    rows: usize,
 }
 
 /// Some rows of the answer that is [`Kept`].
@@ -60,25 +75,67 @@ pub(super) struct Rows<'a> {
 /// Those, on their way from one auditor to the next.
 struct Passing<'a> {
     rows: Rows<'a>,
+    fork_of: Option<Source>,
     sequence: u64,
     /// The legs that they have passed, and the output of the last.
     legs: usize,
     output: Option<Tensor>,
 }
 
+impl Reference {
+    /// The seats of the auditors whose trips its floors allow for. Caches at any other would make a canary late.
+    pub(crate) fn near_seats(&self) -> Vec<usize> {
+        let (held, known) = (self.auditors.held(), self.known.lock());
+        let counts = |seat: &usize| {
+            held[*seat].iter().any(|it| is_near((&held, &known), *seat, it, COUNTED))
+        };
+        (0..held.len()).filter(counts).collect()
+    }
+}
+
 impl Kept {
     /// At the auditors of a shared `prefix`, or else at any. With none, its first step fails.
     pub(super) fn new(reference: &Arc<Reference>, user: u64, prefix: Option<&Self>) -> Self {
+        Self::at(reference, user, prefix.map(|it| it.legs.clone()))
+    }
+
+    fn at(reference: &Arc<Reference>, user: u64, legs: Option<Vec<Leg>>) -> Self {
         let number = {
             let wanted = &mut *reference.wanted.lock();
             wanted.numbers.insert(wanted.next);
             wanted.next += 1;
             wanted.next - 1
         };
-        let legs = prefix.map(|it| it.legs.clone()).or_else(|| reference.legs(number as usize));
-        let legs = legs.unwrap_or_default();
-        let (absences, (rows, steps, trace)) = (reference.absences(&legs), Default::default());
-        Self { reference: reference.clone(), number, user, legs, absences, rows, steps, trace }
+        let legs = legs.or_else(|| reference.legs(number as usize)).unwrap_or_default();
+        let (absences, (moved_from, rows, steps, trace)) =
+            (reference.absences(&legs), Default::default());
+        let (reference, secret) = (reference.clone(), rand::random());
+        Self { reference, number, secret, moved_from, user, legs, absences, rows, steps, trace }
+    }
+
+    /// For another gateway, whose first step on them has to come within [`MOVED_FOR`].
+    pub(crate) fn give_away(self: Arc<Self>) -> MovedCaches {
+        let moved =
+            MovedCaches { source: self.source(), legs: self.legs.clone(), rows: self.rows() };
+        tokio::spawn(async move {
+            sleep(3 * MOVED_FOR).await;
+            drop(self);
+        });
+        moved
+    }
+
+    /// None if it names an auditor that this gateway does not have.
+    pub(crate) fn adopt(reference: &Arc<Reference>, user: u64, moved: MovedCaches) -> Option<Self> {
+        let seats = reference.known.lock().len();
+        moved.legs.iter().all(|(seat, _)| *seat < seats).then_some(())?;
+        let kept = Self::at(reference, user, Some(moved.legs));
+        kept.rows.store(moved.rows, Relaxed);
+        *kept.moved_from.lock() = Some(moved.source);
+        Some(kept)
+    }
+
+    fn source(&self) -> Source {
+        Source { answer: self.number, secret: self.secret }
     }
 
     /// Whether its caches had to give way, or an auditor of theirs has been away.
@@ -123,11 +180,12 @@ impl Kept {
         let (mut passing, mut outputs) = (VecDeque::new(), Vec::new());
         loop {
             if let Some(rows) = steps.next() {
+                let moved_from = self.moved_from.lock().take().filter(|_| rows.position > 0);
+                let fork_of = rows.fork_of.map(Self::source).or(moved_from);
                 // If it is dropped half way, the auditors may have any rows from here on.
-                self.rows
-                    .fetch_min(if rows.fork_of.is_some() { 0 } else { rows.position }, Relaxed);
+                self.rows.fetch_min(if fork_of.is_some() { 0 } else { rows.position }, Relaxed);
                 let sequence = self.steps.fetch_add(1, Relaxed) + 1;
-                passing.push_back(Passing { rows, sequence, legs: 0, output: None });
+                passing.push_back(Passing { rows, fork_of, sequence, legs: 0, output: None });
             }
             if passing.is_empty() {
                 return Some(outputs);
@@ -146,13 +204,14 @@ impl Kept {
     }
 
     async fn pass_leg(&self, passing: &mut Passing<'_>) -> Option<()> {
-        let Passing { rows, sequence, legs, output } = passing;
+        let Passing { rows, fork_of, sequence, legs, output } = passing;
         let (seat, stages) = self.legs.get(*legs)?;
         let step = AnswerStep {
             answer: self.number,
             sequence: *sequence,
             user: self.user,
-            fork_of: rows.fork_of.map(|it| it.number),
+            secret: self.secret,
+            fork_of: *fork_of,
             position: rows.position,
             stages: stages.clone(),
             input: output

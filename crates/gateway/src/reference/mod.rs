@@ -33,10 +33,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use self::kept::{Leg, Rows, Wanted};
-pub(super) use self::seat::{Earlier, Seat};
 pub use self::{
     kept::Kept,
     trace::{LastRows, Trace},
+};
+pub(super) use self::{
+    kept::{MOVED_FOR, MovedCaches},
+    seat::{Earlier, Seat},
 };
 use crate::floor::Floors;
 
