@@ -156,7 +156,6 @@ def test_a_taint_follows_the_caches_to_the_gateway_that_took_them_over(tmp_path:
     eventually(moves_before_it_is_drawn, "a spoilt turn moves", 120)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of 2500: only caches carry the coin")
 def test_a_conversation_keeps_its_coin_at_another_gateway_though_it_is_too_old_to_move(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -140,6 +140,29 @@ pub(crate) struct Sent {
 }
 
 impl Departure {
+    /// Stands for an earlier turn's, of which no volunteer has anything that could be used.
+    pub fn bygone() -> Self {
+        let request = RequestId(Default::default());
+        Self {
+            request,
+            route: Route::default(),
+            exact: StageSet::default(),
+            reused: 0,
+            is_replay: false,
+            first: request,
+            age: 0,
+            needed_ms: 0,
+            stepped_ms: 0,
+            has_released: true,
+            is_early: false,
+            is_ahead: false,
+            payload: Payload::default(),
+            begun_after_ms: 0,
+            rows: 0,
+            retention: Retention::Lapsed,
+        }
+    }
+
     /// A step has come back, and so has kept its hops on every disk for longer. Until then, any stage
     /// could have held it back from those after it.
     pub(crate) fn handle_return(&mut self, volunteers: &Volunteers, Sent { at_ms, begun }: Sent) {

@@ -8,6 +8,7 @@
 //! - A turn is given only to a gateway that shows its tokens, and only on the terms on which a later turn
 //!   could follow it here. A canary's moves like any other, and auditors' caches of its user's
 //!   answer go with it, if they are near. The next turn's floor then counts only its new rows, whichever it is.
+//! - A turn whose caches cannot move still does, so its conversation keeps its coin and a canary its made-up tokens.
 //! - A taint follows the caches to the gateway that has taken them. That one names its answers on them to all who
 //!   had them before, so those are tainted even if it has restarted.
 //! - A gateway that does not answer costs one wait, and then a replay for each of its conversations.
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_dialects::reach::{Guard, Reach};
 use hearthmesh_dispatch::{
-    CLAIMS_EVERY_MS, CacheClaim, Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Unmoved,
+    CLAIMS_EVERY_MS, CacheClaim, Departure, Dispatcher, HAND_ON_WITHIN_MS, MovedTurn, Unmoved,
 };
 use hearthmesh_host::{Client, operator::Role};
 use hearthmesh_model::Tensor;
@@ -71,9 +72,9 @@ const HEIRS_IN_A_CALL: usize = 1_024;
 enum Call {
     /// It has taken on prompts with these fingerprints, and these turns that it gave are tainted.
     News(Vec<Fingerprint>, Vec<RequestId>),
-    /// It wants the turn that this prompt follows, and has this share of canaries. The reply is a
-    /// `Result<Given, Unmoved>`.
-    Give(Owner, Vec<u32>, Reach, f64),
+    /// It wants the turn that this prompt follows, has this share of canaries, and says whether it would ask again. The
+    /// reply is a `Result<Given, Unmoved>`.
+    Give(Owner, Vec<u32>, Reach, f64, bool),
     /// It has made each of these answers on the caches of that turn, which the other gave away. The reply is the
     /// other's [`RunId`], and whether it takes each.
     Heirs(Vec<(RequestId, AnswerId)>),
@@ -84,19 +85,27 @@ enum Call {
 /// A parked turn on its way, cut to the rows that it has in common with the next.
 #[derive(Serialize, Deserialize)]
 struct Given {
-    turn: MovedTurn,
-    /// The last stage's.
-    output: Tensor,
-    dithers: Vec<u64>,
+    rows: usize,
     turns: u32,
     prefix_rows: usize,
     guard: Guard,
     made_up: Option<(Vec<u32>, Tensor)>,
+    /// None if it is tainted, too old or not yet settled.
+    caches: Option<GivenCaches>,
     /// The auditors that might have its user's rows, were it a canary; none if those could be gone. And where
     /// they are, if it is one.
     auditors: Option<Vec<usize>>,
     kept: Option<MovedCaches>,
-    /// All who have had its caches so far.
+}
+
+/// What its volunteers have.
+#[derive(Serialize, Deserialize)]
+struct GivenCaches {
+    turn: MovedTurn,
+    /// The last stage's.
+    output: Tensor,
+    dithers: Vec<u64>,
+    /// All who have had them so far.
     givers: Vec<Giver>,
 }
 
@@ -223,14 +232,13 @@ impl Moves {
     pub(crate) fn reply(&self, gateway: usize, call: &[u8]) -> Option<Bytes> {
         let peer = self.peers.get(gateway)?;
         match decode(call).ok()? {
-            Call::Give(.., share) if share != self.canary_share => {
+            Call::Give(.., share, _) if share != self.canary_share => {
                 Some(encode(&Err::<Given, _>(Unmoved::Never)))
             }
-            Call::Give(owner, prompt, reach, _) => {
-                let given = self
-                    .handles
-                    .members
-                    .decide(|it, _| self.give(&mut it.dispatcher, peer, owner, (&prompt, &reach)));
+            Call::Give(owner, prompt, reach, _, can_wait) => {
+                let given = self.handles.members.decide(|it, _| {
+                    self.give(&mut it.dispatcher, peer, owner, (&prompt, &reach), can_wait)
+                });
                 Some(encode(&given))
             }
             Call::News(fingerprints, tainted) => {
@@ -345,36 +353,29 @@ impl Moves {
         let limit = CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_S);
         let deadline = Instant::now() + Duration::from_millis(HAND_ON_WITHIN_MS);
         loop {
-            let Some(reply) = peer
-                .call(&Call::Give(owner, prompt.into(), reach.clone(), self.canary_share), limit)
-                .await
-            else {
+            let can_wait = Instant::now() < deadline;
+            let call = Call::Give(owner, prompt.into(), reach.clone(), self.canary_share, can_wait);
+            let Some(reply) = peer.call(&call, limit).await else {
                 peer.outbox.lock().silences += 1;
                 return None;
             };
             match decode::<Result<Given, Unmoved>>(&reply).ok()? {
                 Ok(given) => return self.adopt(owner, prompt, given),
-                Err(Unmoved::NotYet) if Instant::now() < deadline => sleep(ASK_EVERY).await,
+                Err(Unmoved::NotYet) if can_wait => sleep(ASK_EVERY).await,
                 Err(_) => return None,
             }
         }
     }
 
     fn adopt(&self, owner: Owner, prompt: &[u32], given: Given) -> Option<()> {
-        let Given { turn, output, dithers, turns, prefix_rows, guard, made_up, givers, .. } = given;
-        let (pool, rows) = (&self.handles.node.pool, output.rows());
+        let Given { rows, turns, prefix_rows, guard, made_up, .. } = given;
         let tokens = prompt.get(..rows)?.to_vec();
-        let fits = |it: &Tensor| it.width() == pool.width && it.rows() > 0;
-        let is_whole = made_up.as_ref().is_none_or(|(all, first)| all.len() >= rows && fits(first));
-        (fits(&output) && is_whole && dithers.len() == pool.stages).then_some(())?;
-        let mut exchange = {
-            let Crew { dispatcher, presences, .. } = &mut *self.handles.members.lock();
-            let (number, departure) = dispatcher.adopt_turn(self.handles.members.now_ms(), turn)?;
-            let contacts = presences.contacts(dispatcher.roster(), &departure);
-            Box::new(Exchange::new(departure, contacts).adopted(number, output, dithers))
-        };
-        exchange.transcript.taint = self.taints.lock().of(exchange.departure.request);
-        exchange.transcript.taint.note_givers(givers, self.to_givers.clone());
+        let is_whole =
+            made_up.as_ref().is_none_or(|(all, first)| all.len() >= rows && self.fits(first));
+        is_whole.then_some(())?;
+        let exchange = given.caches.and_then(|caches| self.adopt_caches(caches, rows));
+        let exchange =
+            exchange.unwrap_or_else(|| Exchange::new(Departure::bygone(), Vec::new())).into();
         let reference = self.handles.reference.as_ref().filter(|reference| {
             let near = reference.near_seats();
             given.auditors.as_ref().is_some_and(|all| all.iter().all(|it| near.contains(it)))
@@ -397,25 +398,70 @@ impl Moves {
         Some(())
     }
 
+    fn fits(&self, rows: &Tensor) -> bool {
+        rows.width() == self.handles.node.pool.width && rows.rows() > 0
+    }
+
+    /// None if this gateway cannot reach their route.
+    fn adopt_caches(&self, caches: GivenCaches, rows: usize) -> Option<Exchange> {
+        let GivenCaches { turn, output, dithers, givers } = caches;
+        let stages = self.handles.node.pool.stages;
+        (self.fits(&output) && output.rows() == rows && dithers.len() == stages).then_some(())?;
+        let mut exchange = {
+            let Crew { dispatcher, presences, .. } = &mut *self.handles.members.lock();
+            let (number, departure) = dispatcher.adopt_turn(self.handles.members.now_ms(), turn)?;
+            let contacts = presences.contacts(dispatcher.roster(), &departure);
+            Exchange::new(departure, contacts).adopted(number, output, dithers)
+        };
+        exchange.transcript.taint = self.taints.lock().of(exchange.departure.request);
+        exchange.transcript.taint.note_givers(givers, self.to_givers.clone());
+        Some(exchange)
+    }
+
     fn give(
         &self,
         dispatcher: &mut Dispatcher,
         peer: &Peer,
         owner: Owner,
         (prompt, reach): (&[u32], &Reach),
+        can_wait: bool,
     ) -> Result<Given, Unmoved> {
         let mut turns = self.handles.lock_turns();
         let serial = turns.find(owner, prompt, reach).and_then(|it| it.parked.serial_to_follow());
-        let turn =
-            dispatcher.give_turn(self.handles.members.now_ms(), serial.ok_or(Unmoved::Never)?)?;
+        let turn = serial.map(|it| dispatcher.give_turn(self.handles.members.now_ms(), it));
+        if can_wait && matches!(turn, Some(Err(Unmoved::NotYet))) {
+            return Err(Unmoved::NotYet);
+        }
         let reference = self.handles.reference.as_ref();
         let losses = reference.map_or(0, |it| it.losses());
         // One that moves on unused could outlast its caches.
         let is_own = !turns.has_moved(owner, prompt, reach);
         let (taken, reusable) = turns.take_with_caches(owner, (prompt, reach), losses);
         let (mut parked, rows) = taken.ok_or(Unmoved::Never)?;
-        let exchange = &mut parked.exchange;
-        let output = Tensor::join(exchange.outputs(), 0..rows as usize).ok_or(Unmoved::Never)?;
+        let (rows, exchange) = (rows as usize, &mut parked.exchange);
+        let caches =
+            turn.and_then(|turn| self.give_caches(dispatcher, peer, turn.ok()?, (exchange, rows)));
+        let is_kept = is_own && caches.is_some();
+        Ok(Given {
+            rows,
+            turns: parked.turns,
+            prefix_rows: parked.prefix_rows,
+            guard: parked.guard.for_another(),
+            made_up: parked.made_up.take(),
+            caches,
+            auditors: reference.filter(|_| is_kept && reusable > 0).map(|it| it.near_seats()),
+            kept: parked.kept.take().filter(|_| is_kept).map(Kept::give_away),
+        })
+    }
+
+    fn give_caches(
+        &self,
+        dispatcher: &Dispatcher,
+        peer: &Peer,
+        turn: MovedTurn,
+        (exchange, rows): (&mut Exchange, usize),
+    ) -> Option<GivenCaches> {
+        let output = Tensor::join(exchange.outputs(), 0..rows)?;
         let taint = exchange.transcript.taint.clone();
         let (gateway, book) = (self.index, &self.book);
         let own = Giver { gateway, run: book.run, turn: exchange.departure.request };
@@ -428,19 +474,7 @@ impl Moves {
         givers.extend(names.iter().map(|&turn| Giver { turn, ..own }));
         self.given_taints.lock().extend(names.iter().map(|it| (*it, Arc::downgrade(&taint))));
         peer.outbox.lock().given.push((own.turn, taint));
-        let dithers = exchange.give_away();
-        Ok(Given {
-            turn,
-            output,
-            dithers,
-            turns: parked.turns,
-            prefix_rows: parked.prefix_rows,
-            guard: parked.guard.for_another(),
-            made_up: parked.made_up.take(),
-            auditors: reference.filter(|_| is_own && reusable > 0).map(|it| it.near_seats()),
-            kept: parked.kept.take().filter(|_| is_own).map(Kept::give_away),
-            givers,
-        })
+        Some(GivenCaches { turn, output, dithers: exchange.give_away(), givers })
     }
 }
 
