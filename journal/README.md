@@ -285,3 +285,5 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [trying-the-fixes-for-clients](trying-the-fixes-for-clients.md) | An independent trial of held calls, stored responses, lists and safe defaults, and its six finds. |
 | [wrong-values-labels-and-leaks](wrong-values-labels-and-leaks.md) | No mask chooses a key, only the ledger taints a checked turn, and nodes show a scraper their own keys. |
 | [handing-out-stages](handing-out-stages.md) | Copies, mirrors and turns; the old model serves until half of each stage has the new one. |
+| [measuring-an-overload](measuring-an-overload.md) | The benchmark of admission, how it finds a pool's best work, and three bugs of the lab. |
+| [the-pools-prefix](the-pools-prefix.md) | Every attempt begins with its prefix, and a displaced conversation's caches move with its turn. |
