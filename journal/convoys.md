@@ -49,6 +49,8 @@ So nearly all of the time came from the batches, and the last step's gain at the
 - **Other allocators.** `malloc` and `free` have an eighth of the profile. With mimalloc preloaded the gateway took 163 µs against 162, and with jemalloc 155, both with more memory. I guess that the cache misses only move to whoever uses the block.
 - **The first load scattered its streams.** It opened 500 a second, so uplinks were busy and many streams left their pipelines. A batch then had four to eight routes, and the gain was a fifth. A convoy is only as good as the router.
 - **Large convoys cost time.** A step with its ticket and hops has some 800 bytes, and each stage sends all of a convoy before the next begins. I calculate 1.4 ms of a trip for each step, which is the 4% above.
+- **They use up the scheduler's margin,** which came after the runs above. Under this load a trip takes 1.11 to 1.17 times the unloaded one, and the window allows 1.18. So it grew by only ten sessions a second, and 1,475 requests were refused before all 660 streams ran, at 151 and 58 µs.
+  Beside another pool on the same cores it gave 554 tokens a second, where f0800d93 gave 1,315. That is one run each, and is not mended.
 - **The runtime's budget.** A strand's sessions shared the budget of one task. With 64 turns, whichever session spent the last of it would be put off, and a canary spends more. Found by reading, after the runs above; a test now holds the order.
   Before that fix, `canaries/crowd.toml` gave an AUC of 0.504 (0.496 to 0.511). Its classifier sees times, and has no clue of its own for a place in a frame.
 
