@@ -306,7 +306,8 @@ pub fn fetch_stage(
     root: Option<PublicKey>,
 ) -> Result<()> {
     fetch_with(dir, files, root, |_, manifest, folder| {
-        download_part(&[files.at("model").resource()], parts_of(manifest, stage)?[0].0, folder)
+        let source = files.at(&format!("model?stage={stage}"));
+        download_part(&[source.resource()], parts_of(manifest, stage)?[0].0, folder)
     })
 }
 

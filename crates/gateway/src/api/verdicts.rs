@@ -72,15 +72,17 @@ pub fn routes(api: Arc<Api>, files: Arc<Files>) -> Router {
     let pool = async |this: Shared, Path(index), headers: HeaderMap| {
         this.for_recheck(index, &headers).await.and_then(|_| this.files.pool())
     };
-    let model = async |this: Shared, Path(index), request: Request| {
-        let (_, stage) = this.for_recheck(index, request.headers()).await?;
-        this.files.stage(stage, request).await
-    };
+    let model =
+        async |this: Shared, Path(index), Query(wanted): Query<Wanted>, request: Request| {
+            let (_, stages) = this.for_recheck(index, request.headers()).await?;
+            this.files.stage(wanted.among(&stages)?, request).await
+        };
     let former = async |this: Shared,
                         Path((index, id, file)): Path<(u64, String, String)>,
+                        Query(wanted): Query<Wanted>,
                         request: Request| {
-        let (_, stage) = this.for_recheck(index, request.headers()).await?;
-        this.files.of_former_model((&id, &file), stage, request).await
+        let (_, stages) = this.for_recheck(index, request.headers()).await?;
+        this.files.of_former_model((&id, &file), wanted.among(&stages)?, request).await
     };
     let (checkpoints, summaries, shared, attachments, downloads) = Default::default();
     Router::new()
@@ -126,9 +128,13 @@ impl Verdicts {
         Ok(body_of(self.evidence.share(index, read).await?).ok_or(Unavailable)?)
     }
 
-    fn summary_of(&self, signed: &[u8]) -> Result<Summary, Problem> {
+    fn open(&self, signed: &[u8]) -> Result<Evidence, Problem> {
         let evidence = Evidence::open_in(signed, &self.api.node.keyring.pool());
-        Ok(evidence.map_err(|why| Problem::new(StatusCode::BAD_GATEWAY, why))?.summary())
+        evidence.map_err(|why| Problem::new(StatusCode::BAD_GATEWAY, why))
+    }
+
+    fn summary_of(&self, signed: &[u8]) -> Result<Summary, Problem> {
+        Ok(self.open(signed)?.summary())
     }
 
     /// Whether `key` is or was a volunteer's. The accused keeps its right though its invitation is revoked or contested.
@@ -137,27 +143,42 @@ impl Verdicts {
             || self.api.node.keyring.register().bound.values().any(|it| it.key == key)
     }
 
-    /// The signed part and the accused's stage, for one who may recheck the verdict. Its rows are
+    /// The signed part and the accused's stages, for one who may recheck the verdict. Its rows are
     /// users' inputs, or can be turned back into those. So that is an operator, or the accused, who has
     /// seen them already.
     async fn for_recheck(
         &self,
         index: u64,
         headers: &HeaderMap,
-    ) -> Result<(Bytes, Stage), Problem> {
+    ) -> Result<(Bytes, Vec<Stage>), Problem> {
         let volunteer = pass_holder(headers).filter(|key| self.has_joined(*key));
         if volunteer.is_none() {
             operator_only(self.api.caller(headers)?)?;
         }
         let signed = self.signed(index).await?;
-        let accused = self.summary_of(&signed)?;
-        if volunteer.is_some_and(|key| key != accused.key) {
+        let accused = self.open(&signed)?.accused();
+        if volunteer.is_some_and(|key| accused.iter().all(|(_, own)| *own != key)) {
             return Err(Problem::new(
                 StatusCode::FORBIDDEN,
                 "this verdict is about another volunteer",
             ));
         }
-        Ok((signed, accused.volunteer.stage))
+        Ok((signed, accused.iter().map(|(name, _)| name.stage).collect()))
+    }
+}
+
+/// Which of the accused's stages, if not the one that the verdict names.
+#[derive(serde::Deserialize)]
+struct Wanted {
+    stage: Option<u8>,
+}
+
+impl Wanted {
+    fn among(self, stages: &[Stage]) -> Result<Stage, Problem> {
+        let is_wanted =
+            |it: &&Stage| self.stage.is_none_or(|own| it.position() + 1 == usize::from(own));
+        let found = stages.iter().find(is_wanted).copied();
+        found.ok_or(Problem::not_found("this verdict rests on no row of that stage"))
     }
 }
 

@@ -10,7 +10,7 @@ use hearthmesh_host::{
 };
 use hearthmesh_judge::{BadEvidence, Evidence, Grounds, Summary};
 use hearthmesh_model::{STAGES_MAX, language::Manifest};
-use hearthmesh_protocol::{Invitation, Name, Pass, PublicKey, Stage};
+use hearthmesh_protocol::{Invitation, Name, Pass, Pool, PublicKey, Stage};
 use hearthmesh_volunteer::{fetch_stage, identity};
 use serde::Deserialize;
 use serde_json::Value;
@@ -87,10 +87,18 @@ fn fetch(Fetch { index, from, token, invitation, key, pool }: Fetch) -> Result<O
     let (verdict, mut evidence) = (verdict.showing(word), Vec::new());
     io::copy(&mut verdict.at("evidence").get()?.into_reader(), &mut evidence)?;
     let dir = folder_for(index, &evidence)?;
-    fetch_stage(&dir, &verdict, accused.stage, invitation.map(|it| it.root))?;
+    let root = invitation.map(|it| it.root);
+    fetch_stage(&dir, &verdict, accused.stage, root)?;
     let file = dir.0.join(EVIDENCE_FILE);
     disk::replace(&file, &[&evidence])?;
-    fetch_former_models(&dir, &verdict, &evidence)?;
+    let pool = PoolArgs { pool: dir.pool_file() }.load()?;
+    let evidence = Evidence::open_in(&evidence, &pool)?;
+    for (Name { stage, .. }, _) in evidence.accused() {
+        if stage != accused.stage {
+            fetch_stage(&dir, &verdict, stage, root)?;
+        }
+        fetch_former_models((&dir, &pool), &verdict, &evidence, stage)?;
+    }
     println!("Fetched the verdict on {accused}. This checks it, with no network:");
     println!("hearthmesh evidence check {} --pool {}", file.display(), dir.pool_file().display());
     Ok(Outcome::Fine)
@@ -125,10 +133,13 @@ fn pass_of(invitation: Invitation, seed: [u8; 32], stage: Stage, summary: &Value
     Ok(Pass::new(invitation.with_terms(terms), &identity(seed, terms.serial)))
 }
 
-/// Adds the accused's stage of each model that `evidence` is about, and that the pool serves no longer.
-fn fetch_former_models(dir: &PoolDir, verdict: &Channel, evidence: &[u8]) -> Result<()> {
-    let pool = PoolArgs { pool: dir.pool_file() }.load()?;
-    let evidence = Evidence::open_in(evidence, &pool)?;
+/// Adds this `stage` of each model that `evidence` is about, and that the pool serves no longer.
+fn fetch_former_models(
+    (dir, pool): (&PoolDir, &Pool),
+    verdict: &Channel,
+    evidence: &Evidence,
+    stage: Stage,
+) -> Result<()> {
     for id in evidence.models().into_iter().filter(|id| *id != pool.model) {
         let former = verdict.at(&format!("former/{}", hex::encode(id)));
         let hash = pool.while_serving(id).manifest;
@@ -136,9 +147,9 @@ fn fetch_former_models(dir: &PoolDir, verdict: &Channel, evidence: &[u8]) -> Res
         ensure!(manifest.hash()[..] == hash, "{} is not a model of this pool", former.url());
         let folder = dir.later_model_folder(&hash);
         fs::create_dir_all(&folder)?;
-        let part = manifest.stages.get(evidence.summary().volunteer.stage.position());
+        let part = manifest.stages.get(stage.position());
         let part = part.context("the accused has no stage of that model")?;
-        download_part(&[former.at("model").resource()], part, &folder)?;
+        download_part(&[former.at(&format!("model?stage={stage}")).resource()], part, &folder)?;
         fs::write(folder.join(Manifest::FILE), manifest.to_json())?;
     }
     Ok(())
@@ -154,12 +165,12 @@ fn check(file: PathBuf, model: Option<PathBuf>, pool_args: &PoolArgs) -> Result<
              true only if the file came from the pool itself."
         );
     }
-    let stage =
-        evidence.as_ref().map(|evidence| evidence.summary().volunteer.stage.position()).ok();
+    let accused = evidence.as_ref().map(Evidence::accused).unwrap_or_default();
     let load = |id| {
         let then = pool.while_serving(id);
         let model = pool_args.model(&then, model.as_ref())?;
-        if let Some(position) = stage.filter(|position| *position < model.stages()) {
+        let positions = accused.iter().map(|(name, _)| name.stage.position());
+        for position in positions.filter(|position| *position < model.stages()) {
             then.reference.check(&model, position).context("cannot compute the accused's stage")?;
         }
         anyhow::Ok(model)
@@ -172,7 +183,7 @@ fn check(file: PathBuf, model: Option<PathBuf>, pool_args: &PoolArgs) -> Result<
     });
     match checked {
         Ok(summary) => {
-            explain(&summary);
+            explain(&summary, &accused[1..]);
             Ok(Outcome::Fine)
         }
         Err(BadEvidence::NoBlame) => {
@@ -188,14 +199,18 @@ fn check(file: PathBuf, model: Option<PathBuf>, pool_args: &PoolArgs) -> Result<
     }
 }
 
-fn explain(summary: &Summary) {
+fn explain(summary: &Summary, other_stages: &[(Name, PublicKey)]) {
     let Summary { volunteer, key, class, steps, .. } = summary;
     let deed = match summary.grounds {
         Some(Grounds::Exact) => "rows in `exact` that are not the reference's",
         _ => "rows that are beyond the noise bound",
     };
     println!("The verdict holds: {volunteer} ({class}) signed {} {deed}.", steps.len());
-    println!("That is proved of the key {key}. The name is the verifiers' word.\n");
+    println!("That is proved of the key {key}. The name is the verifiers' word.");
+    for (name, key) in other_stages {
+        println!("The key {key} signed some of them as {name}, by their word on the same machine.");
+    }
+    println!();
     println!("proof    input   drift/bound  e-value so far");
     for (step, number) in steps.iter().zip(1..) {
         let input = if step.is_canary { "canary" } else { "user" };

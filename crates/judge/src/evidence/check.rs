@@ -61,7 +61,7 @@ impl Evidence {
         for (hit, number) in self.proof.hits.iter().zip(1..) {
             let hop = &hit.row_proof.hop;
             let model = model.or_former(hop.model);
-            let mut accused = self.other_stages.iter().copied().chain([(self.name, self.key)]);
+            let mut accused = self.accused().into_iter();
             if !accused.any(|(name, key)| (name.stage, key) == (hop.stage, hop.volunteer))
                 || (hop.model, hop.width as usize) != (model.id(), model.width())
                 || !model.has_class(hop.class)

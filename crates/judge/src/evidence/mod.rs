@@ -71,6 +71,11 @@ impl Evidence {
         (self.kind == VerdictKind::Flagged).then(|| self.proof.grounds())
     }
 
+    /// The name and key that the verdict is on, and then any others of that machine which signed some of its rows.
+    pub fn accused(&self) -> Vec<(Name, PublicKey)> {
+        [&[(self.name, self.key)], &self.other_stages[..]].concat()
+    }
+
     /// The ids of the models that its rows are of. There are several if the pool's changed between two hits.
     pub fn models(&self) -> BTreeSet<[u8; 32]> {
         self.proof.hits.iter().map(|hit| hit.row_proof.hop.model).collect()
