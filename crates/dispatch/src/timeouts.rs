@@ -45,7 +45,7 @@ const SLOW_IN_QUICKEST: u32 = 4;
 const SHORTEST_FOR_PROBE: [Duration; 2] = [Duration::from_millis(500), SHORTEST_IN_SESSION[2]];
 /// A request is given up after this, or after several tries if even its quickest attempts take seconds.
 /// With its wait in line, that is still before the 30 s after which many clients stop listening.
-pub(crate) const DEADLINE: Duration = Duration::from_secs(24);
+pub(crate) const DEADLINE: Duration = Duration::from_millis(crate::limits::STEP_WAIT_MAX_MS);
 const DEADLINE_IN_ATTEMPTS: u32 = 24;
 /// A model is large if a slow pipeline takes longer than this for a whole chunk.
 const LARGE: Duration = Duration::from_secs(5);

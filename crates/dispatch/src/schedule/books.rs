@@ -7,7 +7,7 @@
 //! - Memory is never overbooked, and the largest request fits beside all that any one user holds.
 //! - Short sessions do not wait for others' caches, nor short prompts for long ones.
 //! - No user has over four fifths of the pool's caches, however short its sessions are.
-//! - Those who have several sessions shut out nobody who has none, however long those last.
+//! - Those who have many sessions shut out nobody who has few, however long those last.
 //! - What heavy users hold of a window does not count against anybody else.
 
 use std::ops::{Index, IndexMut};
@@ -26,9 +26,9 @@ const HELD_IN_A_WINDOW: usize = 16;
 /// A request that is due may begin while a window holds up to so many times what it should, or what has been on time.
 /// It is less than the two by which a window can fall short of what it holds, or an overdraft would have no end.
 const OVERDRAFT: f32 = 1.8;
-/// Users' first sessions may take a share of the window, whatever others hold: the first of these, or the second up to so
-/// many. With more, gateways' shares would not converge.
-const FIRST_SESSIONS: (f32, f32, f32) = (0.4, 0.75, 48.0);
+/// Each user may have an even share of this part of the window, whatever others hold, or of the second among so few users.
+/// With more, gateways' shares would not converge.
+const EVEN_PART: (f32, f32, usize) = (0.4, 0.9, 48);
 /// A prompt is short if a long one books so many times its rows. For it, those count as many times less.
 const SHORT_PROMPTS_IN_A_LONG: usize = 4;
 
@@ -185,17 +185,17 @@ impl Books<'_> {
             (Resource::Sessions, sessions, self.windows.peak(), for_sessions),
             (Resource::Work, self.windows.prompt_rows(self.room), 0, Lack::Prompts),
         ];
+        let own = self.own[Resource::Sessions];
+        let (users, (usual, among_few, few)) = (self.users + usize::from(own == 0), EVEN_PART);
+        let even_part = if users <= few { among_few } else { usual };
+        let is_light = ((own + 1) * users) as f32 <= even_part * sessions as f32;
         for (what, window, peak, lack) in windows {
-            let fits = match self.is_due {
-                true => (counted[what] as f32) < OVERDRAFT * window.max(peak) as f32,
-                false => self.own[what] < HELD_IN_A_WINDOW * window.saturating_sub(counted[what]),
+            let fits = match what {
+                Resource::Sessions if is_light => true,
+                _ if self.is_due => (counted[what] as f32) < OVERDRAFT * window.max(peak) as f32,
+                _ => self.own[what] < HELD_IN_A_WINDOW * window.saturating_sub(counted[what]),
             };
-            let (usual, small, few) = FIRST_SESSIONS;
-            let is_first = what == Resource::Sessions
-                && self.own[what] == 0
-                && (self.users as f32)
-                    < (usual * window as f32).max(few.min(small * window as f32));
-            if !fits && !is_first {
+            if !fits {
                 return Err(Refusal::Full(lack));
             }
         }

@@ -28,7 +28,7 @@ const BATCH_COMES_IN_MS: u64 = 5_000;
 /// times as fast as it has been.
 const YOUNG_LINE: (f32, f32) = (3_000.0, 4.0);
 /// An overload is over once requests come at this share of the rate at which they can begin.
-const OVER_AT: f32 = 0.6;
+const OVER_AT: f32 = 0.75;
 /// A batch may stand still for so many times what a session is likely to take.
 const STILL_FOR_SESSIONS: f32 = 1.5;
 /// Until sessions are seen to end, one is taken to have at most so many tokens.

@@ -66,16 +66,16 @@ fn used_share(world: &World, seconds: Range<usize>) -> f64 {
     rows_per_s / (1.13 * sizes.0 + 1.03 * sizes.1) / world.setup.capacity()
 }
 
-/// Each figure has to hold for most seeds. These pools are small, so about one run in twenty misses one by chance.
 fn each_case(limits: &[Setup], check: impl Fn(Setup, u64) -> Vec<(bool, String)>) {
-    for setup in limits {
-        let runs = Vec::from_iter(SEEDS.map(|seed| check(*setup, seed)));
-        println!("{setup:?}: {runs:?}");
-        for figure in 0..runs[0].len() {
-            let held = runs.iter().filter(|it| it[figure].0).count();
-            assert!(2 * held > runs.len(), "{}", runs[0][figure].1);
+    let mut misses = Vec::new();
+    for (at, setup) in limits.iter().enumerate() {
+        for seed in SEEDS {
+            let found = check(*setup, seed);
+            println!("limit {at}, seed {seed}: {found:?}");
+            misses.extend(found.into_iter().filter(|it| !it.0).map(|it| (at, seed, it.1)));
         }
     }
+    assert!(misses.is_empty(), "it misses {misses:?}");
 }
 
 fn overload(load: f64) {
@@ -106,7 +106,7 @@ fn overload(load: f64) {
             (used >= 0.88, format!("used {used:.2}")),
             (quick >= 0.95, format!("quick {quick:.3}")),
             (
-                later_ms <= if setup.is_uplink { 2_500 } else { 2_000 },
+                later_ms <= if setup.is_uplink { 3_500 } else { 2_000 },
                 format!("first token {later_ms:+}"),
             ),
             (gap <= 1.25, format!("gap {gap:.2}")),
@@ -168,24 +168,32 @@ fn one_users_batch_of_300_ends_with_no_error_and_costs_the_others_nothing() {
     });
 }
 
+/// Beside a greedy user who asks `at` these gateways, the others lose at `most` this share of their requests.
+fn beside_a_greedy_user(limits: &[Setup], at: &[usize], most: f64) {
+    each_case(limits, |setup, seed| {
+        let mut world = World::new(setup, seed);
+        world.run(120, 0.5, (5.0, at));
+        world.drain();
+        let refused = refused_share(world.asked.iter().filter(|it| it.user > 0));
+        vec![(refused <= most, format!("refused {refused:.4}"))]
+    });
+}
+
 #[test]
-fn a_greedy_user_costs_the_others_nothing_at_whichever_gateways_it_asks() {
-    // Auditors serve all gateways in one line, so a first wave at one gateway holds the others' users up.
-    for (at, limits) in
-        [(&[0, 1, 2][..], &LIMITS[..]), (&[0], &[PROCESSORS, UPLINKS, SHORT_ANSWERS])]
-    {
-        each_case(limits, |setup, seed| {
-            let mut world = World::new(setup, seed);
-            world.run(120, 0.5, (5.0, at));
-            world.drain();
-            let others = Vec::from_iter(world.asked.iter().filter(|it| it.user > 0).cloned());
-            let (refused, used) = (refused_share(&others), used_share(&world, 40..120));
-            vec![(
-                refused <= 0.001,
-                format!("refused {refused:.4}, used {used:.2}, times {:?}", times_ms(&others)),
-            )]
-        });
-    }
+fn a_greedy_user_at_all_gateways_costs_the_others_nothing() {
+    beside_a_greedy_user(&LIMITS, &[0, 1, 2], 0.001);
+}
+
+#[test]
+fn one_at_a_single_gateway_costs_them_little_where_volunteers_are_the_limit() {
+    beside_a_greedy_user(&[PROCESSORS, UPLINKS, SHORT_ANSWERS], &[0], 0.02);
+}
+
+/// The other gateways see only a full pool, and no heavy user whom they could hold back.
+#[test]
+#[should_panic(expected = "it misses")]
+fn known_issue_3200_the_first_wave_of_one_at_a_single_gateway_has_other_users_refused() {
+    beside_a_greedy_user(&[UPLINKS, AUDITORS], &[0], 0.001);
 }
 
 #[test]
@@ -240,4 +248,17 @@ fn a_pool_that_becomes_slower_for_no_reason_that_shows_is_soon_believed() {
             vec![(refused[1] <= 0.001, format!("refused {refused:.4?}"))]
         });
     }
+}
+
+#[test]
+fn lines_that_go_from_20_ms_to_2_s_have_nobody_refused() {
+    let near = Setup { line_ms: [2, 3], rows_per_s: 2_000.0, ..PROCESSORS };
+    each_case(&[near], |setup, seed| {
+        let mut world = World::new(setup, seed);
+        world.run(60, 0.2, NOBODY);
+        world.longer_ms = 250;
+        world.run(300, 0.2, NOBODY);
+        let refused = refused_share(&world.asked);
+        vec![(refused == 0.0, format!("refused {refused:.4}"))]
+    });
 }

@@ -241,6 +241,7 @@ fn a_window_that_has_shrunk_below_what_busy_users_hold_still_takes_first_session
     let pulse = Pulse { period_ms: 1_000, tokens: Some(late), prompt_rows: 1 << 30, audits: None };
     (0..20).for_each(|_| desk.scheduler.handle_pulse(0, pulse));
     assert!(desk.at_once(0, SMALL).is_none());
-    let newcomers = (20..999).filter_map(|user| desk.at_once(user, SMALL)).count();
+    assert!((4..10).contains(&desk.grab(20, SMALL).len()), "its even share");
+    let newcomers = (21..999).filter_map(|user| desk.at_once(user, SMALL)).count();
     assert!((40..100).contains(&newcomers), "{newcomers}");
 }

@@ -119,3 +119,16 @@ fn a_flood_passes_for_a_batch_only_for_its_first_seconds() {
     let first_refused = all.iter().position(|it| !it.1).unwrap();
     assert!(first_refused < 800 && all.iter().all(|it| it.0 < 60_000), "{first_refused}");
 }
+
+#[test]
+fn a_request_whose_own_choices_fill_its_users_room_is_not_asked_again_and_another_is_refused() {
+    let mut desk = warm();
+    let (first, at_once) = desk.at_once(1, (1, 200, 300)).unwrap();
+    assert!(at_once < 200, "its other choices take turns");
+    desk.fills_auditors = Some(1);
+    desk.scheduler.release(0, first, &[Resource::CacheRows, Resource::Caches]);
+    let other = desk.send(1, wants(SMALL)).unwrap();
+    desk.pass(600_000);
+    assert_eq!(desk.outcome(other), Some(Err(Refusal::OverShare(Lack::Auditors))));
+    assert_eq!((desk.outcome(first), desk.used(Resource::Sessions)), (Some(Ok(at_once)), at_once));
+}
