@@ -28,7 +28,7 @@ const BATCH_COMES_IN_MS: u64 = 5_000;
 /// times as fast as it has been.
 const YOUNG_LINE: (f32, f32) = (3_000.0, 4.0);
 /// An overload is over once requests come at this share of the rate at which they can begin.
-const OVER_AT: f32 = 0.75;
+const OVER_AT: f32 = 0.85;
 /// A batch may stand still for so many times what a session is likely to take.
 const STILL_FOR_SESSIONS: f32 = 1.5;
 /// Until sessions are seen to end, one is taken to have at most so many tokens.
@@ -138,6 +138,8 @@ impl Scheduler {
         let Verdicts { promised, stands_since_ms, patience, arrivals, .. } = self.verdicts;
         let is_calm = self.verdicts.is_calm(now_ms);
         let status = match request.status.expect("it is in line") {
+            // Nothing is measured of the stand-in, so a stall of its machine would pass for an overload.
+            Status::Unjudged if !self.room.has_sessions => Some(Status::Promised),
             Status::Unjudged if is_own => {
                 self.has_place_behind_own(now_ms, request, per_s).then_some(Status::BehindOwn)
             }
