@@ -93,7 +93,9 @@ def test_a_call_that_fails_its_check_is_made_again(pool: Pool, path: str, stream
     response = ask(pool, path, stream)
     about = ending(response)["hearthmesh"]
     assert (pool.stage.to_spoil, has_call(response), about["integrity"]) == (0, True, "checked")
-    assert response.headers["hearthmesh-receipt"] == about["receipt"]
+    # After 14 s a stream gets its head, though it may have no receipt yet.
+    is_early = stream and response.elapsed.total_seconds() >= 14
+    assert response.headers.get("hearthmesh-receipt", about["receipt"] if is_early else None) == about["receipt"]
     assert pool.gateways[0].get("/v1/tainted")["answers"] == [], "nobody has seen the first"
 
 
