@@ -135,7 +135,7 @@ fn a_request_whose_own_choices_fill_its_users_room_is_not_asked_again_and_anothe
 
 #[test]
 fn a_stall_that_costs_the_stand_in_some_requests_costs_it_no_later_ones() {
-    let sessions = Some((1, Needs { work: LARGEST_WORK, rows: None, input_bytes: 1 }));
+    let sessions = Some((1, Needs { work: 1, rows: None, input_bytes: 768 << 20 }));
     let requests = (0..300).map(|number| (100 * number, 1, Wants { whole: Vec::new(), sessions }));
     let lasts_ms = |_, began_ms: u64| 8_000_u64.saturating_sub(began_ms) + 200;
     let all = Desk::cold(Room { has_sessions: false, ..ROOM }).serve(requests, lasts_ms);
