@@ -39,6 +39,7 @@ gave 833 where the overload that followed averaged 1,245.
 | median gap, times idle | 1.82 | 1.51, where 1.25 is allowed |
 
 That version also passed `greedy` on uplinks and `bursts` on auditors, and missed `fivefold` on auditors by a gap of 1.27.
+As merged, it passed `twice` and `cold` on caches, with `--best 330` where the roofline is 469.
 
 ## The lab's own bugs
 

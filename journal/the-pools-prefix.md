@@ -35,3 +35,6 @@ A turn whose caches could not move used to stay behind, and its conversation got
 
 - Conversations keep their routes, so a volunteer that returns gets only new ones. In the last run it had 44% of an even share, over the whole run and its own 20 s away.
 - Much is audited: 708 of 880 hops in the last run, with the verdict's look-back. That was not traced.
+- **Promise 5 is in doubt with long conversations.** A drill of 150 s had 8 requests a second, six turns each, three gateways and 30% of canaries. It scored an AUC of 0.594, which was ruled broken, and 0.536 in a second run.
+  Before caches moved it scored 0.552, and with one gateway 0.552 too. Each margin is 0.05 to 0.06, and only 2 or 3 of about 400 canaries were late. So the moves are not shown to be the cause, and none was found.
+  The turns of some 200 conversations share their labels, which the margin does not allow for. A far longer run on idle cores has to decide.
