@@ -71,7 +71,7 @@ def test_strangers_who_send_much_and_read_nothing_hold_little(pool):
 
 def test_a_gateway_gives_back_the_memory_of_conversations_that_are_too_old_to_go_on(tmp_path):
     with Pool.up(tmp_path, TINY) as pool, concurrent.futures.ThreadPoolExecutor(4) as threads:
-        users, pid = [pool.new_token(f"user-{at}") for at in range(8)], pool.nodes["gateway:0"]["pid"]
+        users, pid = [pool.new_token(f"user-{at}") for at in range(16)], pool.nodes["gateway:0"]["pid"]
 
         def each_asks(count, rows):
             asked = lambda: {"prompt": random.choices(range(3, 300), k=rows), "max_tokens": 1}
@@ -79,11 +79,11 @@ def test_a_gateway_gives_back_the_memory_of_conversations_that_are_too_old_to_go
             assert set(threads.map(ask, users * count)) == {200}
 
         # The gateway remembers 2,048 attempts, and their records are no part of this.
-        each_asks(260, 1)
+        each_asks(130, 1)
         before = memory(pid, "RssAnon")
         each_asks(32, 800)
         assert memory(pid, "RssAnon") > before + 40 * MIB
-        each_asks(260, 1)
+        each_asks(130, 1)
         eventually(lambda: memory(pid, "RssAnon") < before + 20 * MIB, "it is back where it was", 30)
 
 
