@@ -30,7 +30,7 @@ Batches had about 11 tokens [calculated], in two trees, and each token was a fra
 1. **One frame and one signature.** Trees have up to 64 hops. A path of six would take 305 bytes a hop on every later uplink, so a frame gives each hop as what differs from its neighbour: 115 bytes, where trees of eight took 210.
    A hop is still evidence by itself, and is stored as before. Wide rows travel at most 16 KiB to a frame, since the next stage can begin on none before it has the whole.
 2. **Waiting once.** Tokens that leave together come back together. The first stage knows when the batch behind will come, since it knows when that left, and waits only if that is soon.
-   A stream saves up 5% of its time for this, to a quarter of a trip. Batches have 40 to 50 tokens. The old wait and its threshold of 60 sessions are gone.
+   A stream saves up 5% of its time for this, to a quarter of a trip. Batches had 40 to 50 tokens. The old wait and its threshold of 60 sessions are gone.
    Waiting a fixed time cannot do this: two small batches that both wait never meet.
 3. **Less hashing.** A gateway looks at MACs only when a signature fails, since they only say who spoilt it. A route is hashed once for an attempt, and a node of a tree once for a convoy.
 4. **Tokens in place of rows.** A stream kept three lists with a tensor for each token, 70 KiB in all. Inputs are now ids, which are embedded again for a replay or an audit, and outputs are joined. At any width that drops the input's half of an answer's rows.
@@ -50,7 +50,8 @@ So nearly all of the time came from the batches, and the last step's gain at the
 - **The first load scattered its streams.** It opened 500 a second, so uplinks were busy and many streams left their pipelines. A batch then had four to eight routes, and the gain was a fifth. A convoy is only as good as the router.
 - **Large convoys cost time.** A step with its ticket and hops has some 800 bytes, and each stage sends all of a convoy before the next begins. I calculate 1.4 ms of a trip for each step, which is the 4% above.
 - **They use up the scheduler's margin,** which came after the runs above. Under this load a trip takes 1.11 to 1.17 times the unloaded one, and the window allows 1.18. So it grew by only ten sessions a second, and 1,475 requests were refused before all 660 streams ran, at 151 and 58 µs.
-  Beside another pool on the same cores it gave 554 tokens a second, where f0800d93 gave 1,315. That is one run each, and is not mended.
+  Beside another pool on the same cores it gave 554 tokens a second, where f0800d93 gave 1,315. That is one run each.
+  So batches are now cut to 32. In one run, on a quieter machine, nothing was refused, the gap was 465 ms for 494, and a token took 154 and 66 µs. The tables above are of batches up to 64.
 - **The runtime's budget.** A strand's sessions shared the budget of one task. With 64 turns, whichever session spent the last of it would be put off, and a canary spends more. Found by reading, after the runs above; a test now holds the order.
   Before that fix, `canaries/crowd.toml` gave an AUC of 0.504 (0.496 to 0.511). Its classifier sees times, and has no clue of its own for a place in a frame.
 

@@ -23,7 +23,7 @@ use hearthmesh_audit::Dither;
 use hearthmesh_engine::{Backend, BackendError, Computed, Step};
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    CONVOY_MAX, GUESSES_MAX, Hop, MacTicket, Pool, Stage, Ticket,
+    GUESSES_MAX, Hop, MacTicket, Pool, Stage, Ticket,
     message::{Failure, Job},
 };
 use itertools::Itertools;
@@ -58,6 +58,8 @@ const BACKLOG_INPUTS: usize = 64;
 pub const NICENESS: i32 = 5;
 /// A batch always has room for so many tokens. Fewer cost nearly as much, since the weights are read once.
 const BATCH_TOKENS_MIN: usize = 12;
+/// More make a trip so much longer on home lines that gateways take the pool for full. See journal/convoys.md.
+const QUICK_TOKENS_MAX: usize = 32;
 
 /// The most that may wait for the backend, and again for each link.
 pub fn backlog_bytes(pool: &Pool) -> usize {
@@ -270,7 +272,7 @@ impl Worker<'_> {
         let Node { config, upload, sessions, .. } = &*self.node;
         let Some(step_time) = self.batching.step_time else { return 0 };
         let each = (step_time + upload.row_time(config)) * config.pool.stages as u32;
-        ((2.0 * WAIT_SHARE * sessions.gap().div_duration_f32(each)) as usize).min(CONVOY_MAX)
+        ((2.0 * WAIT_SHARE * sessions.gap().div_duration_f32(each)) as usize).min(QUICK_TOKENS_MAX)
     }
 
     /// The most tokens in a batch. Tokens that are computed together travel on together, so if a batch
