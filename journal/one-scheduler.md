@@ -25,23 +25,24 @@
 | Lines that pongs show to be longer count as a part of the unloaded trip. | A starved gateway's pongs are slow too. Multiplied by eight for batches, that excused its overload. | Only 15 ms or more on every line counts, and it is not multiplied. |
 | Measure only when a request comes. | Lines had been slow for 10 s when 80 requests came, and 47 to 330 were refused before the pongs were back. | Measure while any session runs. |
 | The window holds for everybody. | After the loss of a fifth it stayed shut for 20 s, also to users who had nothing. | Each user has an even share of 40% of it, or of 90% among up to 48 users, whatever others hold. At 70%, two gateways' shares ended at one to four. |
+| Hold the window back as soon as tokens are late. | Convoys make a trip 1.11 to 1.17 times as long with cores idle. With a busy machine on top, 660 streams got 554 tokens a second and 12,545 refusals, where the release gave 1,315 and none. | On far routes, only once trips have been 1.53 times as long, and then for two minutes. The first wave overshoots more: a greedy user at one gateway costs the others up to 7.5% in the model, where it was 1.7%. |
 
-The last five showed only on real processes. The model has no processor that the gateway shares with its pool.
+The last six showed only on real processes. The model has no processor that the gateway shares with its pool.
 
 ## What the model shows
 
-Five pools, limited by processors, uplinks, caches, auditors, and processors with short answers, each with three gateways and 1,500 skewed users. Of 80 runs at twice the capacity, 4 missed one of the tests' figures, and so did 2 of 80 at five times, 1 of 80 at four fifths, and 1 of 80 with a greedy user.
+Before the table's last two changes: five pools, limited by processors, uplinks, caches, auditors, and processors with short answers, each with three gateways and 1,500 skewed users. Of 80 runs at twice the capacity, 4 missed one of the tests' figures, and so did 2 of 80 at five times, 1 of 80 at four fifths, and 1 of 80 with a greedy user.
 The tests allow 88% of a calculated capacity, and on uplinks a first token that is 3.5 s later. There it is 2.0 to 3.1 s later at twice the capacity, which misses the goal.
 
 ## On real processes
 
-`hearthmesh-lab overload uplinks twice`, once, on four shared cores, with the best work given as 900 rows a second: 109% of that, 98% of refusals within 2 s, first tokens 1.2 s later and gaps 1.04 times those of an idle pool. Nothing hung or broke off.
+Before the table's last change: `hearthmesh-lab overload uplinks twice`, once, on four shared cores, with the best work given as 900 rows a second: 109% of that, 98% of refusals within 2 s, first tokens 1.2 s later and gaps 1.04 times those of an idle pool. Nothing hung or broke off.
 An earlier build on a busier machine had gaps of 1.51 times, which was not traced. For the first 20 s of the overload, first tokens took 4 to 13 s: those requests were taken for a burst.
 
 ## What is left
 
-- Auditors hear of a session only as it ends, so the first wave of an overload overfills them. If one user sends it to one gateway, the other gateways refused 20 to 30% of their users in the model, and up to 1.7% with other limits. That is bug 3200.
-- A pool that becomes 1.4 to 3 times slower, with no sign in its pongs, refuses for about a minute.
+- Auditors hear of a session only as it ends, so the first wave of an overload overfills them. If one user sends it to one gateway, the other gateways refused 20 to 30% of their users in the model, and up to 7.5% with other limits. That is bug 3200.
+- A pool that becomes over 1.5 times slower, with no sign in its pongs, refuses for about a minute.
 - A gateway that has never seen the pool idle takes a part of the queue for the trip.
 - A request's later choices no longer wait for room at the auditors.
 - The lab's simulator does not drive the scheduler. Sessions that lack a route still take turns in the driver, and the router still refuses full uplinks.

@@ -162,9 +162,9 @@ impl Scheduler {
         self.windows.handle_pulse(now_ms, pulse, self.used[Resource::Sessions], &self.room);
     }
 
-    /// Whether a window has lately kept a request waiting. The dispatcher has to know that for the next.
+    /// Whether tokens are late, or a window has lately kept a request waiting. The dispatcher has to know that for the next.
     pub fn is_full(&self, now_ms: u64) -> bool {
-        self.held_back_ms.is_some_and(|at_ms| now_ms < at_ms + DUE_MS)
+        self.windows.is_late() || self.held_back_ms.is_some_and(|at_ms| now_ms < at_ms + DUE_MS)
     }
 
     /// A request of `user` has come. It has to be [closed](Self::close).

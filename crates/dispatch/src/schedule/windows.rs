@@ -23,7 +23,12 @@ const GAINS: [f32; 2] = [2.0, 0.5];
 const PROBING: (f32, u64) = (0.91, 10_000);
 /// So it does at once if they come as early as this.
 const IDLE: f32 = 0.7;
-/// After that, each period moves it this share of the way to what that has shown. Whole steps would let sessions in by
+/// On far routes, batches and a busy machine also make tokens a little late, with room to spare. So lateness holds the
+/// window back only once it has been this great, as an overload soon makes it, and then for so long.
+const SATURATED: (f32, u64) = (1.3, 120_000);
+/// Until then the window is what would make it this great.
+const LATENESS_IN_DOUBT: f32 = 1.34;
+/// Once it is held back, each period moves it this share of the way to what that has shown. Whole steps would let sessions in by
 /// waves, and leave the pool idle between them.
 const STEP: f32 = 0.3;
 /// It begins that step from at most so many times the sessions.
@@ -75,6 +80,7 @@ pub(super) struct Windows {
     lateness: f32,
     /// When tokens last came near to being late.
     loaded_ms: Option<u64>,
+    saturated_ms: Option<u64>,
     late_since_ms: Option<u64>,
     /// When anything last came back.
     pub(super) answered_ms: Option<u64>,
@@ -122,17 +128,35 @@ impl Windows {
         let most = if room.is_floor_at_cap { GAIN_AT_CAP } else { GAINS[0] };
         let (gain, count) = (latest.recip().clamp(GAINS[1], most), sessions as f32);
         self.lateness += STEP * (latest.min(1.0 / GAINS[1]) - self.lateness);
+        let far = self.tokens.filter(|it| it.is_far && !room.is_floor_at_cap);
+        if self.lateness > SATURATED.0 {
+            self.saturated_ms = Some(now_ms);
+        }
+        self.saturated_ms.take_if(|at_ms| now_ms > *at_ms + SATURATED.1);
+        let is_in_doubt = far.is_some() && self.saturated_ms.is_none();
         if self.lateness > PROBING.0 || gain < 1.0 {
             self.loaded_ms = Some(now_ms);
         }
-        self.loaded_ms
-            .take_if(|at_ms| now_ms > *at_ms + PROBING.1 || gain >= 1.0 && self.lateness < IDLE);
+        self.loaded_ms.take_if(|at_ms| {
+            is_in_doubt || now_ms > *at_ms + PROBING.1 || gain >= 1.0 && self.lateness < IDLE
+        });
         let (shown, before) = (gain * count + 1.0 + count.sqrt() / 8.0, self.sessions);
         let from = before.min(if gain < 1.0 { count } else { UNUSED_MAX * count });
+        // It keeps the sessions that the best rate of late needs, in case that lateness was chance.
+        let filling = far.filter(|_| self.lateness <= SATURATED.0).map(|it| self.trip_s(it));
+        let filling = filling.map_or(0.0, |trip_s| self.peak_tokens_per_s * trip_s);
         self.sessions = match self.loaded_ms {
+            None if is_in_doubt && latest > PROBING.0 => {
+                (LATENESS_IN_DOUBT * gain).max(GAINS[1]) * count
+            }
             None => before.max(most * count),
-            Some(_) => from + STEP * (shown - from),
+            Some(_) => filling.max(from + STEP * (shown - from)),
         };
+    }
+
+    /// Whether the trips of the moment may have a queue in them.
+    pub(super) fn is_late(&self) -> bool {
+        self.lateness > 1.0
     }
 
     fn review_audits(&mut self, now_ms: u64, Pulse { period_ms, audits, .. }: Pulse) {

@@ -185,8 +185,8 @@ fn a_greedy_user_at_all_gateways_costs_the_others_nothing() {
 }
 
 #[test]
-fn one_at_a_single_gateway_costs_them_little_where_volunteers_are_the_limit() {
-    beside_a_greedy_user(&[PROCESSORS, UPLINKS, SHORT_ANSWERS], &[0], 0.02);
+fn one_at_a_single_gateway_costs_them_under_a_tenth_where_volunteers_are_the_limit() {
+    beside_a_greedy_user(&[PROCESSORS, UPLINKS, SHORT_ANSWERS], &[0], 0.1);
 }
 
 /// The other gateways see only a full pool, and no heavy user whom they could hold back.
@@ -261,4 +261,17 @@ fn lines_that_go_from_20_ms_to_2_s_have_nobody_refused() {
         let refused = refused_share(&world.asked);
         vec![(refused == 0.0, format!("refused {refused:.4}"))]
     });
+}
+
+#[test]
+fn trips_that_batches_or_a_busy_machine_lengthen_by_up_to_two_fifths_have_nobody_refused() {
+    for most_ms in [60, 100, 160] {
+        each_case(&[Setup { gateways: 1, pipelines: 3, ..PROCESSORS }], |setup, seed| {
+            let mut world = World::new(setup, seed);
+            world.batching_ms = (1.0, most_ms);
+            world.run(180, 0.7, NOBODY);
+            let refused = refused_share(&world.asked);
+            vec![(refused == 0.0, format!("refused {refused:.4} at {most_ms} ms"))]
+        });
+    }
 }

@@ -91,6 +91,8 @@ pub(super) struct World {
     pub longer_ms: u64,
     /// So does each trip, though no pong shows that.
     pub slower_ms: u64,
+    /// And so much more for each session in its pipeline, up to a most, as when steps travel in batches.
+    pub batching_ms: (f64, u64),
     /// For each second, the rows that came back.
     pub rows: Vec<usize>,
     pub now_ms: u64,
@@ -129,6 +131,7 @@ impl World {
             asked,
             longer_ms: 0,
             slower_ms: 0,
+            batching_ms: (0.0, 0),
             rows,
             now_ms: 0,
             rng,
@@ -208,10 +211,17 @@ impl World {
     }
 
     fn work(&mut self, at: usize) {
+        let batching_ms = self
+            .batching_ms
+            .1
+            .min((self.batching_ms.0 * self.pipelines[at].sessions as f64) as u64);
         let (Pipeline { queues, credit, line_ms, .. }, setup) =
             (&mut self.pipelines[at], self.setup);
         let (more, mut back_ms) = (setup.rows_per_s * STEP_MS as f64 / 1e3, self.now_ms);
-        back_ms += line_ms.iter().sum::<u64>() + STAGES as u64 * self.longer_ms + self.slower_ms;
+        back_ms += line_ms.iter().sum::<u64>()
+            + STAGES as u64 * self.longer_ms
+            + self.slower_ms
+            + batching_ms;
         // All stages send each row, and only the slowest has a queue.
         back_ms +=
             if setup.is_uplink { ((STAGES - 1) as f64 * 1e3 / setup.rows_per_s) as u64 } else { 0 };
