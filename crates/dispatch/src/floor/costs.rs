@@ -18,30 +18,36 @@ const FAR_ROWS: usize = 2_048;
 const AUDIT_BATCH_ROWS: f64 = 256.0;
 /// A trip is allowed so many times the shortest of late.
 const TRIP_SLACK: f64 = 1.25;
+/// Past this K, only waits are allowed more. Stalls can need any K of a short answer, and would else cost a long one minutes.
+pub(super) const ARITHMETIC_MULTIPLE_MAX: f64 = 16.0;
 
 /// Seconds, of which a busy auditor lengthens only the work.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Time {
     /// On the way to auditors, and back.
     pub trips: f64,
-    /// Of computing.
+    /// Of computing, and of waiting for threads.
     pub work: f64,
+    /// The part of that which is waiting.
+    pub waits: f64,
 }
 
 impl Time {
-    /// With no trip.
-    pub fn of_work(work: f64) -> Self {
-        Self { trips: 0.0, work }
+    /// So many seconds of `arithmetic` and of `waits`, with no trip.
+    pub(super) fn of(arithmetic: f64, waits: f64) -> Self {
+        Self { trips: 0.0, work: arithmetic + waits, waits }
     }
 
     /// What is allowed for it, if K is this `multiple`.
     pub fn at(self, multiple: f64) -> f64 {
-        TRIP_SLACK * self.trips + multiple * self.work
+        let of_all = multiple.min(ARITHMETIC_MULTIPLE_MAX);
+        TRIP_SLACK * self.trips + of_all * self.work + (multiple - of_all) * self.waits
     }
 
     /// The K at which so many `seconds` are allowed.
     pub fn multiple_in(self, seconds: f64) -> f64 {
-        (seconds - TRIP_SLACK * self.trips) / self.work
+        let beyond = seconds - self.at(ARITHMETIC_MULTIPLE_MAX);
+        ARITHMETIC_MULTIPLE_MAX + beyond / if beyond > 0.0 { self.waits } else { self.work }
     }
 }
 
@@ -49,7 +55,8 @@ impl Add for Time {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { trips: self.trips + other.trips, work: self.work + other.work }
+        let Self { trips, work, waits } = other;
+        Self { trips: self.trips + trips, work: self.work + work, waits: self.waits + waits }
     }
 }
 
@@ -87,7 +94,7 @@ impl Costs {
     /// Of these `rows` in one step.
     pub fn step(self, rows: Range<usize>) -> Time {
         let weights = self.lone_row.max(self.row * rows.len() as f64);
-        Time { trips: self.trips, work: WAKING_S + weights + self.attending(rows) }
+        Time { trips: self.trips, ..Time::of(weights + self.attending(rows), WAKING_S) }
     }
 
     /// What they add to a batch that reads the weights in any case.
@@ -113,8 +120,9 @@ impl Costs {
     /// Of so many `tokens` more, after so many `rows`.
     pub fn tokens(self, rows: usize, tokens: usize) -> Time {
         let middle = rows + tokens / 2;
-        let Time { trips, work } = self.step(middle..middle + 1) + self.pick();
-        Time { trips: trips * tokens as f64, work: work * tokens as f64 }
+        let (Time { trips, work, waits }, count) =
+            (self.step(middle..middle + 1) + self.pick(), tokens as f64);
+        Time { trips: trips * count, work: work * count, waits: waits * count }
     }
 
     /// What a first step may find under way at an auditor: a batch of an audit.
@@ -128,7 +136,7 @@ impl Costs {
     }
 
     fn pick(self) -> Time {
-        Time::of_work(WAKING_S + self.head)
+        Time::of(self.head, WAKING_S)
     }
 }
 

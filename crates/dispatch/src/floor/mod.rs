@@ -64,7 +64,7 @@ pub struct Schedule {
 impl Schedule {
     /// For a prompt of `user` with these `rows`, which begins now, behind so many seconds of work `ahead`.
     pub fn new(now_s: f64, terms: &Terms, user: u64, (rows, ahead): (Range<usize>, f64)) -> Self {
-        let margin = Time::of_work(MARGIN_S + terms.costs.hold_up() + ahead);
+        let margin = Time::of(terms.costs.hold_up() + ahead, MARGIN_S);
         let first = margin + terms.costs.prompt(rows.clone());
         let multiple = terms.multiples.of(user);
         Self { user, began_s: now_s, rows, margin, first, multiple, latest: None }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::{Schedule, Terms};
+use super::{Schedule, Terms, costs::ARITHMETIC_MULTIPLE_MAX};
 
 /// The displaced work ahead is allowed for up to so many standard deviations over its mean.
 const DEVIATIONS: f64 = 2.6;
@@ -53,7 +53,7 @@ impl Prompts {
         rows: Range<usize>,
     ) -> (Schedule, u64) {
         let (ahead, work) = (self.ahead(now_s, terms, user), terms.costs.prompt(rows.clone()).work);
-        let (number, done_s) = (self.next, now_s + terms.multiples.of(user) * (ahead + work));
+        let (number, done_s) = (self.next, now_s + multiple(terms, user) * (ahead + work));
         (self.next, self.sessions) = (self.next + 1, self.sessions + 1);
         self.by_user.entry(user).or_default().push(Open { number, work, done_s });
         (Schedule::new(now_s, terms, user, (rows, ahead)), number)
@@ -95,6 +95,11 @@ impl Prompts {
         let deviation = f64::sqrt(self.share * (1.0 - self.share) * squares);
         let likely = (self.share * sum + DEVIATIONS * deviation).min(sum);
         // Some of that is done by now.
-        likely.min((last_s - now_s) / terms.multiples.of(user) + DEVIATIONS * deviation)
+        likely.min((last_s - now_s) / multiple(terms, user) + DEVIATIONS * deviation)
     }
+}
+
+/// How many times its arithmetic a prompt of `user` is allowed.
+fn multiple(terms: &Terms, user: u64) -> f64 {
+    terms.multiples.of(user).min(ARITHMETIC_MULTIPLE_MAX)
 }

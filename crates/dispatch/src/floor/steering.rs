@@ -13,11 +13,13 @@ use std::{collections::VecDeque, time::Duration};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::costs::ARITHMETIC_MULTIPLE_MAX;
+
 /// K is steered so often.
 pub const TICK: Duration = Duration::from_millis(500);
 /// K stays within these. The feature takes the floor away, for the control of a drill: see journal/one-floor.md.
 const LEAST: f64 = if cfg!(feature = "no-floor") { 0.0 } else { 2.0 };
-const MOST: f64 = 16.0 * LEAST;
+const MOST: f64 = 64.0 * LEAST;
 const LATE_SHARE: f64 = 0.005;
 const HEADROOM: f64 = 1.25;
 /// Needs are kept for so many ticks.
@@ -25,8 +27,8 @@ const WINDOW: usize = 300;
 /// At a tick K grows or shrinks by these factors at most. So one stall costs little, and the floor is back within
 /// five minutes of any overload.
 const RISE: f64 = 1.5;
-const FALL: f64 = 0.985;
-/// An auditor is steadily as slow as the median of so many made-up answers. That takes K only half way to its cap.
+const FALL: f64 = 0.98;
+/// An auditor is steadily as slow as the median of so many made-up answers.
 const STEADY_ANSWERS: usize = 3;
 /// Auditors are too few if, at the highest K, canaries were late in so many of so many last ticks.
 const LASTING: (usize, usize) = (3, 10);
@@ -155,7 +157,7 @@ impl Steering {
         slowness.sort_unstable_by(|a, b| b.total_cmp(a));
         let steady = HEADROOM * slowness.get(STEADY_ANSWERS / 2).unwrap_or(&0.0);
         Multiples {
-            common: self.steered.common.max(steady.min(MOST / 2.0)),
+            common: self.steered.common.max(steady.min(ARITHMETIC_MULTIPLE_MAX)).min(MOST),
             ..self.steered.clone()
         }
     }

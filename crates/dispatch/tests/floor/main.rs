@@ -37,7 +37,7 @@ fn the_floor_is_back_within_five_minutes_of_an_overload_and_auditors_are_too_few
         at_cap[0] > 100.0 && at_cap[0] < 120.0 && at_cap[at_cap.len() - 1] < 170.0,
         "{at_cap:?}"
     );
-    assert_eq!(world.highest(150.0..160.0), 32.0);
+    assert_eq!(world.highest(150.0..160.0), 128.0);
     let quiet = World::run(traffic(50.0, 0.0..600.0, 3), (0.02, 600.0), |_| 1.0, true);
     let usual = quiet.highest(0.0..600.0);
     assert!(world.ticks.iter().any(|it| (160.0..460.0).contains(&it.0) && it.1 <= usual));
@@ -87,8 +87,8 @@ fn canaries_that_volunteers_did_not_see_wait_raise_nothing() {
 fn one_users_late_canaries_raise_its_own_floor_and_the_others_by_one_step_at_most() {
     let mut steering = Steering::default();
     (1..50).for_each(|user| steering.handle_end(user, 100.0));
-    let multiples = after(&mut steering, |it, _| it.handle_late(0, 100.0));
-    assert_eq!([multiples.of(0), multiples.of(1)], [32.0, 3.0]);
+    let multiples = after(&mut steering, |it, _| it.handle_late(0, 500.0));
+    assert_eq!([multiples.of(0), multiples.of(1)], [128.0, 3.0]);
     assert!(!steering.is_at_cap());
 }
 
@@ -137,4 +137,11 @@ fn a_crowds_prompts_can_use_up_the_auditors_time_and_one_users_cannot() {
     assert!((20..40).contains(&crowd.len()), "{}", crowd.len());
     prompts.handle_first_token(crowd[0].0, crowd[0].1);
     assert!(prompts.has_time());
+}
+
+#[test]
+fn stalls_cost_a_long_prompt_little_more_than_sixteen_times_its_arithmetic() {
+    let time = COSTS.prompt(0..4_000);
+    assert!(time.at(128.0) < 17.0 * time.work);
+    assert!([2.0, 16.0, 100.0].iter().all(|it| (time.multiple_in(time.at(*it)) - it).abs() < 1e-6));
 }
