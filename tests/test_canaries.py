@@ -317,12 +317,20 @@ def converse(pool, gateway, first, more):
     """The steps that the second stage saw of three turns and a regeneration, and its last input. None if any was tried again."""
     prompt, attempts = first, metric(pool, gateway, "attempts")
     pool.stage.seen.clear()
+    has_whole_prompts = True
     for added in [[], more, more[:3], []]:
         # A gateway guesses for no session while its audits are 15 s behind, and the two gateways' need not be alike in that.
         eventually(lambda: float(re.search(r"^hearthmesh_audit_lag_seconds (.+)", gateway.call("GET", "/metrics", pool.operator).text, re.M)[1]) < 5, "its audits keep up", 120)
+        before = len(pool.stage.seen)
         answer = complete(gateway, prompt=prompt + added, seed=1, max_tokens=25, stop="DDD", user="ada", **FEW)["choices"][0]["token_ids"]
+        has_whole_prompts &= (True, len(prompt + added)) in pool.stage.seen[before:before + 2]
         prompt = prompt + added + answer[:-1] * (len(added) != 3)
-    return (pool.stage.seen.copy(), pool.stage.last) if metric(pool, gateway, "attempts") == attempts + 4 else None
+    if metric(pool, gateway, "attempts") != attempts + 4:
+        return None
+    # No guess changes these.
+    assert has_whole_prompts, pool.stage.seen
+    assert sum(not goes_on for goes_on, _ in pool.stage.seen) == 1, "every later turn took over a cache"
+    return pool.stage.seen.copy(), pool.stage.last
 
 
 @pytest.mark.own_cores
@@ -335,8 +343,7 @@ def test_a_canary_has_the_steps_guesses_ending_and_later_turns_of_the_session_th
         tries.append(seen := [converse(pool, Gateway(gateway.url, token), first, more) for gateway in pool.gateways[:2]])
         return all(seen) and seen[0][0] == seen[1][0] and seen
 
-    (_, its_rows), (real, users_rows) = eventually(both, "both have the same steps, and nothing is tried again", 120)
-    assert sum(not goes_on for goes_on, _ in real) == 1, "every later turn took over a cache"
+    (_, its_rows), (_, users_rows) = eventually(both, "both have the same steps, and nothing is tried again", 120)
     assert np.mean([is_alike(*rows) for rows in zip(its_rows, users_rows)]) < 0.05
 
 
