@@ -33,8 +33,8 @@ const LISTING_S: f64 = 0.01;
 /// idles for twice as long.
 const LEAD_MAX_S: f64 = 30.0;
 /// One user's displaced answers come before others' for one part in so many of an auditor's time at most.
-/// So the others take at most half as long again.
-const USERS_PART: f64 = 3.0;
+/// So the others take a third longer, and wait for its batch that is under way.
+const USERS_PART: f64 = 4.0;
 
 /// All that floors are made of. It changes only at fixed times.
 #[derive(Clone, Debug, Default)]

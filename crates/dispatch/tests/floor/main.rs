@@ -13,7 +13,7 @@ fn from_a_cold_start_on_a_slow_auditor_few_canaries_are_late_and_without_steerin
     for (rate, slowness) in [(1.0, 5.0), (3.0, 3.0)] {
         let late_share = |is_steered| {
             let asked = traffic(rate, 0.0..1_200.0, 1);
-            World::run(asked, (0.3, 1_300.0), |_| slowness, is_steered).late_share(|_| true)
+            World::run(asked, (0.3, 1_300.0, 1), |_| slowness, is_steered).late_share(|_| true)
         };
         let (steered, fixed) = (late_share(true), late_share(false));
         // So few canaries end within five minutes that this misses the goal.
@@ -24,24 +24,37 @@ fn from_a_cold_start_on_a_slow_auditor_few_canaries_are_late_and_without_steerin
 #[test]
 fn an_auditor_that_keeps_slowing_at_once_makes_few_canaries_late_in_a_pool_that_has_few() {
     let slowness = |now_s: f64| if now_s % 900.0 > 600.0 { 5.0 } else { 1.0 };
-    let world = World::run(traffic(2.0, 0.0..18_000.0, 2), (0.02, 18_000.0), slowness, true);
+    let world = World::run(traffic(2.0, 0.0..18_000.0, 2), (0.02, 18_000.0, 1), slowness, true);
     assert!(world.late_share(|_| true) <= 2.0 * GOAL, "{}", world.late_share(|_| true));
 }
 
 #[test]
 fn the_floor_is_back_within_five_minutes_of_an_overload_and_auditors_are_too_few_only_in_it() {
     let slowness = |now_s| if (100.0..160.0).contains(&now_s) { 60.0 } else { 1.0 };
-    let world = World::run(traffic(50.0, 0.0..600.0, 3), (0.02, 600.0), slowness, true);
+    let world = World::run(traffic(50.0, 0.0..600.0, 3), (0.02, 600.0, 1), slowness, true);
     let at_cap = Vec::from_iter(world.ticks.iter().filter(|it| it.2).map(|it| it.0));
     assert!(
         at_cap[0] > 100.0 && at_cap[0] < 120.0 && at_cap[at_cap.len() - 1] < 170.0,
         "{at_cap:?}"
     );
     assert_eq!(world.highest(150.0..160.0), 128.0);
-    let quiet = World::run(traffic(50.0, 0.0..600.0, 3), (0.02, 600.0), |_| 1.0, true);
+    let quiet = World::run(traffic(50.0, 0.0..600.0, 3), (0.02, 600.0, 1), |_| 1.0, true);
     let usual = quiet.highest(0.0..600.0);
     assert!(world.ticks.iter().any(|it| (160.0..460.0).contains(&it.0) && it.1 <= usual));
     assert!(world.highest(460.0..600.0) <= 1.5 * usual);
+}
+
+#[test]
+#[should_panic(expected = "each has too few to learn from")]
+fn known_issue_k80_eight_gateways_that_share_an_auditor_and_its_bursts_miss_the_goal() {
+    let bursts = (0..100).flat_map(|it| {
+        let began_s = 10.0 * it as f64;
+        traffic(200.0, began_s..began_s + 0.5, it)
+    });
+    let asked = bursts.chain(traffic(40.0, 0.0..1_000.0, 100)).collect();
+    let late_share = World::run(asked, (0.02, 1_100.0, 8), |_| 1.0, true).late_share(|_| true);
+    assert!(late_share < 0.04, "{late_share} would break promise 5");
+    assert!(late_share <= 2.0 * GOAL, "each has too few to learn from");
 }
 
 /// Beside 50 requests a second of others, one user sends so many prompts at once in every 20 s.
@@ -49,7 +62,7 @@ fn flooded(count: usize, is_chosen: bool) -> World {
     let flood = Asked { at_s: 0.0, user: 0, rows: 300, tokens: 100, is_chosen };
     let floods = (0..50 * count).map(|it| Asked { at_s: (20 * (it / count)) as f64, ..flood });
     let asked = floods.chain(traffic(50.0, 0.0..1_000.0, 4)).collect();
-    World::run(asked, (0.02, 1_100.0), |_| 1.0, true)
+    World::run(asked, (0.02, 1_100.0, 1), |_| 1.0, true)
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! One gateway and one auditor in virtual time. Volunteers take none, so only the floor hides a canary.
+//! Gateways and one auditor in virtual time. Volunteers take none, so only the floor hides a canary.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -20,7 +20,8 @@ pub const COSTS: Costs = Costs {
     stages: 8,
     overlap: 0.0,
 };
-const MADE_UP: Asked = Asked { at_s: 0.0, user: u64::MAX, rows: 8, tokens: 2, is_chosen: true };
+/// That of the first gateway. Users go to gateways in turn, by their numbers.
+const MADE_UP: Asked = Asked { at_s: 0.0, user: 1 << 32, rows: 8, tokens: 2, is_chosen: true };
 
 #[derive(Clone, Copy)]
 pub struct Asked {
@@ -60,8 +61,7 @@ struct Answer {
 
 pub struct World {
     now_s: f64,
-    terms: Terms,
-    steering: Steering,
+    gateways: Vec<(Terms, Steering)>,
     /// Steps on their way to the auditor, with when they arrive, and those that are there.
     sent: VecDeque<(f64, Waiting<Answer>)>,
     deadlines: Deadlines<Answer>,
@@ -69,7 +69,7 @@ pub struct World {
     under_way: HashMap<u64, f64>,
     /// Each canary, and whether it was late.
     pub canaries: Vec<(Asked, bool)>,
-    /// At each tick: the time, the common K, and whether auditors were too few.
+    /// At each tick: the time, a gateway's common K, and whether auditors were too few.
     pub ticks: Vec<(f64, f64, bool)>,
 }
 
@@ -77,32 +77,35 @@ impl World {
     /// The auditor takes `slowness` times its best, by the time. Unless it `is_steered`, K stays at its least.
     pub fn run(
         mut asked: Vec<Asked>,
-        (share, until_s): (f64, f64),
+        (share, until_s, gateways): (f64, f64, u64),
         slowness: impl Fn(f64) -> f64,
         is_steered: bool,
     ) -> Self {
-        asked.extend((0..until_s as usize).map(|it| Asked { at_s: it as f64, ..MADE_UP }));
+        let made_up = |it| Asked { at_s: it as f64, user: MADE_UP.user + it % gateways, ..MADE_UP };
+        asked.extend((0..until_s as u64).map(made_up));
         asked.sort_by(|a, b| b.at_s.total_cmp(&a.at_s));
-        let (steering, sent, deadlines, under_way, canaries, ticks) = Default::default();
+        let (sent, deadlines, under_way, canaries, ticks) = Default::default();
         let terms = Terms { costs: COSTS, ..Terms::default() };
-        let mut this =
-            Self { now_s: 0.0, terms, steering, sent, deadlines, under_way, canaries, ticks };
+        let gateways = (0..gateways).map(|_| (terms.clone(), Steering::default())).collect();
+        let mut this = Self { now_s: 0.0, gateways, sent, deadlines, under_way, canaries, ticks };
         let (mut prompts, mut rng) = (Prompts::new(share), StdRng::seed_from_u64(1));
         let (mut next_tick_s, mut coin) = (0.0, StdRng::seed_from_u64(2));
         while this.now_s < until_s {
             while let Some(it) = asked.pop_if(|it| it.at_s <= this.now_s) {
-                let (schedule, _) = prompts.enter(it.at_s, &this.terms, it.user, 0..it.rows);
-                let is_busy = this.under_way.get(&MADE_UP.user).is_some_and(|it| *it > 1e-9);
+                let (schedule, _) =
+                    prompts.enter(it.at_s, &this.gateway(it.user).0, it.user, 0..it.rows);
+                let is_busy = this.under_way.get(&it.user).is_some_and(|it| *it > 1e-9);
                 if (it.is_chosen || coin.random_bool(share))
-                    && !(it.user == MADE_UP.user && is_busy)
+                    && !(it.user >= MADE_UP.user && is_busy)
                 {
                     this.begin(it, schedule);
                 }
             }
             while is_steered && next_tick_s <= this.now_s {
-                this.terms.multiples = this.steering.tick();
-                let common = this.terms.multiples.common();
-                this.ticks.push((next_tick_s, common, this.steering.is_at_cap()));
+                for (terms, steering) in &mut this.gateways {
+                    terms.multiples = steering.tick();
+                    this.ticks.push((next_tick_s, terms.multiples.common(), steering.is_at_cap()));
+                }
                 next_tick_s += TICK.as_secs_f64();
             }
             this.compute_batch(slowness(this.now_s) * rng.random_range(1.0..1.3));
@@ -123,6 +126,11 @@ impl World {
         within.map(|it| it.1).reduce(f64::max).unwrap()
     }
 
+    fn gateway(&mut self, user: u64) -> &mut (Terms, Steering) {
+        let count = self.gateways.len();
+        &mut self.gateways[user as usize % count]
+    }
+
     fn begin(&mut self, asked: Asked, schedule: Schedule) {
         let (done, time, step, first_s, need, is_late) = Default::default();
         self.send(Answer { asked, schedule, done, time, step, first_s, need, is_late });
@@ -134,10 +142,11 @@ impl World {
                 answer.time = answer.time + COSTS.step(chunk.clone());
                 (chunk, answer.schedule.part_of_prompt_s(answer.time))
             }
-            None if answer.asked.user == MADE_UP.user => (answer.done..answer.done + 1, self.now_s),
+            None if answer.asked.user >= MADE_UP.user => (answer.done..answer.done + 1, self.now_s),
             None => {
                 let earlier = answer.done + 1 - answer.asked.rows;
-                (answer.done..answer.done + 1, answer.schedule.token_s(&self.terms, earlier))
+                let terms = &self.gateway(answer.asked.user).0;
+                (answer.done..answer.done + 1, answer.schedule.token_s(terms, earlier))
             }
         };
         let (work, under_way) =
@@ -174,21 +183,22 @@ impl World {
         let (Asked { user, rows, tokens, .. }, now_s) = (answer.asked, self.now_s);
         answer.done = answer.step.end;
         let Some(earlier) = answer.done.checked_sub(rows) else { return self.send(answer) };
-        answer.need = answer.need.max(answer.schedule.need(&self.terms, earlier, now_s));
+        let (terms, steering) = self.gateway(user);
+        answer.need = answer.need.max(answer.schedule.need(terms, earlier, now_s));
         if earlier == 0 {
             answer.first_s = now_s;
         }
-        if now_s > answer.schedule.token_s(&self.terms, earlier) && user != MADE_UP.user {
+        if now_s > answer.schedule.token_s(terms, earlier) && user < MADE_UP.user {
             answer.is_late = true;
-            self.steering.handle_late(user, answer.need);
+            steering.handle_late(user, answer.need);
         }
         if earlier < tokens {
             self.send(answer);
-        } else if user == MADE_UP.user {
+        } else if user >= MADE_UP.user {
             let slowness = COSTS.tokens(rows, tokens).multiple_in(now_s - answer.first_s);
-            self.steering.handle_made_up(answer.need, slowness);
+            steering.handle_made_up(answer.need, slowness);
         } else {
-            self.steering.handle_end(user, answer.need);
+            steering.handle_end(user, answer.need);
             self.canaries.push((answer.asked, answer.is_late));
         }
     }
