@@ -98,6 +98,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | file | what it decided |
 | --- | --- |
 | [the-floor](the-floor.md) | The prompt leaves at once, and a later turn's floor counts its new rows. What auditors as the source of displaced answers would take. |
+| [one-floor](one-floor.md) | The floor is steered by lateness, an auditor's batches decide how low it can be, and a drill fails without it. |
 | [checking-the-floor](checking-the-floor.md) | Drills whose number and length were fixed beforehand show that the floor keeps promise 5. |
 | [auditors-compute-displaced-answers](auditors-compute-displaced-answers.md) | Two paces, right of way over audits, both answers to bursts, and a leak of 100 µs. |
 | [checking-the-floor-at-scale](checking-the-floor-at-scale.md) | Promise 5 held after the floor was changed for crowds, but the drills have no such crowd. |

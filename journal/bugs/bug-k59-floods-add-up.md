@@ -8,4 +8,4 @@
 
 **No fix was tried.** A smaller allowance would slow busy users again.
 
-**Expected to fail.** `known_issue_k59_…` in `crates/gateway/src/pace/mod.rs`. No test has the other half, one user's long prompts in a small pool.
+**Expected to fail.** `known_issue_k59_…` in `crates/dispatch/tests/floor/`, for [the present floor](../one-floor.md), where each user can raise K by one step. No test has the other half, one user's long prompts in a small pool.
