@@ -64,6 +64,8 @@ Made-up answers show a slow auditor, but not two canaries that meet.
 
 Promise 5 allows about 4%, and real routes hide more than these. **Nor can it foresee:** in the drill, some 35 canaries were late in the 4 s after the squeeze began.
 
+**Nor can admission stand in for a deadline.** With the old floor's refusals gone, a crowd of long prompts on a busy machine was admitted at a K of 2, and got its first tokens at 16, after up to 38 s. So one rule came back: in an overload, a floor that allows no token in 25 s refuses.
+
 ## Beside llama-server
 
 `scripts/against-llama-cpp` with SmolLM2-135M, on four cores with AVX-512 VNNI. The weights were widened from 4 bits. It is one run, on a machine whose load was about 170, where llama-server's spinning threads suffer most. The column in brackets is from an earlier, quieter run. Every answer was the reference's.

@@ -2,12 +2,20 @@
 //!
 //! Invariant: a token takes no lock that another session does, unless it is a first one or a late canary's.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{future::pending, ops::Range, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
-use hearthmesh_dispatch::floor::{Costs, Prompts, Schedule, Steering, Terms};
+use hearthmesh_dispatch::{
+    floor::{Costs, Prompts, Schedule, Steering, Terms},
+    limits::SILENCE_MAX_MS,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
+
+/// In an overload, a request whose floor allows it no token is refused so long before its client would give up.
+const NOTICE: Duration = Duration::from_secs(5);
+/// Its floor has at least so long, however it has waited before, and so many times its prompt's time.
+const PATIENCE: (Duration, f64) = (Duration::from_secs(10), 5.0);
 
 /// What all of a gateway's floors share.
 pub(crate) struct Floors {
@@ -15,6 +23,8 @@ pub(crate) struct Floors {
     pub terms: ArcSwap<Terms>,
     pub steering: Mutex<Steering>,
     pub prompts: Mutex<Prompts>,
+    /// When a crowd's prompts last left auditors no time.
+    overloaded: Mutex<Option<Instant>>,
 }
 
 /// One session's.
@@ -27,11 +37,12 @@ pub(crate) struct Floor {
 impl Floors {
     /// For a coin that picks this `share` of sessions.
     pub fn new(share: f64) -> Arc<Self> {
-        let (terms, steering) = Default::default();
+        let (terms, steering, overloaded) = Default::default();
         Arc::new(Self {
             epoch: Instant::now(),
             terms,
             steering,
+            overloaded,
             prompts: Prompts::new(share).into(),
         })
     }
@@ -44,7 +55,11 @@ impl Floors {
     /// the coin is tossed.
     pub fn enter(self: &Arc<Self>, user: u64, rows: Range<usize>) -> Floor {
         let (now_s, terms) = (self.now_s(), self.terms.load());
-        let (schedule, number) = self.prompts.lock().enter(now_s, &terms, user, rows);
+        let mut prompts = self.prompts.lock();
+        let (schedule, number) = prompts.enter(now_s, &terms, user, rows);
+        if !prompts.has_time() {
+            *self.overloaded.lock() = Some(Instant::now());
+        }
         Floor { floors: self.clone(), schedule: schedule.into(), number }
     }
 
@@ -92,6 +107,24 @@ impl Floor {
     /// Waits until a token may be picked, after so many `earlier` ones.
     pub async fn wait_for_token(&self, earlier: usize) {
         self.wait_until(|schedule, terms| schedule.token_s(terms, earlier)).await;
+    }
+
+    /// When to give up on a first token, if its user has `waited` so long by now.
+    pub fn deadline(&self, waited: Duration) -> Instant {
+        let left = (Duration::from_millis(SILENCE_MAX_MS) - NOTICE).saturating_sub(waited);
+        let work = self.floors.terms.load().costs.prompt(self.rows()).work;
+        Instant::now() + left.max(PATIENCE.0).max(Duration::from_secs_f64(PATIENCE.1 * work))
+    }
+
+    /// Returns at that `deadline` if there has lately been an overload, and else never: K may have risen since the
+    /// session was admitted. A busy machine costs time alone.
+    pub async fn refused(&self, deadline: Option<Instant>) {
+        let Some(deadline) = deadline else { return pending().await };
+        sleep_until(deadline).await;
+        let since = self.floors.overloaded.lock().map(|it| it.elapsed());
+        if since.is_none_or(|it| it > Duration::from_millis(SILENCE_MAX_MS)) {
+            pending().await
+        }
     }
 
     /// Its first token is being picked.

@@ -156,7 +156,7 @@ impl Canaries {
             _ => (caches.map(Earlier::Turn), reused),
         };
         let (floor, entered) = (reference.floors.enter(user, new_rows(reused)), Instant::now());
-        let mut paced = Paced::new(answer, &floor);
+        let mut paced = Paced::new(answer, &floor, draft.waited());
         let as_before = earlier.map(|(it, _)| it.made_up.is_some()).or(thread.coin.get().copied());
         let is_chosen = self.coin.lock().toss(as_before);
         thread.coin.get_or_init(|| is_chosen);
@@ -195,7 +195,7 @@ impl Canaries {
             request.is_hurried = entered.elapsed() < LONG_WAIT;
             carry(&self.core, request, &mut paced).await
         };
-        let ended = session.await;
+        let ended = session.await.map_err(|why| paced.explain(why));
         let is_stranded = paced.is_stranded();
         if paced.end().await {
             self.core.lock().counters.late_canaries += 1;

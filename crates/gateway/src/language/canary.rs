@@ -60,6 +60,9 @@ pub(crate) struct Displaced {
 pub struct Paced<'a> {
     answer: &'a mut Completion,
     floor: &'a Floor,
+    /// Until its first token, if that has one.
+    deadline: Option<Instant>,
+    is_refused: bool,
     canary: Option<Canary>,
 }
 
@@ -145,8 +148,23 @@ impl Completion {
 }
 
 impl<'a> Paced<'a> {
-    pub(crate) fn new(answer: &'a mut Completion, floor: &'a Floor) -> Self {
-        Self { answer, floor, canary: None }
+    pub(crate) fn new(
+        answer: &'a mut Completion,
+        floor: &'a Floor,
+        waited: Option<Duration>,
+    ) -> Self {
+        Self {
+            answer,
+            floor,
+            deadline: waited.map(|it| floor.deadline(it)),
+            is_refused: false,
+            canary: None,
+        }
+    }
+
+    /// Its session takes the floor's refusal for a hang-up.
+    pub fn explain(&self, why: SessionError) -> SessionError {
+        if self.is_refused { SessionError::Overloaded } else { why }
     }
 
     /// Waits until the session may leave. It becomes a canary meanwhile, if its user's prompt is
@@ -269,9 +287,16 @@ impl Canary {
 #[async_trait]
 impl Generator for Paced<'_> {
     async fn wait_to_pick(&mut self) -> bool {
-        let Self { answer, floor, canary } = self;
+        let Self { answer, floor, deadline, is_refused, canary } = self;
         let ready = async {
-            floor.wait_for_token(answer.tokens().len()).await;
+            tokio::select! {
+                biased;
+                () = floor.wait_for_token(answer.tokens().len()) => *deadline = None,
+                () = floor.refused(*deadline) => {
+                    *is_refused = true;
+                    return false;
+                }
+            }
             match canary {
                 Some(canary) => canary.wait_for_token(answer, floor).await,
                 None => true,
@@ -438,7 +463,7 @@ mod tests {
             let settings = Settings { max_tokens: 30, ignore_eos: true, ..Settings::default() };
             let (mut answer, _reader) = Completion::new(shared.clone(), settings);
             let (began, floor) = (Instant::now(), reference.floors.enter(1, 0..200));
-            let mut paced = Paced::new(&mut answer, &floor);
+            let mut paced = Paced::new(&mut answer, &floor, None);
             let displaced = async {
                 let seat = is_canary.then(|| Seat::new(&reference, floor.schedule(), 230, None))?;
                 let made_up = shared.make_up((None, 200), Vec::new(), Some(short.clone())).await;
