@@ -81,9 +81,17 @@ impl Prompts {
 
     /// Whether auditors have time for another. If not, no floor could keep a crowd's canaries from being late.
     pub fn has_time(&self) -> bool {
+        self.backlog_s() < BACKLOG_MAX_S
+    }
+
+    /// Whether they are far past that. A burst is admitted before any of its prompts is open here.
+    pub fn is_overrun(&self) -> bool {
+        self.backlog_s() >= 2.5 * BACKLOG_MAX_S
+    }
+
+    fn backlog_s(&self) -> f64 {
         let own = |open: &Vec<Open>| self.share * open.iter().map(|it| it.work).sum::<f64>();
-        self.by_user.values().map(|it| own(it).min(BACKLOG_MAX_S / 4.0)).sum::<f64>()
-            < BACKLOG_MAX_S
+        self.by_user.values().map(|it| own(it).min(BACKLOG_MAX_S / 4.0)).sum()
     }
 
     /// The work that a new prompt of `user` may find of its own at the auditors.

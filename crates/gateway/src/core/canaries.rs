@@ -144,6 +144,9 @@ impl Canaries {
         let (draft, payload, scores_prompt) =
             (request.draft, request.payload, answer.scores_prompt());
         let new_rows = |reused: usize| if scores_prompt { 0 } else { reused }..tokens.len();
+        if draft.waited().is_some() && reference.floors.prompts.lock().is_overrun() {
+            return Err(SessionError::Overloaded);
+        }
         let reused;
         (request.earlier, reused) =
             self.core.turns.lock().take_with_caches(owner, (tokens, reach), reference.losses());
