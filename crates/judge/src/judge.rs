@@ -14,8 +14,8 @@
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Attachment, Audit, Batch, BatchId, Cause, Change, Finding, Hops, Identity, Name, Notice,
-    Orders, Outcome, PublicKey, Reading, Report, Roster, RosterUpdate, Rules, Stage, VolunteerId,
-    Whose, placed::PROBATION_HOPS,
+    Orders, Outcome, PublicKey, Reading, Report, RequestId, Roster, RosterUpdate, Rules, Stage,
+    VolunteerId, Whose, digest_of, placed::PROBATION_HOPS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -203,8 +203,8 @@ impl Judge {
         let is_spoilt = matches!(report, Report::Spoilt(_)) || self.rules() < Rules::V4;
         self.records.update(&self.membership.present_names(id), |id, Record { quarantine, .. }| {
             let is_stopped = match *report {
-                Report::Shown(_, request) => {
-                    quarantine.handle_shown(request);
+                Report::Shown(silent, request) => {
+                    quarantine.handle_shown(hop_in_record(id, silent, request));
                     false
                 }
                 Report::Absent(_) => quarantine.handle_absent(),
@@ -420,7 +420,7 @@ impl Judge {
                 findings.is_witnessed(stage) && !findings.recomputed().contains(stage);
             self.records.update(&self.membership.present_names(silent), |id, record| {
                 record.quarantine.handle_unopened(
-                    audit.request,
+                    hop_in_record(id, silent, audit.request),
                     is_witnessed && id == silent,
                     rules,
                 );
@@ -505,6 +505,16 @@ impl Judge {
         if are_members && self.membership.separate(upstream, downstream) {
             self.tally.separations += 1;
         }
+    }
+}
+
+/// What stands for the hop of `silent` in `request`, in the record of `own`, a name of the same machine. Each stage's
+/// hop has an entry of its own, since a gateway may say more than once that one was shown.
+fn hop_in_record(own: VolunteerId, silent: VolunteerId, request: RequestId) -> RequestId {
+    let digest = || digest_of("hearthmesh hop of another stage", &(silent, request));
+    match own == silent {
+        true => request,
+        false => RequestId(*digest().first_chunk().expect("a digest has 32 bytes")),
     }
 }
 

@@ -220,3 +220,17 @@ fn nobody_joins_a_strangers_machine() {
     convict(&mut bench, FOURTH);
     assert!(!bench.judge.roster().is_flagged(THIRD) && !bench.orders(THIRD).quarantined);
 }
+
+/// A gateway says so again each time that it asks for the other stage's.
+#[test]
+fn a_hop_that_one_stage_shows_never_makes_up_for_anothers() {
+    let mut bench = with_machine(Class::Exact);
+    let mut audit = bench.audit(THIRD, Cause::Drawn, vec![Outcome::Unseen; 2]);
+    audit.findings.unopened = [THIRD, FOURTH].into_iter().map(stage_of).collect();
+    let request = audit.request;
+    bench.submit(vec![Report::Audit(audit)]);
+    for (shown, is_held) in [(FOURTH, true), (FOURTH, true), (THIRD, false)] {
+        bench.submit(vec![Report::Shown(shown, request)]);
+        assert_eq!([THIRD, FOURTH].map(|id| bench.orders(id).withheld), [is_held; 2]);
+    }
+}
