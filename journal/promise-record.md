@@ -758,10 +758,7 @@ The last commit's runs broke the checks of 6 and 7 in run 2, of 6 and R9 in run 
 | 8 | 66739e28 | `--seed 5016 --duration 170 --model stand-in --faults overloads --rate 150.0 --more backends` | 28,735 | 13 |
 | 9 | 66739e28 | `--seed 5017 --duration 200 --faults nodes,disks,machines --rate 5.0 --pace 2.0 --more errands,exact,parts,guesses,drafts` | 1,578 | 68 |
 
-## Latest results
-
-The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
-The last table names the tests that hold what no client can see.
+## At b3dfe6a0 and 3d5f314d, before the new scheduler and floor
 
 Runs 1, 4 and 5 are of a pool that takes only `exact`, run 2 of a mixed one with a withholding pair, and run 3 of two cells. Each had three cores, and its load was chosen beforehand. From run 3 on, other tests shared those cores.
 
@@ -785,8 +782,6 @@ The check of calls found one that left unchecked in the checker's own sample, wh
 **Seen too seldom to say much:** answers during a hang of all auditors in runs 1 and 3, and recent complete lists with a taint in the same two. **Not recorded:** the stand-in, overloads, machines with two stages, a real model, and `named.py`.
 The workload's `hard` schemas favour tokens by their characters' codes, which are not the small model's ids, so they lead astray less than was meant. That is not mended.
 
-<!-- table.py writes what follows -->
-
 | run | commit | `python tests/promises/record.py` | requests | faults |
 | --- | --- | --- | --- | --- |
 | 1 | b3dfe6a0 | `--seed 7801 --duration 170 --faults nodes,disks,keys,machines,power,stalls --rate 5.0 --pace 2.0 --more errands,customers,agents,exact,strict,prefixes,roaming` | 1,374 | 71 |
@@ -795,33 +790,76 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 | 4 | 3d5f314d | `--seed 7804 --duration 140 --faults nodes,disks,keys,machines,stalls --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming` | 964 | 30 |
 | 5 | 3d5f314d | `--seed 7804 --duration 140 --faults nodes,disks,keys,machines,stalls --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming` | 971 | 32 |
 
+## Latest results
+
+The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
+The last table names the tests that hold what no client can see.
+
+Runs 1, 4, 7 and 8 are of a pool that takes only `exact`, runs 2, 5 and 9 of a mixed one, and runs 3, 6 and 10 of two cells. Each seed was run once, on three cores that builds and other tests shared, which were 2 to 19% idle.
+Runs 1 to 3 are from before the new scheduler; the programs of 2 and 3 also had the fix of bug 3380. Runs 8 to 10, on 8c604f72, had only 70 s of faults each. Later commits were not recorded.
+
+**Runs 6, 8 and 10 held whole. No mixed pool did.** None lost data, gave a wrong answer from an honest route, flagged anybody honest, or called a warned-of answer good.
+Under `hearthmesh:checked` or `token --check`, 501 answers left, and none differed from the quiet pool's. These checks broke:
+
+1. **Runs 2, 3, 4 and 7: `evidence check` aborted** on a fetched verdict about a machine with two stages (E1), since only one stage's weights had been fetched. That was bug 3381, and 8c604f72 mends it.
+2. **Run 4: four answers said `audited` 5.7 to 7.6 s after all auditors had hung** (O6). The gateways were down at first, and an auditor notices a hang only once it has work. None was wrong. It is known issue 3382. That the new floor had caused it was a wrong guess: the old probes also needed sessions.
+3. **Run 9: a short prompt waited 38 s for its first token,** 30 s after an overload of the auditors had ended (F13). Its user had sent 3,098 tokens 9 s before, which took as long. By reading, the floor was still high, and a prompt waits behind its user's open ones. It is known issue 3383.
+4. **Runs 1 and 9: nine streams had only keep-alives for over 30 s** (F13). Those that were looked at were held for their check, as the manual says, beside faults or an overload, for up to 55 s. The check still counts them.
+5. **Run 1: a stream was silent for 16 s** (F19). It was sent while its gateway was starting. Not traced, and it has no test.
+6. **Run 5: a bystander's parked turn was replayed** (T5), just as most volunteers came back. Not traced, and it has no test.
+7. **Run 2: a stop was not published** (C5). By their diaries that pair had altered nothing: one was in a case because the other was off. The check takes a case for a term, so this is a false alarm, and it is unchanged.
+
+By hand, `receipt check` was found to [accept a forged response](proof-of-an-exchange.md). That was bug 3380, and is mended.
+
+**New in the record:** `--more wary`, `far` and `pairs`, and three checks in `wary_checks.py`, each with a planted error. Each entry of a look-up in bulk is held to the checks of a single one.
+
+**Newly allowed,** and checked by nobody else: a request under the checked name or token may end with `check_failed`, on the same terms as a checked call. A machine's stages count as one node, so a flag on either needs a bad hop at either, and has to taint the answers of both.
+The first version of that called one flag in run 1 unfounded, and was mended.
+
+**Not recorded:** the stand-in, a real model, `named.py`, a machine that cheats at only one of its stages, regions together with cells, and an overload by the number of requests: overloads here are busy loops and floods. In run 1 a machine's second stage kept its hops through a power cut, by a slip in the rig.
+
+<!-- table.py writes what follows -->
+
+| run | commit | `python tests/promises/record.py` | requests | faults |
+| --- | --- | --- | --- | --- |
+| 1 | 303525fb | `--seed 7901 --duration 100 --faults nodes,power,stalls,regions --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming,wary,far,pairs,canaries,prefixes` | 778 | 20 |
+| 2 | 303525fb | `--seed 7902 --duration 110 --faults nodes,power,partial,overloads --rate 3.0 --cheaters hiding --more customers,errands,roaming,wary,far,pairs` | 616 | 11 |
+| 3 | 303525fb | `--seed 7903 --duration 110 --faults cells,regions,keys,machines,drains --rate 3.0 --pace 1.5 --more errands,agents,exact,cells,roaming,wary,pairs,threads` | 734 | 26 |
+| 4 | 09df25d1 | `--seed 7904 --duration 130 --faults nodes,floods,overloads,disks,stalls --rate 3.0 --pace 1.5 --more errands,agents,exact,strict,roaming,wary,far,pairs,canaries,prefixes,threads` | 885 | 39 |
+| 5 | 09df25d1 | `--seed 7905 --duration 130 --faults nodes,power,partial,overloads,links --rate 3.0 --pace 1.5 --cheaters hiding --more customers,errands,roaming,wary,far,pairs,guesses` | 631 | 19 |
+| 6 | 09df25d1 | `--seed 7906 --duration 130 --faults cells,regions,keys,machines,overloads --rate 3.0 --pace 1.5 --more errands,agents,exact,cells,roaming,wary,pairs,prefixes` | 735 | 35 |
+| 7 | 633c42cc | `--seed 7907 --duration 110 --faults nodes,power,disks,floods,regions --rate 3.0 --pace 1.5 --more errands,agents,exact,strict,roaming,wary,far,pairs,canaries,prefixes,guesses` | 680 | 24 |
+| 8 | 8c604f72 | `--seed 7908 --duration 70 --faults nodes,power,floods,stalls --rate 3.0 --pace 1.5 --more errands,agents,exact,strict,roaming,wary,far,pairs,canaries,prefixes` | 486 | 18 |
+| 9 | 8c604f72 | `--seed 7909 --duration 70 --faults nodes,overloads,disks --rate 3.0 --pace 1.5 --more errands,customers,roaming,wary,far,pairs,canaries` | 409 | 9 |
+| 10 | 8c604f72 | `--seed 7910 --duration 70 --faults cells,regions,keys --rate 3.0 --pace 1.5 --more errands,exact,cells,roaming,wary,pairs,canaries` | 402 | 11 |
+
 | promise | latest result | commit | tested in runs | broke in runs |
 | --- | --- | --- | --- | --- |
-| F1 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 4 |
-| F2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| F3 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_response_that_says_store_true_is_kept` in 4; `a_taint_is_never_taken_back_by_a_current_receipt` in 5 |
-| F4 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_stream_begins_or_is_refused_within_30_s` in 5 |
-| F5 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 4 |
-| F6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| F7 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 4 |
-| F8 | held | 3d5f314d | 1, 5 |  |
-| F9 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `reads_succeed_from_5_s_after_the_faults` in 1, 4 |
-| F10 | held | 3d5f314d | 1, 2, 4, 5 |  |
-| F11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| F1 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F4 | **broken** | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `a_stream_begins_or_is_refused_within_30_s` in 1, 9 |
+| F5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F7 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F8 | held | 8c604f72 | 4, 7, 9 |  |
+| F9 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F10 | held | 09df25d1 | 4 |  |
+| F11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | F12 | see below |  |  |  |
-| F13 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_stream_begins_or_is_refused_within_30_s` in 5 |
-| F14 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| F13 | **broken** | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `a_stream_begins_or_is_refused_within_30_s` in 1, 9 |
+| F14 | held | 8c604f72 | 3, 4, 5, 6, 7, 8, 10 |  |
 | F15 | see below |  |  |  |
 | F16 | see below |  |  |  |
 | F17 | see below |  |  |  |
 | F18 | see below |  |  |  |
-| F19 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| F20 | held | b3dfe6a0 | 1, 2 |  |
-| F21 | held | b3dfe6a0 | 3 |  |
-| F22 | held | b3dfe6a0 | 3 |  |
-| H1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| H2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| H3 | held, but for a known issue | b3dfe6a0 | 2 |  |
+| F19 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `a_stream_is_never_silent_for_15_s` in 1 |
+| F20 | held | 633c42cc | 1, 2, 5, 7 |  |
+| F21 | held | 09df25d1 | 3, 6 |  |
+| F22 | held | 8c604f72 | 3, 6, 10 |  |
+| H1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| H2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| H3 | not tested |  |  |  |
 | H4 | see below |  |  |  |
 | H5 | not tested |  |  |  |
 | H6 | not tested |  |  |  |
@@ -829,142 +867,142 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 | H8 | see below |  |  |  |
 | H9 | see below |  |  |  |
 | H10 | not tested |  |  |  |
-| H11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| H11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | H12 | see below |  |  |  |
 | H13 | see below |  |  |  |
 | H14 | see below |  |  |  |
 | H15 | see below |  |  |  |
-| C1 | held, but for a known issue | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| C2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| C1 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| C2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | C3 | see below |  |  |  |
-| C4 | held, but for a known issue | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| C5 | held, but for a known issue | b3dfe6a0 | 2 |  |
-| C6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| C7 | held | 3d5f314d | 1, 2, 4, 5 |  |
+| C4 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| C5 | **broken** | 303525fb | 2 | `the_stop_of_a_withholding_pair_is_published` in 2 |
+| C6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| C7 | held | 8c604f72 | 2, 7, 8, 9, 10 |  |
 | C8 | see below |  |  |  |
-| C9 | held | 3d5f314d | 2, 3, 4, 5 |  |
+| C9 | held | 8c604f72 | 2, 3, 4, 5, 6, 7, 8 |  |
 | C10 | see below |  |  |  |
-| C11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| C11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | C12 | see below |  |  |  |
 | C13 | see below |  |  |  |
 | C14 | see below |  |  |  |
 | C15 | see below |  |  |  |
 | C16 | not tested |  |  |  |
 | C17 | see below |  |  |  |
-| L1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| L2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| L3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| L4 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| L5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| L6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| L7 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| L8 | held | b3dfe6a0 | 1 |  |
-| L9 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L7 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L8 | held | 09df25d1 | 4 |  |
+| L9 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | L10 | see below |  |  |  |
-| L11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| L11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | L12 | see below |  |  |  |
 | L13 | see below |  |  |  |
 | L14 | see below |  |  |  |
 | L15 | see below |  |  |  |
 | L16 | see below |  |  |  |
 | L17 | not tested |  |  |  |
-| O1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| O2 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `requests_fail_only_with_their_gateway_or_a_whole_stage` in 4 |
-| O3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| O4 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| O5 | held, but for a known issue | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| O6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| O7 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `reads_succeed_from_5_s_after_the_faults` in 1, 4 |
-| O8 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A4 | held | b3dfe6a0 | 2 |  |
-| A5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A7 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
-| A8 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A9 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A10 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A11 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A12 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A13 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A14 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| O1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| O2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| O3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| O4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| O5 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| O6 | held | 8c604f72 | 1, 3, 4, 5, 7, 8, 10 | `nothing_is_audited_5_s_after_all_auditors_hang` in 4 |
+| O7 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| O8 | held | 8c604f72 | 1, 3, 4, 5, 7, 8, 10 |  |
+| A1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A4 | held | 303525fb | 2 |  |
+| A5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 8, 9, 10 |  |
+| A6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A7 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A8 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A9 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A10 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A12 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A13 | held | 8c604f72 | 1, 3, 4, 5, 6, 7, 8, 10 |  |
+| A14 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | A15 | see below |  |  |  |
-| A16 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
-| A17 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| A18 | held, but for a known issue | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A16 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A17 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A18 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | A19 | see below |  |  |  |
 | A20 | not tested |  |  |  |
-| A21 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| A21 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | A22 | see below |  |  |  |
 | A23 | see below |  |  |  |
-| A24 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `each_api_gives_the_same_exact_answer_and_a_label` in 4 |
+| A24 | held | 8c604f72 | 1, 2, 5, 9 |  |
 | A25 | see below |  |  |  |
-| A26 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_response_that_says_store_true_is_kept` in 4; `nobody_can_refer_to_a_deleted_response_or_to_anothers` in 5 |
-| A27 | held | b3dfe6a0 | 3 |  |
+| A26 | held | 8c604f72 | 1, 3, 4, 6, 7, 8 |  |
+| A27 | held | 633c42cc | 1, 7 |  |
 | A28 | see below |  |  |  |
-| R1 | held | 3d5f314d | 1, 2, 3, 4, 5 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
-| R2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R4 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `a_taint_is_never_taken_back_by_a_current_receipt` in 5 |
-| R5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R7 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R8 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R9 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R10 | held | 3d5f314d | 1, 2, 3, 4, 5 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
-| R11 | held | 3d5f314d | 1, 2, 3, 4, 5 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
-| R12 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R13 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R14 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R15 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R16 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| R17 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| R1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R7 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R8 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R9 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R10 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R12 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R13 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R14 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R15 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R16 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| R17 | held | 8c604f72 | 1, 2, 5, 9 |  |
 | R18 | see below |  |  |  |
 | R19 | see below |  |  |  |
-| S1 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
-| S2 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
-| S3 | **broken** | 3d5f314d | 1, 2, 3, 4, 5 | `calls_without_a_right_or_with_bad_parameters_are_refused` in 4 |
-| S4 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| S1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| S2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| S3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| S4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | S5 | see below |  |  |  |
 | S6 | see below |  |  |  |
-| S7 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| S7 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | S8 | see below |  |  |  |
 | S9 | see below |  |  |  |
-| S10 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| S10 | held | 8c604f72 | 3, 4, 6, 8 |  |
 | S11 | see below |  |  |  |
 | S12 | not tested |  |  |  |
-| S13 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| S14 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| T1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| T2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| T3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| T4 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| T5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| T6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| T7 | held | b3dfe6a0 | 1 |  |
+| S13 | held | 8c604f72 | 1, 2, 5, 9 |  |
+| S14 | held | 8c604f72 | 1, 2, 5, 9 |  |
+| T1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| T2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| T3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
+| T4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| T5 | held | 8c604f72 | 2, 3, 4, 5, 6, 7, 9, 10 | `one_users_many_conversations_push_out_nobody_elses` in 5 |
+| T6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| T7 | held | 8c604f72 | 1, 4, 6, 7, 8 |  |
 | T8 | not tested |  |  |  |
-| G1 | not tested |  |  |  |
-| G2 | see below |  |  |  |
-| K1 | held | 3d5f314d | 2, 3, 4, 5 |  |
-| K2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| K3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| G1 | held | 633c42cc | 5, 7 |  |
+| G2 | held | 633c42cc | 7 |  |
+| K1 | held | 09df25d1 | 3, 6 |  |
+| K2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| K3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | K4 | not tested |  |  |  |
-| K5 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| K6 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| K5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| K6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | K7 | see below |  |  |  |
 | K8 | see below |  |  |  |
 | K9 | see below |  |  |  |
 | K10 | see below |  |  |  |
 | K11 | see below |  |  |  |
-| K12 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| K12 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | K13 | see below |  |  |  |
 | K14 | see below |  |  |  |
 | K15 | see below |  |  |  |
 | U1 | see below |  |  |  |
 | U2 | see below |  |  |  |
-| U3 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| U3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
 | U4 | see below |  |  |  |
 | U5 | see below |  |  |  |
 | U6 | see below |  |  |  |
@@ -982,8 +1020,8 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 | V7 | see below |  |  |  |
 | V8 | not tested |  |  |  |
 | V9 | see below |  |  |  |
-| E1 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
-| E2 | held | 3d5f314d | 1, 2, 3, 4, 5 |  |
+| E1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `evidence_is_fetched_into_an_empty_folder_and_fails_once_changed` in 2, 3, 4, 7 |
+| E2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `evidence_is_fetched_into_an_empty_folder_and_fails_once_changed` in 2, 3, 4, 7 |
 | E3 | not tested |  |  |  |
 
 | promise | test or command | latest result | commit |

@@ -121,6 +121,15 @@ fn known_issue_k59_several_users_late_canaries_slow_a_crowd_by_over_half() {
 }
 
 #[test]
+#[should_panic(expected = "its first token waits")]
+fn known_issue_3383_a_short_prompt_waits_over_30_s_behind_its_users_long_one() {
+    let (terms, mut prompts) = (Terms { costs: COSTS, ..Terms::default() }, Prompts::new(0.02));
+    prompts.enter(0.0, &terms, 1, 0..32_000);
+    let first_s = prompts.forecast(0.0, &terms, 1, 0..20).token_s(&terms, 0);
+    assert!(first_s < 30.0, "its first token waits {first_s} s");
+}
+
+#[test]
 fn a_session_waits_behind_its_own_users_open_prompts_only() {
     let (terms, work) = (Terms { costs: COSTS, ..Terms::default() }, COSTS.prompt(0..600).work);
     for (share, least, most) in [(0.02, 1.0, 2.0), (1.0, 15.0, 15.0)] {
