@@ -15,7 +15,7 @@ use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Attachment, Audit, Batch, BatchId, Cause, Change, Finding, Hops, Identity, Name, Notice,
     Orders, Outcome, PublicKey, Reading, Report, RequestId, Roster, RosterUpdate, Rules, Stage,
-    VolunteerId, Whose, digest_of, placed::PROBATION_HOPS,
+    VolunteerId, Whose, placed::PROBATION_HOPS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -511,11 +511,8 @@ impl Judge {
 /// What stands for the hop of `silent` in `request`, in the record of `own`, a name of the same machine. Each stage's
 /// hop has an entry of its own, since a gateway may say more than once that one was shown.
 fn hop_in_record(own: VolunteerId, silent: VolunteerId, request: RequestId) -> RequestId {
-    let digest = || digest_of("hearthmesh hop of another stage", &(silent, request));
-    match own == silent {
-        true => request,
-        false => RequestId(*digest().first_chunk().expect("a digest has 32 bytes")),
-    }
+    let mark = if own == silent { 0 } else { (u128::from(silent.0) + 1) << 64 };
+    RequestId((u128::from_le_bytes(request.0) ^ mark).to_le_bytes())
 }
 
 fn audits(batch: &Batch) -> impl Iterator<Item = &Audit> {
