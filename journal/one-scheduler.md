@@ -26,18 +26,22 @@
 | Measure only when a request comes. | Lines had been slow for 10 s when 80 requests came, and 47 to 330 were refused before the pongs were back. | Measure while any session runs. |
 | The window holds for everybody. | After the loss of a fifth it stayed shut for 20 s, also to users who had nothing. | Each user has an even share of 40% of it, or of 90% among up to 48 users, whatever others hold. At 70%, two gateways' shares ended at one to four. |
 | Hold the window back as soon as tokens are late. | Convoys make a trip 1.11 to 1.17 times as long with cores idle. With a busy machine on top, 660 streams got 554 tokens a second and 12,545 refusals, where the release gave 1,315 and none. | On far routes, only once trips have been 1.53 times as long, and then for two minutes. The first wave overshoots more: a greedy user at one gateway costs the others up to 7.5% in the model, where it was 1.7%. |
+| Any such lateness holds it back. | In the model, on trips that batches had lengthened by 30%, a stall of 5 s had 39 to 57% refused for two minutes. | The sessions must also have grown by a fifth. |
 
-The last six showed only on real processes. The model has no processor that the gateway shares with its pool.
+The six before the last showed only on real processes. The model has no processor that the gateway shares with its pool.
 
 ## What the model shows
 
-Before the table's last two changes: five pools, limited by processors, uplinks, caches, auditors, and processors with short answers, each with three gateways and 1,500 skewed users. Of 80 runs at twice the capacity, 4 missed one of the tests' figures, and so did 2 of 80 at five times, 1 of 80 at four fifths, and 1 of 80 with a greedy user.
+Before the table's last three changes: five pools, limited by processors, uplinks, caches, auditors, and processors with short answers, each with three gateways and 1,500 skewed users. Of 80 runs at twice the capacity, 4 missed one of the tests' figures, and so did 2 of 80 at five times, 1 of 80 at four fifths, and 1 of 80 with a greedy user.
 The tests allow 88% of a calculated capacity, and on uplinks a first token that is 3.5 s later. There it is 2.0 to 3.1 s later at twice the capacity, which misses the goal.
 
 ## On real processes
 
-Before the table's last change: `hearthmesh-lab overload uplinks twice`, once, on four shared cores, with the best work given as 900 rows a second: 109% of that, 98% of refusals within 2 s, first tokens 1.2 s later and gaps 1.04 times those of an idle pool. Nothing hung or broke off.
+Before the table's last two changes: `hearthmesh-lab overload uplinks twice`, once, on four shared cores, with the best work given as 900 rows a second: 109% of that, 98% of refusals within 2 s, first tokens 1.2 s later and gaps 1.04 times those of an idle pool. Nothing hung or broke off.
 An earlier build on a busier machine had gaps of 1.51 times, which was not traced. For the first 20 s of the overload, first tokens took 4 to 13 s: those requests were taken for a burst.
+
+Before its last change, `uplinks fivefold batch` was within every limit: 100% of 950 rows a second, first tokens 1.0 s later, gaps of 1.07 times.
+`processors twice --short` missed four, with about 1.2 cores to be had on a machine that was full of other work: 62% of the best work, gaps of 1.51 times, the lightest users refused 57% against the heaviest users' 67%, and a last refusal 6.8 s after the end. It has not been run on quiet cores.
 
 ## What is left
 

@@ -26,6 +26,9 @@ const IDLE: f32 = 0.7;
 /// On far routes, batches and a busy machine also make tokens a little late, with room to spare. So lateness holds the
 /// window back only once it has been this great, as an overload soon makes it, and then for so long.
 const SATURATED: (f32, u64) = (1.3, 120_000);
+/// A fault does that too, so the sessions must also be so many times their mean over about so many
+/// milliseconds in which tokens were at most as late.
+const GROWN: (f32, f32) = (1.2, 30_000.0);
 /// Until then the window is what would make it this great.
 const LATENESS_IN_DOUBT: f32 = 1.34;
 /// Once it is held back, each period moves it this share of the way to what that has shown. Whole steps would let sessions in by
@@ -80,6 +83,7 @@ pub(super) struct Windows {
     lateness: f32,
     /// When tokens last came near to being late.
     loaded_ms: Option<u64>,
+    usual_sessions: f32,
     saturated_ms: Option<u64>,
     late_since_ms: Option<u64>,
     /// When anything last came back.
@@ -129,7 +133,11 @@ impl Windows {
         let (gain, count) = (latest.recip().clamp(GAINS[1], most), sessions as f32);
         self.lateness += STEP * (latest.min(1.0 / GAINS[1]) - self.lateness);
         let far = self.tokens.filter(|it| it.is_far && !room.is_floor_at_cap);
-        if self.lateness > SATURATED.0 {
+        let weight = (pulse.period_ms as f32 / GROWN.1).min(1.0);
+        if latest.max(self.lateness) <= GROWN.0 {
+            self.usual_sessions += weight * (count - self.usual_sessions);
+        }
+        if self.lateness > SATURATED.0 && count > GROWN.0 * self.usual_sessions {
             self.saturated_ms = Some(now_ms);
         }
         self.saturated_ms.take_if(|at_ms| now_ms > *at_ms + SATURATED.1);
@@ -147,7 +155,7 @@ impl Windows {
         let filling = filling.map_or(0.0, |trip_s| self.peak_tokens_per_s * trip_s);
         self.sessions = match self.loaded_ms {
             None if is_in_doubt && latest > PROBING.0 => {
-                (LATENESS_IN_DOUBT * gain).max(GAINS[1]) * count
+                (LATENESS_IN_DOUBT / latest).max(GAINS[1]) * count
             }
             None => before.max(most * count),
             Some(_) => filling.max(from + STEP * (shown - from)),
@@ -255,7 +263,7 @@ impl Windows {
     /// Whether a request may have this `lack` only because its window has yet to grow.
     pub(super) fn is_growing(&self, lack: Lack) -> bool {
         match lack {
-            Lack::Sessions => self.loaded_ms.is_none(),
+            Lack::Sessions => self.loaded_ms.is_none() && self.lateness <= SATURATED.0,
             Lack::Prompts => self.are_prompts_growing,
             _ => false,
         }

@@ -275,3 +275,20 @@ fn trips_that_batches_or_a_busy_machine_lengthen_by_up_to_two_fifths_have_nobody
         });
     }
 }
+
+#[test]
+fn nor_do_they_after_a_fault_that_has_held_tokens_up() {
+    each_case(&[Setup { gateways: 1, pipelines: 3, ..PROCESSORS }], |setup, seed| {
+        let mut world = World::new(setup, seed);
+        world.batching_ms = (1.0, 120);
+        world.run(180, 0.7, NOBODY);
+        world.slower_ms = 1_000;
+        world.run(5, 0.7, NOBODY);
+        world.slower_ms = 0;
+        world.run(10, 0.7, NOBODY);
+        let count = world.asked.len();
+        world.run(120, 0.7, NOBODY);
+        let refused = refused_share(&world.asked[count..]);
+        vec![(refused == 0.0, format!("refused {refused:.4}"))]
+    });
+}
