@@ -58,7 +58,7 @@ An event simulator replayed the 135M's recorded guesses for the 1.7B, on 5 or 6 
 A step that follows another is later by the slowest machine's passes, so a chain gains nothing while the guard makes two. We built the chain at 15%, since rewound rows are audited. A draft goes with its token only if its chance, times that delay, is more than it costs the token; the others follow in up to three further steps while the route is idle.
 
 Answers kept their bits, in a property test and in 10,419 drilled requests. But in one region it made 6.2 tokens a second against 6.6, and with passes half as long 7.2 against 7.6; on that machine a draft took 10 to 30 ms. And in 420 s of `scenarios/canaries/drafts.toml` the first stage had an **AUC of 0.533** (0.519 to 0.546), where [one step of drafts](drafts.md) has had 0.517.
-That run had no control, so the chain may not be the cause. With no gain shown and promise 5 in doubt, it stayed out.
+Without the chain, the whole drill later scored 0.512 (0.505 to 0.520), on three cores so busy that 4% of its requests failed. The rates and the code differed too, so the chain may not be the cause. With no gain shown and promise 5 in doubt, it stayed out.
 
 **No tree was built.** The kernels have no mask for one, so each branch would be a step of its own behind a rewind, and the rows of a branch that was overwritten would be sent again. Even the simulator's tree takes 3 rows a token, which the auditors' budget does not allow.
 
