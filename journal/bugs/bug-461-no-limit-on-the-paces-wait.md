@@ -14,7 +14,7 @@ If it is refused, a pool with room fails it every time. Between 12 and 30 s of w
 
 **Cost.** In an overload, a long prompt is refused where it was only slow. With a fifth of the answers displaced, on two threads, about nine busy users are one ([seed 620](../promise-record.md#at-eaa631d-the-last-programs)).
 
-**Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`, and `in_an_overload_a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time` in `gateway/pace/mod.rs`. The two `known_issue_461_…` there show what is left.
+**Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`. The two that showed what is left went with [the old floor](../one-floor.md), and that is not fixed.
 
 **Checked independently.** On real processes, the limit refused requests in a pool that had room ([bug 620](bug-620-refused-with-room.md)).
 

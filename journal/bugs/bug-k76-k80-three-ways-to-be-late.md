@@ -13,4 +13,4 @@
 **What is left.** A gateway does not know the others' sessions, since roll calls are slower than a burst. So many gateways with one session each allow for too few, though the floor's slack covers four displaced answers at once.
 On the pace of prompts no user counts for more than one answer in all, so with a share far above 2% and different users at each gateway the allowance is still too low. No drill has shown the change in late canaries.
 
-**Expected to fail.** `known_issue_k80_…` in `crates/gateway/src/reference/tests.rs` shows gateways with one session each.
+**Expected to fail.** `known_issue_k80_…` in `crates/dispatch/tests/floor/` shows eight gateways that share an auditor's bursts, on [the present floor](../one-floor.md). The tests in the table went with the old one.
