@@ -26,5 +26,5 @@ The rests of K3, K5, K6 and K17, and K31 and K34, were argued to have no fix. [A
 
 Two were found by reading, and have not been run:
 
-- **3384, the rest of 3380.** `Saved::read` counts the `text` of a block or a part whatever its `type`, and joins choices that have one index. So a saved "Do not pay" still passes with "not" in a block that no client shows.
+- **3384, the rest of 3380.** `Saved::read` counted the `text` of a block or a part whatever its `type`, and joined choices that had one index, so "Do not pay" passed with "not" hidden. That is mended, with a test that failed before. It still ignores the block that a stream's delta names.
 - **3401.** The judge lists a silent request once for each stage of a machine. With three or more, 150 unsettled requests can pass `UNSHOWN_MAX`, which is 300. The list is then dropped, and the machine serves its term though it shows every hop.

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Where a stream says something several times, all of them have to agree.
 //! - Where any of the APIs has its answer, there is no text that the digest leaves out.
+//! - A text counts only in a block, item or part of the type in which clients show it.
 
 use std::{
     cell::RefCell,
@@ -141,8 +142,14 @@ impl Reader {
     /// Those of a chat or a completion, from all of it or from its `chunks`.
     fn choices(&self, chunks: &[Value]) -> Vec<Spoken> {
         let mut all = BTreeMap::<_, Spoken>::new();
-        for choice in chunks.iter().flat_map(|it| list(&it["choices"])) {
-            let spoken = all.entry(choice["index"].as_f64().map(|it| it as u64)).or_default();
+        let index = |choice: &Value| choice["index"].as_f64().map(|it| it as u64);
+        // A client shows only one of the choices of a chunk that share an index.
+        let distinct = |chunk| {
+            let mut seen = HashSet::new();
+            list(chunk).iter().filter(move |it| seen.insert(index(it)))
+        };
+        for choice in chunks.iter().flat_map(|it| distinct(&it["choices"])) {
+            let spoken = all.entry(index(choice)).or_default();
             spoken.is_cut |= choice["finish_reason"] == "length";
             // A choice has only one of the three, so that no words can be moved out of a client's sight.
             let Some(message) =
@@ -167,9 +174,17 @@ impl Reader {
         for event in events {
             let blocks = list(&event["content"]).iter().chain(list(&event["message"]["content"]));
             for block in blocks.chain([event, &event["content_block"], &event["delta"]]) {
-                spoken.words += self.text(block, "/text");
-                spoken.thought += self.text(block, "/thinking");
                 spoken.is_cut |= block["stop_reason"] == "max_tokens";
+                match kind(block) {
+                    "text" | "text_delta" => spoken.words += self.text(block, "/text"),
+                    "thinking" | "thinking_delta" => {
+                        spoken.thought += self.text(block, "/thinking");
+                    }
+                    _ => {}
+                }
+                if !matches!(kind(block), "tool_use" | "input_json_delta") {
+                    continue;
+                }
                 let is_yet_to_come = event["type"] == "content_block_start"
                     && block["input"].as_object().is_some_and(|it| it.is_empty());
                 let arguments = match &block["input"] {
@@ -223,13 +238,26 @@ impl Reader {
 
     fn add_item(&self, spoken: &mut Spoken, item: &Value) {
         let parts = list(&item["summary"]).iter().chain(list(&item["content"]));
-        parts.for_each(|it| self.add_part(spoken, it));
-        let name = full_name(self.take(&item["namespace"]), self.text(item, "/name"));
-        spoken.go_on_calling(&name, self.text(item, "/arguments"));
+        match kind(item) {
+            "message" => list(&item["content"])
+                .iter()
+                .filter(|it| kind(it) == "output_text")
+                .for_each(|it| self.add_part(spoken, it)),
+            "reasoning" => parts
+                .filter(|it| kind(it) != "output_text")
+                .for_each(|it| self.add_part(spoken, it)),
+            "function_call" => {
+                let name = full_name(self.take(&item["namespace"]), self.text(item, "/name"));
+                spoken.go_on_calling(&name, self.text(item, "/arguments"));
+            }
+            _ => {}
+        }
     }
 
     fn add_part(&self, spoken: &mut Spoken, part: &Value) {
-        spoken.add_to(kind(part), self.text(part, "/text"));
+        if matches!(kind(part), "output_text" | "reasoning_text" | "summary_text") {
+            spoken.add_to(kind(part), self.text(part, "/text"));
+        }
     }
 
     fn take<'a>(&self, value: &'a Value) -> &'a Value {
@@ -275,7 +303,8 @@ impl Spoken {
         match channel {
             "function_call_arguments" => self.go_on_calling("", text),
             "reasoning_text" | "reasoning_summary_text" | "summary_text" => self.thought += text,
-            _ => self.words += text,
+            "output_text" => self.words += text,
+            _ => {}
         }
     }
 }

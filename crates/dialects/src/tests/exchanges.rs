@@ -85,6 +85,32 @@ fn no_words_can_be_put_where_a_client_would_show_them_and_the_digest_leaves_them
 }
 
 #[test]
+fn no_signed_words_can_be_hidden_where_no_client_shows_them() {
+    let part = |kind: &str, text: &str| json!({ "type": kind, "text": text });
+    let item = |kind: &str, parts: Value| json!({ "type": kind, "content": parts });
+    let choice = |text: &str| json!({ "index": 0, "message": { "content": text } });
+    let (not, pay) = (part("output_text", "Do not "), part("output_text", "pay"));
+    for (endpoint, key, forged) in [
+        (Chat, "choices", json!([choice("Do not "), choice("pay")])),
+        (Messages, "content", json!([part("note", "Do not "), part("text", "pay")])),
+        (Messages, "content", json!([part("thinking", "Do not "), part("text", "pay")])),
+        (Responses, "output", json!([item("message", json!([part("note", "Do not "), pay]))])),
+        (Responses, "output", json!([item("note", json!([not])), item("message", json!([pay]))])),
+        (
+            Responses,
+            "output",
+            json!([item("reasoning", json!([not])), item("message", json!([pay]))]),
+        ),
+    ] {
+        let body = greeting(endpoint, json!({}));
+        let (mut whole, _) = write(endpoint, &body, "</think>Do not pay", Finish::Stop);
+        assert!(holds(&whole));
+        whole[key] = forged;
+        assert!(!holds(&whole), "{whole}");
+    }
+}
+
+#[test]
 fn no_damaged_file_is_read_with_a_panic() {
     let mut rng = StdRng::seed_from_u64(1);
     let junk =
