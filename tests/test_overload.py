@@ -25,7 +25,8 @@ gateways = 1
 classes = { exact = 1 }
 link_delay_ms = [2, 8]
 """
-USERS, REQUESTS_A_SECOND, TOKENS = 40, 100, 40
+# One idle core can carry 100 of these a second.
+USERS, REQUESTS_A_SECOND, TOKENS = 40, 200, 40
 LOSS_AT_S, DURATION_S = 25, 45
 A_FIFTH = ["s1-0", "s2-1", "s3-2", "s4-3"]
 

@@ -167,9 +167,12 @@ async fn a_list_waits_for_no_crowd_of_followers() {
         scanned
     };
     let followers = futures::future::join_all((0..30).map(|_| scan(Reader::Follower)));
-    let (followed, listed) = tokio::join!(biased; followers, scan(Reader::List));
+    // One more follower has its turn for as long as the list takes.
+    let turn = index.followers_turn.lock().await;
+    let list = async move { (scan(Reader::List).await, turn).0 };
+    let (followed, listed) = tokio::join!(biased; followers, list);
     assert!(listed.is_some() && followed.iter().all(Option::is_some));
-    assert!(order.lock().iter().position(|it| matches!(it, Reader::List)) <= Some(1));
+    assert!(matches!(order.lock()[0], Reader::List));
 }
 
 /// The figures of journal/copied-tables.md.
