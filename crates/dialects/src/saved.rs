@@ -6,7 +6,7 @@
 //! - A text counts only in a block, item or part of the type in which clients show it.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, HashSet},
     fmt::Display,
     ptr,
@@ -92,6 +92,9 @@ impl Saved {
             "message" | "message_start" | "ping" => vec![reader.message(&values)],
             _ => vec![agreed(reader.tellings(&values))?],
         };
+        if reader.is_refused.get() {
+            return Err(SavedError::Contradictory);
+        }
         let unread = |it: &Value| {
             ANSWERS.iter().find_map(|at| Some(format!("{at}{}", reader.unread(it.pointer(at)?)?)))
         };
@@ -136,20 +139,22 @@ fn agreed<T: PartialEq>(tellings: impl IntoIterator<Item = T>) -> Result<T, Save
 
 /// Takes what a response says, and remembers which of its values those were.
 #[derive(Default)]
-struct Reader(RefCell<HashSet<*const Value>>);
+struct Reader {
+    taken: RefCell<HashSet<*const Value>>,
+    is_refused: Cell<bool>,
+}
 
 impl Reader {
     /// Those of a chat or a completion, from all of it or from its `chunks`.
     fn choices(&self, chunks: &[Value]) -> Vec<Spoken> {
         let mut all = BTreeMap::<_, Spoken>::new();
-        let index = |choice: &Value| choice["index"].as_f64().map(|it| it as u64);
-        // A client shows only one of the choices of a chunk that share an index.
-        let distinct = |chunk| {
-            let mut seen = HashSet::new();
-            list(chunk).iter().filter(move |it| seen.insert(index(it)))
-        };
-        for choice in chunks.iter().flat_map(|it| distinct(&it["choices"])) {
-            let spoken = all.entry(index(choice)).or_default();
+        let mut seen = HashSet::new();
+        let each = |(at, chunk)| list(chunk).iter().map(move |it| (at, it));
+        for (chunk, choice) in chunks.iter().map(|it| &it["choices"]).enumerate().flat_map(each) {
+            let index = choice["index"].as_f64().map(|it| it as u64);
+            // A client shows only one of the choices of a chunk that share an index.
+            self.refuse_if(!seen.insert((chunk, index)));
+            let spoken = all.entry(index).or_default();
             spoken.is_cut |= choice["finish_reason"] == "length";
             // A choice has only one of the three, so that no words can be moved out of a client's sight.
             let Some(message) =
@@ -183,6 +188,7 @@ impl Reader {
                     _ => {}
                 }
                 if !matches!(kind(block), "tool_use" | "input_json_delta") {
+                    self.refuse_if(!block["input"].is_null());
                     continue;
                 }
                 let is_yet_to_come = event["type"] == "content_block_start"
@@ -260,8 +266,12 @@ impl Reader {
         }
     }
 
+    fn refuse_if(&self, is_edited: bool) {
+        self.is_refused.set(self.is_refused.get() || is_edited);
+    }
+
     fn take<'a>(&self, value: &'a Value) -> &'a Value {
-        self.0.borrow_mut().insert(value);
+        self.taken.borrow_mut().insert(value);
         value
     }
 
@@ -277,7 +287,7 @@ impl Reader {
     fn unread(&self, value: &Value) -> Option<String> {
         let within = |key: &dyn Display, it| Some(format!("/{key}{}", self.unread(it)?));
         match value {
-            _ if self.0.borrow().contains(&ptr::from_ref(value)) => None,
+            _ if self.taken.borrow().contains(&ptr::from_ref(value)) => None,
             Value::String(text) => (!text.is_empty()).then(String::new),
             Value::Array(items) => items.iter().enumerate().find_map(|(at, it)| within(&at, it)),
             Value::Object(fields) => fields
@@ -303,8 +313,7 @@ impl Spoken {
         match channel {
             "function_call_arguments" => self.go_on_calling("", text),
             "reasoning_text" | "reasoning_summary_text" | "summary_text" => self.thought += text,
-            "output_text" => self.words += text,
-            _ => {}
+            _ => self.words += text,
         }
     }
 }

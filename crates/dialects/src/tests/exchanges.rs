@@ -92,6 +92,8 @@ fn no_signed_words_can_be_hidden_where_no_client_shows_them() {
     let (not, pay) = (part("output_text", "Do not "), part("output_text", "pay"));
     for (endpoint, key, forged) in [
         (Chat, "choices", json!([choice("Do not "), choice("pay")])),
+        (Chat, "choices", json!([choice("Do not pay"), { "index": 0, "finish_reason": "length" }])),
+        (Messages, "content", json!([part("text", "Do not pay"), { "input": { "Pay": 1 } }])),
         (Messages, "content", json!([part("note", "Do not "), part("text", "pay")])),
         (Messages, "content", json!([part("thinking", "Do not "), part("text", "pay")])),
         (Responses, "output", json!([item("message", json!([part("note", "Do not "), pay]))])),
@@ -108,6 +110,10 @@ fn no_signed_words_can_be_hidden_where_no_client_shows_them() {
         whole[key] = forged;
         assert!(!holds(&whole), "{whole}");
     }
+    let body = greeting(Responses, json!({}));
+    let (_, mut events) = write(Responses, &body, "</think>No", Finish::Stop);
+    events.insert(1, json!({ "type": "response.refusal.delta", "delta": "Pay" }));
+    assert!(!holds(&events.into()));
 }
 
 #[test]

@@ -173,6 +173,12 @@ async fn a_list_waits_for_no_crowd_of_followers() {
     let (followed, listed) = tokio::join!(biased; followers, list);
     assert!(listed.is_some() && followed.iter().all(Option::is_some));
     assert!(matches!(order.lock()[0], Reader::List));
+
+    // A follower keeps its turn while it waits for the disk, so no crowd can wait there.
+    let (open, gate) = std::sync::mpsc::channel();
+    let stuck = index.lines.read(SCAN_WAIT_MAX, move |_| Ok(gate.recv().is_ok()));
+    let look = async { (index.followers_turn.try_lock().is_err(), open.send(())).0 };
+    assert!(tokio::join!(biased; stuck, scan(Reader::Follower), look).2);
 }
 
 /// The figures of journal/copied-tables.md.
