@@ -1,5 +1,8 @@
 # Where the time goes at full size
 
+**The question for the second run.** Since the first, the pool has a scheduler, a new floor, regional pipelines and convoys, and none has met a network, unequal hosts or 4,000 volunteers.
+Does it now hold 240,000 tokens a second and bear the loss of a region, and if not, what gives way first? One cell is the smallest pool that has a gateway in each region at full load, so it goes first.
+
 **The question that needed separate machines.** With 4,000 volunteers and 1,200 requests a second, are the machines computing, sending or waiting, and which are last?
 One machine of 32 cores holds a thirtieth of that load, and has no slow hosts and no network.
 
