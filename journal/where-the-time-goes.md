@@ -6,9 +6,90 @@ Does it now hold 240,000 tokens a second and bear the loss of a region, and if n
 **The question that needed separate machines.** With 4,000 volunteers and 1,200 requests a second, are the machines computing, sending or waiting, and which are last?
 One machine of 32 cores holds a thirtieth of that load, and has no slow hosts and no network.
 
-**They are busy, at five to six times the least that a token could cost, and a full pool then throws two fifths of its work away.** Half of all requests failed. The tail is a result of that, and no problem of its own.
+**The target is still missed.** Finished answers got 191,000 tokens a second, where they had got 100,000, and 16.5% of requests failed, where 49% had.
+**But a quarter of the answers were `unverified`, where 0.3% had been.** Auditors give way first, with half of their machines idle.
 
-## The run
+## The second run
+
+One run of `scenarios/whole-load.toml` on the code of 6950fdba, in the ordinary release profile: 460 s of traffic, and the leader's region frozen from 400 to 430 s and then restarted. *Full* is the stretch from 140 to 395 s.
+There were 107 virtual machines with 698 cores of AMD EPYC: 60 of 8 cores for volunteers, 20 of 6 for gateways, 8 of 4 for auditors, 5 of 2 for verifiers and 14 of 4 for users. The model, the tunnel and the tools were those of [the first](#the-first-run).
+The two compare only roughly. This one has 20 gateways for 16, regions that are 30 ms apart, and worse hosts: other guests took 1 to 65% of a machine's time.
+
+**Part of its record is lost.** Checking took longer than we had the machines for, and we released them before we saw that the users' records had not been copied.
+So the parts were never judged together, and detection within its bound, tainted receipts and the pauses of single streams are **not checked**.
+Figures with a † come from the report of one users' machine, which sent every 14th request (39,425). The others come from all machines' counters, the gateways' metrics and the users' logs.
+
+| | first run, f0800d93 | second run, 6950fdba | the limit, counted as in the first |
+| --- | --- | --- | --- |
+| **The whole job** | 431,495 requests in 624 s | 552,000 in about 785 s | 480 s, and 585 s |
+| failed | 49% | **16.5%**†; 9% of those that ended before the loss | none; the goal is 0.1% |
+| answers that were `unverified` in the end | 0.3% | **25%**†; 26% by the gateways' count when full | none; the goal is 1% |
+| tokens a second, when full | 172,000 | **211,000,** between 181,000 and 227,000 | 240,000 offered |
+| those in answers that were finished | 100,000 | **191,000**† | the same |
+| a token at a gateway | 291 µs | 240 µs | 50 µs |
+| a token at one volunteer | 172 µs | 127 µs | 34 µs |
+| **One request:** median; slowest 1% | answered when full | all that were sent | |
+| first token | 0.76 s; 26 s | 0.90 s†; lost | 0.42 s |
+| gap | 0.62 s; 1.01 s (a request's mean) | 0.57 s; 2.3 s† (single gaps) | 0.42 s |
+| whole answer | 125 s; 209 s | 136 s†, with failures as endless; lost | 83 s; 126 s |
+| **The loss of a region** | | | |
+| longest pause of a stream | 10 s; 30 s | lost. In the worst second 1% of gaps were over 15 s† | about 1 s; the goal is 5 s |
+| tokens a second | halved for 20 s | 108,000 at first, 165,000 after 30 s, 198,000 after 50 s | four fifths of the cores are left |
+| failed, of those due in the next 60 s | not counted | 42%† | |
+| a token at a gateway and a volunteer, 10 to 30 s later | not counted | 1.17 and 1.14 times as dear | 1 |
+| **Phases:** half; 90%; the last | | | |
+| gateways that have all of their cell's volunteers | 6; 7; 7 s | 8; 10; 10 s | |
+| open requests that have ended, from the last one's arrival | 62; 119; 264 s | 80; 140; about 325 s | 42; 79; 126 s |
+| gateways that have ended their last answer | 191; 252; 264 s | 277; 321; 322 s | 126 s |
+| gateways whose audits have drained, from their last answer | 1.6; 3.3; 3.4 s | 3; 24; 31 s | |
+| **Machines' time:** computing; sending; disk; stolen; idle | | | **threads that wait for a core,** then and now |
+| gateways | 45; 23; 0.1; 8; 24% | 35; 23; 0.1; 9; 33% | 2.5, 2.9 |
+| volunteers | 40; 22; 0; 8; 31% | 35; 20; 0; 15; 30% | 9.1, 12.1 |
+| auditors | 25; 11; 0; 5; 60% | 24; 11; 0.1; 16; 50% | 1.0, 1.3 |
+| verifiers | 16; 17; 1.6; 9; 56% | 6; 9; 0.5; 10; 75% | 0.1, 0.0 |
+| users | 6; 19; 0; 8; 68% | 8; 31; 0; 18; 43% | 0.2, 0.6 |
+
+None of the 32,281 answers that were compared† was wrong. All 20 cheaters were flagged, and nobody else.
+
+### What gives way, in order
+
+1. **Auditors, from 140 s on.** Nothing was refused before that, at 224,000 tokens a second. Then audits fell 30 to 115 s behind in three of four cells, each when one of its two auditors' hosts lost 40 to 55% of its time.
+   Those cells served 31 to 41% of their answers as `unverified`, and the fourth 2%. No auditor used over 1.5 of its 4 cores in any 40 s before the loss, not even the healthy one of a cell that was over a minute behind. We did not find why.
+   We first took one thread to be full, which was a misreading of `top`.
+2. **The scheduler does not hold a cell to what its auditors can do.** At 385 s two cells lagged by 80 to 100 s, with windows of some 10,000 sessions and no refusals for want of auditors.
+   By the code, audits that are held up count as an outage, for which nobody is refused. We take that to be the cause, and have not shown it. Gateways also told their operator to restart auditors that were only slow.
+3. **Replays and the floor grow.** With no fault but churn, there were 142 replays a second from 140 to 230 s and 567 from then on. The median gateway's floor went from 5 to 21 times an idle auditor's. After 230 s most refusals were for the window of prompts.
+4. **The loss of a region, in a pool that is already full.** Gateways mostly refused, for want of sessions, prompts and auditors, and did so until the traffic ended.
+5. **Evidence.** On the one machine whose report we have, `evidence_stands_alone` **failed for 9 of 20 verdicts.** The four that were fetched from verifiers passed, and the others came through gateways.
+   The lab scores a download that fails or times out in the same way as evidence that is wrong, so this may be either. It is not traced. In the first run all passed.
+
+### Why the last ones were last
+
+| who | why |
+| --- | --- |
+| Three cells' audits | **Slower hosts,** as above, and then waiting, since the other auditor did not make up for it. |
+| One gateway | **A slower host,** which lost 65% of its time. It kept losing sight of its auditors and verifiers, even when idle. |
+| Volunteers' machines | **Slower hosts.** The five that lost a third of their time or more had 27 to 42 threads waiting, against 9 at the median. |
+| The last requests | Not known, since their records are lost. The last 1% ended 190 to 325 s after the traffic. |
+
+### One cell, before it
+
+A quarter of the pool and of the load, on 178 cores, with 200 s of traffic, on 0cb7a583 in an incremental build. It reached 52,000 of 60,000 tokens a second with 40 to 45% of the machines' time idle, and about 17% of requests failed.
+The window of sessions refused from 20 s on, and grew by only 17 to 70 sessions a second. At the loss of a region one gateway's fell from 9,124 to 950. 4455da9a and 6950fdba were meant for those two, and the whole pool refused nobody as its load built up.
+That run was stopped before it was judged, and too short to show the auditors' limit.
+
+### What to do next
+
+1. Find why an auditor that is behind leaves its cores idle, and admit only what a cell can audit.
+2. Trace the evidence that failed, and have the lab say whether a download or the check did.
+3. Have the lab save its record as the traffic ends. It first looks up receipts, which across regions took over four minutes, and then checks answers, which took up to five.
+4. Give each machine less to do. A token still costs four to five times its limit.
+
+`scenarios/whole-load-chat.toml` and the loss of a random fifth have not run at this size.
+
+## The first run
+
+**Machines were busy, at five to six times the least that a token could cost, and a full pool then threw two fifths of its work away.** Half of all requests failed.
 
 One run of `scenarios/whole-load.toml` on the nodes of f0800d93, with 16 gateways, 360 s of traffic, and the leader's region frozen from 300 to 330 s and then restarted. The lab had its mended balancer.
 There were 101 virtual machines with 690 cores of AMD EPYC: 60 of 8 cores for volunteers, 16 of 6 for gateways, 8 of 4 for auditors, 5 of 2 for verifiers and 12 of 6 for users.
@@ -16,7 +97,7 @@ Every hop crossed their network, which is a tunnel that uses their own cores. Ot
 
 `scripts/growth` ran it, and `scripts/time-split` read each machine's counters every 2 s and made the figures. *Full* is the stretch from 140 to 295 s.
 
-## The table
+### The table
 
 | | measured | the limit | how the limit is counted |
 | --- | --- | --- | --- |
@@ -44,14 +125,14 @@ Every hop crossed their network, which is a tunnel that uses their own cores. Ot
 
 *Computing* is the nodes' time in user mode. *Sending* is all other busy time: the kernel, the tunnel, and the machines' own agents. No machine's link was near full: volunteers' machines sent 220 Mbit/s each, and gateways' 64.
 
-## What they wait for
+### What they wait for
 
 - **A token waits for the lines.** They are 0.40 s of a gap of 0.62. The rest is queues, mostly for the cores of the volunteers' machines, if their waiting threads are a guide. Disks and the ledger hold nothing up.
 - **Gateways stop at three quarters of a machine.** All 16 were 20 to 28% idle, whether 1% or 30% of their time was stolen and whether 5% or 77% of their requests failed. So something within a gateway is serial. This run did not profile which.
 - **Requests wait to be admitted, and are not told.** Every one of the 211,850 failures was 30 s of silence. Gateways did refuse 510 tries a second, but a user then tries the next gateway, and waits there.
 - **Answers that have begun starve.** By their own counters gateways made 172,000 tokens a second, while finished answers fell from 136,000 at 90 s to 80,000 at 290 s. The busiest user lost 83% of its requests, half of them after more than 37 s, so in mid-answer. Users beyond the busiest thousand lost 11%.
 
-## Why the last ones were last
+### Why the last ones were last
 
 | who | why |
 | --- | --- |
@@ -62,7 +143,7 @@ Every hop crossed their network, which is a tunnel that uses their own cores. Ot
 
 No answer that was compared was wrong. All 20 cheaters were flagged, within 353 requests, and nobody honest was. One honest volunteer of the lost region was published as stopped.
 
-## What to do, in order
+### What we then set out to do
 
 1. **Admit only what can be finished, and give each stream its own turns.** That alone should turn 100,000 useful tokens a second into up to 172,000, and silences into refusals.
 2. **Give each machine less to do.** At today's costs the load needs 70 of the gateways' 96 cores, of which the tunnel and other guests take 26, and 330 of the volunteers' 480. At twice the limit it would need 24 and 130.
