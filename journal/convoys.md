@@ -1,14 +1,31 @@
 # Convoys: a batch that stays a batch
 
 The goal was half of f0800d93's processor time for a token, at a gateway and at a volunteer, and half of a stream's memory.
-**A gateway now takes three quarters of the time and just over half of the memory, and a volunteer five eighths of the time. So the goal is missed.**
+**A gateway now takes 0.68 of the time and 0.60 of the memory, and a volunteer 0.72 of the time and the same memory. So the goal is missed.**
+
+    cd tests && python -m manual.gateway_load DIR --cores 8 --streams 3520 --pipelines 16 --users 1000 --seconds 20
+
+That is the whole load's 220 streams on each pipeline, with the tiny model, canaries and paced home lines. Old and new ran in turn on 32 quiet cores of an AMD EPYC, three times.
+Every answer was whole and `audited`, and none was refused. The gateway used under two of its eight cores, so this is not its full load.
+
+| | f0800d93 | e43345ea | ratio of medians |
+| --- | --- | --- | --- |
+| gateway, µs for a token | 204; 205; 214 | 139; 136; 140 | 0.68 |
+| volunteer, µs for a token | 93.5; 92.8; 98.1 | 68.0; 67.0; 67.6 | 0.72 |
+| gateway, KiB for a stream | 186; 187; 186 | 111; 111; 111 | 0.60 |
+| volunteer, KiB for a stream | 62; 63; 63 | 63; 63; 63 | 1.00 |
+| tokens a second | 7,614; 7,646; 7,619 | 7,961; 7,939; 7,918 | 1.04 |
+| median gap, ms | 454; 453; 454 | 435; 439; 438 | 0.96 |
+| longest gap, ms | 537; 538; 542 | 623; 602; 613 | **1.14** |
+
+## Earlier, with batches of 64 and no scheduler
 
     cd tests && python -m manual.gateway_load DIR --cores 2 --streams 660 --pipelines 3 --users 200 --seconds 60
 
-That is the whole load's 220 streams on each pipeline, with the tiny model, canaries and paced home lines. Old and new ran side by side on the same four cores of a very busy machine, three times.
-Every answer was whole and `audited`. They were not timed on a quiet machine, nor at a gateway's full load.
+Old and new ran side by side on the same four cores of a very busy machine, three times.
+Every answer was whole and `audited`.
 
-| | f0800d93 | now | ratio |
+| | f0800d93 | then | ratio |
 | --- | --- | --- | --- |
 | gateway, µs for a token | 203; 190; 204 | 150; 141; 153 | 0.74 |
 | volunteer, µs for a token | 112; 94; 101 | 72; 61; 62 | 0.63 |
@@ -51,7 +68,7 @@ So nearly all of the time came from the batches, and the last step's gain at the
 - **Large convoys cost time.** A step with its ticket and hops has some 800 bytes, and each stage sends all of a convoy before the next begins. I calculate 1.4 ms of a trip for each step, which is the 4% above.
 - **They use up the scheduler's margin,** which came after the runs above. Under this load a trip takes 1.11 to 1.17 times the unloaded one, and the window allows 1.18. So it grew by only ten sessions a second, and 1,475 requests were refused before all 660 streams ran, at 151 and 58 µs.
   Beside another pool on the same cores it gave 554 tokens a second, where f0800d93 gave 1,315. That is one run each.
-  So batches are now cut to 32. In one run, on a quieter machine, nothing was refused, the gap was 465 ms for 494, and a token took 154 and 66 µs. The tables above are of batches up to 64.
+  So batches are now cut to 32. In one run, on a quieter machine, nothing was refused, the gap was 465 ms for 494, and a token took 154 and 66 µs. All tables but the first are of batches up to 64.
 - **The runtime's budget.** A strand's sessions shared the budget of one task. With 64 turns, whichever session spent the last of it would be put off, and a canary spends more. Found by reading, after the runs above; a test now holds the order.
   Before that fix, `canaries/crowd.toml` gave an AUC of 0.504 (0.496 to 0.511). Its classifier sees times, and has no clue of its own for a place in a frame.
 

@@ -4,7 +4,22 @@
 So scenarios got `pass_ms`, which sleeps beneath the guard, and `scenarios/one-stream.toml` has a 70B's rows, passes and lines in five regions.
 A drill's greedy completions repeat themselves, which flatters drafts. So `scripts/one-stream` asks that pool for prose at a temperature of 0.7.
 
-**The goal's own figure, with SmolLM2-1.7B, has not been measured.** The one run on 32 quiet cores ended when its draft model could not be fetched. These are single runs with the 360M in W4 and the 135M as its drafter, on three cores of a machine with a load near 100, of 4 to 7 streams each.
+**With SmolLM2-1.7B a stream is over twice as fast as at f0800d93, but the goals of 10 tokens a second and of a first token in 2.5 s are missed.**
+
+    scripts/one-stream --set 'draft_model="smol"' --tokens 64 --streams 10 --at-once 2 --seed N
+
+Old and new ran in turn on 32 quiet cores of an AMD EPYC, with seeds 1 to 3. The old is f0800d93 with only `pass_ms` added, and takes `--set two_stage_share=`. The drafter is the 135M from its 4-bit file.
+Each figure is a run's median, of ten streams or five prompts. No answer failed or was unverified.
+
+| | f0800d93 | b4a60516 | ratio | goal |
+| --- | --- | --- | --- | --- |
+| tokens a second | 2.94; 3.13; 2.73 | 6.91; 7.23; 6.12 | 2.35 | **10**, and twice |
+| the slowest and the fastest of 30 streams | 2.4 to 3.6 | 4.7 to 9.4 | | |
+| first token after 1,000 rows, s | 12.5; 14.5; 15.9 | 7.2; 6.6; 6.4 | 0.45 | **2.5** |
+
+`pass_ms` is only the least that a pass takes. These processors really compute the 1.7B, and kept ten cores busy on average in the new runs. How much of either miss is that arithmetic, which a card would do faster, was not measured.
+
+The steps on the way are single runs with the 360M in W4 and the 135M as its drafter, on three cores of a machine with a load near 100, of 4 to 7 streams each.
 
 | pool | tokens a second | first token after 1,000 rows |
 | --- | --- | --- |

@@ -41,7 +41,23 @@ Before the table's last two changes: `hearthmesh-lab overload uplinks twice`, on
 An earlier build on a busier machine had gaps of 1.51 times, which was not traced. For the first 20 s of the overload, first tokens took 4 to 13 s: those requests were taken for a burst.
 
 Before its last change, `uplinks fivefold batch` was within every limit: 100% of 950 rows a second, first tokens 1.0 s later, gaps of 1.07 times.
-`processors twice --short` missed four, with about 1.2 cores to be had on a machine that was full of other work: 62% of the best work, gaps of 1.51 times, the lightest users refused 57% against the heaviest users' 67%, and a last refusal 6.8 s after the end. It has not been run on quiet cores.
+`processors twice --short` missed four, with about 1.2 cores to be had on a machine that was full of other work: 62% of the best work, gaps of 1.51 times, the lightest users refused 57% against the heaviest users' 67%, and a last refusal 6.8 s after the end.
+
+On cores of its own, **`processors twice --short` missed two limits in each of three runs** of e43345ea. Those and one run of f0800d93's nodes went at the same time, each on four of an otherwise idle AMD EPYC's 32 cores.
+
+| | f0800d93 | e43345ea | limit |
+| --- | --- | --- | --- |
+| best work, tokens a second | 6,316 | 6,603; 6,169; 6,849 | |
+| work, % of that | 129 | 119; 124; 110 | 90 |
+| median gap, times the idle one | **2.76** | **1.32; 1.30; 1.27** | 1.25 |
+| median first token, s later than idle | 0.81 | 0.19; 0.30; 0.19 | 2 |
+| the same, with those behind their user's own | 1.08 | 0.86; 0.88; 0.76 | |
+| the last refusal, s after the end | none | **7.0; 7.1**; 2.5 | 5 |
+| refused of the heaviest users' requests, % | 0 | 8.2; 2.9; 24.7 | |
+| of the lightest users' | 0 | 5.8; 2.2; **20.0** | three quarters of that |
+
+Nothing hung, broke off or was wrong, and refusals came within 2 s. But the overload lasted only 27.5 s, and work above 100% shows that the short form finds too low a best, so the load was less than twice the capacity.
+Late in the two runs that refused least, the median first token of all who were admitted was about 10 s. The full form has not run on quiet cores, and `fivefold` was cut off by a time limit before it gave a figure.
 
 ## What is left
 
