@@ -87,3 +87,9 @@ That is the scheduler's fault, which takes in too many before it knows of an ove
 
 `a_list_waits_for_no_crowd_of_followers` wanted the list to end first or second, and failed once. By reading, a follower's two reads can both end before their task is next polled, so several can pass while the list is not waiting for them at all.
 One follower now holds its turn throughout, and the list has to end first. A follower that waits for the disk has to keep its turn.
+
+## Three in one run
+
+- The demo's chat asked again in `exact`, and a canary took that answer's place, as one in fifty does. The test now asks until volunteers answer, as it did for the first answer, and demands the same.
+- **Open, 3202:** in `test_the_pair_is_not_stopped[model-True]` one of two honest volunteers was still in quarantine 90 s after it was back. Its neighbour's term was undone. It is not traced, and the test is unchanged.
+- **Open, 3203:** in `test_the_runbooks_restore_loses_nothing_unseen_…` a flag was not back 30 s after the restore. The gateway may have been killed before it had saved its copy, but that is not shown. The test is unchanged.

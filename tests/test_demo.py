@@ -77,9 +77,19 @@ def test_an_answer_streams_in_with_its_route_and_can_be_checked(demo, page):
         lookup.continue_()
     page.unroute("**/v1/receipts/*")
     expect(reply).to_have_attribute("data-status", "checked", timeout=PATIENCE_MS)
+
+    def from_volunteers(call):
+        """A canary may take the place of this answer too."""
+        asked = lambda: call.request.post_data_json | {"prompt_cache_key": os.urandom(8).hex()}
+        while '"served_by"' in (response := call.fetch(post_data=asked(), timeout=PATIENCE_MS)).text():
+            pass
+        call.fulfill(response=response)
+
+    page.route("**/chat/completions", from_volunteers)
     button(reply, "Ask again in exact").click()
     again = page.locator(".reply").nth(1)
     expect(again).to_have_attribute("data-status", "checked", timeout=PATIENCE_MS)
+    page.unroute("**/chat/completions")
     expect(again.locator(".trust")).to_contain_text("got the same bits")
     look(page, "chat")
 
