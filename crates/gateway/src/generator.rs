@@ -3,10 +3,22 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use hearthmesh_model::Tensor;
 
 pub use super::trips::Trip;
 use super::{answers::Entry, reference::Kept};
+
+/// Guesses for a step of their own, which come while the session goes on.
+pub type Further = BoxFuture<'static, Drafted>;
+
+/// What comes of that.
+pub struct Drafted {
+    /// The answer and the guesses that they follow.
+    pub(crate) after: Vec<u32>,
+    /// Each with its probability.
+    pub(crate) drafts: Vec<(u32, f32)>,
+}
 
 /// The user's side of a session. The gateway calls [`pick`](Self::pick) once for each token, and
 /// says apart from that when tokens may be shown, since a volunteer in quarantine is checked first.
@@ -48,6 +60,16 @@ pub trait Generator: Send + Sync {
     /// Rows that are likely to follow the last one that it gave, if they are worth sending on
     /// this `trip`. They have no bearing on what it picks.
     async fn guess(&mut self, _trip: Trip) -> Option<Tensor> {
+        None
+    }
+
+    /// Begins on rows to follow so many guesses that were `sent`, while those are out on this `trip`.
+    fn guess_further(&mut self, _trip: Trip, _sent: usize) -> Option<Further> {
+        None
+    }
+
+    /// Those rows, if they still follow.
+    fn take_further(&mut self, _drafted: Drafted) -> Option<Tensor> {
         None
     }
 

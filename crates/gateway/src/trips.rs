@@ -12,6 +12,11 @@ const STEPS_TO_TRUST: u32 = 3;
 const SMOOTHING: f32 = 0.125;
 /// A route is busy while its steps take so many times the quickest of their size.
 const BUSY_ABOVE: f32 = 1.5;
+/// It is idle while they take no more than so many times that.
+const IDLE_UP_TO: f32 = 1.2;
+/// A step that follows another at once comes back as much later as the slowest machine takes. That is about this share
+/// of what a trip spends off the links, or at least that share of the whole.
+const FOLLOWING_SHARES: [f32; 2] = [0.25, 0.1];
 /// A wait is held against at least this, since on a quick route a late wake-up would look like a queue.
 const YARDSTICK_MIN: Duration = Duration::from_millis(50);
 /// One step counts as at most this slow, so that a single stall does not make a route busy.
@@ -26,6 +31,8 @@ pub struct Trip {
     pub on_links: Duration,
     /// What each guess adds.
     pub row_time: Duration,
+    /// How much later a step of guesses would be back if it followed. None unless the route is idle.
+    pub following: Option<Duration>,
     /// Some hop is not in `exact`.
     pub is_coarse: bool,
 }
@@ -66,7 +73,10 @@ impl Trips {
         let larger = sizes().skip(1).filter(|(_, (count, _))| *count >= STEPS_TO_TRUST);
         let slopes = larger.map(|(guesses, (_, it))| it.saturating_sub(time) / (guesses - fewest));
         let row_time = slopes.min().unwrap_or_default().max(sending);
-        let trip = Trip { time, on_links: delays.min(time), row_time, is_coarse: false };
+        let (on_links, [of_machines, of_all]) = (delays.min(time), FOLLOWING_SHARES);
+        let following = (1.0 + self.queueing <= IDLE_UP_TO)
+            .then(|| (time - on_links).mul_f32(of_machines).max(time.mul_f32(of_all)));
+        let trip = Trip { time, on_links, row_time, following, is_coarse: false };
         (1.0 + self.queueing <= BUSY_ABOVE).then_some(trip)
     }
 }
@@ -94,9 +104,19 @@ mod tests {
         trips.handle_step(4, 280 * MS);
         assert_eq!(trips.next(160 * MS, 2 * MS).unwrap().row_time, 2 * MS);
         (0..2).for_each(|_| trips.handle_step(4, 240 * MS));
-        let expected =
-            Trip { time: 200 * MS, on_links: 160 * MS, row_time: 10 * MS, is_coarse: false };
-        assert_eq!(trips.next(160 * MS, 2 * MS), Some(expected));
+        let Trip { time, on_links, row_time, is_coarse, .. } =
+            trips.next(160 * MS, 2 * MS).unwrap();
+        assert_eq!((time, on_links, row_time, is_coarse), (200 * MS, 160 * MS, 10 * MS, false));
+    }
+
+    #[test]
+    fn guesses_stop_following_a_step_before_its_route_is_too_busy_for_any() {
+        let mut trips = Trips::default();
+        let mut may_follow_after = |took_ms| {
+            (0..20).for_each(|_| trips.handle_step(0, took_ms * MS));
+            trips.next(MS, MS).unwrap().following.is_some()
+        };
+        assert_eq!([200, 260, 210].map(&mut may_follow_after), [true, false, true]);
     }
 
     #[test]

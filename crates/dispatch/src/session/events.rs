@@ -13,7 +13,7 @@ pub enum Event {
     Tick,
     /// The attempt's oldest step came back, finite and signed by every stage.
     Returned(RequestId),
-    /// Its step did not have to go: that very row was guessed, and came back with the step before.
+    /// Its step did not have to go: that very row was guessed, and has come back.
     Foreseen(RequestId),
     /// It came back with values that are not finite, signed by so many stages.
     NotFinite(RequestId, usize),

@@ -8,6 +8,7 @@
 use std::{future::pending, ops::Range, pin::pin, sync::Arc};
 
 use async_trait::async_trait;
+use futures::future::OptionFuture;
 use hearthmesh_dialects::reach::Thread;
 use hearthmesh_dispatch::{Action, Departure, Event, Payload, Session, SessionError, Steps};
 use hearthmesh_model::Tensor;
@@ -25,7 +26,7 @@ use crate::{
         prefixes::Found,
         turns::{Owner, Parked, rows_to_match},
     },
-    generator::{Generator, Trip},
+    generator::{Further, Generator, Trip},
     members::liveness,
     shard::{
         exchange::Exchange,
@@ -130,6 +131,8 @@ pub(super) async fn carry(
     let (mut event, mut is_cancelled) = (Some(Event::Tick), false);
     // One for all steps: to put it off takes no lock, where a new one would take the runtime's.
     let mut timer = pin!(sleep_until(core.instant(deadline_ms)));
+    // The attempt that may be sent further guesses now, and those that are being made.
+    let (mut to_follow, mut further) = (None, None::<(RequestId, Further)>);
     loop {
         let (room, mut output) = (core.room.notified(), None);
         for action in event.take().map(|event| driver.handle(event)).unwrap_or_default() {
@@ -207,12 +210,22 @@ pub(super) async fn carry(
             let row = generator.pick(output).await;
             // Before the session hears of the pick, or drafting would count as the volunteers' time.
             let guessable = row.as_ref().filter(|_| generator.may_guess());
-            if let Some(trip) = guessable.and_then(|row| driver.trip_for_guesses(request, row)) {
-                driver.guesses = generator.guess(trip).await.map(|rows| (request, rows));
+            to_follow = guessable.map(|_| request);
+            if guessable.is_some_and(|row| !driver.exchange(request).has_guessed(row)) {
+                further = None;
+                if let Some(trip) = driver.trip_for_guesses(request) {
+                    driver.guesses = generator.guess(trip).await.map(|rows| (request, rows));
+                }
             }
             event = Some(Event::Picked { is_last: row.is_none() });
             row.into_iter().for_each(|row| driver.input.push(row));
             continue;
+        }
+        if let Some(request) = to_follow.take_if(|_| further.is_none())
+            && let Some(sent) = driver.exchange(request).guesses_out()
+            && let Some(trip) = driver.trip_for_guesses(request).filter(|it| it.following.is_some())
+        {
+            further = generator.guess_further(trip, sent).map(|it| (request, it));
         }
         let alarm = driver.session.next_alarm_ms().map(|at_ms| core.instant(at_ms));
         alarm.into_iter().for_each(|at| timer.as_mut().reset(at));
@@ -226,6 +239,15 @@ pub(super) async fn carry(
             () = core.vacancy.notified(), if driver.session.lacks_route() => Some(Event::Tick),
             () = room, if driver.session.wants_room() => Some(Event::Tick),
             () = &mut timer, if alarm.is_some() => Some(Event::Tick),
+            Some(drafted) = OptionFuture::from(further.as_mut().map(|it| &mut it.1)) => {
+                let (request, _) = further.take().expect("it has just ended");
+                let is_wanted = driver.exchange(request).guesses_out().is_some();
+                if let Some(rows) = is_wanted.then(|| generator.take_further(drafted)).flatten() {
+                    driver.send_step(request, (None, Some(rows)));
+                    to_follow = Some(request);
+                }
+                None
+            }
         };
     }
 }
@@ -289,12 +311,15 @@ impl Driver<'_> {
         actions
     }
 
-    /// Whether `action` is to send the latest token's row, which has been there and back as a guess.
+    /// Whether `action` is to send the latest token's row, which has gone as a guess.
     fn was_guessed(&mut self, action: &Action) -> bool {
         let Action::Send(request, _) = *action else { return false };
         let exchange = self.exchanges.iter_mut().rfind(|it| it.departure.request == request);
-        exchange.zip(self.input.latest()).is_some_and(|(exchange, row)| exchange.take_guess(row))
-            && self.listener.send(News::Event(Event::Foreseen(request))).is_ok()
+        let is_back = exchange.zip(self.input.latest()).and_then(|(it, row)| it.take_guess(row));
+        if is_back == Some(true) {
+            _ = self.listener.send(News::Event(Event::Foreseen(request)));
+        }
+        is_back.is_some()
     }
 
     fn record(&mut self, state: &mut State, now_ms: u64, action: &Action) {
@@ -360,29 +385,38 @@ impl Driver<'_> {
         }
     }
 
-    /// The trip that the latest token's `row` is about to make, if guesses may go along.
-    fn trip_for_guesses(&mut self, request: RequestId, row: &Tensor) -> Option<Trip> {
+    /// The trip that an attempt's next step would make, if guesses may go on that.
+    fn trip_for_guesses(&mut self, request: RequestId) -> Option<Trip> {
         let (core, ping_timeout) = (self.core, self.session.ping_timeout());
         let exchange = self.exchange(request);
-        let audit_lag_ms = core.lock().crew.dispatcher.audit_lag_ms(core.now_ms());
-        if exchange.has_guessed(row) || audit_lag_ms > GUESSING_AUDIT_LAG_MAX_MS {
+        let (audit_lag_ms, senders) = {
+            let dispatcher = &core.lock().crew.dispatcher;
+            let senders = dispatcher.volunteers().senders(&exchange.departure.route);
+            (dispatcher.audit_lag_ms(core.now_ms()), senders)
+        };
+        if audit_lag_ms > GUESSING_AUDIT_LAG_MAX_MS {
             return None;
         }
-        let delays = liveness::delays(&core.members(), &exchange.departure.route, ping_timeout);
-        exchange.trip_for_guesses(&core.node.pool, delays)
+        let delays = liveness::delays(&core.members(), &senders, ping_timeout);
+        exchange.trip_for_guesses(&core.node.pool, &senders, delays)
     }
 
     fn send(&mut self, request: RequestId, rows: Range<u32>) {
         let input = self.input.get(&self.core.node.model, rows.start as usize..rows.end as usize);
         let input = input.expect("a generator gives rows like those of the prompt");
+        let guesses = self.guesses.take_if(|it| it.0 == request).map(|(_, rows)| rows);
+        self.send_step(request, (Some(input), guesses));
+    }
+
+    /// Sends the rows that the session has asked for, if any, and any guesses behind them.
+    fn send_step(&mut self, request: RequestId, rows: (Option<Tensor>, Option<Tensor>)) {
         let (core, steps) = (self.core, self.steps);
         let (pool, issued) = (&core.node.pool, (core.index, core.started_ms, core.now_ms()));
         core.flights.note_step(core.now_ms(), request);
-        let guesses = self.guesses.take_if(|it| it.0 == request).map(|(_, rows)| rows);
         let exchange = self.exchange(request);
         // Nobody is at fault for a full transcript, and a replay leaves the wrong guesses out.
         let at_fault = (!exchange.is_full(pool)).then_some(Stage::FIRST);
-        if at_fault.is_none() || !exchange.send(pool, issued, steps, (input, guesses)) {
+        if at_fault.is_none() || !exchange.send(pool, issued, steps, rows) {
             _ = self.listener.send(News::Event(Event::Failed(request, at_fault)));
         }
     }

@@ -29,7 +29,7 @@ use super::{Completion, Completions, ShortPrompts, head::Picked};
 use crate::{
     answers::Entry,
     floor::Floor,
-    generator::{Generator, Trip},
+    generator::{Drafted, Further, Generator, Trip},
     reference::{Kept, Seat},
 };
 
@@ -76,7 +76,7 @@ struct Canary {
     tokens: Vec<u32>,
     seed: u64,
     /// What was last guessed of the user's answer, and from which place on.
-    guessed: Mutex<(usize, Vec<u32>)>,
+    guessed: (usize, Vec<u32>),
     is_late: bool,
     /// The token that it is waiting for, by its place.
     awaited: Option<usize>,
@@ -199,6 +199,26 @@ impl<'a> Paced<'a> {
         }
     }
 
+    /// The links cost nothing to a session that keeps up with its floor.
+    fn above_floor(&self, trip: Trip) -> Trip {
+        let is_due = self.floor.wait_for_token(self.answer.tokens().len()).now_or_never().is_some();
+        if is_due { trip } else { Trip { on_links: Duration::ZERO, ..trip } }
+    }
+
+    /// Those of the tokens that were `guessed` of its user's answer from `place` on. A canary sends as many of its own.
+    fn rows_to_send(&mut self, place: usize, mut guessed: Vec<u32>) -> Tensor {
+        if let Some(canary) = &mut self.canary {
+            let own =
+                (place..place + guessed.len()).map(|it| canary.guess(self.floor.rows().end, it));
+            let (own, (first, all)) = (own.collect(), &mut canary.guessed);
+            if *first + all.len() != place {
+                (*first, *all) = (place, Vec::new());
+            }
+            all.extend(std::mem::replace(&mut guessed, own));
+        }
+        self.answer.shared.model.embed(&guessed)
+    }
+
     /// Whether it is a canary that has ended early, since the reference could not finish its user's answer.
     pub fn is_stranded(&self) -> bool {
         self.canary.as_ref().is_some_and(|it| it.is_stranded)
@@ -294,7 +314,7 @@ impl Generator for Paced<'_> {
         let piece = canary.written[place].0.clone();
         let ends = answer.shared.model.text.ends().iter().filter(|_| !answer.settings.ignore_eos);
         let mut biases: Vec<_> = ends.map(|end| (*end, -DECISIVE)).collect();
-        let (first, guessed) = &*canary.guessed.get_mut();
+        let (first, guessed) = &canary.guessed;
         if let Some(guessed) = place.checked_sub(*first).and_then(|at| guessed.get(at)) {
             let bias = if *guessed == piece.pick.token { 2.0 * DECISIVE } else { -DECISIVE };
             biases.push((canary.guess(rows, place), bias));
@@ -342,17 +362,19 @@ impl Generator for Paced<'_> {
         self.answer.may_guess()
     }
 
-    async fn guess(&mut self, mut trip: Trip) -> Option<Tensor> {
-        // The links cost nothing to a session that keeps up with its floor.
-        if self.floor.wait_for_token(self.answer.tokens().len()).now_or_never().is_none() {
-            trip.on_links = Duration::ZERO;
-        }
-        let Some(canary) = &self.canary else { return self.answer.guess(trip).await };
-        let (first, guessed) = (self.answer.tokens().len(), self.answer.guess_tokens(trip).await?);
-        let own =
-            (first..first + guessed.len()).map(|place| canary.guess(self.floor.rows().end, place));
-        *canary.guessed.lock() = (first, guessed);
-        Some(self.answer.shared.model.embed(&Vec::from_iter(own)))
+    async fn guess(&mut self, trip: Trip) -> Option<Tensor> {
+        let (place, trip) = (self.answer.tokens().len(), self.above_floor(trip));
+        let guessed = self.answer.guess_tokens(trip).await?;
+        Some(self.rows_to_send(place, guessed))
+    }
+
+    fn guess_further(&mut self, trip: Trip, sent: usize) -> Option<Further> {
+        self.answer.guess_further(self.above_floor(trip), sent)
+    }
+
+    fn take_further(&mut self, drafted: Drafted) -> Option<Tensor> {
+        let (place, guessed) = self.answer.further_tokens(drafted)?;
+        Some(self.rows_to_send(place, guessed))
     }
 
     fn tokens(&self) -> &[u32] {

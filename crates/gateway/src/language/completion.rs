@@ -26,7 +26,11 @@ use super::{
     guessing::Guesser,
     head::{Order, Picked},
 };
-use crate::{answers::Entry, generator::Generator, trips::Trip};
+use crate::{
+    answers::Entry,
+    generator::{Drafted, Further, Generator},
+    trips::Trip,
+};
 
 /// A row waits for company at the head for at most this share of its time among the volunteers.
 const LINGER_SHARE: f32 = 0.25;
@@ -280,19 +284,32 @@ impl Completion {
         self.unreleased.push_back((piece, decoder));
     }
 
-    /// The tokens whose rows it [guesses](Generator::guess).
-    pub(super) async fn guess_tokens(&mut self, trip: Trip) -> Option<Vec<u32>> {
+    /// What guesses go by, unless none is wanted on this `trip`.
+    fn outlook(&self, trip: Trip) -> Option<Outlook> {
         // The last token needs no row.
         let rows_left = self.settings.max_tokens.saturating_sub(self.picked() + 1);
-        if rows_left == 0 || trip.on_links < self.shared.guessing.get()?.above {
-            return None;
-        }
-        let outlook = Outlook { sampling: self.sampling(), steering: self.steering(), rows_left };
+        (rows_left > 0 && trip.on_links >= self.shared.guessing.get()?.above).then(|| Outlook {
+            sampling: self.sampling(),
+            steering: self.steering(),
+            rows_left,
+        })
+    }
+
+    /// The tokens whose rows it [guesses](Generator::guess).
+    pub(super) async fn guess_tokens(&mut self, trip: Trip) -> Option<Vec<u32>> {
+        let outlook = self.outlook(trip)?;
         let tokens = match self.guesser.as_mut()? {
-            Guesser::Drafts(drafts) => drafts.guess(trip, outlook).await,
-            Guesser::LookUp(look_up) => look_up.guess().into_iter().take(rows_left).collect(),
+            Guesser::Drafts(drafts) => drafts.guess(trip, outlook).await?,
+            Guesser::LookUp(it) => it.guess().into_iter().take(outlook.rows_left).collect(),
         };
         (!tokens.is_empty()).then_some(tokens)
+    }
+
+    /// The tokens of [further](Generator::take_further) ones, and the place of the first in its session's answer.
+    pub(super) fn further_tokens(&mut self, drafted: Drafted) -> Option<(usize, Vec<u32>)> {
+        let Guesser::Drafts(drafts) = self.guesser.as_mut()? else { return None };
+        let (before, tokens) = drafts.take(&self.tokens, drafted)?;
+        Some((self.tokens().len() + before, tokens))
     }
 }
 
@@ -352,6 +369,17 @@ impl Generator for Completion {
 
     async fn guess(&mut self, trip: Trip) -> Option<Tensor> {
         let tokens = self.guess_tokens(trip).await?;
+        Some(self.shared.model.embed(&tokens))
+    }
+
+    fn guess_further(&mut self, trip: Trip, sent: usize) -> Option<Further> {
+        let outlook = self.outlook(trip)?;
+        let Guesser::Drafts(drafts) = self.guesser.as_mut()? else { return None };
+        drafts.guess_further(trip, sent, outlook)
+    }
+
+    fn take_further(&mut self, drafted: Drafted) -> Option<Tensor> {
+        let (_, tokens) = self.further_tokens(drafted)?;
         Some(self.shared.model.embed(&tokens))
     }
 

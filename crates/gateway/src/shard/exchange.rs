@@ -5,7 +5,7 @@
 //! Rows taken over from an earlier turn are its first step, and
 //! the digests of every later one run over them.
 //!
-//! A token's step may carry guesses of the next rows. The session sees none of that: it asks for one row
+//! A token's step may carry guesses of the next rows, and steps of further guesses may follow it. The session sees none of that: it asks for one row
 //! at a time, and a guess stands in for a row only if it has the very same bytes.
 
 use std::{
@@ -18,8 +18,8 @@ use futures::future::join_all;
 use hearthmesh_dispatch::{Departure, Event, Steps};
 use hearthmesh_model::{Class, Rewind, Rewinds, Tensor, Tokens};
 use hearthmesh_protocol::{
-    Digest, GUESSES_MAX, MacKey, PerStage, Pool, REWINDS_MAX, RequestId, RunningDigest, Stage,
-    Ticket, Trail, Waypoints, encode,
+    Digest, GUESSES_MAX, MacKey, PerStage, Pool, REWINDS_MAX, RequestId, Route, RunningDigest,
+    Stage, Ticket, Trail, Waypoints, encode,
     message::{AuditJob, Job, Part, Resume, Return, Scope, ToVolunteer},
 };
 use hearthmesh_transport::Link;
@@ -36,6 +36,9 @@ pub(crate) const REUSED_ROWS_MIN: usize = 32;
 const JOINED_STEPS: usize = 16;
 /// Enough to read and hash a long conversation's tensors.
 pub(crate) const RESUME_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Once its prompt is back. Each step costs every stage a pass.
+const STEPS_OUT_MAX: usize = 4;
 
 /// What an attempt's volunteers have signed, and the two tensors of which the gateway is a holder.
 #[derive(Clone, Default)]
@@ -131,14 +134,15 @@ pub(crate) struct Exchange {
     /// Of its input and its output, while it is open.
     digests: Option<Box<[RunningDigest; 2]>>,
     /// The steps that are out, oldest first. None once it is closed.
-    out: VecDeque<(Ticket, Tensor, Instant)>,
+    /// One that has only guesses is not timed, since it waits behind another.
+    out: VecDeque<(Ticket, Tensor, Option<Instant>)>,
     /// The rows sent so far, and where it went back over some.
     rows: u32,
     rewinds: Rewinds,
-    /// How many of the last of those are guesses that the session has not asked for.
-    guessed: usize,
-    /// The input of the latest step to come back, if that had guesses.
-    guesses: Option<Tensor>,
+    /// The last of those, which are guesses that the session has not asked for.
+    guesses: VecDeque<Tensor>,
+    /// It has asked for one that is still out.
+    awaits_guess: bool,
     /// What came back last was of no use to a next stage.
     has_overflowed: bool,
     trips: Trips,
@@ -164,7 +168,7 @@ impl Exchange {
             out: VecDeque::with_capacity(1),
             rows: departure.reused,
             rewinds: Rewinds::default(),
-            guessed: 0,
+            awaits_guess: false,
             has_overflowed: false,
             trips: Trips::default(),
         }
@@ -218,7 +222,7 @@ impl Exchange {
     pub(crate) fn rows_to_park(&self) -> Option<usize> {
         let Transcript { trail, answer_from, .. } = &self.transcript;
         let rows = answer_from.and(trail.as_ref())?.ticket.rows as usize;
-        let rows = rows.min(self.rewinds.unbroken(self.rows as usize - self.guessed));
+        let rows = rows.min(self.rewinds.unbroken(self.rows_asked_for() as usize));
         (rows >= REUSED_ROWS_MIN && !self.has_overflowed).then_some(rows)
     }
 
@@ -235,42 +239,67 @@ impl Exchange {
         &self.transcript.output
     }
 
-    /// The output of the row that the session asked for last, for a token to be picked from.
+    /// The transcript's rows up to the last that the session has asked for.
+    fn rows_asked_for(&self) -> u32 {
+        self.rows - self.guesses.len() as u32
+    }
+
+    /// How many rows have come back after that one. None while it is out.
+    fn rows_ahead(&self) -> Option<usize> {
+        let back = self.transcript.trail.as_ref()?.ticket.rows;
+        Some(back.checked_sub(self.rows_asked_for())? as usize)
+    }
+
+    /// The output of that row, for a token to be picked from.
     pub(crate) fn pick(&mut self) -> Option<Tensor> {
         self.transcript.answer_from.get_or_insert(self.rows - 1);
-        let step = self.transcript.output.last()?;
-        // The stand-in's answer is its whole step.
-        if self.guessed == 0 { Some(step.clone()) } else { row_before(step, self.guessed) }
+        let (mut later, mut steps) = (self.rows_ahead()?, self.transcript.output.iter().rev());
+        loop {
+            let step = steps.next()?;
+            match later.checked_sub(step.rows()) {
+                Some(rest) => later = rest,
+                // The stand-in's answer is its whole step.
+                None if later == 0 => return Some(step.clone()),
+                None => return Some(row_of(step, step.rows() - 1 - later)),
+            }
+        }
     }
 
-    /// Whether `input` is the next of the guesses that came back.
+    /// Whether `input` is the next of the guesses that were sent.
     pub(crate) fn has_guessed(&self, input: &Tensor) -> bool {
-        let Some(later) = self.guessed.checked_sub(1) else { return false };
-        let guess = self.guesses.as_ref().and_then(|step| row_before(step, later));
-        guess.as_ref() == Some(input)
+        self.guesses.front() == Some(input)
     }
 
-    /// The same, and that guess is used up. If it was wrong, they are all forgotten.
-    pub(crate) fn take_guess(&mut self, input: &Tensor) -> bool {
-        if self.guessed == 0 {
-            return false;
+    /// If so, that guess is used up, and this says whether it is back. If not, they are all forgotten.
+    pub(crate) fn take_guess(&mut self, input: &Tensor) -> Option<bool> {
+        if self.guesses.pop_front_if(|guess| guess == input).is_some() {
+            self.awaits_guess = self.rows_ahead().is_none();
+            return Some(!self.awaits_guess);
         }
-        if self.has_guessed(input) {
-            self.guessed -= 1;
-            return true;
-        }
-        self.rewinds
-            .0
-            .push(Rewind { row: self.rows, back: std::mem::take(&mut self.guessed) as u32 });
-        false
+        let back = std::mem::take(&mut self.guesses).len() as u32;
+        self.rewinds.0.extend((back > 0).then_some(Rewind { row: self.rows, back }));
+        None
     }
 
-    /// What its next step takes on links with these `delays`, if it may carry guesses. Wrong ones stay
+    /// How many guesses further ones would follow. None unless the session is waiting for a token's row.
+    pub(crate) fn guesses_out(&self) -> Option<usize> {
+        let is_waiting = self.transcript.answer_from.is_some() && self.rows_ahead().is_none();
+        (is_waiting && (1..STEPS_OUT_MAX).contains(&self.out.len())).then_some(self.guesses.len())
+    }
+
+    /// What its next step takes on the lines of these `senders`, which have these `delays`, if it may carry guesses. Wrong ones stay
     /// in the transcript, so the last quarter of its room is kept for real rows.
-    pub(crate) fn trip_for_guesses(&self, pool: &Pool, delays: Duration) -> Option<Trip> {
+    pub(crate) fn trip_for_guesses(
+        &self,
+        pool: &Pool,
+        senders: &Route,
+        delays: Duration,
+    ) -> Option<Trip> {
         let has_room = self.rewinds.0.len() < REWINDS_MAX
             && self.rows as usize + GUESSES_MAX < pool.max_rows * 3 / 4;
-        let sending = self.contacts.iter().map(|it| it.line.row_time).sum();
+        let lines = self.departure.route.iter().zip(&self.contacts);
+        let sending =
+            lines.filter(|(id, _)| senders.contains(id)).map(|(_, it)| it.line.row_time).sum();
         let is_coarse = self.contacts.iter().any(|it| it.waypoint.class != Class::Exact);
         self.trips.next(delays, sending).filter(|_| has_room).map(|it| Trip { is_coarse, ..it })
     }
@@ -291,16 +320,17 @@ impl Exchange {
         pool: &Pool,
         (gateway, started_ms, now_ms): (u16, u64, u64),
         steps: Steps,
-        (input, guesses): (Tensor, Option<Tensor>),
+        (input, guesses): (Option<Tensor>, Option<Tensor>),
     ) -> bool {
-        self.guessed = guesses.as_ref().map_or(0, Tensor::rows);
-        let (position, rows) = (self.rows, input.rows() + self.guessed);
-        let input = match guesses {
-            Some(it) => {
-                Tensor::join(&[input, it], 0..rows).expect("guesses are rows like any other")
-            }
-            None => input,
-        };
+        let each = guesses.iter().flat_map(|all| (0..all.rows()).map(|at| row_of(all, at)));
+        self.guesses.extend(each);
+        let sent = input.is_some().then(Instant::now);
+        let input = input.into_iter().chain(guesses).reduce(|input, guesses| {
+            let rows = input.rows() + guesses.rows();
+            Tensor::join(&[input, guesses], 0..rows).expect("guesses are rows like any other")
+        });
+        let input = input.expect("a step has rows");
+        let (position, rows) = (self.rows, input.rows());
         let input_digest = &mut self.digests.get_or_insert_default()[0];
         self.rows += rows as u32;
         let ticket = Ticket {
@@ -319,7 +349,7 @@ impl Exchange {
             input: pool.verification.then(|| input_digest.add(&input)).flatten(),
             route: self.route.clone(),
         };
-        self.out.push_back((ticket.clone(), input.clone(), Instant::now()));
+        self.out.push_back((ticket.clone(), input.clone(), sent));
         let (mut ticket, first) = (ticket.mac(&self.transcript.mac_keys), &self.contacts[0]);
         if position > self.departure.reused {
             ticket = ticket.abridged_for(Stage::FIRST);
@@ -331,7 +361,7 @@ impl Exchange {
         strands::send_step(&first.link, encode(&message)).is_ok()
     }
 
-    /// Checks what came back `from` a stage. None if nothing is awaited.
+    /// Checks what came back `from` a stage. None if the session does not wait for that.
     pub(crate) fn take_return(
         &mut self,
         pool: &Pool,
@@ -351,9 +381,10 @@ impl Exchange {
         let overtaken = self.out.iter().position(|it| may_be_refusal && it.0.fits(&output));
         let overtaken: Vec<_> = self.out.drain(..overtaken.unwrap_or(0)).map(|it| it.1).collect();
         let ((ticket, input, sent), transcript) = (self.out.pop_front()?, &mut self.transcript);
-        match transcript.answer_from {
-            Some(_) => self.trips.handle_step(self.guessed, sent.elapsed()),
-            None => self.trips.handle_chunk(sent.elapsed()),
+        match (sent, transcript.answer_from) {
+            (Some(sent), Some(_)) => self.trips.handle_step(input.rows() - 1, sent.elapsed()),
+            (Some(sent), None) => self.trips.handle_chunk(sent.elapsed()),
+            (None, _) => {}
         }
         if !is_finite && !pool.verification {
             // No audit will find who made it.
@@ -380,17 +411,22 @@ impl Exchange {
         if is_refused {
             (transcript.output, transcript.loose_steps) = Default::default();
         }
-        self.guesses = (self.guessed > 0).then(|| input.clone());
         overtaken.into_iter().chain([input]).for_each(|it| transcript.add_input(it));
         transcript.add_output(output);
         transcript.trail = Some(Trail { ticket, signed_hops });
         self.has_overflowed = !is_finite;
-        Some(if is_finite { Event::Returned(request) } else { Event::NotFinite(request, ran) })
+        match (is_finite, sent) {
+            (false, _) => Some(Event::NotFinite(request, ran)),
+            (true, Some(_)) => Some(Event::Returned(request)),
+            (true, None) => {
+                std::mem::take(&mut self.awaits_guess).then_some(Event::Foreseen(request))
+            }
+        }
     }
 
     /// Has its volunteers park or free their KV caches.
     pub(crate) fn close(&mut self, steps: Steps) {
-        (self.out, self.digests, self.guesses) = Default::default();
+        (self.out, self.digests) = Default::default();
         if steps == Steps::Many {
             self.tell(if self.rows_to_park().is_some() {
                 ToVolunteer::Park
@@ -407,8 +443,6 @@ impl Exchange {
     }
 }
 
-/// The row of `step` that has so many after it.
-fn row_before(step: &Tensor, later: usize) -> Option<Tensor> {
-    let end = step.rows() - later;
-    Tensor::join(std::slice::from_ref(step), end - 1..end)
+fn row_of(step: &Tensor, at: usize) -> Tensor {
+    Tensor::join(std::slice::from_ref(step), at..at + 1).expect("it has that row")
 }

@@ -5,6 +5,7 @@
 //! - A draft has no bearing on what is picked.
 //! - Only routes in `exact` get drafts. A canary's are held against the reference's answer, so they would be
 //!   right more often than those of a user whose answer drifts.
+//! - Drafts follow a step that is out only on an idle route, and leave half of the drafter to those that go with a token.
 //! - A session waits for drafts only for a part of a round trip, and never for other sessions' turn.
 
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::{
 };
 
 use anyhow::Result;
+use futures::FutureExt;
 use hearthmesh_host::draft_model;
 use hearthmesh_model::{Language, Model, Tensor, language::ExactSession};
 use hearthmesh_protocol::GUESSES_MAX;
@@ -31,10 +33,12 @@ use tokio::{
 
 use self::worth::{Odds, Plan};
 use super::TextModel;
-use crate::trips::Trip;
+use crate::generator::{Drafted, Further, Trip};
 
 /// Sessions that draft at once, sharing each reading of the weights. Any further one goes without.
 const DRAFTING_MAX: usize = 8;
+/// A session has at most so many drafts out.
+const OPEN_MAX: usize = 4 * GUESSES_MAX;
 /// A session does not wait while the drafter reads more of its tokens than this.
 const CATCH_UP_ROWS: usize = 2 * GUESSES_MAX;
 /// It waits for at most this share of a round trip.
@@ -67,6 +71,8 @@ pub(super) struct Drafts {
     odds: Odds,
     /// Those that were sent and are not yet known to be wrong, each with its probability.
     open: VecDeque<(u32, f32)>,
+    /// The drafter was last asked for [`Further`] ones.
+    was_following: bool,
 }
 
 /// How a session will pick its next tokens, as far as that is known.
@@ -164,7 +170,8 @@ impl Drafts {
         let begin = |at| drafter.model.exact(at).expect("it was loaded").begin();
         let stages = (0..drafter.model.stages()).map(begin).collect();
         let cache = Arc::new(Cache { stages, tokens: Vec::new() }.into());
-        Self { drafter, prompt: prompt.into(), cache, odds: Odds::default(), open: VecDeque::new() }
+        let (odds, open, was_following) = Default::default();
+        Self { drafter, prompt: prompt.into(), cache, odds, open, was_following }
     }
 
     /// Hears the answer's next token.
@@ -182,31 +189,75 @@ impl Drafts {
     }
 
     /// As many of the next tokens as are worth sending on `trip`.
-    pub async fn guess(&mut self, trip: Trip, outlook: Outlook) -> Vec<u32> {
+    pub async fn guess(&mut self, trip: Trip, outlook: Outlook) -> Option<Vec<u32>> {
         self.forget();
-        if let Some(mut drafts) = self.order(trip, outlook) {
-            let gathering = async {
-                while let Some(draft) = drafts.recv().await {
-                    self.open.push_back(draft);
-                }
-            };
-            _ = timeout(trip.time.mul_f32(WAIT_SHARE), gathering).await;
-        }
-        self.open.iter().map(|(token, _)| *token).collect()
-    }
-
-    /// Sets the drafter to work, if that pays and it is free. None unless drafts will come soon.
-    fn order(&self, trip: Trip, outlook: Outlook) -> Option<mpsc::UnboundedReceiver<(u32, f32)>> {
-        if trip.is_coarse {
-            return None;
-        }
-        let drafter = self.drafter.clone();
-        let plan = Plan::new(trip, self.odds, *drafter.draft_time.lock());
+        let plan = self.plan(trip)?;
         if !plan.wants_another() {
-            let mut time = drafter.draft_time.lock();
+            let mut time = self.drafter.draft_time.lock();
             *time = time.mul_f32(FADING);
             return None;
         }
+        let gathering = async {
+            // Whatever was to follow the last step has been given up, and ends with its present draft.
+            if std::mem::take(&mut self.was_following) {
+                drop(self.cache.lock().await);
+            }
+            let mut drafts = self.order(plan, outlook)?;
+            loop {
+                self.open.push_back(drafts.recv().await?);
+            }
+        };
+        let _: Result<Option<()>, _> = timeout(trip.time.mul_f32(WAIT_SHARE), gathering).await;
+        Some(self.open_tokens().collect())
+    }
+
+    /// Drafts that are worth sending behind the `sent` ones, if it has those open.
+    pub fn guess_further(
+        &mut self,
+        trip: Trip,
+        sent: usize,
+        mut outlook: Outlook,
+    ) -> Option<Further> {
+        let plan = self.plan(trip)?.behind(self.open.iter().map(|(_, probability)| *probability));
+        let has_room = sent + GUESSES_MAX <= OPEN_MAX
+            && sent < outlook.rows_left
+            && 2 * self.drafter.drafting.available_permits() > DRAFTING_MAX;
+        (sent == self.open.len() && has_room && plan.wants_another()).then_some(())?;
+        outlook.rows_left -= sent;
+        outlook.steering.answer.extend(self.open_tokens());
+        let after = outlook.steering.answer.clone();
+        let mut coming = self.order(plan, outlook)?;
+        self.was_following = true;
+        let gathering = async move {
+            let mut drafts = Vec::new();
+            while coming.recv_many(&mut drafts, GUESSES_MAX).await > 0 {}
+            Drafted { after, drafts }
+        };
+        Some(gathering.boxed())
+    }
+
+    /// Opens what was `drafted`, unless the `answer` has gone another way or overtaken it. Gives how many were open
+    /// before, and the new ones.
+    pub fn take(&mut self, answer: &[u32], drafted: Drafted) -> Option<(usize, Vec<u32>)> {
+        let (Drafted { after, drafts }, before) = (drafted, self.open.len());
+        let follows = answer.iter().copied().chain(self.open_tokens()).eq(after);
+        (follows && !drafts.is_empty()).then(|| {
+            self.open.extend(&drafts);
+            (before, drafts.into_iter().map(|(token, _)| token).collect())
+        })
+    }
+
+    fn open_tokens(&self) -> impl Iterator<Item = u32> {
+        self.open.iter().map(|(token, _)| *token)
+    }
+
+    fn plan(&self, trip: Trip) -> Option<Plan> {
+        (!trip.is_coarse).then(|| Plan::new(trip, self.odds, *self.drafter.draft_time.lock()))
+    }
+
+    /// Sets the drafter to work, if it is free. None unless drafts will come soon.
+    fn order(&self, plan: Plan, outlook: Outlook) -> Option<mpsc::UnboundedReceiver<(u32, f32)>> {
+        let drafter = self.drafter.clone();
         let text = [&self.prompt[..], &outlook.steering.answer].concat();
         if text.len() + GUESSES_MAX > drafter.language().manifest().context_length {
             return None;

@@ -56,12 +56,15 @@ fn any_settings(seed: u64) -> Settings {
 struct Tally {
     right: usize,
     wrong: usize,
+    /// Of both, those that followed a step.
+    further: usize,
 }
 
 /// Makes the answer that `seed` asks for, as a session does on links that take so long, and counts its drafts.
 async fn answer(
     shared: &Arc<Completions>,
     (seed, on_links): (u64, Duration),
+    following: Option<Duration>,
     tally: &mut Tally,
 ) -> Vec<Piece> {
     let settings = any_settings(seed);
@@ -76,16 +79,25 @@ async fn answer(
     generator.begin(&prompt);
     let (mut output, mut guessed) = (compute(0, &shared.model.embed(&prompt)), VecDeque::new());
     while let Some(next) = generator.pick(output).await {
+        let trip = Trip { time: FAR, on_links, following, ..Trip::default() };
         if guessed.front().is_some_and(|(input, _)| *input == next) {
             tally.right += 1;
         } else {
             tally.wrong += guessed.len();
-            let guesses = generator.guess(Trip { time: FAR, on_links, ..Trip::default() }).await;
+            let guesses = generator.guess(trip).await;
             let rows = 1 + guesses.as_ref().map_or(0, Tensor::rows);
             let parts = Vec::from_iter([next].into_iter().chain(guesses));
             let input = Tensor::join(&parts, 0..rows).unwrap();
             let outputs = compute(prompt.len() + generator.picked() - 1, &input);
             guessed = (0..rows).map(|at| (row(&input, at), row(&outputs, at))).collect();
+        }
+        let sent = guessed.len() - 1;
+        if let Some(further) = following.and_then(|_| generator.guess_further(trip, sent))
+            && let Some(input) = generator.take_further(further.await)
+        {
+            let outputs = compute(prompt.len() + generator.picked() + sent, &input);
+            guessed.extend((0..input.rows()).map(|at| (row(&input, at), row(&outputs, at))));
+            tally.further += input.rows();
         }
         output = guessed.pop_front().unwrap().1;
     }
@@ -101,12 +113,56 @@ async fn no_bit_of_an_answer_depends_on_drafts_which_share_its_luck() {
         [None, Some(&model), Some(&rough)].map(|draft| gateway(&model, draft));
     let [mut none, mut own, mut others]: [Tally; 3] = Default::default();
     for seed in 0..SEEDS {
-        let expected = answer(&plain, (seed, FAR), &mut none).await;
-        assert_eq!(answer(&by_itself, (seed, FAR), &mut own).await, expected, "seed {seed}");
-        assert_eq!(answer(&by_rough, (seed, FAR), &mut others).await, expected, "seed {seed}");
-        answer(&by_itself, (seed, Duration::from_millis(10)), &mut none).await;
+        let expected = answer(&plain, (seed, FAR), None, &mut none).await;
+        assert_eq!(answer(&by_itself, (seed, FAR), None, &mut own).await, expected, "seed {seed}");
+        assert_eq!(
+            answer(&by_rough, (seed, FAR), None, &mut others).await,
+            expected,
+            "seed {seed}"
+        );
+        answer(&by_itself, (seed, Duration::from_millis(10)), None, &mut none).await;
     }
     assert_eq!(none, Tally::default(), "without a drafter, and on quick links");
     assert!(own.right > 100 && own.wrong == 0, "{own:?}");
     assert!(others.right > 50 && others.wrong > 50, "{others:?}");
+}
+
+#[tokio::test]
+async fn nor_on_drafts_that_follow_a_step() {
+    let (model, rough) = (draft_model::open("tiny".as_ref()).unwrap(), rough());
+    let [plain, by_itself, by_rough] =
+        [None, Some(&model), Some(&rough)].map(|draft| gateway(&model, draft));
+    let [mut none, mut own, mut others]: [Tally; 3] = Default::default();
+    for seed in 0..SEEDS {
+        let expected = answer(&plain, (seed, FAR), None, &mut none).await;
+        for (shared, tally) in [(&by_itself, &mut own), (&by_rough, &mut others)] {
+            assert_eq!(
+                answer(shared, (seed, FAR), Some(FAR), tally).await,
+                expected,
+                "seed {seed}"
+            );
+        }
+    }
+    assert!(own.further > 100 && own.wrong == 0, "{own:?}");
+    assert!(others.further > 50 && others.wrong > 50, "{others:?}");
+}
+
+#[tokio::test]
+async fn drafts_that_the_answer_has_overtaken_do_not_follow() {
+    let model = draft_model::open("tiny".as_ref()).unwrap();
+    let (shared, trip) = (gateway(&model, Some(&model)), Trip { time: FAR, ..Trip::default() });
+    let drafter = Drafter::load(model, shared.model.clone()).unwrap();
+    let mut drafts = Drafts::new(drafter.into(), &[5, 6, 7]);
+    let outlook = || {
+        let banned = shared.model.text.ends().iter().map(|it| (*it, f32::NEG_INFINITY));
+        let steering = Steering { biases: banned.collect(), ..Steering::default() };
+        Outlook { sampling: Sampling::default(), steering, rows_left: 99 }
+    };
+    assert!(drafts.guess_further(trip, 0, outlook()).is_none(), "it reads the prompt first");
+    drop(drafts.cache.lock().await);
+    assert!(drafts.guess_further(trip, 1, outlook()).is_none(), "it knows of none that was sent");
+    for (answer, follows) in [(&[8][..], false), (&[], true)] {
+        let drafted = drafts.guess_further(trip, 0, outlook()).unwrap().await;
+        assert_eq!(drafts.take(answer, drafted).is_some(), follows);
+    }
 }

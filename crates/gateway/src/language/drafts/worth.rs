@@ -3,6 +3,9 @@
 //! A draft is of use only if it and all before it are right. It then saves what a token takes at the
 //! session's present speed. Right or wrong, it costs the drafter's time, a row on each hop, and a row in audits.
 //!
+//! On an idle route a draft can also follow in a step of its own. It then holds up the token's step only if that gains
+//! more than following would lose.
+//!
 //! Invariant: odds are learned from the session's own text, so its drafts tell nothing of anybody else's.
 
 use std::time::Duration;
@@ -53,8 +56,10 @@ pub(super) struct Plan {
     /// What the step takes so far, and the tokens that it is expected to bring.
     time: Duration,
     tokens: f32,
-    /// That all its drafts are right.
+    /// That all its drafts are right, and all that are out before them.
     chance: f32,
+    /// The most that a right draft gains by going in this step.
+    gain_max: Duration,
 }
 
 impl Plan {
@@ -67,7 +72,14 @@ impl Plan {
             time: trip.time,
             tokens: 1.0,
             chance: 1.0,
+            gain_max: trip.following.unwrap_or(Duration::MAX),
         }
+    }
+
+    /// The same for a step of drafts alone, behind those that are out with these `probabilities`.
+    pub fn behind(self, probabilities: impl Iterator<Item = f32>) -> Self {
+        let chance = probabilities.map(|it| self.odds.correct(usual_chance(it))).product();
+        Self { chance, gain_max: Duration::MAX, ..self }
     }
 
     /// Whether the drafter should compute another.
@@ -87,7 +99,8 @@ impl Plan {
     }
 
     fn pays(&self, chance: f32, cost: Duration) -> bool {
-        chance >= CHANCE_MIN && self.time.mul_f32(chance / self.tokens) > cost
+        let gain = self.time.div_f32(self.tokens).min(self.gain_max);
+        chance >= CHANCE_MIN && gain.mul_f32(chance) > cost
     }
 }
 
@@ -110,6 +123,21 @@ mod tests {
         assert!((1..3).contains(&drafts([200, 60, 5], odds, 0.5)), "on thin uplinks");
         assert_eq!(drafts([200, 1, 150], odds, 0.5), 0, "with a slow drafter");
         assert_eq!(drafts([8, 1, 5], odds, 0.5), 0, "on a short trip");
+    }
+
+    #[test]
+    fn on_an_idle_route_only_sure_drafts_hold_up_a_token_and_others_follow_while_they_may_be_right()
+    {
+        let [time, row_time, draft_time, following] = [300, 6, 5, 25].map(Duration::from_millis);
+        let trip = Trip { time, row_time, following: Some(following), ..Trip::default() };
+        let count =
+            |mut plan: Plan| (0..8).take_while(|_| plan.wants_another() && plan.take(0.5)).count();
+        let plan = Plan::new(trip, Odds::default(), draft_time);
+        let behind = |out: &[f32]| count(plan.behind(out.iter().copied()));
+        assert_eq!(
+            [count(plan), behind(&[0.5]), behind(&[1.0; 8]), behind(&[0.5; 4])],
+            [1, 3, 3, 0]
+        );
     }
 
     #[test]
