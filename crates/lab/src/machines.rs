@@ -28,6 +28,9 @@ pub struct Machine {
     pub uplink_bytes_per_s: Option<f64>,
     /// Whether it takes links over QUIC, as one behind a NAT would.
     pub quic: bool,
+    /// The least that a pass over a stage takes.
+    #[serde(default)]
+    pub pass_ms: f64,
 }
 
 /// A volunteer leaves for good, and a newcomer joins its stage.
@@ -62,7 +65,9 @@ pub fn machine(scenario: &Scenario, name: Name) -> Machine {
     let [least, most] = scenario.pool.uplink_mbit;
     let uplink_bytes_per_s =
         (most > 0.0).then(|| rng.random_range(least..=most).max(SLOWEST_MBIT) * 1e6 / 8.0);
-    Machine { name, arithmetic, delay_ms, uplink_bytes_per_s, quic }
+    let [least, most] = scenario.pool.pass_ms;
+    let pass_ms = scenario.rng("pass", number_of(name)).random_range(least..=most);
+    Machine { name, arithmetic, delay_ms, uplink_bytes_per_s, quic, pass_ms }
 }
 
 /// For each stage, the noisiest class that served it on `route`. The ledger names newcomers itself, so

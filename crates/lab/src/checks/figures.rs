@@ -12,6 +12,7 @@ const BEFORE_S: f64 = 10.0;
 const AFTER_S: f64 = 10.0;
 /// A p99 of token gaps is back once it is at most so many times what it was.
 const BACK_WITHIN: f64 = 1.2;
+const TOKENS_FOR_A_SPEED: usize = 16;
 
 pub fn report(history: &History) -> Report {
     let record = history.record;
@@ -91,8 +92,17 @@ fn enter_streams(history: &History, report: &mut Report) {
     let misses = || streams().filter_map(|it| it.miss);
     let replaced =
         history.record.answers().filter(|it| it.1.route.len() > history.scenario.pool.stages);
+    // From its first token to its last. One that failed has no speed, and one of a few tokens says little.
+    let speeds = each().filter_map(|(_, stream)| match stream.map(|it| &it.times_s[..]) {
+        None => Some(Some(0.0)),
+        Some(all @ [first, .., last]) if all.len() >= TOKENS_FOR_A_SPEED && last > first => {
+            Some(Some((all.len() - 1) as f64 / (last - first)))
+        }
+        Some(_) => None,
+    });
     let figures = [
         ("output_tokens_per_s", tokens.output as f64 / last_s),
+        ("stream_tokens_per_s_p50", Latency::of(speeds).p50),
         ("token_gap_ms_most", gaps().fold(0.0, f64::max)),
         ("answers_cancelled", streams().filter(|it| it.cancelled).count() as f64),
         ("answers_with_a_replacement", replaced.count() as f64),

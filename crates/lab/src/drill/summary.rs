@@ -37,6 +37,11 @@ pub fn summarise(report: &Report) -> String {
             figure("answers_checked"),
         )
     }));
+    lines.extend(report.streams.map(|Streams { first_token_ms, .. }| {
+        let speed = report.figures.get("stream_tokens_per_s_p50").unwrap_or(&0.0);
+        let first = time(first_token_ms.p50);
+        format!("At the median a stream got its first token in {first}, and then {speed:.1} tokens a second")
+    }));
     let bytes = report.wire_bytes_per_row.map(|it| format!("; a hop sent {it:.0} bytes for a row"));
     lines.push(format!(
         "{:.1}% on time{}",

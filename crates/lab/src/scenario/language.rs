@@ -25,6 +25,8 @@ pub enum ModelSource {
     Tiny,
     /// One that is downloaded once and then cached, by its name in `scripts/fetch-models`.
     Published(String),
+    /// One on Hugging Face, likewise, as `hf.co/ORG/NAME`.
+    Hub(String),
     /// A GGUF file.
     File(PathBuf),
 }
@@ -34,6 +36,7 @@ impl From<String> for ModelSource {
         match name.as_str() {
             "tiny" => Self::Tiny,
             "smol" | "gemma" => Self::Published(name),
+            _ if name.starts_with("hf.co/") => Self::Hub(name),
             _ => Self::File(name.into()),
         }
     }

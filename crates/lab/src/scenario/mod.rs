@@ -110,6 +110,10 @@ pub struct PoolPlan {
     pub region_delay_ms: f64,
     /// The chance that one pass of an honest volunteer's hop has a flipped bit.
     pub flip_rate: f64,
+    /// The range of the least time that a machine's pass over a stage takes. With it a converted model's
+    /// volunteers have a card's guard, whose further passes count too.
+    // Off, so that a drill runs as fast as it can. Set it to drill cards: a 70B's is [6, 16]. See journal/fewer-lines.md.
+    pub pass_ms: [f64; 2],
     /// Volunteers whose delay is given, and not drawn.
     pub far_ms: BTreeMap<Name, f64>,
     /// The share of volunteers that take links over QUIC; the others have an open TCP port.

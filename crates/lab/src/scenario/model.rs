@@ -60,6 +60,7 @@ impl ModelSource {
         match self {
             Self::Tiny => Ok("tiny".into()),
             Self::Published(name) => fetch(name),
+            Self::Hub(name) => hearthmesh::find_model(name.as_ref()),
             Self::File(path) => Ok(path.clone()),
         }
     }

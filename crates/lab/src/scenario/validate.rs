@@ -181,6 +181,9 @@ fn pool(pool: &PoolPlan) -> Checked {
     let [least, most] = pool.uplink_mbit;
     not_negative(least, "pool.uplink_mbit")?;
     within(most, least..MAX_S, "pool.uplink_mbit", "must be [least, most]")?;
+    let [least, most] = pool.pass_ms;
+    not_negative(least, "pool.pass_ms")?;
+    within(most, least..MAX_S, "pool.pass_ms", "must be [least, most]")?;
     require(pool.wire_width <= 1 << 20, "pool.wire_width", "must be at most 1048576")?;
     count(pool.regions, 1_000, "pool.regions")?;
     not_negative(pool.region_delay_ms, "pool.region_delay_ms")?;

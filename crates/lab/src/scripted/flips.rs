@@ -10,6 +10,10 @@ use hearthmesh_exact::{
 };
 use hearthmesh_model::Tensor;
 
+use super::passes::Passes;
+
+const THREADS_FOR_A_CARD: usize = 4;
+
 /// Flips one bit of the output in some passes over a hop's first step. Every later step and turn is signed
 /// together with that one, so the rate is that of whole hops, however long they are.
 pub struct Flipping {
@@ -54,9 +58,13 @@ impl Backend for Flipping {
 }
 
 /// Such a card for a converted model, behind the guard that a volunteer gives a GPU.
-pub fn guarded_card(rate: f64) -> Result<Arc<dyn Device>, DeviceError> {
-    let inner = Cpu::new(CpuOptions { threads: 1, ..CpuOptions::default() })?;
-    Ok(Arc::new(Twice(Arc::new(Card { inner, rate }))))
+pub fn guarded_card(rate: f64, passes: Option<&Passes>) -> Result<Arc<dyn Device>, DeviceError> {
+    // A large model's pass would outlast a card's on one thread.
+    let threads = if passes.is_some() { THREADS_FOR_A_CARD } else { 1 };
+    let usual = CpuOptions::default();
+    let inner = Cpu::new(CpuOptions { threads: usual.threads.min(threads), ..usual })?;
+    let card: Arc<dyn Device> = Arc::new(Card { inner, rate });
+    Ok(Arc::new(Twice(passes.map_or(card.clone(), |it| it.on_device(card)))))
 }
 
 /// A device, or one of its kernels, that flips bits as [`Flipping`] does.
@@ -68,6 +76,10 @@ struct Card<Inner> {
 impl Device for Card<Cpu> {
     fn name(&self) -> String {
         format!("{} that flips bits", self.inner.name())
+    }
+
+    fn has_lazy_caches(&self) -> bool {
+        self.inner.has_lazy_caches()
     }
 
     fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {

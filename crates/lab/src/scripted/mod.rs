@@ -7,6 +7,7 @@ mod emulated;
 mod flips;
 pub mod hop_log;
 pub mod line;
+mod passes;
 mod quirks;
 pub mod script;
 pub mod sent;

@@ -22,6 +22,7 @@ use super::{
     emulated::Emulated,
     flips::{Flipping, guarded_card},
     line::{Line, Place},
+    passes::Passes,
     quirks::Quirky,
     script::{Cheat, ORDER, Script},
 };
@@ -60,8 +61,10 @@ pub async fn run(
         Some(Line::of_volunteer(&place, script.clone(), pool.clone(), conduct.sent.clone())?);
     tokio::spawn(conduct.sent.clone().keep_saving(script.clone()));
     let position = name.stage.position();
-    if model.is_converted() && script.flip_rate > 0.0 {
-        let (device, cache_rows_min) = (guarded_card(script.flip_rate)?, pool.max_rows);
+    let passes = Passes::of(script.machine.pass_ms);
+    if model.is_converted() && (script.flip_rate > 0.0 || passes.is_some()) {
+        let device = guarded_card(script.flip_rate, passes.as_ref())?;
+        let cache_rows_min = pool.max_rows;
         model.compute_on(Compute { device, cache_bytes: Compute::CACHE_BYTES, cache_rows_min });
     }
     pool.reference.check(&model, position)?;
@@ -69,8 +72,10 @@ pub async fn run(
     let coarse = coarse.transpose()?;
     let sessions = coarse.as_ref().map_or(0, |[usual, _]| usual.sessions_max());
     let References { floats, exact } = references(&model, &script, sessions)?;
+    let timed = |it: Arc<dyn Backend>| passes.as_ref().map_or(it.clone(), |own| own.on_backend(it));
+    let (floats, exact) = (timed(floats), if model.is_converted() { exact } else { timed(exact) });
     let checked = |coarse| {
-        let coarse = Flipping::around(coarse, script.flip_rate);
+        let coarse = Flipping::around(timed(coarse), script.flip_rate);
         Arc::new(Checked::new(coarse, floats.clone(), model.block(position), arithmetic.class)) as _
     };
     let coarse = coarse.map(|backends| backends.map(checked));

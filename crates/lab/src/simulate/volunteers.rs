@@ -128,7 +128,9 @@ impl Volunteer {
         first: Option<Steps>,
     ) -> (u64, Option<u32>) {
         let (slowdown, added_us) = self.health.slow_step_us.map_or((1, 0), |us| (SLOWDOWN, us));
-        let work_us = (STEP_US + u64::from(rows) * self.row_ns / 1_000) * slowdown;
+        // Its guard, or its check, makes a second pass.
+        let passes_us = (2e3 * self.machine.pass_ms) as u64;
+        let work_us = (STEP_US + passes_us.max(u64::from(rows) * self.row_ns / 1_000)) * slowdown;
         let work_us = (work_us as f64 / self.speed(exact)) as u64 + added_us;
         // Attempts are walked ahead of time, so one may arrive before the latest stretch of work.
         let Work { busy_us, backlog, .. } = &mut self.work;
