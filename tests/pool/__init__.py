@@ -87,6 +87,14 @@ def describe(folder, name, role, host):
     return dict(name=name, role=role, host=host, url=None, data_dir=data_dir, command=command)
 
 
+def has_stopped(pid):
+    """Once one thread has, the others do nothing more of their own."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        states = (it.read_text().rpartition(")")[2].split()[0] for it in Path(f"/proc/{pid}/task").glob("*/stat"))
+        return "T" in states
+    return False
+
+
 class Pool(contextlib.ExitStack):
     """Whatever it starts ends with its `with`."""
 
@@ -115,6 +123,9 @@ class Pool(contextlib.ExitStack):
             pool = cls(folder)
             for gateway in pool.gateways:
                 eventually(lambda: gateway.get("/v1/status")["auditing"], "each gateway audits")
+                # Or a test's first fault or count could meet the audit of a request that warmed the pool up.
+                metrics = urllib.request.Request(gateway.url + "/metrics", headers={"Authorization": f"Bearer {pool.operator}"})
+                eventually(lambda: b"hearthmesh_audits_pending 0" in (fetch(metrics, 10) or b""), "the first audits end", START_TIMEOUT_S)
             pool.enter_context(on_failure.pop_all())
         return pool
 
@@ -127,7 +138,9 @@ class Pool(contextlib.ExitStack):
             pool = on_failure.enter_context(cls(folder))
             for name in pool.nodes:
                 pool.start(name)
-            eventually(lambda: pool.get("/v1/status").get("majority"), "the pool is up", 60)
+            for gateway in pool.gateways:
+                # So it has heard from a majority, and from the auditor.
+                eventually(lambda: get(gateway.url + "/v1/status", 10).get("auditing"), "each gateway audits", START_TIMEOUT_S)
             on_failure.pop_all()
         return pool
 
@@ -159,8 +172,13 @@ class Pool(contextlib.ExitStack):
             eventually(lambda: fetch(self.nodes[name]["url"] + "/readyz", 10) is not None, f"{name} is ready")
 
     def signal(self, name, number):
+        """After SIGSTOP it waits: all threads run on until the one that takes the signal gets a core."""
         with contextlib.suppress(ProcessLookupError):
             signal.pidfd_send_signal(self.handles[name], number)
+        deadline = time.monotonic() + 30
+        while number == signal.SIGSTOP and not (has_stopped(self.nodes[name]["pid"]) or self.has_ended(name)):
+            assert time.monotonic() < deadline, f"{name} does not stop"
+            time.sleep(0.001)
 
     def kill(self, *names):
         for name in names:
@@ -183,7 +201,7 @@ class Pool(contextlib.ExitStack):
     def copy_disk(self, name):
         """Keeps a trusted node's disk as it is at this moment, in a folder beside it whose name ends in `.old`."""
         self.signal(name, signal.SIGSTOP)
-        # A signal takes a moment to stop every thread.
+        # Calls to the kernel that had begun take a moment to end.
         time.sleep(0.02)
         shutil.copytree(disk := self.nodes[name]["data_dir"], f"{disk}.old")
         self.signal(name, signal.SIGCONT)
