@@ -1,5 +1,6 @@
 """A chat template comes with a downloaded file."""
 
+import contextlib
 import os
 import resource
 import signal
@@ -21,7 +22,10 @@ BOMBS = {
 
 
 def children_of(pid: int) -> set[int]:
-    return {int(it) for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()}
+    while True:
+        # A thread may end meanwhile, and leaves its children to another.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return {int(it) for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()}
 
 
 def runs_templates(pid):

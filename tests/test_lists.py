@@ -165,7 +165,11 @@ def test_a_list_that_has_run_out_of_room_says_from_when_it_is_complete(
         eventually(lambda: listed_at(gateway, ada) == [], "they are dropped", 60)
         listed = current_list(gateway, ada)
         assert not listed["complete"] and listed["complete_from_ms"] > max(times)
-        assert current_list(gateway, ada, listed["complete_from_ms"])["complete"]
+        from_ms = listed["complete_from_ms"]
+        # If the clock has passed into the archive's next ten minutes, those may be dropped just now.
+        if (again := current_list(gateway, ada, from_ms))["complete_from_ms"] == from_ms + 600_000:
+            again = current_list(gateway, ada, from_ms + 600_000)
+        assert again["complete"]
 
 
 def test_a_ninth_stream_of_taints_ends_its_users_oldest_and_no_other(tmp_path: Path) -> None:

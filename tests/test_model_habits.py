@@ -109,7 +109,7 @@ def test_a_schema_that_ends_its_process_fails_only_a_strict_tool(pool: Pool, nam
 
 
 def test_a_long_comparison_holds_up_none_of_its_users_other_requests(pool: Pool) -> None:
-    long = {"prompt": [50] * 8000, "max_tokens": 1, "temperature": 0, "answer": {"token_ids": [ord("a")]}}
+    long = {"prompt": [50] * 16000, "max_tokens": 1, "temperature": 0, "answer": {"token_ids": [ord("a")]}}
     short = {"model": "hearthmesh", "messages": [{"role": "user", "content": "x"}]}
     with ThreadPoolExecutor() as users:
         times = [time.monotonic()]

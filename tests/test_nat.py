@@ -179,5 +179,8 @@ def test_a_volunteer_dials_no_address_that_is_more_private_than_its_pool(host, b
             join("hostile", 2, "--listen", f"{host}:0", "--advertise", f"{bait}:80")
             join("honest", 2)
             eventually(lambda: pool.get("/v1/status")["reachable"] == [1, 2], "all can be given work")
+            has_dialled = lambda: bool(select.select([printer], [], [], 0)[0])
             assert all(ask().ok for _ in range(10))
-            assert bool(select.select([printer], [], [], 0)[0]) == is_dialled
+            # Routes are drawn, so one time in a thousand none of those went to it.
+            assert all(ask().ok for _ in range(20) if is_dialled and not has_dialled())
+            assert has_dialled() == is_dialled

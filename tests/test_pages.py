@@ -114,6 +114,12 @@ def shows(node: Locator, status: str | re.Pattern[str]) -> None:
     expect(node).to_have_attribute("data-status", status)
 
 
+def await_held(page: Page, held: list[Route], count: int) -> None:
+    """A page shows that it is asking before the browser has passed its request on."""
+    # Routes are served only during a call to the page.
+    eventually(lambda: page.evaluate("true") and len(held) >= count, "the request is held")
+
+
 def look_up(page: Page, pool: Pool, receipt: str, token: str | None = None) -> Locator:
     page.goto(pool.url + "/#/answers")
     page.get_by_label("Your token").fill(token or pool.token)
@@ -229,6 +235,7 @@ def test_a_double_click_on_ask_asks_once_and_stops_nothing(chat: Chat, page: Pag
     chat.box.fill("Hello")
     button(page, "Ask").dblclick(delay=60)
     expect(chat.replies).to_have_class(["reply", "reply live"])
+    await_held(page, held, 1)
     held[0].fallback()
     shows(chat.ended(1), GOOD)
     assert len(held) == 1
@@ -242,12 +249,15 @@ def test_a_question_that_failed_or_was_stopped_or_left_stays_and_can_be_tried_ag
     expect(reply.get_by_role("alert")).to_contain_text("token is not one of this pool's")
     look(page, "chat-failed")
     page.get_by_label("Your token").fill(pool.token)
-    page.route(COMPLETIONS, lambda _: None, times=2)
+    held: list[Route] = []
+    page.route(COMPLETIONS, lambda route: held.append(route), times=2)
     button(reply, "Try again").click()
+    await_held(page, held, 1)
     button(page, "Stop").click()
     expect(reply).to_contain_text("You stopped it")
     button(reply, "Try again").click()
     expect(reply).to_have_class("reply live")
+    await_held(page, held, 2)
     page.reload()
     expect(reply.get_by_role("alert")).to_contain_text("left before the answer ended")
     button(reply, "Try again").press("Enter")
