@@ -81,7 +81,8 @@ def findings_waiting(pool: Pool, node: str) -> int:
 
 
 def test_no_outbox_shows_the_rows_of_a_hit_that_waits(tmp_path: Path) -> None:
-    with Pool.up(tmp_path, WITH_CHEATER) as pool:
+    # Only one hop in five is drawn. One who altered a tenth of them could go unseen for all of the wait.
+    with Pool.up(tmp_path, WITH_CHEATER.replace("share = 0.1", "share = 1.0")) as pool:
         pool.kill(*pool.named("verifier"))
 
         def ask_and_count() -> bool:
