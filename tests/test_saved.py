@@ -50,6 +50,12 @@ def runbook_step(number):
     return re.findall(r"`([^`]+)`", steps[number - 1])
 
 
+def keeps_flag(pool, node, verdict):
+    """Whether the node's outbox has the volunteer's key apart from its binding, where its name follows."""
+    flag = re.escape(bytes.fromhex(verdict["key"])) + b"(?!.." + verdict["volunteer"].encode() + b")"
+    return re.search(flag, (disk(pool, node) / "outbox.redb").read_bytes(), re.S)
+
+
 def test_the_runbooks_restore_loses_nothing_unseen_with_lagging_survivors_a_revoked_token_and_newcomers(tmp_path):
     with Pool.up(tmp_path, small(5)) as pool:
         gateway, verifiers = pool.gateways[0], pool.named("verifier")
@@ -74,6 +80,9 @@ def test_the_runbooks_restore_loses_nothing_unseen_with_lagging_survivors_a_revo
         catch(cheater_name)
         operate("hearthmesh verdicts --pin pin.json")
         eventually(lambda: len(pins(lost)) == 3, "the verdict is pinned")
+        # Until a moment after it is saved, a flag is only on the disks that are about to be lost.
+        verdict = eventually(lambda: pool.get("/v1/verdicts/1"), "its summary is shown")
+        eventually(lambda: all(keeps_flag(pool, it, verdict) for it in ("gateway:0", "auditor:0")), "the flag has been copied")
         honest.stop(), cheater.stop()
         metrics = lambda: requests.get(pool.nodes["auditor:0"]["url"] + "/metrics", headers={"Authorization": f"Bearer {pool.operator}"}, timeout=30).text
         eventually(lambda: "findings_waiting 0" in metrics(), "no copy of a hit is left that would bring the verdict back")
