@@ -21,7 +21,9 @@ cheater = [
 def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tmp_path):
     with Pool.up(tmp_path, POOL + PAIR) as pool:
         gateway, right, wrong, earlier = pool.gateways[0], [], [], []
-        for _ in range(2000):
+        cases = lambda: pool.gateways[0].call("GET", "/v1/cases", pool.operator).json()["cases"]
+        # Promise 2 counts on 93 altered requests. These 2,000 hold some 40, and now and then the draw passes over them all.
+        while len(right) + len(wrong) < 2000 or len(wrong) < 93 and not cases():
             x = normal(1)
             y, answer = pool.infer(x)
             (right if np.allclose(y, pool.reference(x), atol=1e-2) else wrong).append(answer)
@@ -35,7 +37,6 @@ def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tm
         assert "tainted" not in map(gateway.status, right)
         eventually(lambda: pool.verdicts() == {"s1-0": "stopped", "s2-0": "stopped"}, "the ledger publishes both stops")
         # A verdict does not say what a stop is for. But a term in `exact` outlasts this test, and accounts for only one.
-        cases = lambda: pool.gateways[0].call("GET", "/v1/cases", pool.operator).json()["cases"]
         stops = lambda: Counter(it["volunteer"] for it in pool.ledger()) - Counter(it["volunteer"] for it in cases() if it["exact"])
         eventually(lambda: set(stops()) == {"s1-0", "s2-0"}, "each has a stop for withholding")
         assert {name for it in wrong for name in gateway.get(f"/v1/receipts/{it['receipt']}")["flagged"]} == set()
