@@ -1,12 +1,14 @@
 """The operator changes the pool file while two honest neighbours are away from a recheck."""
 
+import contextlib
 import re
 import shutil
+import signal
 import time
 from pathlib import Path
 
 import pytest
-from common import eventually, hearthmesh
+from common import Process, eventually, hearthmesh
 from pool import Pool
 from pool.machines import JOINED, by_word, complete, tiny_pool
 from test_power_cuts import POOL, cases, lose_hops_in, request
@@ -18,12 +20,41 @@ def lower_max_rows(pool: Pool) -> None:
     pool.command("publish")
 
 
+def has_written_its_hops(machine: Process) -> bool:
+    """No step waits for a volunteer's disk thread, which sleeps once it has nothing to write."""
+    for thread in Path(f"/proc/{machine.child.pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if "(disk) S" in (thread / "stat").read_text():
+                return True
+    return False
+
+
+def kill_the_first_two(machines: list[Process]) -> None:
+    """In mid-stream, with every step that has come back in their files. The last one holds the stream up meanwhile."""
+    *pair, last = machines
+    last.child.send_signal(signal.SIGSTOP)
+    while not all(map(has_written_its_hops, pair)):
+        time.sleep(0.001)
+    for machine in pair:
+        machine.child.kill()
+    last.child.send_signal(signal.SIGCONT)
+    for machine in pair:
+        machine.stop()
+
+
 @pytest.mark.no_canaries("its one stream must come from volunteers")
 @pytest.mark.parametrize(
     ("change", "has_hops"),
-    [("model", True), ("max_rows", True), ("model without its folder", True), ("model", False), ("max_rows", False)],
+    [
+        ("model", True),
+        ("max_rows", True),
+        ("model without its folder", True),
+        ("model", False),
+        ("max_rows", False),
+        ("model", "the second"),
+    ],
 )
-def test_the_pair_is_not_stopped(tmp_path: Path, change: str, has_hops: bool) -> None:
+def test_the_pair_is_not_stopped(tmp_path: Path, change: str, has_hops: bool | str) -> None:
     with tiny_pool(tmp_path, stages=3) as pool:
         machines = [by_word(pool, f"stage-{stage}", stage, "--class", "fp32") for stage in (1, 2, 3)]
         names = [it.says(JOINED) for it in machines]
@@ -34,8 +65,7 @@ def test_the_pair_is_not_stopped(tmp_path: Path, change: str, has_hops: bool) ->
         with pool.gateways[0].call("POST", "/v1/completions", json=body, stream=True) as stream:
             chunks = stream.iter_lines(chunk_size=None)
             next(chunks)
-            for machine in machines[:2]:
-                machine.stop()
+            kill_the_first_two(machines)
         eventually(lambda: cases(pool) == set(names[:2]), "the pair awaits a recheck")
         if change == "max_rows":
             lower_max_rows(pool)
@@ -47,7 +77,8 @@ def test_the_pair_is_not_stopped(tmp_path: Path, change: str, has_hops: bool) ->
             shutil.rmtree(pool.files / "model")
         pool.restart(*pool.named("auditor"))
         for machine in machines[:2]:
-            if not has_hops:
+            # The second holds the first one's output, and the log has the tokens of its input.
+            if not has_hops or (has_hops == "the second" and machine is machines[0]):
                 lose_hops_in(next(machine.folder.rglob("hops")))
             machine.start()
         eventually(lambda: complete(pool, [5]).ok, "the pair is back", 90)

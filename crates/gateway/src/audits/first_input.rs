@@ -42,7 +42,7 @@ pub(crate) fn job_for_log(node: &Trusted, mut job: AuditJob, is_canary: bool) ->
     whole.filter(|it| encode(it).len() <= Recheck::JOB_BYTES_MAX).unwrap_or(bare)
 }
 
-/// The input of a `job` that the log has kept.
+/// The input of a `job` that the log has kept, by the model for which its hops were signed.
 pub(crate) async fn of_logged(node: &Trusted, job: &AuditJob) -> Option<Tensor> {
     let (ticket, model) = (&job.trail.ticket, node.model.clone());
     let plain = node.secrets().all().iter().find_map(|it| it.open(job.part.baton.to_vec()))?;
@@ -50,7 +50,15 @@ pub(crate) async fn of_logged(node: &Trusted, job: &AuditJob) -> Option<Tensor> 
     let rows = match input {
         FirstInput::Rows(rows) => rows,
         FirstInput::Tokens(tokens) if tokens.ids.len() == ticket.rows as usize => {
-            let embed = move || model.language()?.input_of(&tokens);
+            let id = node.pool.former_model_of(&job.trail).unwrap_or(model.id());
+            let embed = move || {
+                let language = model.or_former(id).language()?;
+                // A former model's file is read only now, and may have gone.
+                if language.embedding().ok()?.is_none() {
+                    language.ends().ok()?;
+                }
+                language.input_of(&tokens)
+            };
             spawn_blocking(embed).await.ok()??
         }
         FirstInput::Tokens(_) => return None,
