@@ -70,7 +70,11 @@ So the gateway was right, and a quick machine failed the test. Its requests now 
 ## The pair that nobody stopped
 
 The first test of `test_stops.py` failed twice in about 150 runs, and we suspected more than chance. In 174 further runs on busy cores both were stopped every time, after 6.0 wrong answers on average.
-That is one in six, as the draw has it, and leaves one run in 800 in which none of 2,000 requests is both altered and drawn. Two in 324 is that bad or worse one time in sixteen. So nothing shows another cause, and the test is unchanged.
+That is one in six, as the draw has it, and leaves one run in 800 in which none of 2,000 requests is both altered and drawn. Two in 324 is that bad or worse one time in sixteen. So nothing shows another cause. Promise 2 counts on 93 altered requests, and the test had some 40, so it now goes on to 93 while nobody is stopped.
+
+## The hit that nobody drew
+
+`test_no_outbox_shows_the_rows_…` waited 90 s for hits, at under ten requests a second. Its cheater served a third of those and altered a tenth, of which a fifth are drawn: five on average, and none in one run in 200. In six runs the first came after 10 to 314 requests. We had suspected the copies, but the other gateway had each within a moment. The cheater now alters every hop.
 
 ## The cheater that no user met
 
@@ -91,5 +95,5 @@ One follower now holds its turn throughout, and the list has to end first. A fol
 ## Three in one run
 
 - The demo's chat asked again in `exact`, and a canary took that answer's place, as one in fifty does. The test now asks until volunteers answer, as it did for the first answer, and demands the same.
-- **Open, 3202:** in `test_the_pair_is_not_stopped[model-True]` one of two honest volunteers was still in quarantine 90 s after it was back. Its neighbour's term was undone. It is not traced, and the test is unchanged.
-- **Open, 3203:** in `test_the_runbooks_restore_loses_nothing_unseen_…` a flag was not back 30 s after the restore. The gateway may have been killed before it had saved its copy, but that is not shown. The test is unchanged.
+- **3202:** in `test_the_pair_is_not_stopped[model-True]` the first of two honest volunteers stayed in quarantine. No step waits for a volunteer's disk thread, so a kill can take its last one: in a second failure its file had 223 kB, and its neighbour's 352. Only the log's tokens could then give its input, and the gateway embedded those by the new model. Cutting a byte off that file made the failure certain, and did no harm where only `max_rows` had changed. The gateway now uses the model that the hops were signed for. The test sees to it that both have written their steps, and has a case in which the first has lost its hop.
+- **3203:** in `test_the_runbooks_restore_loses_nothing_unseen_…` a flag was not back after the restore. No outbox that was left had it. A gateway looks for new flags every 0.1 s, and the test had killed it first, with the majority's disks. With the gateway stopped 20 ms after the verdict, 4 of 5 runs failed so. No design closes that gap, since a verdict is saved once the verifiers have it. The test now waits for the copies, and passed 5 of 5 such runs.
