@@ -250,6 +250,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [promise-record](promise-record.md) | What the recorder saw of the list of promises, before and after the fixes. |
 | [one-harness](one-harness.md) | One pool, recorder and checker serve every black-box test. A check without evidence no longer passes, and the test command runs its steps side by side. |
 | [the-demo](the-demo.md) | The visitor's controls live in the demo's own process; its cheater skips its layers, since 3-bit weights gave a better answer. |
+| [the-manual](the-manual.md) | One reader for each page, and known issues that say what to do. |
 | [large-files](large-files.md) | ggml unpacks the rarer types, whose values are exact products; split files give the same model; where the wait went. |
 
 ## Bugs

@@ -1,7 +1,7 @@
 # A dozen shadows
 
 At 78f843c the accused chose what its audit cost: one marginal row late in a session took 48 shadows over all rows, and up to twice over. A lone row's bound was 12 and 24
-times the median honest error, against a promised 8. And four framings were known. [docs/noise-bound.md](../docs/noise-bound.md#language-models) has the result.
+times the median honest error, against a promised 8. And four framings were known. [docs/noise-bound.md](../crates/audit/docs/noise-bound.md#language-models) has the result.
 
 ## The cost
 

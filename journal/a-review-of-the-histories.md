@@ -1,6 +1,6 @@
 # A review of the histories that cannot be told apart
 
-[The table in the limits](../docs/limits.md#histories-that-cannot-be-told-apart) was offered as proof that the rests of K2, K3, K5, K6 and K17 have no fix. An independent review of 559878b5 tried to refute each row, by reading, and one on real processes. Only two rows of eleven stood whole.
+[The table in the limits](../crates/trust/docs/labels.md#histories-that-cannot-be-told-apart) was offered as proof that the rests of K2, K3, K5, K6 and K17 have no fix. An independent review of 559878b5 tried to refute each row, by reading, and one on real processes. Only two rows of eleven stood whole.
 The mistake was the same each time: a row compared what the pool keeps today, and a fix may keep more.
 
 | row | the review | what came of it |

@@ -39,3 +39,39 @@ Huge pages for volunteers gave nothing that stood out of the noise. Not tried: k
   star. The earlier 4.9 against 4.1 matches that, so it is the one that we hold the goal to. With any two machines 10 ms apart a chain gains 1.8 times for nothing.
 - On the quiet machine our time ran out during the checks of the answers, after the first 71 of llama.cpp's. The same rows were run again elsewhere, and none of 142 answers of the pools differed.
 - A first set of the prose row is left out, since its check failed with a 503; the script did not yet wait for the auditor. On a busier machine its medians were 4.4 for llama.cpp, 4.8 for `q8`, and 5.6 with guesses.
+
+## Every run with one engine
+
+As of 0fd538d5.
+
+`scripts/against-llama-cpp` serves SmolLM2 from a pool in W8 and from llama.cpp in `Q8_0`, through the same calls. Each side has four cores. A pool's eight volunteers, gateway, auditor and verifier share them, and its audits are in its time.
+llama.cpp's kernels are compiled for the very processor. "No canaries" is `--canary-share 0`, which gives up promise 5.
+
+**With AVX-512 VNNI, on a very busy machine.** The pool and one llama-server took turns, and a pool was left idle for 20 s after its start. Each of their runs is shown. They are too few to settle a goal that is close.
+
+| | pool | no canaries | one llama-server | 8 RPC servers | goal, and the ratio of medians |
+| --- | --- | --- | --- | --- | --- |
+| 135M, one stream, tokens/s | 64, 88, 95 | 87, 108 | 144, 175, 166 | 37, 42, 37 | half of one server: 0.53; twice RPC: 2.4 |
+| 32 users, tokens/s | 489, 637, 609 | 665, 645 | 298, 405, 323 | 96 | twice one server: **1.89** |
+| a later turn's first token, s | 0.14, 0.10, 0.09 | 0.06, 0.09 | 0.12, 0.12, 0.10 | 0.13 | at most 1.5 times: 0.86 |
+| the first token after 2,000, s | 3.2, 2.3, 2.1 | 0.60, 0.64 | 2.8, 2.7, 2.5 | 3.8 | at most the same: 0.84 |
+| 1.7B, one stream | 13 | 23 | 23 | 12 | 0.56; **1.1** |
+| 32 users | 118 | 138 | 59 | | 2.0 |
+| a later turn | 0.54 | 0.18 | 0.86 | | 0.63 |
+| after 2,000 | 13.6 | 3.5 | 27 | | 0.50 |
+
+Bold ratios miss their goals. A first token's floor is now 15 ms higher than in these runs. All 228 answers of the 135M's pool were the reference's; the 1.7B's were not checked.
+"No canaries" and RPC were timed apart from the rest, RPC of the 135M at its best number of threads. In a quieter hour its one stream gave 45, and one llama-server 174, 381, 0.07 and 2.1, and for the 1.7B 33, 66, 0.66 and 18.
+Against those the pool would also miss twice RPC and the long prompt on the 135M, and both rates on the 1.7B.
+
+**With AVX2 alone, every goal that was timed is missed.** The floor was higher in these runs than it is now. These are medians and ranges of three runs, on a machine that ran only six such sides at once. One stream and the later turn have each rival's best of several settings.
+
+| | pool | no canaries | one llama-server | 8 RPC servers |
+| --- | --- | --- | --- | --- |
+| 135M, one stream | 50 (44–54) | 78 (73–83) | 142 (130–144) | 27 (24–28) |
+| 32 users | 286 (228–316) | 344 (301–347) | 251 (201–260) | |
+| a later turn | 0.55 (0.35–0.77) | 0.12 (0.11–0.12) | 0.13 (0.12–0.23) | 0.43 (0.40–0.44) |
+| after 2,000 | 14 (14–24) | 2.4 (2.3–2.5) | 4.2 (4.2–5.4) | |
+| 1.7B, one stream | 5.3 (5.2–5.3) | 12.7 (12.3–13.4) | 16.3 (14.9–16.6) | 9.5 (9.1–9.8) |
+
+In two of those runs the 135M's answers were checked, and all 144 of the pool's were the reference's. Most of the gap is the floor that hides canaries. [The profile, and what each change gained](one-engine.md).

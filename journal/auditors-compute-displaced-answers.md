@@ -48,7 +48,7 @@ and the red team now does too. That gained little either. The plain cause was th
 ## How low the floor may be
 
 With the pace's old rule, twice what probes take, a prompt of 2,000 tokens waited 5 to 9 times as long as its arithmetic took. On one machine the probes meet the volunteers' work, and the doubling came on top of that. The allowance is now twice the *best* time or 1.25 times the present one,
-whichever is more, and it forgets twice as fast. An auditor also times itself again in its first eight probes: timed once, while all nodes loaded their weights, it had held a first answer for 3 s a token. [rivals.md](../docs/rivals.md) has the result.
+whichever is more, and it forgets twice as fast. An auditor also times itself again in its first eight probes: timed once, while all nodes loaded their weights, it had held a first answer for 3 s a token. [rivals.md](../docs/capacity.md) has the result.
 
 On links of 5 ms the goal was first tokens and gaps within 5% of a pool with no canaries. **Only the median gap meets it.** This is `cost.toml`, the 135M in eight stages on four cores, in turn, with the margin still at 5 ms. Each cell has p50 and p99, in ms.
 

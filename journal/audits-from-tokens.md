@@ -96,3 +96,54 @@ Three layers of the 1.7B's shape in W8, on three busy cores, for a prompt of 1,0
 | one prefill | **1.17 to 1.54** | 2.14 to 2.89 |
 | one prefill, which drops the guard | | **1.08 to 1.60** |
 | as many rows with no rewind | 1.18 to 1.40 | |
+
+## What trust costs
+
+As of 0fd538d5.
+
+### Measured
+
+SmolLM2 1.7B in W8, with sizes from `data/azure-conv.csv`, default settings and no drafts. Eight volunteers, a gateway, an auditor and three verifiers shared four cores of a very busy AMD EPYC, and served 10 or 12 conversations at a time.
+*Alone* is the same engine with the same requests, up to 64 in a batch and each conversation's cache kept, timed on one stage and scaled to eight. Each column is one run of about five minutes. Times are seconds of processor time.
+
+| | single turns | `--turns 2.5` (2.1 served) |
+| --- | --- | --- |
+| requests, and how many were audited | 49, 15 | 63, 43 |
+| rows audited, and rows that the auditor's cache spared | 17,097, 0 | 33,093, 43,648 |
+| the auditor | 141 | 291 |
+| the gateway | 22 | 28 |
+| the verifiers | 3 | 4 |
+| alone | 491 | 486 |
+| **the trusted nodes' share of that** | **0.34** | **0.67** |
+| calculated for the usual draw | 0.23 | 0.32 |
+
+The last row scales the auditor's time to the rows that the draw and canaries would have audited on average. 15 of 49 may be luck, but 43 of 63 is not. That run took a fifth of later turns for [unusually long](../crates/auditor/docs/audits.md#long-audits). The present rule takes one in twenty, for a calculated share of about 0.5, and has not been timed.
+
+No canary fell in either run. In a short run with three, their displaced answers cost the auditor about 3.6 times what they would in full batches. At one request in fifty that adds roughly 0.07 to each share.
+
+Pools that are not in integers [cost far more](capacity-before-integers.md), and so do coarse routes.
+
+### Arithmetic for a 70B
+
+Nothing here is measured. The target is 4,000 volunteers and 300 real-sized requests a second, which is about 410,000 rows a second at 137 billion operations each. A GPU is assumed to keep up 600 TOP/s in integers.
+
+| | share of all rows | GPUs |
+| --- | --- | --- |
+| serving alone, if generated tokens cost no more than a prompt's | 1 | 94 |
+| audits of single turns: the draw's 20.8%, and canaries | 0.224 | 21 |
+| displaced answers, if they share full batches | 0.02 | 2 |
+| the head, with 128,256 tokens | 0.002 | under 1 |
+
+- **Later turns.** A conversation's audit computes the rows since its last audit. At 2.5 turns that is about 0.42 of the rows that a server with a cache computes, and 0.56 if auditors have no room to keep it. A row of a 70B takes about 240 KB in their cache.
+- **A case.** The audit of one hop computes the stages before it too, so on average over half a route. A look-back has up to 256 of those, and ends early with the verdict.
+- **Accepting one miss in 1,000,** for one in a million, halves the draw to 10.4%. It is `MISS_CHANCE` in `crates/judge/src/coverage.rs`, and no setting.
+- **Links.** An audit that passes takes nothing of volunteers' uplinks. Its auditor is sent one row, the token ids and the signed hashes.
+- **A volunteer stores** 8.5 KiB for each row of its last 512 hops, and the first stage nothing.
+
+### To repeat it
+
+```sh
+cargo build --release --workspace --bins --example serve_alone
+hearthmesh init /tmp/once --model hf.co/HuggingFaceTB/SmolLM2-1.7B-Instruct --stages 8
+cd tests && python -m manual.trusted_cost /tmp/once/model /tmp/cost --streams 12    # and with --turns 2.5
+```

@@ -8,7 +8,7 @@ Each campaign is one command, which prints its tables and exits with 1 if it mis
 hearthmesh-lab campaign edge --cheaters 1000 --veteran-pools 0
 ```
 
-Routes, draws, settlement and verdicts are decided by the production code. Hops are mostly not computed: for each situation that a run meets, 64 or more real ones are, and each audit draws one of those. So campaigns test the judge, and not the [noise bound](../docs/noise-bound.md).
+Routes, draws, settlement and verdicts are decided by the production code. Hops are mostly not computed: for each situation that a run meets, 64 or more real ones are, and each audit draws one of those. So campaigns test the judge, and not the [noise bound](../crates/audit/docs/noise-bound.md).
 
 The sizes below are smaller than the commands' defaults; `--help` shows how to set them.
 

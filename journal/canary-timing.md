@@ -31,7 +31,7 @@ leaked where virtual time had not. Four changes closed it (`d471c52`, `fa11924`)
 - the canary is sent from the task that decided on it, since a new task would queue behind the clump;
 - dropped canaries are made up for slowly, so that the share stays 2%.
 
-Virtual time now has a gateway that takes time to send. [docs/canaries.md](../docs/canaries.md) has the figures from real processes,
+Virtual time now has a gateway that takes time to send. [docs/canaries.md](../crates/dispatch/docs/canaries.md) has the figures from real processes,
 overloaded ones among them.
 
 ## The same guess again, with 10,000 canaries
@@ -102,7 +102,7 @@ traffic that we had not tuned to:
 The gain is about 0.005 where traffic recurs. Where it does not there is none, and perhaps a loss. With more gateways each knows less of what the first stage knows.
 
 The same commit sets timers early by as much as they ring late, since a lone canary could not end a pause shorter than that. On real processes
-the two together took the first stage from 0.524 to the figure in [docs/canaries.md](../docs/canaries.md).
+the two together took the first stage from 0.524 to the figure in [docs/canaries.md](../crates/dispatch/docs/canaries.md).
 
 Two designs we worked out and did not build:
 

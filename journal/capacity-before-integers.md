@@ -49,7 +49,7 @@ A session of 260 tokens, on 8 threads.
 | the hop's audit, by the reference | 10 (56) | 10 (61) | 8 (50) | 11 (62) | 18 (64) |
 | the bound over the median honest error; promise 2 allows 8 | | 6.3 | 4.9 | 4.9 | 3.7 |
 
-So the bound is as tight as [on small models](../docs/noise-bound.md#tightness), or tighter. But random weights have no outliers, and nobody has attacked it at this width.
+So the bound is as tight as [on small models](../crates/audit/docs/noise-bound.md#tightness), or tighter. But random weights have no outliers, and nobody has attacked it at this width.
 
 ### The rest
 

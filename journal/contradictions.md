@@ -2,7 +2,7 @@
 
 An independent reading of 20ced15e listed 30 places where a document promised less than the cooperative had, or disagreed with another. These are 15 of them, checked by reading today's code, tests and documents. No run was made for this page.
 
-*Settled* means that the code keeps the promise and the documents agree. Otherwise the promise stands whole in [promises.md](../docs/promises.md), and the breach is a [known issue](../docs/limits.md#known-issues).
+*Settled* means that the code keeps the promise and the documents agree. Otherwise the promise stands whole in [promises.md](../docs/promises.md), and the breach is a [known issue](../docs/known-issues.md).
 
 | | the promise | what stood against it | today |
 | --- | --- | --- | --- |

@@ -18,13 +18,13 @@ Twenty of the drills on SmolLM2 were run again at `550ddfb`, after mends to the 
 | Beyond the bound on 5% of sessions | All 90 cheaters were flagged, in 15 attacks on each model: the slowest after 370 requests on SmolLM2, and 512 on Gemma. |
 | Inside the bound, going on in quarantine | All 20 were flagged: `choose-words` at 0.9 on 5%, a steady push at 0.5, and split pushes. On SmolLM2 the last two first altered up to 163 answers. |
 | Inside the bound, behaving in `exact` | Steady and split pushes were in quarantine within 93 requests. On SmolLM2, `choose-words` altered at most 6 of 2,331. |
-| What else those 42 drills found | 16 of the 21 on Gemma failed, because [honest answers are tainted too often](../docs/limits.md) there; in one, 7 of 4,460 answers were also `unverified`. One on SmolLM2 failed because an honest route's answer had a token that the reference rules out, once in some 85,000; the cause was not found. |
+| What else those 42 drills found | 16 of the 21 on Gemma failed, because [honest answers are tainted too often](../docs/known-issues.md) there; in one, 7 of 4,460 answers were also `unverified`. One on SmolLM2 failed because an honest route's answer had a token that the reference rules out, once in some 85,000; the cause was not found. |
 | **Trusted CPU** on `scenarios/benchmark-llm.toml`, cut to 75 s | **387, 398 and 493 ms for each audited request,** against 252 to 262 at `78f843c`, run in turn on 32 cores, and 129 to 134 unverified. All of the rise is the auditors'. The pool gave 228 to 236 tokens a second, which is the load offered. |
 | Its p99, against an unverified pool's | First token 1,333 to 1,550 ms against 1,439 and 1,658; gap between tokens 736 to 915 against 899 and 940. |
 | Trusted CPU on the stand-in's `benchmark.toml`, cut to 45 s | 1.15 to 1.26 ms, against 0.86 to 0.93. Its p99 was 46 to 61 ms, against 38 to 52. |
-| Honest work inside the bound | [noise-bound.md](../docs/noise-bound.md) |
-| Honest answers near the reference's | [audits.md](../docs/audits.md) |
-| Canaries | [canaries.md](../docs/canaries.md) |
+| Honest work inside the bound | [noise-bound.md](../crates/audit/docs/noise-bound.md) |
+| Honest answers near the reference's | [audits.md](../crates/auditor/docs/audits.md) |
+| Canaries | [canaries.md](../crates/dispatch/docs/canaries.md) |
 | Simulated pools | [figures.md](campaign-figures.md) |
 
 ## On language models, before `exact`
@@ -49,7 +49,7 @@ The *stand-in* is one feed-forward block for each stage, cheap enough to run 4,0
 | **2. Whoever alters 5% of its traffic is flagged within 2,000 requests.** By proof, all but one in a million. | All of 100,512 simulated cheaters at 1.05 times the noise bound: after a median of 43 requests, and 1,314 at most. | `campaign edge` |
 | **3. Saved verdicts never vanish, revert or change order.** | None did in 2,037 random faults on real processes, or with power cuts on 14 virtual machines. | `scripts/fault-campaign DIR`; [the machines](separate-machines.md) |
 | **4. With no majority of verifiers, answers go on, marked unverified.** | All 768,203 requests of those 2,037 faults were answered. Verdicts resumed at most 2.7 s after a leader was lost. | the same |
-| **5. Canaries cannot be told apart by size, timing, source or rate.** | **Missed.** A trained classifier's AUC on a production chat trace, ± 0.007, where 0.5 is guessing and the goal is 0.52: 0.510 for one volunteer, and 0.540 for the whole first stage together. [Other traffic](../docs/canaries.md) is worse. | `hearthmesh-lab red-team scenarios/canaries/trace.toml` |
+| **5. Canaries cannot be told apart by size, timing, source or rate.** | **Missed.** A trained classifier's AUC on a production chat trace, ± 0.007, where 0.5 is guessing and the goal is 0.52: 0.510 for one volunteer, and 0.540 for the whole first stage together. [Other traffic](../crates/dispatch/docs/canaries.md) is worse. | `hearthmesh-lab red-team scenarios/canaries/trace.toml` |
 | **Neighbours who split a push between them are caught.** | All of 3,120 simulated pairs within 2,000 requests. One that behaves while its case is open is **not flagged**, but users get about 2% of what it pushes. | `campaign colluders`, `campaign wary` |
 
 | cost | seen | command |

@@ -87,7 +87,7 @@ The kernels of f0800d93 ran unchanged on an H200 with driver 580.178, once.
 On a second H200, with the programs of 5b261744, one volunteer ran on CUDA and one on Vulkan, and the auditor on the processor. All 100 answers were `checked`. When another program took 60 GiB of the card, a volunteer with `--when-idle` left and freed its part, and it came back afterwards.
 A second timing, of three rounds, was cut off before it printed anything, so the times below stand on one round, and Vulkan has none.
 
-[The times](../docs/integers.md#figures) came close to the forecast:
+[The times](integer-pools.md#figures-of-conversion-and-kernels) came close to the forecast:
 
 | times bf16's speed, with no guard | forecast | measured | goal |
 | --- | --- | --- | --- |

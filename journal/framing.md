@@ -2,7 +2,7 @@
 
 A plain C loop, an `f16` sum of squares and flushed denormals each passed the self-test, and each was then flagged by one user. The search of
 [the bound](noise-bound.md) had missed them because it attacked our own emulator, which shares the bound's beliefs.
-[docs/noise-bound.md](../docs/noise-bound.md) has the result. All times were taken on a shared, overloaded machine.
+[docs/noise-bound.md](../crates/audit/docs/noise-bound.md) has the result. All times were taken on a shared, overloaded machine.
 
 ## How bad it was
 

@@ -124,7 +124,7 @@ Each ran once, two at a time on a virtual machine with 8 cores. Nothing failed, 
   reported a miss for a cheater with 2 bad hops. They now know an input by its signs. Pools set up by hand did not start where the machine had `arp_ignore` set.
   The first `wishes` sent schemas to `/v1/completions`, which refuses them. The second had no evidence on 0.3 nats, until its lower bound on the divergence was made sharper.
 
-**Not tested:** `unverified` behind [a long audit](../docs/audits.md), readmission, a stop's full length, a real model, and an answer moved past 0.3 nats from inside the bound.
+**Not tested:** `unverified` behind [a long audit](../crates/auditor/docs/audits.md), readmission, a stop's full length, a real model, and an answer moved past 0.3 nats from inside the bound.
 The reference here is a calm pool's checked `exact` answer, so it is the program's own. The divergence comes from the 8 likeliest tokens, and can be too low.
 
 The rest of this page is from earlier commits. Its miss of promise 5 counted content, which the promise leaves out.
@@ -178,7 +178,7 @@ That alone gives 0.60. `canaries-mixed` gave 0.605 to 0.614 in four runs of earl
 
 The tests among new inputs pass, but they are weak: with 166 to 362 canaries, only an AUC above 0.56 to 0.59 fails them. On `canaries-tokens` that test failed
 at 99af6a4, with 0.595, and the tell that we measured there is not mended: in a pool's first minute, many real inputs hold a row that was never seen, and hardly any canary does.
-[canaries.md](../docs/canaries.md) has larger samples and further tells. Promise 2 does not rest on secret canaries.
+[canaries.md](../crates/dispatch/docs/canaries.md) has larger samples and further tells. Promise 2 does not rest on secret canaries.
 
 ## What is allowed, and hurts
 
@@ -207,7 +207,7 @@ self-test, which refused to start it again.
 
 ## What this check does not test
 
-- The two chances of one in a million. Those are proofs ([statistics.md](../crates/judge/docs/statistics.md)), and they rest on [the noise bound](../docs/noise-bound.md).
+- The two chances of one in a million. Those are proofs ([statistics.md](../crates/judge/docs/statistics.md)), and they rest on [the noise bound](../crates/audit/docs/noise-bound.md).
 - Pools of more than 32 volunteers, NATs, HTTPS, backups, rate limits, and who may read a receipt. Drills and `scripts/test` are for those.
 - Clients that take each refusal to all the other gateways. These send nothing twice; [the journal](overload.md#what-is-left) has the others.
 - What a volunteer could learn of canaries from tickets, ids or openings: a backend sees only tensors and times. `hearthmesh red-team` sees the rest.

@@ -88,3 +88,33 @@ This is the list as it stood then. [integers-by-default.md](integers-by-default.
    threads, and so to a few rows a batch.
 10. **The sampler** is still the `f32` one, on the processor.
 11. Then flip the default in `init` and in scenarios, and keep a switch for pools that are not converted.
+
+## Figures of conversion and kernels
+
+As of 0fd538d5.
+
+**What conversion loses,** as the KL divergence from `f32`, in 8 stages, on 4,080 positions that calibration never saw. W4's constants were chosen on that text. [The method](converting-models.md).
+
+| SmolLM2 | W8 | llama.cpp's `Q8_0` | W4 | `Q4_K_M` with an importance matrix |
+| --- | --- | --- | --- | --- |
+| 135M | 0.0029 | 0.0013 | 0.039 | 0.034 |
+| 1.7B | 0.0043 | 0.0013 | 0.082 | 0.078 |
+
+`init` measures 0.0015 for SmolLM3-3B in W8 and 4 stages, and 0.0038 for Granite 3.3 2B.
+
+**A stage,** for prompts and for 32 streams, does 3.9 to 7.5 times llama.cpp's rows a second with VNNI, and 1.7 to 2.5 times with AVX2. Those are medians of three alternating rounds of `scripts/compare-with-llama-cpp`,
+for the 1.7B's shape, on four cores of a very busy Zen 5, which probably slows llama.cpp more. [Every figure](exact-on-processors.md#against-llamacpp).
+
+**On an H200,** ten layers of a 70B with random weights take so many ms, in one round of `scripts/check-gpu --devices cuda`. The rival is cuBLAS with torch's attention.
+
+| | W8 | W4 | bf16 |
+| --- | --- | --- | --- |
+| a prompt of 2,048 rows | 42.8 | 45.9 | 59.6 |
+| a token of one stream | 2.87 | 2.07 | 4.87 |
+| a token each of 16 streams | 3.17 | 2.43 | 5.12 |
+
+Those times are without the guard against flipped bits, which a card has by default. It checks the weights by checksums, and computes every row twice in one pass. That should add little to a stream's step, and double a long prompt's time.
+**The guard and its checksums have run only under emulation.**
+
+**In a pool of mixed classes,** none of 4,030 honest answers of the tiny model failed a full check (`tests/manual/mixed_checks.py`).
+**Behind the guard,** with a bit flipped in one pass of 1,000, a million hops put nobody honest in quarantine, and a cheater among them was flagged (`scenarios/language/flips.toml`).

@@ -2,7 +2,7 @@
 
 Arithmetic repeats itself. One input on which an honest machine leaves the bound, sent until it is drawn three times, convicts that machine. So the bound must
 hold against somebody who knows the victim's every rounding, and for `fp16` and `bf16` it may be only 4 times the usual error.
-[docs/noise-bound.md](../docs/noise-bound.md) has the result.
+[docs/noise-bound.md](../crates/audit/docs/noise-bound.md) has the result.
 
 ## The options
 

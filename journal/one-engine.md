@@ -41,7 +41,7 @@ stop in mid-step, and still get tokens and one chunk in turn. This was not timed
 
 ## What the floor costs
 
-[The table](../docs/rivals.md#against-llamacpp) has the pool with and without canaries. With them a long prompt at first waited 5 to 9 times as long.
+[The table](../docs/capacity.md#against-llamacpp) has the pool with and without canaries. With them a long prompt at first waited 5 to 9 times as long.
 Two causes were found by reading. The auditor's probes share cores with the volunteers, so a prompt raises its own floor, and the margins remembered that for a minute or more. And a row's cost is timed on only 48 rows.
 
 The floor [was then lowered](auditors-compute-displaced-answers.md), and the table has the runs since. These are the runs that it had before:

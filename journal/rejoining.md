@@ -1,7 +1,7 @@
 # Rejoining: no start is trusted
 
 Promise 3 has to hold when a replica returns with an empty or an old disk. Raft assumes that neither happens, and an old disk looks just
-like a good one. [docs/ledger.md](../docs/ledger.md) has the protocol and its argument; this is why each part is there.
+like a good one. [docs/ledger.md](../crates/ledger/docs/ledger.md) has the protocol and its argument; this is why each part is there.
 
 ## The options
 

@@ -58,7 +58,7 @@ synced. In runs 1, 2 and 4 a file that was written without `fsync` lay beside ea
 - In run 3 the two verifiers that the gateways were cut from happened not to include the leader, either time. Only tests on one machine
   show that a follower passes calls on.
 - Nothing watched for a process that ended unasked; no log holds a panic. Canary secrecy, colluders and skewed clocks were not tested.
-- The machines were virtual, so no disk tore a block. The [simulated disks](../docs/ledger.md#how-it-is-tested) do.
+- The machines were virtual, so no disk tore a block. The [simulated disks](../crates/ledger/docs/rejoining.md#how-it-is-tested) do.
 
 ## To repeat them
 

@@ -1,7 +1,7 @@
 # A noise bound for any transformer
 
 The stand-in's bound follows its formula, and a transformer has too many formulas. The starting design proposed shadows: the reference, rounded as the
-class rounds, on a grid shifted at random. [docs/noise-bound.md](../docs/noise-bound.md#language-models) has the result. Below, *r* is an honest row's error
+class rounds, on a grid shifted at random. [docs/noise-bound.md](../crates/audit/docs/noise-bound.md#language-models) has the result. Below, *r* is an honest row's error
 over the larger of the usual error and the worst shadow's. The bound is at *r* = 4.5.
 
 On ordinary inputs the first version (fe1f652) was right at once: `transformers` had a median *r* of 0.6 to 0.8, and at most 1.8. Every change since came from an

@@ -1,7 +1,7 @@
 # The stand-in as a family, and why it keeps the reach
 
 The stand-in had a reference, an estimate of rounding, a fast first pass and a self-test, all its own. They were to go, unless the 49 kernels, the recordings and the
-framing tests could not pass without them. [docs/noise-bound.md](../docs/noise-bound.md#the-stand-in) has the result. Times were taken on a shared, overloaded machine.
+framing tests could not pass without them. [docs/noise-bound.md](../crates/audit/docs/noise-bound.md#the-stand-in) has the result. Times were taken on a shared, overloaded machine.
 
 ## Shadows, or the reach
 

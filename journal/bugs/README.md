@@ -1,7 +1,7 @@
 # The bugs known at 20ced15e, and those found since
 
 K1 to K116 had been written down before, mostly as limits. 2001 to 2083 were found by independent tests of that commit, and those from 2201 on since. A fixed bug has a file here, or shares that of its cause.
-[The known issues](../../docs/limits.md#known-issues) describe what is open. **(x)** marks an open bug with a test that is expected to fail. The others have none yet.
+[The known issues](../../docs/known-issues.md) describe what is open. **(x)** marks an open bug with a test that is expected to fail. The others have none yet.
 
 | part | fixed | partly fixed, or tried and not fixed | not tried |
 | --- | --- | --- | --- |

@@ -20,4 +20,4 @@
 In the first pair the gateway took 10.7 and 12.4 ms of CPU for each answer, refusals included. 862ecad8 was not run again.
 
 **Likely cause.** The test pins the gateway and 20 volunteers to one core, which the kernel shares out by threads. A gateway that was started on four cores has four, and gets too little once the core is slow or shared. It then falls behind before admission, whose limits on waiting start only when it has read a request.
-With two threads on a core that lost half of its time, it refused nothing, and the last first token came after 316 s. [The limits](../../docs/limits.md#service) say so of a pool that is far short of CPU, and `tests/test_recorded_breaks.py` has the test that is expected to fail.
+With two threads on a core that lost half of its time, it refused nothing, and the last first token came after 316 s. [The limits](../../docs/known-issues.md#service) say so of a pool that is far short of CPU, and `tests/test_recorded_breaks.py` has the test that is expected to fail.

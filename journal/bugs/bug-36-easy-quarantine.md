@@ -4,7 +4,7 @@
 | --- | --- |
 | Rows overflow two stages later in `fp16`, and the attempt is not audited | Mended. Every hop before an overflow is audited, and so is one in a later chunk since [bug 57](bug-57-unpunished-failures.md). If all pass, two volunteers get a route penalty, and nobody is quarantined. Test: `an_overflow_has_every_hop_before_it_audited`, in `crates/dispatch/tests/gateway/excuses.rs`. |
 | Of 200 simulated pools, 24 had over 1% of honest hops in quarantine, and 3 let framers alter over 2,000 answers | Mended earlier: none did in [the second run](../hundred-days.md#the-hundred-days-again), which was not repeated for this bug. |
-| 3 gave somebody under half its due | One did in the second run. It is the newcomer of [limits.md](../../docs/limits.md), who joins just as the verifiers go down. |
+| 3 gave somebody under half its due | One did in the second run. It is the newcomer of [limits.md](../../docs/known-issues.md), who joins just as the verifiers go down. |
 | Two neighbours are both down for 20 s | Mended. |
 | A neighbour echoes a coarse volunteer's error | Open. |
 

@@ -16,6 +16,6 @@ A gateway answers only once it has lost the ledger too. Otherwise its news would
 **Checked independently,** by reading. No update takes back a flag or a revocation, and the unit test fails without the check of the signature or of the time.
 A thief that had pushed the judge's time ahead before a restore could still replay that ledger's roster in an outage, until the ledger is back. That was not played.
 
-That breaks no promise. It takes a gateway that lies with a key that is still listed: honest ones keep news in memory, and are stopped for a restore. Such a thief [can stall the pool or shield cheaters anyway](../../docs/limits.md#stolen-keys).
+That breaks no promise. It takes a gateway that lies with a key that is still listed: honest ones keep news in memory, and are stopped for a restore. Such a thief [can stall the pool or shield cheaters anyway](../../crates/host/docs/keys.md#stolen-keys).
 What is promised against it still holds, as a second reading found. `Gateway::adopt` puts every known flag back on whatever roster it takes, revocations only accumulate, and the ledger vets each hit by its own roster.
 Answers in an outage are `unverified` whatever the roster says.

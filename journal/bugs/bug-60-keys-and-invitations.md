@@ -12,7 +12,7 @@ All seven points had been mended by the work in [keys.md](../keys.md) and [versi
 | two volunteers can share a folder; a new invitation in an old folder is called used | `test_a_folder_takes_one_volunteer_at_a_time_and_a_new_invitation_after_an_old_one`, in `tests/test_volunteer.py` |
 | formats carry no version | `tests/test_formats.py`, and `crates/transport/tests/links/versions.rs` |
 
-**What is left** is in [limits.md](../../docs/limits.md): the probes of hole punching can go to any address, each role's shared secret is never replaced, and a gateway's and an auditor's key together flag anybody.
+**What is left** is in [limits.md](../../docs/known-issues.md): the probes of hole punching can go to any address, each role's shared secret is never replaced, and a gateway's and an auditor's key together flag anybody.
 A volunteer's kept hops carry no version, since one that does not match its digests is passed over.
 
 **Checked independently.** The relay and QUIC were attacked on real processes: bugs [370](bug-370-a-volunteer-cut-others-off-the-relay.md), [371](bug-371-strangers-filled-the-relay.md), [372](bug-372-revoked-at-the-relay.md), [373](bug-373-quic-handshakes-at-a-volunteer.md) and [374](bug-374-probes-to-any-address.md). Reading found no way to pass for another key, on a link or at the relay.

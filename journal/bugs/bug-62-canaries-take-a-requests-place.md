@@ -4,7 +4,7 @@
 
 **Cause.** Canaries were added to the traffic and had to imitate it, and the first stage always knows more of the traffic than one gateway does.
 
-**Fix.** A canary takes a real session's place, the gateway computes the displaced answer, and language sessions keep to a pace. [canaries.md](../../docs/canaries.md) has the design and the figures. The injector is gone. Three choices are not obvious:
+**Fix.** A canary takes a real session's place, the gateway computes the displaced answer, and language sessions keep to a pace. [canaries.md](../../crates/dispatch/docs/canaries.md) has the design and the figures. The injector is gone. Three choices are not obvious:
 
 - **A later turn is what its first was.** A canary on a real cache would hold the user's words, and the next real turn would look like an edit. But a user can see that an answer was displaced and go on from there, so every conversation begins anew after 16 turns. Such a user can still have a quarter of its requests displaced.
 - **The made-up words are written after the coin,** during the wait that every session has. The stand-in has no wait, so there every request has made-up rows.
@@ -26,7 +26,7 @@ Only a few clues differed between canaries and the rest, and all said the same: 
 Now the pace follows the number of sessions and the machine's load, the reference works on whatever is due soonest, and a late canary leaves at a tick too.
 The same drill then had no late canary among 6,785, and scored 0.507 (0.498 to 0.516). So lateness was all of the leak that a drill of that size can see.
 
-Four longer drills followed, once each, and all held: [canaries.md](../../docs/canaries.md#figures) has them. The refusals in `short-faults` are not the pace's: its first minute failed 652 requests, and 806 at 32fa79f.
+Four longer drills followed, once each, and all held: [canaries.md](../../crates/dispatch/docs/canaries.md#figures) has them. The refusals in `short-faults` are not the pace's: its first minute failed 652 requests, and 806 at 32fa79f.
 
 A displaced answer of the stand-in is computed after its canary, and a user who waited for each answer sent the next request later: 24 ms in place of 18, with 256 rows. Now every answer is held back alike.
 

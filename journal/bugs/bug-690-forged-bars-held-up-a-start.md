@@ -13,6 +13,6 @@ None was believed, but the gateway stood still for half a minute or more, and to
 
 **What a stolen verifier can still do breaks no promise.** By reading, it can hand a starting gateway flags that have no verdict ([bug 563](bug-563-a-machine-that-goes-back-forgets-revocations.md)), and so many that the nodes' `bars` files grow without limit.
 Promise 3 has it that verifiers "may fail but do not lie", and F16 is about load. Of a stolen verifier key only K6 and K9 speak, and they hold: such a flag has no evidence, and is no token, invitation, revocation or pool file.
-Both are in [the limits](../../docs/limits.md#stolen-keys).
+Both are in [the limits](../../crates/host/docs/keys.md#stolen-keys).
 
 **Checked independently.** Under 900,000 forgeries, 131 of 131 revocations were confirmed, each within 0.3 s.

@@ -22,7 +22,7 @@ The witnesses that this page describes are gone. [Reopening](../reopening-settle
 The first try refused whenever all of them were silent, which is safe in both. But any gateway is promised to show any receipt in the first, so now it refuses only after an outage that it has seen itself.
 A taint is also missed if the only witness that answers was away when it was found, or is of another cell.
 
-To be safe in both histories, a look-up would need a fresh word of the answer's gateway or of every auditor. Then one dead auditor and one restarted gateway would refuse an hour's answers, with a majority present. [The limits](../../docs/limits.md#histories-that-cannot-be-told-apart) have the row. The tests above hold the safe part: whoever has seen an outage refuses, and the taint is shown once one holder is back.
+To be safe in both histories, a look-up would need a fresh word of the answer's gateway or of every auditor. Then one dead auditor and one restarted gateway would refuse an hour's answers, with a majority present. [The limits](../../crates/trust/docs/labels.md#histories-that-cannot-be-told-apart) have the row. The tests above hold the safe part: whoever has seen an outage refuses, and the taint is shown once one holder is back.
 
 ## An auditor's disk
 

@@ -58,5 +58,5 @@ def usual_errors(pool, stage):
 
 
 def distance(x, reference, units=1):
-    """Of each row, as docs/audits.md defines it for `near`."""
+    """Of each row, as crates/auditor/docs/audits.md defines it for `near`."""
     return np.linalg.norm((x - reference) / units, axis=1) / np.linalg.norm(reference / units, axis=1)
