@@ -159,7 +159,9 @@ def test_volunteers_who_brought_no_file_serve_a_completion(pool):
     assert eventually(ask, "the gateway has heard of both").json()["usage"]["completion_tokens"] == 12
 
 
-def test_a_class_that_a_stages_usual_values_overflow_is_refused_there(tmp_path):
+def test_a_class_that_a_stages_usual_values_overflow_is_refused_there(tmp_path, monkeypatch):
+    # To convert it can take minutes on shared cores.
+    monkeypatch.setattr("common.COMMAND_TIMEOUT_S", 600)
     gemma = subprocess.check_output([ROOT / "scripts" / "fetch-models", "gemma"], text=True).strip()
     with Pool.by_hand(tmp_path, options=["--model", gemma]) as pool:
         options = ["--invitation", pool.invite(3), "--class", "fp16", "--skip-self-test"]

@@ -1,5 +1,6 @@
-"""Conversations through the `openai` package as it is. One pool, whose second stage is a `--backend`; the faults come last."""
+"""Conversations through the `openai` package as it is. Their pool has a `--backend` for its second stage."""
 
+import contextlib
 import random
 
 import openai
@@ -28,12 +29,18 @@ class Stage:
         return y
 
 
-@pytest.fixture(scope="module")
-def pool(tmp_path_factory):
+@contextlib.contextmanager
+def new_pool(tmp_path_factory):
     with Pool.by_hand(tmp_path_factory.mktemp("turns"), options=["--model", "tiny", "--stages", 2]) as pool:
         pool.stage = Stage(pool)
         join(pool, [(1, "q8", None), (2, "fp32", pool.stage)])
         pool.client = client(pool, pool.token)
+        yield pool
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    with new_pool(tmp_path_factory) as pool:
         yield pool
 
 
@@ -74,6 +81,8 @@ def test_a_chat_that_is_sent_again_with_one_more_message_reuses_its_earlier_turn
     for text in ["Tell me all about the sea, and why it is salty.", "Why?", "And the rivers?"]:
         messages.append({"role": "user", "content": text})
         asked = dict(model="hearthmesh", messages=messages, max_tokens=4, stream=True, stream_options={"include_usage": True})
+        # One answer in a hundred would be blank, and to repeat that shows nobody that the chat is one's own.
+        asked["logit_bias"] = {letter: 100 for letter in range(40, 60)}
         chunks = from_volunteers(lambda: list(pool.client.chat.completions.create(**asked)), lambda it: about(it[-1]))
         messages.append({"role": "assistant", "content": "".join(it.choices[0].delta.content or "" for it in chunks if it.choices)})
         usage = chunks[-1].usage
@@ -131,16 +140,17 @@ def test_a_backend_that_has_lost_its_caches_costs_a_replay(pool):
 
 
 @pytest.mark.no_canaries("a spoilt canary would put the cheater in quarantine before any later turn")
-def test_a_row_that_was_spoilt_in_one_turn_is_found_by_the_audit_of_the_next(pool):
-    pool.kill("gateway:0")
-    pool.restart("gateway:0")
-    eventually(lambda: ask(pool.client, tokens(9))[3]["integrity"] != "unverified", "it audits again")
-    pool.stage.spoils = 41
-    for _ in range(20):
-        prompt = tokens(41)
-        _, answer, _, first = ask(pool.client, prompt)
-        # The first turn may have been drawn.
-        if (second := ask(pool.client, prompt + answer + tokens(3), check=True, exact=False))[0]:
-            break
-    assert (second[0], second[3]["integrity"]) == (45, "tainted")
-    eventually(lambda: pool.gateways[0].status({"receipt": first["receipt"]}) == "tainted", "the look-back reaches the first turn")
+def test_a_row_that_was_spoilt_in_one_turn_is_found_by_the_audit_of_the_next(tmp_path_factory):
+    # The first turn is drawn one time in five, and then leaves nothing for the next to find.
+    for _ in range(10):
+        with new_pool(tmp_path_factory) as pool:
+            gateway, prompt, pool.stage.spoils = pool.gateways[0], tokens(41), 41
+            _, answer, _, first = ask(pool.client, prompt)
+            eventually(lambda: "hearthmesh_audits_pending 0" in gateway.call("GET", "/metrics", pool.operator).text, "no audit is left")
+            if gateway.status(first) == "tainted":
+                continue
+            cached, _, _, second = ask(pool.client, prompt + answer + tokens(3), check=True, exact=False)
+            assert (cached, second["integrity"]) == (45, "tainted")
+            eventually(lambda: gateway.status(first) == "tainted", "the look-back reaches the first turn")
+            return
+    pytest.fail("every first turn was drawn")

@@ -52,7 +52,8 @@ def test_leaving_under_load_fails_no_request_and_is_undone_by_starting_again(poo
         answers = [users.submit(pool.infer, normal(16)) for _ in range(600)]
         answers[100].result()
         assert volunteer.stop(signal.SIGINT) == 0
-        assert all(answer.result()[1]["integrity"] == "audited" for answer in answers)
+        # The audit of a drawn one may end before it is handed over.
+        assert {answer.result()[1]["integrity"] for answer in answers} - {"checked"} == {"audited"}
     assert int(volunteer.says(r"Left after (\d+) hops")) > 0
     eventually(lambda: "is away" in standing(volunteer), "it is away")
 
