@@ -19,6 +19,8 @@ None of the others was built.
 - **The first reader passed over what it did not know (bug 3380).** With the true words moved to `text`, a chat's `content` could be any list of parts, and the check held. So could a message's `content`, beside an added `choices`.
   A list of forbidden fields would have missed the next one. The reader now remembers each value that it took, and refuses any other text where some API has its answer. A field that a library adds there, such as `parsed`, is refused by name.
   Still not covered: the response's own `hearthmesh.integrity`, for which the receipt speaks, and the first of two equal keys, which JSON's readers drop.
+- **The reader joined a stream's deltas whatever block they named (bug 3384).** A client puts a delta where its index says, so "not" could be sent to a block that nobody shows, and the check held.
+  Following the indexes as a client does would have meant choosing one client. A gateway writes its events in one order only, so any other is now refused: by index, type, name of event, or place after an end. Five tests of that failed before.
 - **A proof dies with a stolen key.** A receipt can be looked up again, but no gateway knows the texts any more.
 - A proxy that rewrites requests or responses, as LiteLLM's does, breaks the proof, as it should. An integer of more than 64 bits counts only as far as a double holds it, except in the `arguments` of OpenAI's calls, which are text.
 

@@ -4,6 +4,9 @@
 //! - Where a stream says something several times, all of them have to agree.
 //! - Where any of the APIs has its answer, there is no text that the digest leaves out.
 //! - A text counts only in a block, item or part of the type in which clients show it.
+//! - Each event stands where a gateway would have [put it](order).
+
+mod order;
 
 use std::{
     cell::{Cell, RefCell},
@@ -80,19 +83,23 @@ pub enum SavedError {
 impl Saved {
     /// Reads a response's JSON, a stream as it came, or its events' JSON in a list or one after another.
     pub fn read(text: &str) -> Result<Self, SavedError> {
-        let mut values = values(text).map_err(|why| SavedError::Malformed(why.to_string()))?;
+        let mut values = values(text)?;
         if let [Value::Array(events)] = &mut values[..] {
             values = std::mem::take(events);
         }
         let about = values.iter().rev().map(|it| &it["hearthmesh"]).find(|it| it.is_object());
         let about = about.ok_or(SavedError::Unlabelled)?.clone();
         let reader = Reader::default();
-        let choices = match kind(&values[0]) {
-            _ if values[0].get("choices").is_some() => reader.choices(&values),
-            "message" | "message_start" | "ping" => vec![reader.message(&values)],
-            _ => vec![agreed(reader.tellings(&values))?],
+        let (choices, is_in_order) = match kind(&values[0]) {
+            _ if values[0].get("choices").is_some() => {
+                (reader.choices(&values), order::of_choices(&values))
+            }
+            "message" | "message_start" | "ping" => {
+                (vec![reader.message(&values)], order::of_message(&values))
+            }
+            _ => (vec![agreed(reader.tellings(&values))?], order::of_response(&values)),
         };
-        if reader.is_refused.get() {
+        if reader.is_refused.get() || !is_in_order {
             return Err(SavedError::Contradictory);
         }
         let unread = |it: &Value| {
@@ -119,16 +126,32 @@ pub fn refers_to_earlier_items(body: &Value) -> bool {
     !body["previous_response_id"].is_null() || items.any(|it| kind_of(it) == "item_reference")
 }
 
-fn values(text: &str) -> serde_json::Result<Vec<Value>> {
+fn values(text: &str) -> Result<Vec<Value>, SavedError> {
+    let malformed = |why: serde_json::Error| SavedError::Malformed(why.to_string());
     if text.trim_start().starts_with(['{', '[']) {
-        return serde_json::Deserializer::from_str(text).into_iter().collect();
+        let values = serde_json::Deserializer::from_str(text).into_iter();
+        return values.map(|it| it.map_err(malformed)).collect();
     }
-    let data = text.lines().filter_map(|it| it.strip_prefix("data:")).map(str::trim);
-    let events = Vec::from_iter(data.filter(|it| *it != "[DONE]"));
-    if events.is_empty() { vec![text] } else { events }
-        .into_iter()
-        .map(serde_json::from_str)
-        .collect()
+    let (mut events, mut name, mut is_done) = (Vec::new(), None, false);
+    for (field, value) in text.lines().filter_map(|it| it.split_once(':')) {
+        match (field, value.trim()) {
+            ("event", value) => name = Some(value),
+            ("data", "[DONE]") => is_done = true,
+            ("data", data) => {
+                let event = serde_json::from_str(data).map_err(malformed)?;
+                // Some clients go by an event's name, and some by its type.
+                if is_done || name.take().is_some_and(|it| it != kind(&event)) {
+                    return Err(SavedError::Contradictory);
+                }
+                events.push(event);
+            }
+            _ => {}
+        }
+    }
+    if events.is_empty() {
+        events.push(serde_json::from_str(text).map_err(malformed)?);
+    }
+    Ok(events)
 }
 
 fn agreed<T: PartialEq>(tellings: impl IntoIterator<Item = T>) -> Result<T, SavedError> {

@@ -155,3 +155,118 @@ fn a_request_is_the_same_however_it_is_spelt_and_not_with_any_field_that_counts_
         assert_ne!(digest(&sent.replace(from, to)), signed, "{from}");
     }
 }
+
+/// The stream of each API for an answer that thinks, speaks and calls twice.
+fn streams() -> [Vec<Value>; 3] {
+    conversations().map(|(endpoint, body)| {
+        let (_, events) = write(endpoint, &body, &thought_words_and_two_calls(), Finish::Stop);
+        assert!(holds(&json!(events)));
+        events
+    })
+}
+
+#[test]
+fn no_event_can_be_sent_to_another_block_item_part_call_or_choice() {
+    let places = [
+        "/index",
+        "/output_index",
+        "/content_index",
+        "/item_id",
+        "/choices/0/index",
+        "/choices/0/delta/tool_calls/0/index",
+    ];
+    for events in streams() {
+        let mut count = 0;
+        for (at, place) in (0..events.len()).flat_map(|at| places.map(|it| (at, it))) {
+            let Some(named) = events[at].pointer(place) else { continue };
+            let others = [json!(0), json!(1), json!(3), json!(-1), json!(0.5), json!(null)];
+            for other in others.into_iter().filter(|it| it != named) {
+                let mut forged = events.clone();
+                *forged[at].pointer_mut(place).unwrap() = other;
+                assert!(!holds(&json!(forged)), "{}", forged[at]);
+                count += 1;
+            }
+        }
+        assert!(count > 100);
+    }
+}
+
+#[test]
+fn no_delta_can_be_given_a_type_that_clients_pass_over() {
+    let [_, response, message] = streams();
+    for (events, types) in [
+        (response, ["response.note.delta", "output_text.delta"]),
+        (message, ["ping", "message_delta"]),
+    ] {
+        let at = events.iter().position(|it| it.to_string().contains("\"S\"")).unwrap();
+        for other in types {
+            let mut forged = events.clone();
+            forged[at]["type"] = other.into();
+            assert!(!holds(&json!(forged)), "{other}");
+        }
+    }
+}
+
+#[test]
+fn no_words_can_follow_the_end_of_their_block_or_stream() {
+    let is_end = |event: &Value| {
+        let kind = event["type"].as_str().unwrap_or_default();
+        kind.ends_with("_stop")
+            || kind.ends_with(".done")
+            || kind.ends_with("completed")
+            || event["choices"][0]["finish_reason"].is_string()
+    };
+    for events in streams() {
+        let at = events.iter().position(|it| it.to_string().contains("\"S\"")).unwrap();
+        for end in (at..events.len()).filter(|it| is_end(&events[*it])) {
+            let mut forged = events.clone();
+            forged.insert(at, events[end].clone());
+            if let Some(output) = forged[at].pointer_mut("/response/output") {
+                *output = json!([]);
+            }
+            assert!(!holds(&json!(forged)), "{}", forged[at]);
+        }
+    }
+}
+
+#[test]
+fn words_are_not_counted_in_a_block_of_another_type_or_in_its_opening() {
+    let body = greeting(Messages, json!({}));
+    let (_, events) = write(Messages, &body, "</think>No", Finish::Stop);
+    assert_eq!(events[2]["delta"]["text"], "N");
+    let (mut in_thinking, mut in_opening) = (events.clone(), events);
+    in_thinking[1]["content_block"] = json!({ "type": "thinking", "thinking": "" });
+    in_opening[1]["content_block"]["text"] = in_opening.remove(2)["delta"]["text"].take();
+    assert!(!holds(&in_thinking.into()) && !holds(&in_opening.into()));
+
+    let body = greeting(Responses, json!({}));
+    let (_, mut events) = write(Responses, &body, "</think>No", Finish::Stop);
+    assert_eq!(events[2]["item"]["type"], "message");
+    let mut in_opening = events.clone();
+    events[2]["item"]["type"] = "reasoning".into();
+    assert!(!holds(&events.into()));
+    let done = in_opening.iter().position(|it| it["type"] == "response.content_part.done").unwrap();
+    (in_opening[3]["part"]["text"], in_opening[done]["part"]["text"]) = ("N".into(), "o".into());
+    assert!(!holds(&in_opening.into()));
+}
+
+#[test]
+fn a_stream_as_it_came_can_hide_no_event_by_its_name_or_behind_its_end() {
+    let frame = |it: &Value| match it["type"].as_str() {
+        Some(name) => format!("event: {name}\ndata: {it}\n\n"),
+        None => format!("data: {it}\n\n"),
+    };
+    let pings = [":\n\n", ":\n\n", "event: ping\ndata: {\"type\":\"ping\"}\n\n"];
+    for (events, ping) in streams().iter().zip(pings) {
+        let frames = Vec::from_iter(events.iter().map(frame));
+        let digest = |text: String| Saved::read(&text).ok().map(|it| it.digest);
+        let signed = digest(json!(events).to_string());
+        assert_eq!(digest(format!("{ping}{}{ping}data: [DONE]\n\n", frames.join(ping))), signed);
+        let at = frames.iter().position(|it| it.contains("\"S\"")).unwrap();
+        for before in ["event: ping\n", "data: [DONE]\n\n"] {
+            let mut forged = frames.clone();
+            forged[at] = format!("{before}data: {}\n\n", events[at]);
+            assert_ne!(digest(forged.concat()), signed, "{before}");
+        }
+    }
+}
