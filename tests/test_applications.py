@@ -262,7 +262,8 @@ def test_an_answer_can_be_compared_with_the_reference_from_its_tokens_alone(pool
         found = compare(pool, seeded, token_ids=given, choice=1).json()
         assert (found["status"], found["first_difference"]) == ("matches", None)
         assert found["reference_logprobs"] == pytest.approx(logprobs, abs=0.01)
-        assert compare(pool, seeded, token_ids=given[:9] + [1] + given[10:], choice=1).json()["first_difference"] == 9
+        another = 1 if given[9] != 1 else 70
+        assert compare(pool, seeded, token_ids=given[:9] + [another] + given[10:], choice=1).json()["first_difference"] == 9
         assert compare(pool, asked, token_ids=given, logprobs=logprobs).json()["status"] == "matches"
         assert compare(pool, asked, token_ids=given, logprobs=logprobs[:-1] + [logprobs[-1] - 3]).json()["status"] == "differs"
         assert compare(pool, asked, token_ids=given).status_code == compare(pool, seeded, token_ids=[10**6]).status_code == 400

@@ -24,7 +24,8 @@ verifiers = 1
 auditors = 1
 classes = { exact = 1 }
 """
-ASKED = {"model": "hearthmesh", "prompt": "Hello there", "max_tokens": 4}
+# Every answer costs the same. A sampled one now and then ends early.
+ASKED = {"model": "hearthmesh", "prompt": "Hello there", "max_tokens": 4, "temperature": 0}
 
 
 @pytest.fixture(scope="module")
