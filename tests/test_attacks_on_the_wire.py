@@ -17,6 +17,7 @@ import requests
 from common import eventually, normal
 from pool import Pool
 from pool.ailments import NO_WAY, restart_with
+from pool.cheaters import begin_to_cheat
 from pool.gateway import INFER, request_for
 
 POOL = """
@@ -78,7 +79,8 @@ def listed(pool: Pool) -> dict[str, Any]:
 
 
 def test_hops_that_rot_on_two_honest_disks_get_nobody_blamed_and_shelter_no_cheater(tmp_path: Path) -> None:
-    with Pool.up(tmp_path, POOL % (0, 0.1)) as pool:
+    """The cheater's stage has nobody else, so it begins only once there is an answer to check."""
+    with Pool.up(tmp_path, POOL.split("cheater")[0] % 0) as pool:
         gateway, pair = pool.gateways[0], ("s3-0", "s4-0")
 
         def right_and_undrawn() -> dict[str, Any] | None:
@@ -98,6 +100,7 @@ def test_hops_that_rot_on_two_honest_disks_get_nobody_blamed_and_shelter_no_chea
         for name in pair:
             pool.start(name)
         eventually(lambda: gateway.call("POST", INFER, json=request_for(normal(1))).ok, "they are back")
+        begin_to_cheat(pool, "s2-0", attack="skip", share=0.1)
         assert gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check").ok
         eventually(lambda: gateway.status(answer) == "checked" or pool.blamed(), "its hops are computed again", 60)
         assert_that_it_alone_is_flagged(pool)

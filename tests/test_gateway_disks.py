@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 import pytest
 from common import ROOT, eventually, fetch
 from pool import Pool
+from pool.cheaters import begin_to_cheat
 from pool.gateway import Gateway, from_volunteers
 from pool.wrong_answer import undrawn_wrong_answer
 
@@ -262,12 +263,12 @@ def test_a_check_that_ends_without_a_majority_is_called_checked_only_once_there_
 
 
 def test_a_gateway_that_is_cut_off_from_the_ledger_shows_no_label_and_warns_of_what_its_peer_knows(tmp_path):
-    cheater = '[[cheater]]\nvolunteer = "s2-0"\nshare = 0.1\nstrength = 4\n'
-    with Pool.up(tmp_path, POOL + 'pipelines = 2\nmodel = "tiny"\nstages = 2\n' + cheater) as pool:
+    with Pool.up(tmp_path, POOL + 'pipelines = 2\nmodel = "tiny"\nstages = 2\n') as pool:
         preload(pool, "pool/no_dial.c", NO_DIAL=tmp_path / "cut")
         owner, peer = pool.gateways
         ask = lambda gateway, n: gateway.call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 2, "n": n}).json().get("hearthmesh")
         answer = eventually(lambda: (it := ask(owner, 2)) and "s2-0" in it["route"].split(",")[2:] and it, "it serves a second choice")
+        begin_to_cheat(pool, "s2-0", share=0.1, strength=4)
         (tmp_path / "cut").write_text(" ".join(it["address"] for it in tomllib.loads((pool.files / "pool.toml").read_text())["verifiers"]))
         pool.kill(*pool.named("verifier"))
         pool.restart(*pool.named("verifier"))
