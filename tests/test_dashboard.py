@@ -1,11 +1,10 @@
 """The dashboard and the reports' pages, in a real browser."""
 
 import subprocess
-import time
 
 import pytest
 from browsing import SIZES, browser, look, page  # noqa: F401
-from common import lab
+from common import eventually, lab
 from playwright.sync_api import expect
 from pool import CHEATER, WITH_CHEATER, Pool
 
@@ -99,8 +98,11 @@ def test_a_pasted_receipt_says_whether_to_trust_the_answer(pool, page):
 
     paste(bad["receipt"], pool.new_token("eve"))
     expect(page.get_by_role("alert")).to_contain_text("no answer of yours")
-    fresh = (pool.gateways[0].answer() for _ in range(50))
-    paste(next(answer for answer in fresh if not time.sleep(0.5) and pool.gateways[0].status(answer) == "audited")["receipt"])
+    gateway = pool.gateways[0]
+    fresh = [gateway.answer() for _ in range(20)]
+    # One that was drawn is `audited` too until its audit ends, and then loses the button.
+    eventually(lambda: "audits_pending 0" in gateway.call("GET", "/metrics", pool.operator).text, "their audits end")
+    paste(next(answer for answer in fresh if gateway.status(answer) == "audited")["receipt"])
     page.get_by_role("button", name="Check it in full").click()
     expect(page.get_by_text("Recomputed, and it passed")).to_be_visible()
     paste(bad["receipt"])

@@ -90,7 +90,9 @@ def test_an_edition_that_a_gateway_was_started_from_spreads_only_once_it_is_publ
         eventually(lambda: get(early["url"] + "/v1/status").get("majority"), "it has heard the ledger", 60)
         for name in others:
             pool.signal(name, signal.SIGCONT)
-        eventually(lambda: all(get(early["url"] + "/v1/status")["reachable"]), "it has welcomed volunteers", 60)
+        eventually(
+            lambda: get(early["url"] + "/v1/status").get("reachable") == [1, 1], "it has welcomed volunteers", 60
+        )
 
         def takers() -> list[str]:
             return [name for name in others if "new edition" in pool.log(name).read_text()]
