@@ -18,6 +18,9 @@ README = (ROOT / "README.md").read_text()
 # For what takes many requests or audits, on two cores.
 PATIENCE_MS = 240_000
 
+# The demo fills its cores while it hunts a cheater, and ends with an error if any pretend user was refused.
+pytestmark = pytest.mark.own_cores
+
 
 @pytest.fixture(scope="module")
 def demo(tmp_path_factory):
@@ -208,7 +211,6 @@ def test_the_readme_is_short_and_its_client_works_with_what_the_demo_prints(demo
     assert "volcano" in said and said.split()[-1] == "audited"
 
 
-@pytest.mark.own_cores
 def test_the_demo_takes_a_model_and_ends_by_itself(demo, tmp_path):
     (tmp_path / "mine.gguf").symlink_to(demo.model)
     assert "serve mine.gguf" in lab("demo", "--model", "mine.gguf", "--duration-s", 0.1, cwd=tmp_path).stdout
