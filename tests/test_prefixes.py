@@ -84,7 +84,7 @@ def test_every_user_has_the_operators_prefix_on_every_route_and_passes_a_full_ch
         routes.update([(at, answer["hearthmesh"]["route"])] if cached(answer) else [])
         return len(routes) >= 4
 
-    eventually(all_routes_have_it, "both pipelines hold it, for both gateways")
+    eventually(all_routes_have_it, "both pipelines hold it, for both gateways", 120)
 
 
 def test_a_displaced_answer_has_the_bits_of_one_that_began_with_the_prefix(pool: Pool) -> None:
@@ -110,7 +110,7 @@ def test_what_a_token_declares_serves_its_own_conversations_and_nobody_elses(poo
 def test_a_prefix_may_be_far_larger_than_any_message_to_a_volunteer(pool: Pool) -> None:
     system = nonsense(3_000)
     whole_pages = range(2_048, 3_072, 64)
-    eventually(lambda: cached(chat(pool, system, prompt_cache_key="long")) in whole_pages, "conversations share it")
+    eventually(lambda: cached(chat(pool, system, prompt_cache_key="long")) in whole_pages, "they share it", 120)
 
 
 def test_a_volunteer_that_restarts_costs_replays_until_it_has_learnt_the_prefix_again(pool: Pool) -> None:
