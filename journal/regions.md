@@ -57,9 +57,12 @@ That is 1.06 s by calculation. Its gain was not measured by itself.
 
 - **`losses.toml` used 8 of its 20 cores, so this is about 40% of capacity, and not 70%.** Its load was still rising at the first fault, which flatters that cost. The lost gateway's streams began again elsewhere. In both faults together 1,244 to 1,545 streams were replayed, and 83% of the 1,600 that were open at the second would be 1,330. So the region moved few, but they were not counted apart.
 - `wide.toml` filled its six cores during the replays, so it does not show what the uplinks alone allow. The roofline also takes all uplinks to work together, where one replay has only its own route's. Its third run failed `one_answer_or_error` and `nobody_stops_the_pool`. We did not trace that.
-- **All three runs of `losses.toml` failed `no_false_blame`,** and we had not kept the reports. The simulator passes it. We take it for the scorer's way of counting shares, which is not proved.
-  A drill counts a request when it ends, and gives a volunteer that is back 10 s. These answers last 28 s, so for a further 18 s it is due work that it cannot have finished, which leaves it about 0.55 of its due.
-  With no regions and the old router, one paused volunteer and answers of 27 s scored 0.31 that way. With short answers and the same two faults, on four busy cores, the check passed, and the 16 who came back were given 1.2 to 1.7 times their due. The scorer was left as it is.
+- **All three runs of `losses.toml` failed `no_false_blame`,** and we had not kept the reports. The simulator passes it. We took it for the scorer's way of counting shares.
+  A drill counted a request when it ended, and gives a volunteer that is back 10 s. These answers last 28 s, so for a further 18 s it is due work that it cannot have finished, which leaves it about 0.55 of its due.
+  With no regions and the old router, one paused volunteer and answers of 27 s scored 0.31 that way. With short answers and the same two faults, on four busy cores, the check passed, and the 16 who came back were given 1.2 to 1.7 times their due.
+  **Bug 3540 was the scorer's.** We ran the scenario at a quarter of its size, with answers of 51 s. All eight volunteers whose power came back at 55 s had a request that was sent at 55.2 s.
+  Counted by ends, those that stayed well had 0.40 to 0.50 of their due, and counted by first tokens the least was 0.95. The run had no processors to spare, so a quarter was enough; judged as if it had, it failed as the three did.
+  A stream now counts for its first route at its first token, and for those who took over at its end, as before. No limit or allowance changed, and the streams that end after the traffic now count too. The full scenario was not run again.
 
 ## Wrong guesses
 

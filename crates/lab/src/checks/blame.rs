@@ -3,7 +3,7 @@
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{Name, Stage};
 
-use super::history::{History, count};
+use super::history::{History, count, routed_s};
 use crate::{
     lines::{Lines, with_headers},
     machines,
@@ -42,14 +42,13 @@ pub fn enter(history: &History, report: &mut Report) {
 /// The ledger names newcomers itself, so those of a stage are taken together.
 fn shares(history: &History) -> Vec<Share> {
     let (scenario, record, pool) = (history.scenario, history.record, &history.scenario.pool);
-    // A request may wait long for its route, so it counts when it ends.
     let routed = record.answers().filter(|(_, answer)| !answer.route.is_empty());
     let rows = routed.clone().map(|(exchange, answer)| {
         let tokens = answer.stream.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));
         exchange.rows.saturating_sub(answer.cached_tokens as usize) + tokens
     });
     let mean_rows = rows.sum::<usize>() as f64 / routed.clone().count() as f64;
-    let mut all: Vec<_> = routed.map(|(exchange, _)| exchange.done_s).collect();
+    let mut all: Vec<_> = routed.map(|(exchange, answer)| routed_s(exchange, answer)).collect();
     all.sort_by(f64::total_cmp);
     let due = |span| count(&all, span) / f64::from(pool.per_stage());
     let overlap = |a: (f64, f64), b: (f64, f64)| (a.0.max(b.0), a.1.min(b.1));
@@ -78,7 +77,7 @@ fn shares(history: &History) -> Vec<Share> {
                 (1.0 - speed) * terms.iter().map(|term| due(overlap(term, span))).sum::<f64>()
             });
             let share =
-                share(name.to_string(), span, history.served(name, span), due(span) - waived);
+                share(name.to_string(), span, history.given(name, span), due(span) - waived);
             let line_carries =
                 machine.uplink_bytes_per_s.map(|it| it * (span.1 - span.0) / request_bytes);
             shares.push(Share { line_carries, ..share });

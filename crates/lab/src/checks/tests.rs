@@ -648,6 +648,26 @@ fn starvation_is_caught_in_the_middle_of_a_run_and_before_a_fault() {
 }
 
 #[test]
+fn a_share_of_long_answers_is_counted_as_they_begin() {
+    // Each lasts 28 s. `s6-0` is away from 5 s to 25 s, and has no work until then.
+    let holds_if_idle_until = |until_s| {
+        let mut record = history(5.0);
+        record.room.push((0.0, 81.0));
+        apply(&mut record, &[Node::Volunteer(name("s6-0"))], Harm::Kill, 5.0, 20.0);
+        change_answers(&mut record, 5.0..until_s, |it| it.route[5].index = 1);
+        for exchange in &mut record.exchanges {
+            let times_s = vec![exchange.done_s, exchange.done_s + 28.0];
+            exchange.done_s = times_s[1];
+            exchange.outcome.as_mut().unwrap().stream =
+                Some(Stream { times_s, ..Stream::default() });
+        }
+        report(&record).promises.no_false_blame
+    };
+    // From 35 s on it is due half of its share in each 15 s.
+    assert_eq!([25.0, 42.0, 43.0].map(holds_if_idle_until), [Some(true), Some(true), Some(false)]);
+}
+
+#[test]
 fn a_third_of_ones_share_is_too_little_in_the_long_run_with_room() {
     let skimp = |it: &mut Answer| {
         it.route[5].index |= u32::from(!it.receipt.parse::<u32>().unwrap().is_multiple_of(3));
