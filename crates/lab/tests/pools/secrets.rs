@@ -1,6 +1,6 @@
 //! What an outsider can see of a real pool does not depend on its canaries or its draws.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use hearthmesh_host::{
     http,
@@ -109,13 +109,21 @@ fn no_secret_shows_in_logs_metrics_receipts_or_the_public_api_and_each_start_has
 
     // A serial number in a receipt's id would show where a canary came between two requests.
     let ids: Vec<_> = answers.iter().map(|answer| answer["receipt"].as_str().unwrap()).collect();
+    // By chance one letter in 64 stays. An id's last letter has fewer bits.
+    let mut stayed = BTreeMap::<usize, usize>::new();
     for pair in ids.windows(2) {
-        assert!(pair[0].bytes().zip(pair[1].bytes()).filter(|(a, b)| a == b).count() < 16);
+        let [first, second] = [0, 1].map(|it| pair[it][..pair[it].len() - 1].bytes());
+        let same = Vec::from_iter(first.zip(second).enumerate().filter(|(_, (a, b))| a == b));
+        assert!(same.len() < 24, "{pair:?}");
+        same.iter().for_each(|(place, _)| *stayed.entry(*place).or_default() += 1);
     }
+    assert!(stayed.values().all(|times| *times < REQUESTS / 16), "{stayed:?}");
     let look_up = |id: &&str| get(gateway, &format!("/v1/receipts/{id}"), Some(&token)).unwrap();
     let receipts: String = ids.iter().take(20).map(look_up).collect();
     let shown = format!("{logs}{receipts}{answers:?}{view_before:?}");
-    assert!(!shown.to_lowercase().contains("canar") && !shown.contains(&token));
+    // So many random letters spell any five in one run of 140.
+    let words = ids.iter().fold(shown.clone(), |text, id| text.replace(id, ""));
+    assert!(!words.to_lowercase().contains("canar") && !shown.contains(&token));
     let secrets = all_files(&files.0.join("keys"))
         + &[files.root_file(), files.issuer_file()]
             .map(|it| fs::read_to_string(it).unwrap())
