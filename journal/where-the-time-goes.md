@@ -61,7 +61,10 @@ None of the 32,281 answers that were compared† was wrong. All 20 cheaters were
 3. **Replays and the floor grow.** With no fault but churn, there were 142 replays a second from 140 to 230 s and 567 from then on. The median gateway's floor went from 5 to 21 times an idle auditor's. After 230 s most refusals were for the window of prompts.
 4. **The loss of a region, in a pool that is already full.** Gateways mostly refused, for want of sessions, prompts and auditors, and did so until the traffic ended.
 5. **Evidence.** On the one machine whose report we have, `evidence_stands_alone` **failed for 9 of 20 verdicts.** The four that were fetched from verifiers passed, and the others came through gateways.
-   The lab scores a download that fails or times out in the same way as evidence that is wrong, so this may be either. It is not traced. In the first run all passed.
+   In the first run all passed. **Bug 3541 is very likely the cause:** the lab gave a whole download 2.5 s, and scored a late one as evidence that is wrong. That run's 20 verdicts took it about 32 s, and a check takes 0.1 s.
+   All 14 users' machines fetched at about the same time. The leader reads one file at a time, each after a round trip to a majority, and a gateway fetches one piece at a time.
+   On one machine, with regions 30 ms apart and 16 verdicts, a lone download took 0.5 s. With 14 at once the median was 1.6 s, and 71 of 224 took over 2.5 s; all 224 succeeded. The large run's files were not kept, so they were never checked.
+   A drill now waits as `evidence fetch` does, and its report says whether the download or the check failed, and why.
 
 ### Why the last ones were last
 
@@ -81,9 +84,8 @@ That run was stopped before it was judged, and too short to show the auditors' l
 ### What to do next
 
 1. Find why an auditor that is behind leaves its cores idle, and admit only what a cell can audit.
-2. Trace the evidence that failed, and have the lab say whether a download or the check did.
-3. Have the lab save its record as the traffic ends. It first looks up receipts, which across regions took over four minutes, and then checks answers, which took up to five.
-4. Give each machine less to do. A token still costs four to five times its limit.
+2. Have the lab save its record as the traffic ends. It first looks up receipts, which across regions took over four minutes, and then checks answers, which took up to five.
+3. Give each machine less to do. A token still costs four to five times its limit.
 
 `scenarios/whole-load-chat.toml` and the loss of a random fifth have not run at this size.
 

@@ -39,6 +39,9 @@ pub struct Record {
     pub comebacks: BTreeMap<Name, bool>,
     /// For each verdict that blames: whether its evidence stood an offline check.
     pub evidence: BTreeMap<u64, bool>,
+    /// Why, for those whose evidence did not.
+    #[serde(default)]
+    pub evidence_faults: BTreeMap<u64, String>,
     /// Receipts about which their own gateway would not answer, though it had a majority.
     pub refused_receipts: Vec<String>,
     /// Audits that gateways had yet to finish at the end.

@@ -539,6 +539,16 @@ fn ignoring_a_verdict_is_caught() {
     assert_eq!(broken_by(|it| it.evidence = [(1, false)].into()), ["evidence_stands_alone"]);
 }
 
+#[test]
+fn the_report_says_why_evidence_does_not_stand() {
+    let mut record = history(5.0);
+    record.evidence.insert(1, false);
+    record.evidence_faults.insert(1, "could not be fetched from gateway:0: 503".into());
+    let said =
+        "evidence_stands_alone: the evidence of verdict 1 could not be fetched from gateway:0: 503";
+    assert_eq!(report(&record).violations, [said]);
+}
+
 /// Both alter all that they carry, inside their bounds, until they are parted at `parted_s`.
 fn colluders(pool: &str, tables: [&str; 2], parted_s: f64) -> Option<bool> {
     colluders_who_go_on(pool, tables, parted_s, parted_s)

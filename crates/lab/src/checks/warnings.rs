@@ -165,6 +165,9 @@ pub fn may_be_stopped(history: &History) -> BTreeMap<Name, f64> {
 
 pub fn evidence(record: &Record) -> Ruling {
     let refused = record.evidence.iter().filter(|(_, stood)| !**stood);
-    let refused = refused.map(|(index, _)| format!("verdict {index} fails `evidence check`"));
+    let refused = refused.map(|(index, _)| {
+        let why = record.evidence_faults.get(index).map_or("does not stand", String::as_str);
+        format!("the evidence of verdict {index} {why}")
+    });
     Ruling::new(!record.evidence.is_empty(), refused)
 }

@@ -155,13 +155,13 @@ impl Client {
         Ok(self.get_json::<Page>(from, "/v1/verdicts?after=0", None).await?.verdicts)
     }
 
-    /// The evidence file of a verdict.
+    /// The evidence file of a verdict. As for `hearthmesh evidence fetch`, it may take any time, but not stall.
     pub async fn evidence(&self, from: Node, index: u64) -> Result<Bytes> {
         let peer = self.peer(from).context("a volunteer has no evidence")?;
         let node = Channel::to(peer).showing(self.operator_token());
         let file = node.at(&format!("v1/verdicts/{index}/evidence"));
         let read = move || anyhow::Ok(file.get()?.into_with_config().read_to_vec()?.into());
-        timeout(READ_TIMEOUT, tokio::task::spawn_blocking(read)).await??
+        tokio::task::spawn_blocking(read).await?
     }
 
     /// What is known by now of one of `user`'s answers.

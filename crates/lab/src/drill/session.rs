@@ -1,6 +1,6 @@
 //! The clients' side of a drill, which needs nothing of a pool but its addresses.
 
-use std::{collections::BTreeSet, process::Stdio, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, process::Output, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream};
@@ -92,8 +92,9 @@ impl Session {
         record.reads = self.readers.reads();
         for verdict in self.readers.verdicts().0.iter().filter(|verdict| verdict.blames()) {
             if let Some(node) = live.get(verdict.index as usize % live.len().max(1)) {
-                let stands = self.evidence_stands(*node, verdict.index, &site.dir).await?;
-                record.evidence.insert(verdict.index, stands);
+                let fault = self.evidence_fault(*node, verdict.index, &site.dir).await?;
+                record.evidence.insert(verdict.index, fault.is_none());
+                record.evidence_faults.extend(fault.map(|why| (verdict.index, why)));
             }
         }
         Ok(record)
@@ -154,14 +155,26 @@ impl Session {
         record.refused_receipts = errors.collect().await;
     }
 
-    /// As anybody would check it: with the file, the model and the pool's public keys.
-    async fn evidence_stands(&self, from: Node, index: u64, pool_dir: &PoolDir) -> Result<bool> {
-        let Ok(evidence) = self.client.evidence(from, index).await else { return Ok(false) };
-        let file = pool_dir.0.join(format!("verdict-{index}.evidence"));
+    /// Why the evidence does not stand, if so. It is checked as anybody would: with the file, the model and the
+    /// pool's public keys.
+    async fn evidence_fault(
+        &self,
+        from: Node,
+        index: u64,
+        dir: &PoolDir,
+    ) -> Result<Option<String>> {
+        let evidence = match self.client.evidence(from, index).await {
+            Ok(evidence) => evidence,
+            Err(why) => return Ok(Some(format!("could not be fetched from {from}: {why:#}"))),
+        };
+        let file = dir.0.join(format!("verdict-{index}.evidence"));
         std::fs::write(&file, evidence)?;
         let mut check = Command::new(shipped_program(&std::env::current_exe()?));
-        check.args(["evidence", "check"]).arg(file).stdout(Stdio::null());
-        check.arg("--model").arg(pool_dir.model_file()).arg("--pool").arg(pool_dir.pool_file());
-        Ok(check.status().await?.success())
+        check.args(["evidence", "check"]).arg(file);
+        check.arg("--model").arg(dir.model_file()).arg("--pool").arg(dir.pool_file());
+        let Output { status, stdout, stderr } = check.output().await?;
+        let said = String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned();
+        Ok((!status.success())
+            .then(|| format!("from {from} fails `evidence check` ({status}): {}", said.trim())))
     }
 }

@@ -3,14 +3,17 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
+    pin::pin,
     process::Stdio,
+    time::Duration,
 };
 
+use futures::FutureExt;
 use hearthmesh_judge::Evidence;
-use hearthmesh_lab::cluster::Condition;
+use hearthmesh_lab::{client::Client, cluster::Condition, scenario::Node};
 use hearthmesh_protocol::{Identity, Marks, Progress, Report, Settled, message::ToVerifier};
 use serde_json::Value;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     feeder::{Feeder, clean_audit},
@@ -197,7 +200,7 @@ fn a_backup_revives_a_wiped_majority_and_the_survivor_keeps_what_came_later() {
         ledger.pool.expect(0, &format!("restore saved --data-dir data/verifier-{seat}"));
         ledger.pool.run(seat);
     }
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    std::thread::sleep(Duration::from_secs(3));
     assert!(ledger.pool.json(0, "/v1/verdicts").is_none(), "restored disks wait for the survivor");
     ledger.pool.run(2);
     ledger.add_verdict();
@@ -267,6 +270,25 @@ fn a_backup_replaces_no_file_but_one_whose_verdicts_it_holds_too() {
         assert!(is_kept(&ledger, 1, "daily"));
         ledger.add_verdict();
     }
+}
+
+/// Many downloads at once take turns at the leader, and each then lasts for seconds.
+#[test]
+fn a_drill_waits_for_evidence_that_is_slow_to_come() {
+    let mut ledger = Ledger::start(1);
+    let (whole, site) = (wait_for(|| ledger.pool.evidence(0, 1)), &ledger.pool.site);
+    let client = Client::new(site.pool.clone(), &site.issuer.key);
+    let clock = Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+    let fetched = clock.block_on(async {
+        ledger.pool.processes[0].put_in(Condition { paused: true, ..Condition::default() })?;
+        let mut download = pin!(client.evidence(Node::Verifier(0), 1));
+        let mut early = download.as_mut().now_or_never();
+        tokio::time::advance(Duration::from_secs(60)).await;
+        early = early.or_else(|| download.as_mut().now_or_never());
+        ledger.pool.run(0);
+        if let Some(ended) = early { ended } else { download.await }
+    });
+    assert!(fetched.unwrap() == whole);
 }
 
 /// After a restore, a gateway's waiting hits may name an id that has since gone to a newcomer.
