@@ -8,7 +8,8 @@ from typing import Any
 
 import pytest
 from common import eventually, hearthmesh
-from pool import CHEATER, WITH_CHEATER, Pool
+from pool import CHEATER, HONEST, WITH_CHEATER, Pool
+from pool.cheaters import begin_to_cheat
 from pool.gateway import Gateway
 from pool.wrong_answer import undrawn_wrong_answer
 from test_gateway_disks import OWNER, PEER, POOL, come_back, first_word
@@ -56,8 +57,14 @@ def test_a_list_keeps_the_taints_of_a_gateway_that_has_lost_its_disk(tmp_path: P
         eventually(lambda: spoilt["receipt"] in (listed_at(gateway, pool.token) or []), "the list has it", 10)
 
 
+def turn_and_catch(pool: Pool) -> None:
+    """One that cheated from the start could be flagged before it had served the answers that a test needs."""
+    begin_to_cheat(pool, CHEATER, share=0.1)
+    pool.catch_cheater()
+
+
 def test_lists_and_streams_outlive_each_gateways_disk_in_turn_though_the_verdict_comes_after(tmp_path: Path) -> None:
-    with Pool.up(tmp_path, WITH_CHEATER) as pool:
+    with Pool.up(tmp_path, HONEST) as pool:
         ada, answers = pool.new_token("ada"), []
         while sum(CHEATER in it["route"].split(",") for it in answers) < 4:
             answers += [it.answer(ada) for it in pool.gateways]
@@ -68,7 +75,7 @@ def test_lists_and_streams_outlive_each_gateways_disk_in_turn_though_the_verdict
         eventually(lambda: pool.gateways[0].call("GET", "/readyz").ok, "it serves again", 60)
         # It may have caught up from its peer alone.
         eventually(lambda: pool.get("/v1/status")["majority"], "it reaches the ledger")
-        pool.catch_cheater()
+        turn_and_catch(pool)
 
         def lose_once_the_other_has_all(lost: str, how: str) -> None:
             left = pool.gateways[lost == OWNER]
@@ -136,12 +143,12 @@ def test_a_verdict_that_comes_long_after_the_window_is_listed_and_streamed_even_
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setenv("HEARTHMESH_RETENTION_S", "1")
-    with Pool.up(tmp_path, WITH_CHEATER.replace("auditors = 1", "auditors = 1\ngateways = 1")) as pool:
+    with Pool.up(tmp_path, HONEST + "gateways = 1") as pool:
         gateway, ada = pool.gateways[0], pool.new_token("ada")
         events, bad = follow(gateway, ada), answers_through_the_cheater(pool, ada)
         # The gateway moves old receipts to its archive every 10 s.
         time.sleep(13)
-        pool.catch_cheater()
+        turn_and_catch(pool)
         listed = current_list(gateway, ada)
         assert listed["complete"] and sorted(it["receipt"] for it in listed["answers"]) == bad
         assert sorted((events.get(timeout=30) or {})["receipt"] for _ in bad) == bad
@@ -157,11 +164,11 @@ def test_a_list_that_has_run_out_of_room_says_from_when_it_is_complete(
 ) -> None:
     monkeypatch.setenv("HEARTHMESH_RETENTION_S", "1")
     monkeypatch.setenv("HEARTHMESH_HISTORY_GIB", "0")
-    with Pool.up(tmp_path, WITH_CHEATER) as pool:
+    with Pool.up(tmp_path, HONEST) as pool:
         gateway, ada = pool.gateways[0], pool.new_token("ada")
         bad = answers_through_the_cheater(pool, ada)
         times = [gateway.get(f"/v1/receipts/{it}", ada)["time_ms"] for it in bad]
-        pool.catch_cheater()
+        turn_and_catch(pool)
         eventually(lambda: listed_at(gateway, ada) == [], "they are dropped", 60)
         listed = current_list(gateway, ada)
         assert not listed["complete"] and listed["complete_from_ms"] > max(times)
