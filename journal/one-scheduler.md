@@ -59,6 +59,24 @@ On cores of its own, **`processors twice --short` missed two limits in each of t
 Nothing hung, broke off or was wrong, and refusals came within 2 s. But the overload lasted only 27.5 s, and work above 100% shows that the short form finds too low a best, so the load was less than twice the capacity.
 Late in the two runs that refused least, the median first token of all who were admitted was about 10 s. The full form has not run on quiet cores, and `fivefold` was cut off by a time limit before it gave a figure.
 
+## Users who starved after a loss
+
+In `tests/test_overload.py` 40 users ask far too much of one core, and after 25 s a fifth of the volunteers die. Now and then some user got nothing in the last 20 s, and with answers twice as long that was usual (bug 3201). The gateway's log of each period showed three things.
+
+1. **A cold pool took its first crowd's trips for idle ones.** Those were 94 to 139 ms, and not 35 to 60. What is not lines counts as arithmetic, which batches may make eight times as long. So tokens were on time at up to 0.68 s, and not 0.2 s. The window rose to 1,000 sessions, and answers of 40 tokens took 37 s.
+2. **The promises of the first seconds come due together,** and overdraw the window 1.8 times: 1,770 sessions in that run.
+3. **Then the window is shut until sessions end,** and the loss shrinks it further. Whoever held more than an even share got nothing, for as long as an answer took. No size of the first wave mends that, since answers can be of any length.
+
+| try | by itself | kept |
+| --- | --- | --- |
+| Beside a trip that was only seen in a crowd, batches may take less: eight times over the root of the crowd, and at least twice. | Cold starts on a busy core reached 920 to 1,120 sessions in four runs, where three had reached 880, 1,400 and 1,790. Those four had the next change too, which only adds sessions. | yes |
+| A user who has sessions may begin another after 5 s, whatever the windows hold, at half of an even share of the pool's tokens. | In the model of that test, up to all 40 users went unserved with neither change, and now none does in nine cases. The other models missed a figure in 13 of 160 overloads, with it and without. | yes |
+| A heavy user may do that too. | A greedy user cost others over 0.1% in 8 of 200 runs, against 7 without and 8 before any change. One of those is a run that the tests make. | no: it gains nothing, and a heavy user waits behind its own |
+| In an overload, count the overdraft as ahead in the line, so that less is promised. | 17 of 160 overloads missed a figure, against 13. Refusals outlasted the overload by up to 14 s. | no |
+
+The second point stands: a burst of 10 s has to be served, and cannot be told from an overload in time.
+Our wrong guess was that the first wave alone was the cause. The test's client also falls behind on a busy machine, by up to 26 s, and then sends its arrears at once.
+
 ## What is left
 
 - Auditors hear of a session only as it ends, so the first wave of an overload overfills them. If one user sends it to one gateway, the other gateways refused 20 to 30% of their users in the model, and up to 7.5% with other limits. That is bug 3200.

@@ -85,7 +85,7 @@ The right answer now comes from an honest pool, and some answers have to match i
 
 `test_overload.py` failed on an idle machine because nobody was refused: since convoys, one core can carry its 100 requests a second. It now sends 200, and demands the same. That passed 14 of 14 runs beside others.
 We also tried longer answers, two runs each, eight at once. With 80 or 120 tokens all four failed: the first wave's answers took 26 to 51 s at the median, and several users were refused for all of the last 20 s.
-That is the scheduler's fault, which takes in too many before it knows of an overload. It is bug 3201, with a test that `--runxfail` runs, and a much slower host could fail this test by it.
+That is the scheduler's fault, which takes in too many before it knows of an overload. It was bug 3201, and [is mended](one-scheduler.md#users-who-starved-after-a-loss).
 
 ## A list behind its followers
 

@@ -108,7 +108,7 @@ def test_each_request_gets_a_whole_answer_or_a_timely_refusal_and_no_user_starve
     assert not any(starves(user, requests) for user in unserved)
 
 
-@pytest.mark.xfail(run=False, reason="bug 3201: the first wave is too large, and outlasts the overload")
+@pytest.mark.own_cores
 def test_nor_does_one_with_answers_twice_as_long(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setitem(globals(), "TOKENS", 2 * TOKENS)
     monkeypatch.setitem(globals(), "REQUESTS_A_SECOND", 100)

@@ -188,7 +188,10 @@ impl Dispatcher {
 
     /// It has given a later one, which `took` so long.
     pub(crate) fn handle_token(&mut self, _now_ms: u64, route: &Route, took: Duration) {
-        self.meter.handle_token(route, took, || self.volunteers.uplinks(route).allowance(1, true));
+        self.meter.handle_token(route, took, || {
+            let sessions = route.iter().filter_map(|id| Some(self.volunteers.get(*id)?.in_flight));
+            (self.volunteers.uplinks(route).allowance(1, true), sessions.max().unwrap_or(1))
+        });
         self.volunteers.update(route, |_, it| it.handle_token(took.as_millis() as f32));
     }
 

@@ -8,6 +8,7 @@
 //! - Short sessions do not wait for others' caches, nor short prompts for long ones.
 //! - No user has over four fifths of the pool's caches, however short its sessions are.
 //! - Those who have many sessions shut out nobody who has few, however long those last.
+//! - Nor do full windows shut out for long a user who has sessions, unless it is heavy.
 //! - What heavy users hold of a window does not count against anybody else.
 
 use std::ops::{Index, IndexMut};
@@ -29,6 +30,8 @@ const OVERDRAFT: f32 = 1.8;
 /// Each user may have an even share of this part of the window, whatever others hold, or of the second among so few users.
 /// With more, gateways' shares would not converge.
 const EVEN_PART: (f32, f32, usize) = (0.4, 0.9, 48);
+/// A user may begin sessions at this part of an even share of the pool's speed, but only one in so many milliseconds.
+const TRICKLE: (f32, u64) = (0.5, 5_000);
 /// A prompt is short if a long one books so many times its rows. For it, those count as many times less.
 const SHORT_PROMPTS_IN_A_LONG: usize = 4;
 
@@ -89,6 +92,8 @@ pub(super) struct Books<'a> {
     pub(super) excused: Amounts,
     /// It has waited for so long that it goes ahead of its user's share of windows and caches.
     pub(super) is_due: bool,
+    /// It came so long after the last of its user's that got sessions. A heavy user's never did.
+    pub(super) after_ms: u64,
 }
 
 impl Books<'_> {
@@ -107,18 +112,40 @@ impl Books<'_> {
         ];
         let is_short =
             sessions == 1 && rows.is_some_and(|it| it.most <= SHORT_SESSION_ROWS as usize);
+        let is_owed = rows.is_some_and(|it| self.is_owed(it.most));
         // A short one takes whichever kind of room is free first, since its user's others wait behind it.
         let without_rows = whole.iter().chain(&session[..4]).chain(&[(Resource::ShortSessions, 1)]);
-        if !is_short || self.take(without_rows).is_err() {
-            self.take(whole.iter().chain(&session))?;
+        if !is_short || self.take_past(is_owed, without_rows).is_err() {
+            self.take_past(is_owed, whole.iter().chain(&session))?;
         }
         self.is_due = false;
         Ok(1 + (1..sessions).take_while(|_| self.take(&session).is_ok()).count())
     }
 
+    /// Whether a session of at most so many `rows` may begin however full the windows are. They can stay full for as long
+    /// as an answer takes, after a fault or the first wave of an overload. All such sessions together come at half of the
+    /// rate at which the pool gets through them, so it still drains.
+    fn is_owed(&self, rows: usize) -> bool {
+        let (part, every_ms) = TRICKLE;
+        let share = |per_s: f32| part * per_s / self.users as f32;
+        let per_s = self.windows.tokens_per_s(self.used[Resource::Sessions]).map_or(0.0, share);
+        self.own[Resource::Sessions] > 0
+            && self.after_ms >= every_ms
+            && per_s * self.after_ms as f32 / 1e3 >= rows as f32
+    }
+
     /// Books all that is `wanted`, or nothing.
     pub(super) fn take<'w>(
         &mut self,
+        wanted: impl IntoIterator<Item = &'w (Resource, usize)>,
+    ) -> Result<(), Refusal> {
+        self.take_past(false, wanted)
+    }
+
+    /// Likewise, and if it `is_owed` that, whatever the windows hold.
+    fn take_past<'w>(
+        &mut self,
+        is_owed: bool,
         wanted: impl IntoIterator<Item = &'w (Resource, usize)>,
     ) -> Result<(), Refusal> {
         let (mut taken, mut refusal) = (Amounts::default(), None);
@@ -130,7 +157,9 @@ impl Books<'_> {
             }
         }
         refusal.map_or(Ok(()), Err)?;
-        self.fit_windows(&taken)?;
+        if !is_owed {
+            self.fit_windows(&taken)?;
+        }
         if taken[Resource::Work] >= self.long_prompt_rows() {
             taken.long_work = taken[Resource::Work];
         }

@@ -134,6 +134,8 @@ struct Account {
     burst: usize,
     /// When one last began.
     moved_ms: u64,
+    /// When the last that got sessions had come.
+    served_ms: u64,
     /// Those in it that have been promised a turn behind its own.
     promised: usize,
     patience: Patience,
@@ -332,17 +334,18 @@ impl Scheduler {
         is_due: bool,
         change: impl FnOnce(&mut Books<'_>) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let Request { user, held, .. } = self.requests[&number];
-        let mut excused = Amounts::default();
+        let Request { user, held, came_ms, .. } = self.requests[&number];
+        let Account { held: own, served_ms, .. } = self.accounts[&user];
+        let (mut excused, mut after_ms) = (Amounts::default(), 0);
         if !self.heavy.contains(&user) {
+            after_ms = came_ms.saturating_sub(served_ms);
             self.heavy
                 .iter()
                 .filter_map(|it| self.accounts.get(it))
                 .for_each(|it| excused.add(&it.held));
         }
-        let (room, windows, own) = (&self.room, &self.windows, self.accounts[&user].held);
-        let mut books =
-            Books { room, windows, used: self.used, users: self.users, own, held, excused, is_due };
+        let Self { ref room, ref windows, used, users, .. } = *self;
+        let mut books = Books { room, windows, used, users, own, held, excused, is_due, after_ms };
         let result = change(&mut books)?;
         self.users +=
             usize::from(own[Resource::Sessions] == 0 && books.own[Resource::Sessions] > 0);
@@ -417,6 +420,9 @@ impl Scheduler {
         match started {
             Ok(at_once) => {
                 request.began_ms = now_ms;
+                if at_once > 0 {
+                    account.served_ms = request.came_ms;
+                }
                 if is_answering {
                     account.moved_ms = now_ms;
                 }

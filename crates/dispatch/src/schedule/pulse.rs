@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A token is late only beside what its own volunteers have been seen to do, so long lines are no lateness.
 //! - Nor are lines that have become longer since, if all volunteers' pongs show that.
+//! - A trip that was only ever seen in a crowd has a batch and a queue in it, so less is allowed on top of it.
 //! - The median counts, so a few slow volunteers make no overload.
 //! - What is known of an unloaded trip expires, but not while this gateway keeps the pool full: the queue would then
 //!   pass for a part of the trip, and grow each time.
@@ -17,8 +18,9 @@ const ON_TIME_S: f32 = 0.2;
 /// A route is far if its trip takes so long, and its lines half of that. A queue gains nothing there, and a token may take
 /// only so many times its unloaded trip.
 const FAR: (f32, f32) = (0.08, 1.18);
-/// Elsewhere a trip is mostly arithmetic, which a larger batch shares. That may take so many times as long.
-const BATCHED: f32 = 8.0;
+/// Elsewhere a trip is mostly arithmetic, which a larger batch shares. That may take so many times as long as for one
+/// session. Beside the trip of a crowd it is less, by the root of the crowd's size, but no less than the second.
+const BATCHED: (f32, f32) = (8.0, 2.0);
 /// A period lasts so many trips, within these bounds.
 const PERIOD: (f32, [u64; 2]) = (1.5, [250, 3_000]);
 /// About so many of a period's tokens are looked at.
@@ -108,21 +110,28 @@ struct Quickest {
     trip_s: f32,
     /// What one took beyond its lines. That carries over to routes with other neighbours.
     rest_s: f32,
+    /// The sessions of the busiest volunteer on one's route.
+    crowd: f32,
 }
 
 impl Quickest {
     fn each(self, other: Self, pick: fn(f32, f32) -> f32) -> Self {
-        Self { trip_s: pick(self.trip_s, other.trip_s), rest_s: pick(self.rest_s, other.rest_s) }
+        Self {
+            trip_s: pick(self.trip_s, other.trip_s),
+            rest_s: pick(self.rest_s, other.rest_s),
+            crowd: pick(self.crowd, other.crowd),
+        }
     }
 }
 
 impl Meter {
-    /// A token after the first `took` so long on `route`. This gives the time that its step spent `sending`.
+    /// A token after the first `took` so long on `route`. The `details` are the time that its step spent sending,
+    /// and the sessions of that route's busiest volunteer.
     pub(crate) fn handle_token(
         &mut self,
         route: &Route,
         took: Duration,
-        sending: impl FnOnce() -> Duration,
+        details: impl FnOnce() -> (Duration, u32),
     ) {
         self.count += 1;
         if !self.count.is_multiple_of(self.stride.max(1)) {
@@ -136,11 +145,12 @@ impl Meter {
         let round_trip_s = |id| self.known.get(id).and_then(Known::round_trip_s);
         let (round_trips, took_s) = (route.iter().map(round_trip_s), took.as_secs_f32());
         let is_timed = round_trips.clone().all(|it| it.is_some());
-        let sending_s = sending().as_secs_f32();
+        let (sending, crowd) = details();
+        let sending_s = sending.as_secs_f32();
         let lines_s = round_trips.flatten().sum::<f32>() + sending_s;
-        let seen =
-            Quickest { trip_s: took_s, rest_s: if is_timed { took_s - lines_s } else { took_s } };
-        let mut slowest = Quickest { trip_s: 0.0, rest_s: f32::MIN };
+        let rest_s = if is_timed { took_s - lines_s } else { took_s };
+        let seen = Quickest { trip_s: took_s, rest_s, crowd: crowd as f32 };
+        let mut slowest = Quickest { trip_s: 0.0, rest_s: f32::MIN, crowd: 1.0 };
         for id in route {
             let Known { round_trip_s, quickest: [now, before] } =
                 self.known.entry(*id).or_default();
@@ -152,7 +162,8 @@ impl Meter {
         }
         let least_s = slowest.trip_s.max((slowest.rest_s + lines_s).min(took_s));
         let is_far = slowest.trip_s >= FAR.0 && lines_s >= slowest.trip_s / 2.0;
-        let batched_s = if is_far { 0.0 } else { least_s + (BATCHED - 1.0) * (least_s - lines_s) };
+        let batched = (BATCHED.0 / slowest.crowd.sqrt()).max(BATCHED.1);
+        let batched_s = if is_far { 0.0 } else { least_s + (batched - 1.0) * (least_s - lines_s) };
         let longer_s =
             self.longer_s.iter().copied().reduce(f32::min).filter(|it| *it >= LONGER_MIN_S);
         let added_s = longer_s.unwrap_or(0.0) * route.len() as f32;

@@ -292,3 +292,26 @@ fn nor_do_they_after_a_fault_that_has_held_tokens_up() {
         vec![(refused == 0.0, format!("refused {refused:.4}"))]
     });
 }
+
+#[test]
+fn each_of_forty_users_is_served_after_a_loss_though_the_first_wave_outlasts_the_overload() {
+    let near = Setup { gateways: 1, pipelines: 5, line_ms: [2, 8], ..PROCESSORS };
+    let limits = [(500.0, 80.0), (500.0, 160.0), (1_000.0, 160.0)]
+        .map(|(rows_per_s, tokens)| Setup { rows_per_s, sizes: (13.0, tokens), ..near });
+    each_case(&limits, |setup, seed| {
+        let mut world = World::new(setup, seed);
+        for second in 0..45 {
+            if second == 25 {
+                world.setup.rows_per_s *= 0.8;
+            }
+            // The first asks 40 times as often as the last, who asks once a second.
+            (0..40).for_each(|user| (0..40 / (user + 1)).for_each(|_| world.send(user, 0)));
+            world.run(1, 0.0, NOBODY);
+        }
+        world.drain();
+        let served = world.asked.iter().filter(|it| it.came_ms >= 25_000 && it.ended_ms.is_some());
+        let unserved =
+            Vec::from_iter((0..40).filter(|user| served.clone().all(|it| it.user != *user)));
+        vec![(unserved.is_empty(), format!("unserved {unserved:?}"))]
+    });
+}

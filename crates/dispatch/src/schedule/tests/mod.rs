@@ -1,6 +1,7 @@
 //! The scheduler in virtual time: alone, and before a model of a pool.
 
 mod loads;
+mod pulse;
 mod shares;
 mod waits;
 mod world;

@@ -245,3 +245,25 @@ fn a_window_that_has_shrunk_below_what_busy_users_hold_still_takes_first_session
     let newcomers = (21..999).filter_map(|user| desk.at_once(user, SMALL)).count();
     assert!((40..100).contains(&newcomers), "{newcomers}");
 }
+
+#[test]
+fn users_whose_long_sessions_keep_the_window_shut_begin_others_at_half_of_the_pools_speed() {
+    // The pool gives 1,000 tokens a second, to 20 users.
+    for (rows, every_ms) in [(50, 5_000), (400, 16_000)] {
+        let mut desk = Desk::new(Room { sessions: 10_000, ..ROOM });
+        (0..400).for_each(|number| _ = desk.at_once(number % 20, SMALL).unwrap());
+        let late =
+            Tokens { took_s: 0.4, lateness: 2.0, unloaded_s: 0.05, sending_s: 0.0, is_far: false };
+        let pulse = Pulse { period_ms: 1_000, tokens: Some(late), prompt_rows: 1, audits: None };
+        (0..20).for_each(|_| desk.scheduler.handle_pulse(0, pulse));
+        let begun = |desk: &mut Desk| (0..20).map(|it| desk.grab(it, (1, 1, rows)).len()).collect();
+        for _ in 0..3 {
+            desk.pass(every_ms - 100);
+            let early: Vec<_> = begun(&mut desk);
+            desk.pass(200);
+            let running = Vec::from_iter((0..20).map(|it| desk.grab(it, (1, 1, rows))));
+            assert!(early == [0; 20] && running.iter().all(|it| it.len() == 1), "{rows}");
+            running.into_iter().for_each(|it| desk.close(it[0].0));
+        }
+    }
+}

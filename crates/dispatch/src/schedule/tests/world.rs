@@ -248,7 +248,8 @@ impl World {
             let took = Duration::from_millis(self.now_ms - sent_ms);
             let sending_s = if self.setup.is_uplink { self.setup.rows_per_s.recip() } else { 0.0 };
             meter.handle_token(&pipeline.route, took, || {
-                Duration::from_secs_f64(STAGES as f64 * sending_s)
+                let own = pipeline.sessions.div_ceil(self.setup.gateways);
+                (Duration::from_secs_f64(STAGES as f64 * sending_s), own as u32)
             });
         }
         (asked.rows_back, asked.last_token_ms) = (asked.rows_back + rows, self.now_ms);
