@@ -19,7 +19,7 @@ fn microseconds<T>(mut work: impl FnMut() -> T) -> u128 {
 fn main() -> Result<(), Box<dyn Error>> {
     let model = Model::open_or_split(env::args().nth(1).ok_or("name a model")?.as_ref(), 2)?;
     let language = model.language().ok_or("that is no language model")?;
-    let (text, prose) = (Text::of(language.ends()?)?, include_str!("../../../docs/ledger.md"));
+    let (text, prose) = (Text::of(language.ends()?)?, include_str!("../../ledger/docs/ledger.md"));
     let tokens = text.prompt(prose)?;
     println!("tokenizing {} tokens: {} µs", tokens.len(), microseconds(|| text.prompt(prose)));
     println!("embedding them: {} µs", microseconds(|| language.embed(&tokens)));

@@ -32,7 +32,7 @@ pub struct GatewayArgs {
     /// The share of requests whose place a canary takes. With 0, sessions keep no floor
     #[arg(long, env = "HEARTHMESH_CANARY_SHARE", default_value_t = hearthmesh_gateway::CANARY_SHARE)]
     canary_share: f64,
-    /// Sentences for a language model's canaries, as docs/canaries.md describes [default: built in]
+    /// Sentences for a language model's canaries, as docs/operating.md describes [default: built in]
     // Keeps the first stage from knowing canaries by the built-in words, which are public; the gain
     // was not measured. Off, since the operator has to write it. Give one if the first stage may
     // read prompts. See journal/canary-sessions.md.
