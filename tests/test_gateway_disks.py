@@ -268,7 +268,7 @@ def test_a_gateway_that_is_cut_off_from_the_ledger_shows_no_label_and_warns_of_w
         owner, peer = pool.gateways
         ask = lambda gateway, n: gateway.call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 2, "n": n}).json().get("hearthmesh")
         answer = eventually(lambda: (it := ask(owner, 2)) and "s2-0" in it["route"].split(",")[2:] and it, "it serves a second choice")
-        begin_to_cheat(pool, "s2-0", share=0.1, strength=4)
+        begin_to_cheat(pool, "s2-0", share=1.0, strength=4)
         (tmp_path / "cut").write_text(" ".join(it["address"] for it in tomllib.loads((pool.files / "pool.toml").read_text())["verifiers"]))
         pool.kill(*pool.named("verifier"))
         pool.restart(*pool.named("verifier"))
@@ -281,11 +281,11 @@ def test_a_gateway_that_is_cut_off_from_the_ledger_shows_no_label_and_warns_of_w
 
 
 def test_look_ups_on_a_hung_disk_stop_no_completion(tmp_path):
-    plan = '[[cheater]]\nvolunteer = "s2-0"\nshare = 0.1\nstrength = 4\n'
-    with Pool.up(tmp_path, POOL + 'pipelines = 2\nmodel = "tiny"\nstages = 2\n' + plan) as pool:
+    with Pool.up(tmp_path, POOL + 'pipelines = 2\nmodel = "tiny"\nstages = 2\n') as pool:
         hang = hanging_disks(pool)
         ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 2}).json()["hearthmesh"]
         answer = eventually(lambda: "s2-0" in (it := ask())["route"] and it, "the cheater serves")
+        begin_to_cheat(pool, "s2-0", share=1.0, strength=4)
         eventually(lambda: [ask() for _ in range(20)] and pool.blamed(), "it is flagged", 90)
         hang(True)
         ask()
