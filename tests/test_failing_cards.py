@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from common import BINARY, eventually
 from pool import Pool
 from pool.cards import Cards, nvidia_stub
@@ -10,6 +11,8 @@ from test_exact import checked_answer
 TINY = ["--model", "tiny", "--stages", 2]
 
 
+# This card is the processor. On shared cores its prompt takes about as long as a step may.
+@pytest.mark.own_cores
 def test_a_volunteer_whose_card_is_reset_serves_again_unaided(tmp_path: Path) -> None:
     cards = Cards(tmp_path)
     reset = cards.reset
