@@ -6,21 +6,17 @@ import time
 
 from common import eventually
 from pool import Pool
+from pool.cheaters import begin_to_cheat
 
 FIRST, REPLACEMENT = "s2-0", "s2-1"
-POOL = f"""[pool]
+POOL = """[pool]
 model = "tiny"
 stages = 3
 pipelines = 2
 spares = 0
 verifiers = 3
 auditors = 1
-classes = {{ fp32 = 1 }}
-
-[[cheater]]
-volunteer = "{REPLACEMENT}"
-share = 0.1
-strength = 4
+classes = { fp32 = 1 }
 """
 ASKED = {"prompt": "Once upon a time", "temperature": 0, "ignore_eos": True}
 
@@ -45,6 +41,8 @@ def test_a_verdict_on_a_replacement_taints_the_answer_at_every_gateway_after_a_r
         route = look_up(other)["route"]
         assert route[:3] == began["route"]
 
+        # Any earlier, and the streams that it was given by chance could have had it flagged already.
+        begin_to_cheat(pool, REPLACEMENT, share=0.1, strength=4)
         for _ in range(2000):
             if other.get("/v1/verdicts")["verdicts"]:
                 break

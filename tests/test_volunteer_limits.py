@@ -114,6 +114,7 @@ def test_ctrl_c_finishes_or_hands_over_a_stream_and_a_second_one_stops_at_once(p
     assert heir.stop(signal.SIGINT) == 0 and heir.says("Stopped with work unfinished")
 
 
+@pytest.mark.own_cores
 def test_upload_is_capped_without_failing_a_request_and_the_status_says_so(pool, join_second_stage):
     cap_kbit = 400
     free, capped = join_second_stage("free"), join_second_stage("capped", "--upload-kbit", cap_kbit)

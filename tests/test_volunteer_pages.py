@@ -121,9 +121,10 @@ def test_a_stage_whose_only_volunteer_hangs_is_empty_everywhere(tmp_path: Path, 
 def test_every_name_of_a_flagged_machine_is_shown_as_flagged(tmp_path: Path, page: Page) -> None:  # noqa: F811
     with tiny_pool(tmp_path) as pool:
         skipping = ["--backend", pool.backend(lambda x, **_: x), "--class", "fp32", "--skip-self-test"]
-        by_word(pool, "honest", 1, "--class", "fp32").says(JOINED)
+        # The self-test of a coarse class takes many seconds of a processor.
+        by_word(pool, "honest", 1, "--class", "fp32").says(JOINED, 180)
         leaver = by_word(pool, "leaver", 2, "--class", "fp32")
-        leaver.says(JOINED)
+        leaver.says(JOINED, 180)
         old = by_link(pool, "cheater", pool.command("invite"), *skipping).says(JOINED)
         assert old.startswith("s1-")
         leaver.stop()
