@@ -24,6 +24,8 @@ PR_SET_PDEATHSIG = 1
 JSON_LENGTH = "Inference-Header-Content-Length"
 WIDTH = 256
 COMMAND_TIMEOUT_S = 120
+# A coarse volunteer's self-test takes half a minute on busy cores.
+FIRST_JOIN_TIMEOUT_S = 180
 NO_PROXY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -83,8 +85,10 @@ class Process:
                 preexec_fn=tie if is_main else None,
             )
 
-    def says(self, pattern, within_s=60):
+    def says(self, pattern, within_s=None):
         """Waits until it prints `pattern`, since it last started, and gives the last group."""
+        is_first_join = "Joined" in pattern and b"Joined" not in self.log.read_bytes()
+        within_s = within_s or (FIRST_JOIN_TIMEOUT_S if is_first_join else 60)
 
         def look():
             ended = self.child.poll() is not None

@@ -41,6 +41,7 @@ def test_a_leaver_finishes_its_answer_though_the_majority_is_lost_late_in_that(t
         first, delay_s = Llama(pool, 1), [0.1]
         join(pool, [(1, "fp32", lambda x, _: time.sleep(delay_s[0]) or first(x))])
         leaver = pool.volunteer("leaver", pool.invite(2), "--class", "fp32", "--threads", "1")
+        leaver.says("Joined")
         eventually(lambda: pool.get("/v1/status")["reachable"] == [1, 1], "both have joined")
         asked = {"prompt": "Once", "max_tokens": 400, "ignore_eos": True, "stream": True}
         answer = requests.post(pool.url + "/v1/completions", json=asked, headers={"Authorization": f"Bearer {pool.token}"}, stream=True, timeout=120)
