@@ -14,8 +14,10 @@ from pool.gateway import Gateway
 from pool.wrong_answer import undrawn_wrong_answer
 from test_gateway_disks import OWNER, PEER, POOL, come_back, first_word
 from test_replacements import ASKED
-from test_replacements import POOL as WITH_TINY_CHEATER
+from test_replacements import POOL as TINY
 from test_signed_receipts import follow
+
+WITH_TINY_CHEATER = TINY + '[[cheater]]\nvolunteer = "s2-1"\nshare = 0.1\nstrength = 4\n'
 
 
 def test_a_stream_names_no_answer_that_its_user_has_not_got(tmp_path: Path) -> None:
