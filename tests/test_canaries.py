@@ -415,7 +415,7 @@ def test_users_who_hang_up_before_or_after_their_first_token_leave_the_reference
 
 
 def test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once(pool):
-    """Once K covers how busy this machine is. With an auditor at its best speed, `gateway/src/language/canary/tests.rs` demands it of the first burst."""
+    """Once K covers how busy this machine is. With an auditor at its best speed, crates/dispatch/tests/floor demands it of the first burst."""
     gateway = pool.gateways[0]
 
     def are_on_time():

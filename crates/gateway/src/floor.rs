@@ -2,7 +2,7 @@
 //!
 //! Invariant: a token takes no lock that another session does, unless it is a first one or a late canary's.
 
-use std::{future::pending, ops::Range, sync::Arc, time::Duration};
+use std::{collections::HashMap, future::pending, ops::Range, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
 use hearthmesh_dispatch::{
@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep_until};
 const NOTICE: Duration = Duration::from_secs(5);
 /// Its floor has at least so long, however it has waited before, and so many times its prompt's time.
 const PATIENCE: (Duration, f64) = (Duration::from_secs(10), 5.0);
+/// A user who may have chosen which of its answers are displaced is remembered for so long.
+const CHOOSING_FOR: Duration = Duration::from_secs(600);
 
 /// What all of a gateway's floors share.
 pub(crate) struct Floors {
@@ -25,6 +27,8 @@ pub(crate) struct Floors {
     pub prompts: Mutex<Prompts>,
     /// When a crowd's prompts last left auditors no time.
     overloaded: Mutex<Option<Instant>>,
+    /// When each user last [may have chosen](Floor::note_choosing).
+    choosers: Mutex<HashMap<u64, Instant>>,
 }
 
 /// One session's.
@@ -37,12 +41,13 @@ pub(crate) struct Floor {
 impl Floors {
     /// For a coin that picks this `share` of sessions.
     pub fn new(share: f64) -> Arc<Self> {
-        let (terms, steering, overloaded) = Default::default();
+        let (terms, steering, overloaded, choosers) = Default::default();
         Arc::new(Self {
             epoch: Instant::now(),
             terms,
             steering,
             overloaded,
+            choosers,
             prompts: Prompts::new(share).into(),
         })
     }
@@ -72,6 +77,12 @@ impl Floors {
     pub fn steer(&self) {
         let multiples = self.steering.lock().tick();
         self.terms.rcu(|it| Terms { costs: it.costs, multiples: multiples.clone() });
+        self.choosers.lock().retain(|_, at| at.elapsed() < CHOOSING_FOR);
+    }
+
+    /// Whether `user` [may have chosen](Floor::note_choosing) of late.
+    pub fn may_choose(&self, user: u64) -> bool {
+        self.choosers.lock().contains_key(&user)
     }
 
     fn seconds(&self, instant: Instant) -> f64 {
@@ -133,6 +144,13 @@ impl Floor {
         self.floors.prompts.lock().handle_first_token(user, self.number);
     }
 
+    /// Its user has hung up, or goes on with a displaced conversation. Either is a way to keep only displaced answers.
+    /// That bears on the auditors' order alone, and on no floor.
+    pub fn note_choosing(&self) {
+        let user = self.schedule.lock().user();
+        self.floors.choosers.lock().insert(user, Instant::now());
+    }
+
     /// See [`Schedule::need`].
     pub fn need(&self, earlier: usize, ready: Instant) -> f64 {
         self.schedule.lock().need(&self.floors.terms.load(), earlier, self.floors.seconds(ready))
@@ -170,5 +188,51 @@ impl Floor {
 impl Drop for Floor {
     fn drop(&mut self) {
         self.floors.prompts.lock().leave(self.schedule.get_mut().user(), self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    /// Every answer is displaced, and a prompt of 1,000 rows takes a second.
+    fn floors() -> Arc<Floors> {
+        let floors = Floors::new(1.0);
+        floors.set_costs(Costs { row: 1e-3, ..Costs::default() });
+        floors
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_floor_refuses_after_25_s_in_an_overload_and_never_outside_one() {
+        for (users, pause_s, is_refused) in [(1, 0, false), (8, 0, true), (8, 6, false)] {
+            let floors = floors();
+            drop(Vec::from_iter((0..8).map(|it| floors.enter(it % users, 0..1_000))));
+            sleep(Duration::from_secs(pause_s)).await;
+            let (floor, began) = (floors.enter(9, 0..1_000), Instant::now());
+            let refused = floor.refused(Some(floor.deadline(Duration::ZERO)));
+            let after = timeout(Duration::from_secs(600), refused).await.ok();
+            assert_eq!(after.map(|()| began.elapsed().as_secs()), is_refused.then_some(25));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_of_a_users_many_prompts_is_allowed_the_time_for_all() {
+        let (floors, began) = (floors(), Instant::now());
+        let all = Vec::from_iter((0..16).map(|_| floors.enter(1, 0..1_000)));
+        all[15].wait_for_token(0).await;
+        assert_eq!(began.elapsed().as_secs(), 2 * 16);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_who_may_have_chosen_is_forgotten_after_ten_minutes() {
+        let floors = floors();
+        floors.enter(1, 0..9).note_choosing();
+        for is_kept in [true, false] {
+            sleep(Duration::from_secs(599)).await;
+            floors.steer();
+            assert_eq!([1, 2].map(|user| floors.may_choose(user)), [is_kept, false]);
+        }
     }
 }

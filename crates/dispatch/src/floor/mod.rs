@@ -16,6 +16,8 @@ mod steering;
 
 use std::{ops::Range, time::Duration};
 
+use rustc_hash::FxHashSet;
+
 pub use self::{
     costs::{Costs, Time},
     deadlines::{Deadlines, Waiting},
@@ -35,6 +37,8 @@ const LEAD_MAX_S: f64 = 30.0;
 /// One user's displaced answers come before others' for one part in so many of an auditor's time at most.
 /// So the others take a third longer, and wait for its batch that is under way.
 const USERS_PART: f64 = 4.0;
+/// Those who may have chosen their displaced answers share such a part, and each further one counts as so many.
+const RIVALS_WEIGHT: f64 = 2.0;
 
 /// All that floors are made of. It changes only at fixed times.
 #[derive(Clone, Debug, Default)]
@@ -125,8 +129,35 @@ impl Schedule {
     }
 }
 
-/// The deadline to give an auditor, for a step that is due in so many seconds. With it, its user has so much work
-/// `under_way` there. Users can see which answers were displaced, and may keep far more open than chance gives them.
-pub fn deadline_in(due_in_s: f64, under_way: f64) -> Duration {
-    Duration::from_secs_f64(due_in_s.max(USERS_PART * under_way))
+/// A displaced answer that auditors are at work on.
+#[derive(Clone, Copy, Debug)]
+pub struct UnderWay {
+    /// Whose it is.
+    pub user: u64,
+    /// Users can see which answers were displaced, and this one's may keep far more open than chance gives it.
+    pub may_be_chosen: bool,
+    /// The seconds that its latest step takes them.
+    pub work: f64,
+}
+
+/// The deadline to give an auditor for a step of `own`, which is due in so many seconds. It is among `all` of its
+/// gateway's, and may be its user's oldest.
+pub fn deadline_in(
+    due_in_s: f64,
+    (own, is_oldest): (UnderWay, bool),
+    all: impl Iterator<Item = UnderWay> + Clone,
+) -> Duration {
+    let users_work =
+        || -> f64 { all.clone().filter(|it| it.user == own.user).map(|it| it.work).sum() };
+    let work = if own.may_be_chosen {
+        let rivals = all.clone().filter(|it| it.may_be_chosen && it.user != own.user);
+        let rivals = FxHashSet::from_iter(rivals.map(|it| it.user)).len();
+        (1.0 + RIVALS_WEIGHT * rivals as f64) * users_work()
+    } else if is_oldest {
+        // Its floor has no time for those that began after it.
+        own.work
+    } else {
+        users_work()
+    };
+    Duration::from_secs_f64(due_in_s.max(USERS_PART * work))
 }

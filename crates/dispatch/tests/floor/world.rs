@@ -1,12 +1,13 @@
 //! Gateways and one auditor in virtual time. Volunteers take none, so only the floor hides a canary.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
 };
 
 use hearthmesh_dispatch::floor::{
-    Costs, Deadlines, Prompts, Schedule, Steering, TICK, Terms, Time, Waiting, deadline_in,
+    Costs, Deadlines, Prompts, Schedule, Steering, TICK, Terms, Time, UnderWay, Waiting,
+    deadline_in,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -21,7 +22,8 @@ pub const COSTS: Costs = Costs {
     overlap: 0.0,
 };
 /// That of the first gateway. Users go to gateways in turn, by their numbers.
-const MADE_UP: Asked = Asked { at_s: 0.0, user: 1 << 32, rows: 8, tokens: 2, is_chosen: true };
+const MADE_UP: Asked =
+    Asked { at_s: 0.0, user: 1 << 32, rows: 8, tokens: 2, is_chosen: true, has_hung_up: false };
 
 #[derive(Clone, Copy)]
 pub struct Asked {
@@ -32,6 +34,8 @@ pub struct Asked {
     pub tokens: usize,
     /// Its user has seen to it that it is displaced.
     pub is_chosen: bool,
+    /// Its user has of late, as one must to see to that.
+    pub has_hung_up: bool,
 }
 
 /// Users from 1 on, at this `rate` over these `seconds`.
@@ -41,12 +45,14 @@ pub fn traffic(rate: f64, seconds: Range<f64>, seed: u64) -> Vec<Asked> {
         at_s -= rng.random::<f64>().ln() / rate;
         let (user, rows) = (rng.random_range(1..1_000), 2f64.powf(rng.random_range(3.0..9.0)));
         let (rows, tokens) = (rows as usize, rng.random_range(0..40));
-        (at_s < seconds.end).then_some(Asked { at_s, user, rows, tokens, is_chosen: false })
+        let asked = Asked { at_s, user, rows, tokens, is_chosen: false, has_hung_up: false };
+        (at_s < seconds.end).then_some(asked)
     };
     std::iter::from_fn(next).collect()
 }
 
 struct Answer {
+    number: u64,
     asked: Asked,
     schedule: Schedule,
     /// The rows that are computed, and what those of its prompt would take an idle auditor.
@@ -65,8 +71,8 @@ pub struct World {
     /// Steps on their way to the auditor, with when they arrive, and those that are there.
     sent: VecDeque<(f64, Waiting<Answer>)>,
     deadlines: Deadlines<Answer>,
-    /// The work of each user's steps.
-    under_way: HashMap<u64, f64>,
+    /// By the answers' numbers, so the oldest first.
+    under_way: BTreeMap<u64, UnderWay>,
     /// Each canary, and whether it was late.
     pub canaries: Vec<(Asked, bool)>,
     /// At each tick: the time, a gateway's common K, and whether auditors were too few.
@@ -94,9 +100,9 @@ impl World {
             while let Some(it) = asked.pop_if(|it| it.at_s <= this.now_s) {
                 let (schedule, _) =
                     prompts.enter(it.at_s, &this.gateway(it.user).0, it.user, 0..it.rows);
-                let is_busy = this.under_way.get(&it.user).is_some_and(|it| *it > 1e-9);
+                let is_busy = || this.under_way.values().any(|open| open.user == it.user);
                 if (it.is_chosen || coin.random_bool(share))
-                    && !(it.user >= MADE_UP.user && is_busy)
+                    && !(it.user >= MADE_UP.user && is_busy())
                 {
                     this.begin(it, schedule);
                 }
@@ -133,7 +139,8 @@ impl World {
 
     fn begin(&mut self, asked: Asked, schedule: Schedule) {
         let (done, time, step, first_s, need, is_late) = Default::default();
-        self.send(Answer { asked, schedule, done, time, step, first_s, need, is_late });
+        let number = self.under_way.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.send(Answer { number, asked, schedule, done, time, step, first_s, need, is_late });
     }
 
     fn send(&mut self, mut answer: Answer) {
@@ -149,10 +156,15 @@ impl World {
                 (answer.done..answer.done + 1, answer.schedule.token_s(terms, earlier))
             }
         };
-        let (work, under_way) =
-            (COSTS.in_a_batch(rows.clone()), self.under_way.entry(answer.asked.user).or_default());
-        (*under_way, answer.step) = (*under_way + work, rows);
-        let due_s = self.now_s + deadline_in(due_s - self.now_s, *under_way).as_secs_f64();
+        let (Asked { user, has_hung_up, .. }, work) =
+            (answer.asked, COSTS.in_a_batch(rows.clone()));
+        let own = UnderWay { user, may_be_chosen: has_hung_up, work };
+        self.under_way.insert(answer.number, own);
+        answer.step = rows;
+        let is_oldest = self.under_way.range(..answer.number).all(|(_, it)| it.user != user);
+        let all = self.under_way.values().copied();
+        let due_s =
+            self.now_s + deadline_in(due_s - self.now_s, (own, is_oldest), all).as_secs_f64();
         self.sent
             .push_back((self.now_s + COSTS.trips, Waiting { due_s, work, stage: 0, step: answer }));
     }
@@ -173,7 +185,7 @@ impl World {
             if it.stage < COSTS.stages {
                 self.deadlines.push(it);
             } else {
-                self.under_way.entry(it.step.asked.user).and_modify(|all| *all -= it.work);
+                self.under_way.remove(&it.step.number);
                 self.take_output(it.step);
             }
         }

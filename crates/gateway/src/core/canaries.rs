@@ -162,6 +162,9 @@ impl Canaries {
         let mut paced = Paced::new(answer, &floor, draft.waited());
         let as_before = earlier.map(|(it, _)| it.made_up.is_some()).or(thread.coin.get().copied());
         let is_chosen = self.coin.lock().toss(as_before);
+        if is_chosen && earlier.is_some() {
+            floor.note_choosing();
+        }
         thread.coin.get_or_init(|| is_chosen);
         let kept = earlier.and_then(|(it, rows)| {
             let own =

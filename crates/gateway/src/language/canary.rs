@@ -224,6 +224,9 @@ impl<'a> Paced<'a> {
 
     /// Stops the reference, and waits until it has. True if this was a canary that had to wait for it.
     pub async fn end(self) -> bool {
+        if self.answer.was_cancelled() {
+            self.floor.note_choosing();
+        }
         let Some(mut canary) = self.canary else { return false };
         // No floor could have hidden that an auditor failed.
         if !canary.is_stranded {
@@ -447,7 +450,7 @@ mod tests {
     use hearthmesh_model::Model;
 
     use super::*;
-    use crate::reference::tests::open;
+    use crate::{language::Guessing, reference::tests::open};
     use hearthmesh_dialects::Settings;
 
     /// Here volunteers take no time, and a clock that is paused lets the reference take none either.
@@ -487,6 +490,69 @@ mod tests {
             both.push(times);
         }
         assert_eq!(both[0], both[1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_canary_has_the_guesses_and_the_ending_of_the_session_that_it_displaced() {
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        shared.guessing.get_or_init(|| Guessing::new(Some(Duration::ZERO), None).unwrap());
+        let ((reference, _), prompt) = (open(4096, 0.02), Vec::from_iter(40..100));
+        // For each token: whether it had been guessed, and if not how many rows are guessed with it.
+        let steps = async |seed, is_canary: bool| {
+            // Held to three tokens it repeats itself, so some guesses are right and many wrong.
+            let settings = Settings {
+                sampling: Sampling { temperature: 2.0, seed, ..Sampling::default() },
+                biases: vec![(70, 50.0), (71, 50.0), (72, 50.0)],
+                stop_tokens: vec![72; usize::from(seed % 2 == 0)],
+                max_tokens: 40,
+                ..Settings::default()
+            };
+            let (mut answer, _reader) = Completion::new(shared.clone(), settings);
+            let floor = reference.floors.enter(1, 0..60);
+            let mut paced = Paced::new(&mut answer, &floor, None);
+            let displaced = async {
+                let seat = is_canary.then(|| Seat::new(&reference, floor.schedule(), 100, None))?;
+                let made_up = shared.make_up((None, 60), Vec::new(), None).await;
+                Some(Displaced { prompt: prompt.clone(), made_up, seat })
+            };
+            paced.wait_to_leave(60, displaced).await.unwrap();
+            paced.begin(&prompt);
+            let (mut steps, mut guessed) = (Vec::new(), Vec::<Tensor>::new());
+            let mut output = shared.model.embed(paced.made_up().unwrap_or(&prompt));
+            loop {
+                assert!(paced.wait_to_pick().await);
+                let Some(row) = paced.pick(output).await else { break steps };
+                let was_guessed = guessed.pop().is_some_and(|it| it.bytes() == row.bytes());
+                if !was_guessed {
+                    let rows = Vec::from_iter(paced.guess(Trip::default()).await);
+                    let places = (0..rows.first().map_or(0, Tensor::rows)).rev();
+                    guessed = places.map(|at| Tensor::join(&rows, at..at + 1).unwrap()).collect();
+                }
+                steps.push((was_guessed, guessed.len()));
+                output = row;
+            }
+        };
+        let mut all = Vec::new();
+        for seed in 0..20 {
+            all.push(steps(seed, false).await);
+            assert_eq!(steps(seed, true).await, all[all.len() - 1], "with seed {seed}");
+        }
+        assert!(all.iter().any(|it| it.len() < 39) && all.iter().any(|it| it.len() == 39));
+        assert!(all.iter().flatten().filter(|it| it.0).count() >= 10, "{all:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_user_who_hangs_up_may_be_choosing_its_displaced_answers() {
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        let (reference, _) = open(4096, 0.02);
+        for hangs_up in [false, true] {
+            let (mut answer, reader) = Completion::new(shared.clone(), Settings::default());
+            let (_reader, floor) = ((!hangs_up).then_some(reader), reference.floors.enter(1, 0..9));
+            let mut paced = Paced::new(&mut answer, &floor, None);
+            assert_eq!(paced.wait_to_pick().await, !hangs_up);
+            paced.end().await;
+            assert_eq!(reference.floors.may_choose(1), hangs_up);
+        }
     }
 
     #[tokio::test]

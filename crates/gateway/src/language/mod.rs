@@ -94,3 +94,26 @@ impl Completions {
         done.await.flatten().expect("a panic ends the process")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+    use hearthmesh_audit::Calibrated;
+
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "everybody is held up")]
+    async fn known_issue_k44_enough_users_whose_templates_do_not_end_hold_up_all_chats() {
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        let _until_the_end = Vec::from_iter((0..PREPARING_MAX).map(|_| {
+            let (kept, end) = std::sync::mpsc::channel::<()>();
+            shared.aside(move |_| end.recv()).now_or_never();
+            kept
+        }));
+        let another = tokio::time::timeout(Duration::from_secs(1), shared.aside(|_| ()));
+        assert!(another.await.is_ok(), "everybody is held up");
+    }
+}

@@ -23,7 +23,7 @@ use std::{
 
 use async_trait::async_trait;
 use futures::future::join_all;
-use hearthmesh_dispatch::floor::{Costs, TICK};
+use hearthmesh_dispatch::floor::{Costs, TICK, UnderWay};
 use hearthmesh_model::{Language, Matrix, Tensor};
 use hearthmesh_protocol::{
     Stage, StageSet,
@@ -107,11 +107,9 @@ struct Known {
 }
 
 struct Taken {
-    user: u64,
+    answer: UnderWay,
     /// The rows that it may come to have.
     booked: usize,
-    /// The seconds that its steps under way take an auditor.
-    under_way: f64,
 }
 
 impl Reference {
@@ -178,7 +176,8 @@ impl Reference {
     /// is tossed: a canary that was skipped or refused afterwards would give the others away.
     pub(super) fn has_room(&self, user: u64) -> bool {
         let seats = self.seats.lock();
-        let own: usize = seats.values().filter(|it| it.user == user).map(|it| it.booked).sum();
+        let own: usize =
+            seats.values().filter(|it| it.answer.user == user).map(|it| it.booked).sum();
         own < self.room / SURE_PART
             || own + seats.values().map(|it| it.booked).sum::<usize>() < self.room
     }

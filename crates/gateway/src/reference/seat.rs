@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use hearthmesh_dispatch::floor::{Schedule, deadline_in};
+use hearthmesh_dispatch::floor::{Schedule, UnderWay, deadline_in};
 use hearthmesh_model::Tensor;
 use tokio::{sync::SetOnce, time::Instant};
 
@@ -45,10 +45,11 @@ impl Seat {
             None => (Kept::new(reference, user, None).into(), None),
         };
         let (trace, whole_trace) = kept.begin_turn();
+        let answer = UnderWay { user, may_be_chosen: reference.floors.may_choose(user), work: 0.0 };
         Self {
             trace,
             whole_trace,
-            number: reference.take_seat(Taken { user, booked: rows, under_way: 0.0 }),
+            number: reference.take_seat(Taken { answer, booked: rows }),
             reference: reference.clone(),
             schedule,
             kept,
@@ -113,9 +114,10 @@ impl Seat {
     fn deadline(&self, rows: Range<usize>, due_s: f64) -> Instant {
         let (floors, mut seats) = (&self.reference.floors, self.reference.seats.lock());
         let work = floors.terms.load().costs.in_a_batch(rows);
-        seats.entry(self.number).and_modify(|it| it.under_way = work);
-        let own = seats.values().filter(|it| it.user == self.schedule.user());
-        Instant::now() + deadline_in(due_s - floors.now_s(), own.map(|it| it.under_way).sum())
+        seats.entry(self.number).and_modify(|it| it.answer.work = work);
+        let (own, all) = (seats[&self.number].answer, seats.values().map(|it| it.answer));
+        let is_oldest = seats.range(..self.number).all(|(_, it)| it.answer.user != own.user);
+        Instant::now() + deadline_in(due_s - floors.now_s(), (own, is_oldest), all)
     }
 }
 

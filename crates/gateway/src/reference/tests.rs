@@ -186,6 +186,17 @@ async fn one_users_many_answers_are_due_after_anothers_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_answers_of_many_users_who_may_have_chosen_them_are_due_after_anothers() {
+    let (reference, echo) = open(4096, 0.02);
+    (1..40).for_each(|user| reference.floors.enter(user, 0..9).note_choosing());
+    let mut seats = Vec::from_iter((0..40).rev().map(|user| seat(&reference, user, 48)));
+    join_all(seats.iter_mut().map(|seat| seat.begin(&[5; 48], 0, false))).await;
+    let steps = echo.steps.lock();
+    assert!(steps.len() == 40 && steps[39].user == 0);
+    assert!(steps[..39].iter().all(|it| it.due_in > steps[39].due_in));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_crowd_adds_nothing_to_a_floor_and_a_distant_auditor_little_more_than_its_trip() {
     let (reference, echo) = open(4_096, 0.02);
     *echo.trip.lock() = Duration::from_millis(20);
