@@ -58,6 +58,15 @@ fn lengths_just_beside_a_recent_sessions_are_found_where_the_old_score_saw_littl
 }
 
 #[test]
+fn long_conversations_in_a_quiet_pool_fake_no_leak() {
+    let traffic = "rate = 8\nrepeat_share = 0\nturns = { median = 6, p99 = 8, max = 8 }\n\
+                   rows = { median = 60, p99 = 120, max = 900 }\n\
+                   output_tokens = { median = 6, p99 = 12, max = 16 }";
+    let secrecy = rehearse(&sessions(6_000, traffic), None);
+    assert_eq!(shows_leak(&secrecy), Some(false), "{secrecy}");
+}
+
+#[test]
 fn holding_out_parts_of_a_looped_trace_neither_fakes_a_leak_nor_hides_one() {
     let (mut rng, mut at_s) = (StdRng::seed_from_u64(1), 0.0);
     let mut csv = String::from("TIMESTAMP,ContextTokens\n");

@@ -195,9 +195,11 @@ impl Case<'_> {
         features
     }
 
-    /// Where this hop falls in the beat of the last canaries, by the clock and by count.
+    /// Where this hop falls in the beat of the last canaries, by the clock and by count. The earlier turns of its own
+    /// conversation are left out: they had its coin, so their labels are its own.
     fn rhythm(&self, around: &Around) -> Vec<f64> {
-        let hops = around.latest(SEARCHED).zip(1..).filter(|(other, _)| (self.is_canary)(other));
+        let counts = |other: &TappedHop| other.input != self.hop.input && (self.is_canary)(other);
+        let hops = around.latest(SEARCHED).zip(1..).filter(|(other, _)| counts(other));
         let ago = hops.map(|(other, steps)| [(self.hop.at_us - other.at_us) as f64, steps.into()]);
         let ago: Vec<[f64; 2]> = ago.take(8).collect();
         let off_beat = |unit: usize| {
@@ -261,4 +263,32 @@ fn mean(tests: impl Iterator<Item = bool>) -> f64 {
     let (passed, all) =
         tests.fold((0, 0), |(passed, all), test| (passed + u32::from(test), all + 1));
     f64::from(passed) / f64::from(all)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::history::History, *};
+
+    /// Of the last of twelve hops, which have these inputs in turn. Those with the `canary`'s are canaries.
+    fn features(inputs: u64, canary: Option<u64>) -> Vec<u64> {
+        let hop = |it: u64| TappedHop {
+            at_us: 100 * it,
+            signed_us: 100 * it,
+            request: it,
+            input: it % inputs,
+            route: [0].into_iter().collect(),
+            ..Default::default()
+        };
+        let hops = Vec::from_iter((1..=12).map(hop));
+        let (history, is_canary) =
+            (History::new(&hops), &|it: &TappedHop| Some(it.input) == canary);
+        let case = Case { hop: &hops[11], past: history.past(&hops[11]), is_canary };
+        case.features(Clues::Everything).into_iter().map(f64::to_bits).collect()
+    }
+
+    #[test]
+    fn the_classifier_is_told_the_labels_of_other_conversations_and_not_that_of_its_own() {
+        assert_eq!(features(3, Some(0)), features(3, None));
+        assert_ne!(features(3, Some(1)), features(3, None));
+    }
 }

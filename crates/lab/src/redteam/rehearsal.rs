@@ -103,7 +103,8 @@ impl Gateway<'_> {
         }
         let (rows, width) = (arrival.input.rows, self.scenario.pool.width);
         let rows = self.inputs.map(|_| canary::rows(rows, width, &mut self.rng));
-        let name = self.rng.random();
+        // As in a tap, a later turn has the name of its first.
+        let name = earlier.map_or(self.rng.random(), |(at, _)| self.attempts[at].input);
         self.send(now_us, arrival, (name, rows), earlier);
     }
 

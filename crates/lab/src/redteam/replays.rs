@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{tap::TappedHop, truth::Sent};
 
 /// A request whose attempt fails is sent again: by the same gateway, within so long and so many attempts.
-const RETRIES_MS: u64 = 60_000;
+pub(super) const RETRIES_MS: u64 = 60_000;
 const ATTEMPTS_MAX: usize = 12;
 
 /// `attempts` are in order of time. Unless some volunteer `singles_out` canaries and fails them, they
@@ -14,9 +14,17 @@ const ATTEMPTS_MAX: usize = 12;
 pub(super) fn is_replayed(attempts: &[&TappedHop], sent: &Sent, singles_out: bool) -> bool {
     let mut by_turn = FxHashMap::<_, Vec<&TappedHop>>::default();
     attempts.iter().for_each(|it| by_turn.entry((it.input, it.turn)).or_default().push(it));
-    let [canaries, real] = [None, Some(&1)].map(|times| {
-        Vec::from_iter(by_turn.iter().filter(|it| sent.get(&it.0.0) == times).map(|it| it.1))
-    });
+    let (mut canaries, mut real) = (Vec::new(), Vec::new());
+    for ((input, turn), attempts) in &by_turn {
+        // All long turns of a conversation have one input, and need most retries. Those of a popular prompt cannot be counted.
+        let is_of_turn = |it: &&TappedHop| it.tokens == 0 || it.rows >= attempts[0].rows;
+        match sent.get(input) {
+            None => canaries.push(attempts),
+            Some(1) => real.push(attempts),
+            Some(_) if turn.is_some() && attempts.iter().all(is_of_turn) => real.push(attempts),
+            Some(_) => {}
+        }
+    }
     let (mut no_retries, mut answered, mut answered_again) = (0, 0, 0);
     for attempts in &canaries {
         // A long prompt's retry begins with the same chunk, however far its answer has got.
@@ -81,6 +89,29 @@ mod tests {
     fn a_canary_may_come_again_only_about_as_often_as_a_real_request_does() {
         assert!(!is_replayed_with(0, 1) && is_replayed_with(0, 4));
         assert!(!is_replayed_with(500, 20) && is_replayed_with(500, 50));
+    }
+
+    /// 1,000 real conversations and 500 canaries have a first turn and a long later one, whose attempt breaks off. The
+    /// users' next attempts have so many `rows`.
+    fn is_replayed_in_later_turns(rows: u32) -> bool {
+        let conversation = |it: u64| {
+            let first = TappedHop { input: it, rows: 60, tokens: 5, ..Default::default() };
+            let later =
+                TappedHop { input: 2_000 + it, turn: Some(it), rows: 256, tokens: 0, ..first };
+            [
+                first,
+                later,
+                TappedHop { rows: if it < 1_000 { rows } else { 300 }, tokens: 5, ..later },
+            ]
+        };
+        let attempts = Vec::from_iter((0..1_500).flat_map(conversation));
+        let sent = (0..1_000).flat_map(|it| [(it, 1), (2_000 + it, 4)]).collect();
+        is_replayed(&Vec::from_iter(&attempts), &sent, false)
+    }
+
+    #[test]
+    fn the_retries_of_users_long_turns_count_for_canaries_and_repeats_of_a_popular_prompt_do_not() {
+        assert!(!is_replayed_in_later_turns(300) && is_replayed_in_later_turns(200));
     }
 
     /// 1,000 real inputs and 100 canaries each have a prompt of 200 rows, and lose their route after 10 tokens.

@@ -271,6 +271,8 @@ fn read_one(mut bytes: &[u8], texts: &mut Texts) -> impl Iterator<Item = TappedH
                 let Some(earlier) = hops.get(&fingerprint(&earlier.0)) else { continue };
                 let follows = Some(Follows::new(earlier, rows, hop.at_us));
                 let taken = texts.get(&earlier.request).and_then(|it| it.get(..rows as usize));
+                // A later stage's tap has no rows to add, and may be read after the first's.
+                let taken = taken.filter(|_| hop.position == 0);
                 texts.extend(taken.map(|it| (hop.request, it.to_vec())));
                 hops.insert(hop.request, TappedHop { input: earlier.input, follows, ..*hop });
             }
@@ -326,6 +328,30 @@ mod tests {
         }
         let bytes = Vec::from_iter(records.iter().flat_map(encode));
         read_one(&bytes, &mut Texts::default()).next().unwrap().input
+    }
+
+    #[test]
+    fn a_later_turn_has_all_its_rows_in_whichever_order_the_taps_are_read() {
+        let ids = [1, 2].map(|it| RequestId([it; 16]));
+        let requests = ids.map(|it| fingerprint(&it.0));
+        let tap = |position: u8| {
+            let hop = |request| Box::new(TappedHop { request, position, ..Default::default() });
+            let text =
+                |request, rows| (position == 0).then_some(Record::Text { request, back: 0, rows });
+            let resume = Resume { earlier: ids[0], request: ids[1], rows: 2, begun: 0 };
+            let records = [
+                Some(Record::Hop(hop(requests[0]))),
+                text(requests[0], vec![1, 2, 3]),
+                Some(Record::LaterTurn(resume, hop(requests[1]))),
+                text(requests[1], vec![4, 5]),
+            ];
+            Vec::from_iter(records.iter().flatten().flat_map(encode))
+        };
+        for order in [[0, 1], [1, 0]] {
+            let mut texts = Texts::default();
+            assert_eq!(order.map(|it| read_one(&tap(it), &mut texts).count()), [2, 2]);
+            assert_eq!(texts[&requests[1]], [1, 2, 4, 5]);
+        }
     }
 
     #[test]

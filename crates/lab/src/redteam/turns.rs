@@ -9,17 +9,25 @@ use hearthmesh_dispatch::CHUNK_ROWS_MIN;
 use hearthmesh_protocol::STEP_ROWS_MAX;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::tap::{Follows, TappedHop, Texts};
+use super::{
+    replays::RETRIES_MS,
+    tap::{Follows, TappedHop, Texts},
+};
 
 /// A drill could use up all turns that add fewer rows.
 const NEW_ROWS_MIN: u32 = 2;
 
-/// Sets the `turn` of all `hops`, which are in order of time. Those of the first stage also learn what they `added`,
+/// Sets the `turn` of all `hops`. Those of the first stage also learn what they `added`,
 /// and what they follow if they were sent whole.
 pub(super) fn link(hops: &mut [TappedHop], texts: &Texts) {
     let mut by_input = FxHashMap::<u64, Vec<(TappedHop, &[u32])>>::default();
     let mut turns = FxHashMap::default();
-    for hop in hops.iter_mut().filter(|hop| hop.position == 0) {
+    let carriers = carriers(hops, texts);
+    let is_placed = |hop: &TappedHop| hop.position == 0 && !carriers.contains_key(&hop.request);
+    let mut firsts = Vec::from_iter(hops.iter_mut().filter(|hop| is_placed(hop)));
+    // As they were sent. A volunteer that has stalled may begin an attempt after its retry, which takes over no rows.
+    firsts.sort_by_key(|hop| (hop.issued_ms, hop.follows.is_none()));
+    for hop in firsts {
         let Some(text) = texts.get(&hop.request) else { continue };
         let Some(prompt) = text.get(..hop.rows as usize) else { continue };
         let earlier = by_input.entry(hop.input).or_default();
@@ -42,8 +50,31 @@ pub(super) fn link(hops: &mut [TappedHop], texts: &Texts) {
         earlier.push((*hop, text));
     }
     for hop in hops {
-        hop.turn = turns.get(&hop.request).copied().or(hop.follows.map(|_| hop.request));
+        let request = carriers.get(&hop.request).unwrap_or(&hop.request);
+        hop.turn = turns.get(request).copied().or(hop.follows.map(|_| hop.request));
     }
+}
+
+/// The rows of a whole prompt that broke off may all be an earlier turn's, and do not show which turn it is. So for each such
+/// request, this gives the nearest one in which the same gateway took those rows as far as a token.
+fn carriers(hops: &[TappedHop], texts: &Texts) -> FxHashMap<u64, u64> {
+    let firsts = hops.iter().filter(|hop| hop.position == 0).filter_map(|hop| {
+        let text = texts.get(&hop.request)?;
+        Some(((hop.gateway, text.get(..STEP_ROWS_MAX as usize)?), hop, text))
+    });
+    let mut answered = FxHashMap::<_, Vec<_>>::default();
+    for (start, hop, text) in firsts.clone().filter(|it| it.1.tokens > 0) {
+        answered.entry(start).or_default().push((hop, text));
+    }
+    let broken_off = firsts.filter(|(_, hop, _)| hop.tokens == 0 && hop.follows.is_none());
+    let carried = broken_off.filter_map(|(start, hop, text)| {
+        let apart_ms = |other: &TappedHop| other.issued_ms.abs_diff(hop.issued_ms);
+        let near = answered.get(&start)?.iter().filter(|it| apart_ms(it.0) <= RETRIES_MS);
+        let (carrier, _) =
+            near.filter(|it| it.1.starts_with(text)).min_by_key(|it| apart_ms(it.0))?;
+        Some((hop.request, carrier.request))
+    });
+    carried.collect()
 }
 
 /// See [`TappedHop::added`].
@@ -108,6 +139,54 @@ mod tests {
         assert!(finds_a_replay(&[FIRST, &[0..200, 1_000..1_050]]));
         assert!(finds_a_replay(&[FIRST, SECOND, SECOND]));
         assert!(finds_a_replay(&[FIRST, SECOND, &[0..210, 2_000..2_070]]));
+    }
+
+    /// Each of 100 canaries is sent whole so often: by that gateway, with the first so many rows of its conversation, and for
+    /// so many tokens. So is each of 1,000 users' conversations.
+    fn finds_one_among(attempts: &[(u16, u32, u32)]) -> bool {
+        let (mut hops, mut texts) = (Vec::new(), Texts::default());
+        for input in 0..1_100 {
+            for &(gateway, rows, tokens) in attempts {
+                let (request, issued_ms) = (hops.len() as u64, 100 * hops.len() as u64);
+                texts.insert(
+                    request,
+                    (10_000 * input as u32..).take((rows + tokens) as _).collect(),
+                );
+                let hop = TappedHop { request, issued_ms, input, gateway, ..Default::default() };
+                hops.push(TappedHop { rows, tokens, ..hop });
+            }
+        }
+        link(&mut hops, &texts);
+        let sent = (0..1_000).map(|it| (it, 1)).collect();
+        is_replayed(&Vec::from_iter(&hops), &sent, false) || is_later_turn_replayed(&hops, &sent)
+    }
+
+    #[test]
+    fn a_moved_turn_that_breaks_off_in_its_old_rows_is_no_replay_if_its_gateway_then_adds_new_ones()
+    {
+        assert!(!finds_one_among(&[(0, 200, 10), (1, 128, 0), (1, 260, 10)]));
+        assert!(finds_one_among(&[(0, 200, 10), (1, 128, 0)]));
+        assert!(finds_one_among(&[(0, 200, 10), (1, 128, 0), (1, 200, 10)]));
+        assert!(finds_one_among(&[(0, 200, 10), (1, 128, 0), (2, 260, 10)]));
+    }
+
+    /// A canary's second turn comes whole, and then on the first turn's caches. Their tickets have these dates.
+    fn is_replayed_if_issued_at([whole_ms, resumed_ms]: [u64; 2]) -> bool {
+        let first = TappedHop { input: 7, rows: 200, tokens: 10, ..Default::default() };
+        let whole = TappedHop { request: 1, rows: 260, issued_ms: whole_ms, ..first };
+        let follows = Some(Follows::new(&first, 210, 0));
+        let resumed =
+            TappedHop { request: 2, issued_ms: resumed_ms, follows, known_rows: 210, ..whole };
+        let texts = [(0, 210), (1, 270), (2, 260)].map(|(it, rows)| (it, (0..rows).collect()));
+        let mut hops = [first, whole, resumed];
+        link(&mut hops, &texts.into_iter().collect());
+        is_later_turn_replayed(&hops, &Default::default())
+    }
+
+    #[test]
+    fn a_retry_that_overtakes_its_attempt_is_no_replay_and_a_turn_that_is_sent_again_is() {
+        assert!(!is_replayed_if_issued_at([900, 100]) && !is_replayed_if_issued_at([100, 100]));
+        assert!(is_replayed_if_issued_at([100, 900]));
     }
 
     #[test]
