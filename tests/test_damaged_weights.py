@@ -18,6 +18,7 @@ from models import small
 from models.llama import Llama
 from pool import Pool
 from pool.gateway import from_volunteers
+from test_checks_of_canaries import hops_recomputed
 
 SCENARIO = """
 [pool]
@@ -278,12 +279,21 @@ def test_a_gateway_that_is_out_of_open_files_keeps_a_hit_until_it_has_one(one_au
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     gain = 1.5
 
-    def waits():
-        assert not pool.has_ended("gateway:0")
+    def is_drawn():
+        """A volunteer's report can cost the user its connection before any session is drawn. It then needs another."""
+        nonlocal has_run_out
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        has_run_out = False
         with contextlib.suppress(requests.RequestException):
             gateway.call("POST", "/v1/completions", json=dict(prompt=["Hello"] * 4, n=16, max_tokens=2))
+        with contextlib.suppress(AssertionError):
+            return eventually(lambda: hops_recomputed(pool), "the auditor has had a session", 20)
+
+    def waits():
+        assert not pool.has_ended("gateway:0")
         return "a hit waits" in pool.log("gateway:0").read_text()
 
+    eventually(is_drawn, "a session is drawn while the gateway has no file to spare", 120)
     eventually(waits, "the gateway has a hit to confirm", 120)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
 
