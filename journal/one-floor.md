@@ -66,6 +66,36 @@ Promise 5 allows about 4%, and real routes hide more than these. **Nor can it fo
 
 **Nor can admission stand in for a deadline.** With the old floor's refusals gone, a crowd of long prompts on a busy machine was admitted at a K of 2, and got its first tokens at 16, after up to 38 s. So one rule came back: in an overload, a floor that allows no token in 25 s refuses.
 
+## Back toward 12 in 5,000
+
+The old floor's tests let 0.24% of canaries be late. All figures here are from virtual time, in which volunteers hide nothing, with 50 requests a second and 2% of canaries unless a column says otherwise.
+
+**Many users who keep only displaced answers (532).** Each had a quarter of the auditor, so ten had all of it. Now those who have hung up, or gone on with a displaced conversation, share one part. The figures are others' canaries that were late.
+
+| a chooser's deadline is four times | 40 users, one each | 10 users, 64 in all | one user with 64, if the others have all hung up too |
+| --- | --- | --- | --- |
+| its own work | 19% | 48% | 0.7% |
+| all choosers' work | 0% | 0.3% | **9%** |
+| its own, times their number | 1.3% | 1.3% | 1.2% |
+| **its own, and twice that for each other one** | 0% | 0% | 0.3%, with the weight below |
+
+The second row puts every honest user who hangs up behind one attacker's whole crowd. In the last, such a user is still late beside many attackers, as on the old floor.
+
+**The first of a burst (3561).** A test on real processes now and then had one late canary of a user's 16. In virtual time it was the first, every time: its floor allows for no other, but its deadline counted all 16. Now the oldest answer of a user who has not chosen counts its own step alone.
+Counting only the steps that are due sooner also cured it, but let one chooser raise K to 10.
+
+**A steady crowd (3560) is not mended.** K sinks until some canaries are late.
+
+| change | steady | cold start, slow auditor | eight gateways (K80) | why not |
+| --- | --- | --- | --- | --- |
+| none | 0.6% | 2.8% | 2.8% | |
+| canaries' needs weigh 1.6 times | 0.1% | 1.1% | 2.0% | After an overload K stays at 4.0, where it had been 3.0. So the floor is not back in five minutes. A weight of 1.3 fails likewise. |
+| only late ones' needs do | 0.6% | 2.3% | 2.7% | It gains nothing. |
+| a margin of 40 ms, not 12.5 | 0.3% | 2.0% | 2.6% | Every first token on a quick route comes 55 ms later. |
+| K is at least 3 | 0% | 2.8% | 0% | Every floor is half as high again, also for one stream. |
+
+The last is the one to build on: a least K that rises with the load which the coin is expected to give an auditor would cost a quiet pool nothing. It was not built.
+
 ## Beside llama-server
 
 `scripts/against-llama-cpp` with SmolLM2-135M, on four cores with AVX-512 VNNI. The weights were widened from 4 bits. It is one run, on a machine whose load was about 170, where llama-server's spinning threads suffer most. The column in brackets is from an earlier, quieter run. Every answer was the reference's.

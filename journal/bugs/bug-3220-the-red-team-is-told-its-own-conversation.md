@@ -1,4 +1,4 @@
-# 3220: in a quiet pool, the red team is told a later turn's label (open)
+# 3220: in a quiet pool, the red team is told a later turn's label
 
 **How it shows.** With conversations of six turns, eight requests a second and three gateways, one drill ruled promise 5 broken, at 0.594. Three more scored 0.54 to 0.55.
 
@@ -14,4 +14,7 @@
 
 The intervals are also too narrow, since they count each turn. On real processes at 30 requests a second the score was 0.510, and 0.513 with the old floor.
 
-**No fix was made.** Those features should leave out a hop's own conversation. That changes a checker, and needs an independent look.
+**Fix.** Those features leave out the hop's own conversation, and still have every other's labels. In virtual time a canary's later turn now has its first turn's name, as it does in a tap.
+The intervals are as they were, and a turn that is sent whole under another name can still be told an earlier one's label.
+
+**Tests.** `long_conversations_in_a_quiet_pool_fake_no_leak` in `crates/lab/tests/redteam.rs` was ruled broken until both changes were in. `the_classifier_is_told_the_labels_of_other_conversations_…` shows that the others' labels still count, and every planted leak is still found.

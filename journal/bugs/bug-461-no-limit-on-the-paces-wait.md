@@ -14,7 +14,7 @@ If it is refused, a pool with room fails it every time. Between 12 and 30 s of w
 
 **Cost.** In an overload, a long prompt is refused where it was only slow. With a fifth of the answers displaced, on two threads, about nine busy users are one ([seed 620](../promise-record.md#at-eaa631d-the-last-programs)).
 
-**Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`. The two that showed what is left went with [the old floor](../one-floor.md), and that is not fixed.
+**Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`. The two `known_issue_461_…` in `crates/dispatch/tests/floor/` show what is left.
 
 **Checked independently.** On real processes, the limit refused requests in a pool that had room ([bug 620](bug-620-refused-with-room.md)).
 

@@ -8,6 +8,8 @@ Only the reference's order changes, so the pace still tells nothing.
 
 **Why the rest stays.** A user who has hung up too looks like one of them. Slowing the pace for them was tried, and lets the coin move the pace ([bug 460](bug-460-the-pace-tells-the-coin.md)). Favouring the oldest makes every new canary late, at no further cost to those users.
 
-**Tests.** None. They went with [the old floor](../one-floor.md), and so did the partial fix. `one_who_keeps_only_displaced_answers_…` in `crates/dispatch/tests/floor/` has only one such user.
+**On the present floor** the fix was lost, and [is back in another form](../one-floor.md#back-toward-12-in-5000).
 
-**Checked independently.** By reading. Later turns got round the fix ([bug 700](bug-700-later-turns-choose-displaced-answers.md)). That a hang-up is noted had no test: `the_answers_of_users_who_hung_up_…` in `gateway/language/canary.rs` is one.
+**Tests.** `users_who_hang_up_until_they_are_displaced_…` and `known_issue_532_…` in `crates/dispatch/tests/floor/`. That a later turn marks its user has no test.
+
+**Checked independently.** By reading. Later turns got round the fix ([bug 700](bug-700-later-turns-choose-displaced-answers.md)). That a hang-up is noted had no test: `a_user_who_hangs_up_…` in `gateway/language/canary.rs` is one.

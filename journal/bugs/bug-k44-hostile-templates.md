@@ -10,4 +10,4 @@
 
 **Test.** The last two of `tests/test_hostile_template.py`. The first now kills each such process, and not the only one.
 
-**Since then** a gateway prepares 4 to 16 prompts at a time, by its cores, so it takes as many users. No test shows that. `test_nor_do_the_chats_of_two_users` passes, with 50 s allowed where it had 5.
+**Since then** a gateway prepares 4 to 16 prompts at a time, by its cores, so it takes as many users. `known_issue_k44_…` in `gateway/src/language/mod.rs` shows that. `test_nor_do_the_chats_of_two_users` allows 50 s where it had 5, which excuses nothing: a process that it has stopped never ends.

@@ -8,6 +8,6 @@
 
 **Fix.** The forecast counts a user's own crowd only until the last of its prompts is due.
 
-**Test.** `a_users_many_choices_have_its_long_prompt_refused_only_if_they_are_long_too` in `gateway/src/pace/mod.rs`. The recorded seeds were not run again, so it is not shown that this was their only cause.
+**Test.** `a_users_many_choices_never_have_its_long_prompt_refused_…` in `crates/dispatch/tests/floor/`. The recorded seeds were not run again, so it is not shown that this was their only cause.
 
 **Cost.** If a user keeps up a flood of short prompts, its long one is refused after 25 s, and not at once.
