@@ -83,8 +83,10 @@ def test_a_gateway_gives_back_the_memory_of_conversations_that_are_too_old_to_go
         before = memory(pid, "RssAnon")
         each_asks(32, 800)
         assert memory(pid, "RssAnon") > before + 40 * MIB
-        each_asks(130, 1)
-        eventually(lambda: memory(pid, "RssAnon") < before + 20 * MIB, "it is back where it was", 30)
+        each_asks(140, 1)
+        # An old conversation's tokens stay, so that a canary's goes on as one. This is what the gateway books for them.
+        kept = len(users) * 32 * ((16 << 10) + 8 * 800)
+        eventually(lambda: memory(pid, "RssAnon") < before + kept + 14 * MIB, "it is back where it was", 30)
 
 
 @pytest.mark.parametrize("node, path", [("verifier:0", "/v1/pool.toml"), ("verifier:0", "/v1/register"), ("gateway:0", "/v1/register")])
