@@ -22,7 +22,7 @@ from models.llama import Llama
 from pool import Pool
 from pool.tls import trusted_context
 from test_applications import TRIPS, in_format
-from test_hostile_template import runs_templates
+from test_hostile_template import children_of, runs_templates
 from test_openai import ENDLESS, HELLO, TINY
 
 CHAT = "/v1/chat/completions"
@@ -165,13 +165,12 @@ def test_a_small_body_does_not_become_a_large_tree(pool, place):
 
 
 def test_a_grammar_s_process_is_held_to_what_was_booked_for_it(pool):
-    children = lambda pid: [int(it) for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()]
     asked = {"messages": HELLO, "response_format": in_format(TRIPS | {"minItems": 900, "maxItems": 900}), "n": 3, "stream": True, "hearthmesh": {"coerce": True}}
     headers = {"Authorization": f"Bearer {pool.token}"}
     with pool.gateways[0].session.post(pool.url + CHAT, json=asked, headers=headers, stream=True) as stream:
         assert stream.status_code == 200
-        [parent] = [it for it in children(pool.nodes["gateway:0"]["pid"]) if not runs_templates(it)]
-        limits = [re.search(r"Max data size\s+(\d+)", Path(f"/proc/{pid}/limits").read_text())[1] for pid in children(parent)]
+        [parent] = [it for it in children_of(pool.nodes["gateway:0"]["pid"]) if not runs_templates(it)]
+        limits = [re.search(r"Max data size\s+(\d+)", Path(f"/proc/{pid}/limits").read_text())[1] for pid in children_of(parent)]
     assert len(limits) == 3 and all(int(limit) <= memory(parent, "VmData") + 65 * MIB for limit in limits)
 
 

@@ -18,7 +18,7 @@ from pool import Pool
 from pool.machines import complete
 from test_applications import COERCE, TRIPS, in_format
 from test_canaries import first_news
-from test_hostile_template import runs_templates
+from test_hostile_template import children_of, runs_templates
 from test_openai import ENDLESS, HELLO, TINY
 
 # A displaced answer gives its room back once it is written, which is long before its stream ends. The second gateway is
@@ -61,10 +61,6 @@ def test_once_displaced_answers_fill_a_users_room_it_is_refused_whatever_the_coi
         assert served[-1] == 0 or served_of_a_wave() == 0
 
 
-def children(pid: int) -> list[int]:
-    return [int(it) for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()]
-
-
 def test_a_grammar_that_stalls_holds_up_only_its_own_answer(tmp_path: Path) -> None:
     with Pool.up(tmp_path, TINY) as pool:
 
@@ -79,8 +75,8 @@ def test_a_grammar_that_stalls_holds_up_only_its_own_answer(tmp_path: Path) -> N
         with ask(900, 2000, stream=True) as stalled:
             lines = (it for it in stalled.iter_lines() if it.startswith(b"data: {"))
             next(lines)
-            [parent] = [it for it in children(pool.nodes["gateway:0"]["pid"]) if not runs_templates(it)]
-            [grammar] = children(parent)
+            [parent] = [it for it in children_of(pool.nodes["gateway:0"]["pid"]) if not runs_templates(it)]
+            [grammar] = children_of(parent)
             os.kill(grammar, signal.SIGSTOP)
             try:
                 # Enough to meet it on every pipeline.
