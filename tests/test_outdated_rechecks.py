@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from common import Process, eventually, hearthmesh
-from pool import Pool
+from pool import Pool, has_stopped
 from pool.machines import JOINED, by_word, complete, tiny_pool
 from test_power_cuts import POOL, cases, lose_hops_in, request
 
@@ -33,13 +33,17 @@ def kill_the_first_two(machines: list[Process]) -> None:
     """In mid-stream, with every step that has come back in their files. The last one holds the stream up meanwhile."""
     *pair, last = machines
     last.child.send_signal(signal.SIGSTOP)
+    while not has_stopped(last.child.pid):
+        time.sleep(0.001)
+    # For the step that is on its way there.
+    time.sleep(0.05)
     while not all(map(has_written_its_hops, pair)):
         time.sleep(0.001)
     for machine in pair:
         machine.child.kill()
-    last.child.send_signal(signal.SIGCONT)
     for machine in pair:
         machine.stop()
+    last.child.send_signal(signal.SIGCONT)
 
 
 @pytest.mark.no_canaries("its one stream must come from volunteers")
