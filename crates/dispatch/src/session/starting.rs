@@ -30,7 +30,11 @@ impl Session {
         let lingering = if self.picked > self.released { 0 } else { ATTEMPTS_OUT_MAX - 1 };
         self.close_all_but(dispatcher, lingering);
         if !self.may_try() {
-            if self.attempts.iter().all(|attempt| attempt.phase != Phase::Late) {
+            // Without a session, volunteers are taken for gone so soon that a busy second can strand every try.
+            let may_win = |it: &Attempt| {
+                it.phase == Phase::Late || it.phase == Phase::Stranded && self.steps == Steps::One
+            };
+            if !self.attempts.iter().any(may_win) {
                 self.stop(dispatcher, SessionError::Failed);
             }
             return;

@@ -23,5 +23,6 @@ mod sessions;
 mod settling;
 mod shares;
 mod starving;
+mod stranded;
 mod turns;
 mod withholding;
