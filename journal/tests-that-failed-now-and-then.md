@@ -97,3 +97,7 @@ One follower now holds its turn throughout, and the list has to end first. A fol
 - The demo's chat asked again in `exact`, and a canary took that answer's place, as one in fifty does. The test now asks until volunteers answer, as it did for the first answer, and demands the same.
 - **3202:** in `test_the_pair_is_not_stopped[model-True]` the first of two honest volunteers stayed in quarantine. No step waits for a volunteer's disk thread, so a kill can take its last one: in a second failure its file had 223 kB, and its neighbour's 352. Only the log's tokens could then give its input, and the gateway embedded those by the new model. Cutting a byte off that file made the failure certain, and did no harm where only `max_rows` had changed. The gateway now uses the model that the hops were signed for. The test sees to it that both have written their steps, and has a case in which the first has lost its hop.
 - **3203:** in `test_the_runbooks_restore_loses_nothing_unseen_…` a flag was not back after the restore. No outbox that was left had it. A gateway looks for new flags every 0.1 s, and the test had killed it first, with the majority's disks. With the gateway stopped 20 ms after the verdict, 4 of 5 runs failed so. No design closes that gap, since a verdict is saved once the verifiers have it. The test now waits for the copies, and passed 5 of 5 such runs.
+
+## Twelve tries in a second
+
+A request of the stand-in got a 503 in `test_outage.py`, at a load of 259. The volunteers' files of hops showed its input twelve times within 0.7 s, and nine of those had passed every stage. By reading, each was stranded by a ping that was 25 ms late. A request that was out of tries waited for late attempts and not for stranded ones, though both may still win. One of a single step now waits for both. Sessions are left as they were: their pings have far longer, so a stranded attempt there seldom comes back.
