@@ -35,7 +35,7 @@ def page(browser):
 
 
 def last_chunk(stream):
-    return [json.loads(line[5:]) for line in stream.text().splitlines() if line.startswith("data: {")][-1]
+    return [json.loads(line[5:]) for line in stream.text().split("\n") if line.startswith("data: {")][-1]
 
 
 def stream_from_volunteers(route, asked):

@@ -18,6 +18,7 @@ import requests
 from attacks import hostile
 from common import BINARY, ROOT, eventually, fetch, normal
 from pool import Pool, ailments
+from pool.cheaters import begin_to_cheat
 from pool.gateway import Gateway
 
 TINY = '[pool]\nmodel = "tiny"\nstages = 2\ngateways = 1\nauditors = 1\nclasses = { exact = 1 }\n'
@@ -61,9 +62,11 @@ def complete(pool, prompt="hello", timeout_s=40):
 
 
 def test_a_gateway_answers_through_900_abandoned_look_ups_on_a_hung_disk_and_says_what_is_wrong(tmp_path):
-    cheater = '[[cheater]]\nvolunteer = "s1-0"\nshare = 1.0\nstrength = 50\n'
-    with Pool.up(tmp_path, TINY + "pipelines = 2\nspares = 1\nverifiers = 3\n" + cheater) as pool:
+    with Pool.up(tmp_path, TINY + "pipelines = 2\nspares = 1\nverifiers = 3\n") as pool:
         disk, answers = Disk(pool).give_to("gateway:0"), []
+        # Two canaries could have it flagged before any user has met it.
+        eventually(lambda: answers.append(complete(pool)) or "s1-0" in answers[-1].get("route", ""), "it serves")
+        begin_to_cheat(pool, "s1-0", share=1.0, strength=50)
         # Streams, since any other answer would be made again once a canary has brought the cheater into quarantine.
         eventually(lambda: answers.append(hostile.complete(pool, f"hello {len(answers)}") or {}) or pool.blamed(), "the cheater is flagged", 60)
         receipt = next(it["receipt"] for it in answers if "s1-0" in it.get("route", ""))

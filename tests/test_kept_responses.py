@@ -180,7 +180,7 @@ def test_a_lone_gateway_says_store_true_only_in_a_streams_last_event_and_a_kill_
         gateway = pool.gateways[0]
         for _ in range(3):
             stored(gateway)
-            lines = respond(gateway, input=QUESTION, stream=True).text.splitlines()
+            lines = respond(gateway, input=QUESTION, stream=True).text.split("\n")
             come_back(pool, "same")
             events = [json.loads(it[5:]) for it in lines if it.startswith("data:")]
             responses = [it["response"] for it in events if "response" in it]

@@ -62,7 +62,7 @@ def test_after_a_verdict_a_stream_ends_tainted_and_an_unseen_answer_is_made_agai
     stream, *unstreamed = scene.begin({"stream": True}, {}, {"n": 2})
     eventually(lambda: scene.ask(SHORT) is None or scene.pool.blamed(), "the cheater is flagged", 90)
     scene.hurry.set()
-    about = [json.loads(line[5:]) for line in stream.result().text.splitlines() if line.startswith("data: {")][-1]["hearthmesh"]
+    about = [json.loads(line[5:]) for line in stream.result().text.split("\n") if line.startswith("data: {")][-1]["hearthmesh"]
     assert CHEATER in about["route"] and about["integrity"] == "tainted"
     for answer in unstreamed:
         scene.assert_right(answer.result())
