@@ -100,4 +100,4 @@ One follower now holds its turn throughout, and the list has to end first. A fol
 
 ## Twelve tries in a second
 
-A request of the stand-in got a 503 in `test_outage.py`, at a load of 259. The volunteers' files of hops showed its input twelve times within 0.7 s, and nine of those had passed every stage. By reading, each was stranded by a ping that was 25 ms late. A request that was out of tries waited for late attempts and not for stranded ones, though both may still win. One of a single step now waits for both. Sessions are left as they were: their pings have far longer, so a stranded attempt there seldom comes back.
+A request of the stand-in got a 503 in `test_outage.py`, at a load of 259. The volunteers' files of hops showed its input twelve times within 0.7 s, and nine of those had passed every stage. By reading, each was stranded by a ping that was 25 ms late. A request that was out of tries waited for late attempts and not for stranded ones, though both may still win. One of a single step now waits for both. Sessions are left as they were: their pings have far longer, so a stranded attempt there seldom comes back. With stages that run in turn for 4 ms and are stopped in between, 5 of 12 requests got that 503 before, and none of 12 after.
