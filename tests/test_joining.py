@@ -103,9 +103,10 @@ def test_a_stage_that_loses_everybody_is_filled_again(pool: Pool, machines: list
 def test_an_owner_pauses_a_machine_and_sees_what_it_gave_over_its_life(tmp_path: Path) -> None:
     with Pool.by_hand(tmp_path, relay=True, options=["--model", "tiny", "--stages", 2]) as pool:
         links = [pool.command("invite", "--name", owner) for owner in ("lin", "max")]
-        machine, _ = (pool.run(f"home-{at}", BINARY, "volunteer", "--join", link) for at, link in enumerate(links))
-        tokens = checked_answer(pool)["usage"]["prompt_tokens"]
+        machine, other = (pool.run(f"home-{at}", BINARY, "volunteer", "--join", link) for at, link in enumerate(links))
         name = machine.says(r"Joined as (s\d+-\d+)")
+        other.says("Joined")
+        tokens = checked_answer(pool)["usage"]["prompt_tokens"]
         eventually(lambda: pool.get(f"/v1/volunteers/{name}").get("tokens", 0) >= tokens, "its page shows its work")
 
         hearthmesh("pause", cwd=machine.folder)

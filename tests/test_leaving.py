@@ -18,6 +18,7 @@ def test_the_last_of_a_stage_finish_an_answer(tmp_path, gateways, leavers, choic
         # It has little room, so choices take turns.
         first = pool.volunteer("first", pool.invite(1), "--class", "exact", "--threads", "1", "--cache-mib", CACHE_MIB)
         last = [pool.volunteer(f"last-{it}", pool.invite(2), "--class", "exact", "--threads", "1") for it in range(leavers)]
+        assert all(it.says("Joined") for it in (first, *last))
         eventually(lambda: all(it.get("/v1/status")["reachable"] == [1, leavers] for it in pool.gateways), "all have joined")
         asked = {"prompt": "Once", "max_tokens": 1000 if choices == 1 else 300, "n": choices, "ignore_eos": True, "stream": True}
         answer = requests.post(pool.url + "/v1/completions", json=asked, headers={"Authorization": f"Bearer {pool.token}"}, stream=True, timeout=120)
@@ -60,6 +61,7 @@ def test_a_leaver_finishes_its_answer_though_the_majority_is_lost_late_in_that(t
 def test_a_leavers_answer_outlives_a_neighbour_that_has_a_spare(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         first, leaver = (pool.volunteer(f"v{it}", pool.invite(it), "--class", "exact", "--threads", "1") for it in (1, 2))
+        assert first.says("Joined") and leaver.says("Joined")
         eventually(lambda: pool.get("/v1/status")["reachable"] == [1, 1], "both have joined")
         asked = {"prompt": "Once", "max_tokens": 1000, "ignore_eos": True, "stream": True}
         answer = requests.post(pool.url + "/v1/completions", json=asked, headers={"Authorization": f"Bearer {pool.token}"}, stream=True, timeout=40)
