@@ -12,7 +12,7 @@
 | --- | --- | --- |
 | A later stage's tap, if it was read after the first's, cut a turn's rows back to those that it took over. | 40 to 47% of such turns were never compared, and the next whole turn was matched with an older one. | Only the first stage's tap has rows. |
 | A whole prompt that broke off in its conversation's old rows passed for a retry of the turn before, which another gateway had sent. | 53 canaries' turns seemed to come from two gateways, and 41 of users'. | It belongs to the turn in which its own gateway took those rows as far as a token, within the time for retries. With no such turn it counts as before. |
-| Canaries' retries were held to those of inputs that users sent once. All long turns of a conversation have one input, and they need most retries. | The yardstick was 3.8%. | Users' later turns count too. |
+| Canaries' retries were held to those of inputs that users sent once. All long turns of a conversation have one input, and they need most retries. | The yardstick was 3.8%. | Users' later turns count too, unless the same rows were answered twice. |
 | A stalled volunteer began an attempt 3 ms after its retry, and the two passed for turns that add the same rows. | Seen once, for a user's turn. One such canary would break the promise. | Attempts are linked in the order of their tickets. |
 
 With all four, the five drills' taps show no replay. Which of them the first run met cannot be known.

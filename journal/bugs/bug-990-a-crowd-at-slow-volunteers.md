@@ -24,3 +24,6 @@ An independent tester found that it did more harm than that. All three went with
 **Fix.** Streams have keep-alives now, so the limit is on progress: a prompt goes on while its chunks come back. Hedges that cannot overtake it are closed. [Overloads](../overloads.md) has the figures and the cost.
 
 **Test.** `test_a_crowd_of_long_prompts_at_slow_volunteers_…` in `tests/test_canaries.py`.
+
+**With the scheduler** the test failed now and then, with 4 of 16 served. A gateway that has seen no token yet begins two long prompts at a time, and the rest may wait for 13.5 s. These volunteers take 4 s for each, so to serve four and refuse twelve is what admission is meant to do.
+The test had passed only because the first answer mostly ended in time to open the window. It now sends one short request first, so that twelve begin, and all of those take over 30 s. `test_an_overloaded_pace_…` has a crowd at a gateway that has seen no token, but does not count how many are served.

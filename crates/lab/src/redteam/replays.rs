@@ -17,11 +17,15 @@ pub(super) fn is_replayed(attempts: &[&TappedHop], sent: &Sent, singles_out: boo
     let (mut canaries, mut real) = (Vec::new(), Vec::new());
     for ((input, turn), attempts) in &by_turn {
         // All long turns of a conversation have one input, and need most retries. Those of a popular prompt cannot be counted.
-        let is_of_turn = |it: &&TappedHop| it.tokens == 0 || it.rows >= attempts[0].rows;
+        let are_retries = || {
+            let answered = attempts.iter().filter(|it| it.tokens > 0);
+            answered.clone().all(|it| it.rows >= attempts[0].rows)
+                && answered.is_sorted_by(|earlier, retry| earlier.rows < retry.rows)
+        };
         match sent.get(input) {
             None => canaries.push(attempts),
             Some(1) => real.push(attempts),
-            Some(_) if turn.is_some() && attempts.iter().all(is_of_turn) => real.push(attempts),
+            Some(_) if turn.is_some() && are_retries() => real.push(attempts),
             Some(_) => {}
         }
     }
@@ -112,6 +116,19 @@ mod tests {
     #[test]
     fn the_retries_of_users_long_turns_count_for_canaries_and_repeats_of_a_popular_prompt_do_not() {
         assert!(!is_replayed_in_later_turns(300) && is_replayed_in_later_turns(200));
+    }
+
+    #[test]
+    fn nor_does_a_long_turn_that_users_send_twice() {
+        let conversation = |it: u64| {
+            let turn =
+                TappedHop { input: it, turn: Some(it), rows: 300, tokens: 5, ..Default::default() };
+            [TappedHop { tokens: if it < 1_000 { 5 } else { 0 }, ..turn }, turn]
+        };
+        let once = (2_000..3_000).map(|input| TappedHop { input, ..Default::default() });
+        let attempts = Vec::from_iter((0..1_500).flat_map(conversation).chain(once));
+        let sent = (0..1_000).flat_map(|it| [(it, 4), (2_000 + it, 1)]).collect();
+        assert!(is_replayed(&Vec::from_iter(&attempts), &sent, false));
     }
 
     /// 1,000 real inputs and 100 canaries each have a prompt of 200 rows, and lose their route after 10 tokens.
