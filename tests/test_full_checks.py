@@ -48,6 +48,7 @@ def test_a_check_ends_however_much_is_lost(tmp_path):
         gateway = pool.gateways[0]
         old, *_ = settle(gateway, [gateway.answer() for _ in range(10)])
         answers = [gateway.answer() for _ in range(700)]
+        eventually(lambda: "audits_pending 0" in gateway.call("GET", "/metrics", pool.operator).text, "their audits end", 60)
         first, second, *_ = settle(gateway, answers[-20:])
 
         assert check(gateway, old).status_code == 202
