@@ -77,6 +77,23 @@ In `tests/test_overload.py` 40 users ask far too much of one core, and after 25 
 The second point stands: a burst of 10 s has to be served, and cannot be told from an overload in time.
 Our wrong guess was that the first wave alone was the cause. The test's client also falls behind on a busy machine, by up to 26 s, and then sends its arrears at once.
 
+With both changes, on a machine that was full of other work, the test passed 17 of 17 runs and the one with longer answers 11 of 11. In 12 of those a busy loop had half of the pool's core, which then finished a sixth to a third as many answers.
+The longest wait for a first word was 21.3 s, of 30 that are allowed. The least-served user had two answers or more after the loss in 22 runs, and one in six: four with the busy loop, and two in which the client's arrears shortened those 20 s to 11 and 13. No run had an idle machine.
+
+`hearthmesh-lab overload processors twice --short` shows no gain. Its routes are far, so only the second change acts there. Each pair ran at the same time, on two busy cores each.
+
+| | before | after | limit |
+| --- | --- | --- | --- |
+| best work, tokens a second | 2,174; 2,127; 1,766 | 2,035; 1,845; 1,962 | |
+| work, % of that | 93; 110; 103 | 94; 114; 122 | 90 |
+| refusals within 2 s, % | 96; 100; 98 | **89**; 100; 100 | 95 |
+| median first token, s later than idle | 1.4; 1.3; 0.5 | 0.6; 0.8; 1.0 | 2 |
+| median gap, times the idle one | **1.46; 1.52; 1.34** | **1.42; 1.43; 1.44** | 1.25 |
+| refused of the heaviest users' requests, % | 56; 45; 25 | 44; 32; 22 | |
+| of the lightest users' | 26; 20; **20** | 25; **35**; 15 | three quarters of that |
+
+The heaviest were refused less often in each pair, which may be the change's price. Three such runs cannot show that.
+
 ## What is left
 
 - Auditors hear of a session only as it ends, so the first wave of an overload overfills them. If one user sends it to one gateway, the other gateways refused 20 to 30% of their users in the model, and up to 7.5% with other limits. That is bug 3200.
