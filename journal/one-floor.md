@@ -96,6 +96,21 @@ Counting only the steps that are due sooner also cured it, but let one chooser r
 
 The last is the one to build on: a least K that rises with the load which the coin is expected to give an auditor would cost a quiet pool nothing. It was not built.
 
+## A flood, and the cost on home lines
+
+Each is one run, on three cores of a machine whose load was 60 to 200 on 32.
+
+**`flood` is undecided.** It scored 0.516 (0.506 to 0.526) for the first stage, and 0.514 (0.504 to 0.524) for a tenth of the pool, with 6,412 canaries scored. Both intervals are above 0.5, so there may be a faint leak. Of 7,954 canaries 110 were late, or 1.4%. No request failed, and none was replayed.
+
+**The cost missed both goals,** which are 2% of tokens and 5% of the first token. This is `home` cut to 80 s at 20 requests a second, with the same traffic in two pools that ran side by side. It is far smaller than the target's crowd, and a busy machine raises K.
+
+| | no canaries | 2% | cost |
+| --- | --- | --- | --- |
+| the median first token, ms | 132.8 | 141.3 | 6% |
+| the median stream's tokens a second | 16.3 | 14.8 | 9% |
+
+The same pair of `home-chat` was stopped unfinished after 13 minutes. The other drills of `scenarios/canaries/` were not run.
+
 ## Beside llama-server
 
 `scripts/against-llama-cpp` with SmolLM2-135M, on four cores with AVX-512 VNNI. The weights were widened from 4 bits. It is one run, on a machine whose load was about 170, where llama-server's spinning threads suffer most. The column in brackets is from an earlier, quieter run. Every answer was the reference's.
