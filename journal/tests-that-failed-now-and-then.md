@@ -101,3 +101,15 @@ One follower now holds its turn throughout, and the list has to end first. A fol
 ## Twelve tries in a second
 
 A request of the stand-in got a 503 in `test_outage.py`, at a load of 259. The volunteers' files of hops showed its input twelve times within 0.7 s, and nine of those had passed every stage. By reading, each was stranded by a ping that was 25 ms late. A request that was out of tries waited for late attempts and not for stranded ones, though both may still win. One of a single step now waits for both. Sessions are left as they were: their pings have far longer, so a stranded attempt there seldom comes back. With stages that run in turn for 4 ms and are stopped in between, 5 of 12 requests got that 503 before, and none of 12 after.
+
+## Users on the pool's one core
+
+`an_overloaded_pool_refuses_what_is_too_much_…` failed once in 27 runs on a busy host: no answer ended between 6 and 9 s, where 120 to 190 are usual. That core did a third of its usual work.
+The drill's own users shared it with the pool, and took a quarter of it. That and the verifiers' heartbeats do not shrink on a slow core, so answers fall off much faster than its speed does.
+With two drills on one core, the worst 3 s had 0 and 10 answers. With their users elsewhere they had 97 and 105. The users now run on the test's other cores. The load and the demands are the same, but the pool has all of its core, and so a third more than it had.
+An independent reader found that somewhat weaker, and accepted it, since nothing promises service on a core that users share. The figures do not show that only the users starved: a pool with a quarter of a core may itself spend nearly all of it on refusals. That was not tried.
+Most of that load is never sent, before or after: the drill keeps at most 8,192 requests open. And over 4,000 of those get no word in 30 s, which this test has never judged, since no processor is spare.
+
+## A word in random letters
+
+The test of secrets looked for "canar" in all that an outsider sees, which includes 1,200 ids of 210 random letters. By calculation they spell it in one run of 140. The ids are left out of that search, and each of their places is now tested for a counter.
