@@ -106,9 +106,11 @@ A request of the stand-in got a 503 in `test_outage.py`, at a load of 259. The v
 
 `an_overloaded_pool_refuses_what_is_too_much_…` failed once in 27 runs on a busy host: no answer ended between 6 and 9 s, where 120 to 190 are usual. That core did a third of its usual work.
 The drill's own users shared it with the pool, and took a quarter of it. That and the verifiers' heartbeats do not shrink on a slow core, so answers fall off much faster than its speed does.
-With two drills on one core, the worst 3 s had 0 and 10 answers. With their users elsewhere they had 97 and 105. The users now run on the test's other cores. The load and the demands are the same, but the pool has all of its core, and so a third more than it had.
-An independent reader found that somewhat weaker, and accepted it, since nothing promises service on a core that users share. The figures do not show that only the users starved: a pool with a quarter of a core may itself spend nearly all of it on refusals. That was not tried.
-Most of that load is never sent, before or after: the drill keeps at most 8,192 requests open. And over 4,000 of those get no word in 30 s, which this test has never judged, since no processor is spare.
+With two drills on one core, the worst 3 s had 0 and 10 answers. With their users on other cores they had 97 and 105, and 9add8be7 moved them there.
+**That was taken back.** It gave the pool a third more of the processor for the same load, and an independent reader found it weaker. So the test can still fail on a slow core.
+Nor did only the users starve. Four pools on one core, with their users elsewhere, ended 8 to 30 answers in each of those 3 s. Each left 8,000 requests with no word for 30 s, and refused under 500 times. That is bug 3542, which is open.
+One of the four also broke `tainted_receipts`. Its reason was not kept: it may be a look-up that ran out of time, or a wrong label.
+Most of that load is never sent: the drill keeps at most 8,192 requests open. On a whole core over 4,000 of those get no word in 30 s, which this test has never judged, since no processor is spare.
 
 ## A word in random letters
 

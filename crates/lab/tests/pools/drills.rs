@@ -1,40 +1,27 @@
 //! `drill` and `demo`.
 
 use std::{
-    fs::{self, File},
     io::{BufRead, BufReader},
     os::unix::process::CommandExt,
     process::{Command, Stdio},
-    thread::sleep,
-    time::Duration,
 };
 
-use rustix::thread::{Pid, sched_getaffinity, sched_setaffinity};
 use serde_json::{Value, json};
 
 use super::{lab, read_json, turn, write_scenario};
 
 /// The report and the clients' record of a drill that must pass.
 pub fn drill(scenario: &str) -> (Value, Value) {
-    drill_with(lab(), scenario, |_| ())
+    drill_with(lab(), scenario)
 }
 
-/// Once the pool has started, `tend` is called now and then with the drill's process id.
-fn drill_with(mut drill: Command, scenario: &str, tend: fn(u32)) -> (Value, Value) {
+fn drill_with(mut drill: Command, scenario: &str) -> (Value, Value) {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let (report, pool) = (dir.path().join("report.json"), dir.path().join("pool"));
     drill.arg("drill").arg(write_scenario(dir.path(), scenario));
-    drill.arg("--report").arg(&report).arg("--dir").arg(&pool).stdin(Stdio::null());
-    let said = dir.path().join("said");
-    let log = File::create(&said).unwrap();
-    let mut drill = drill.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
-    while drill.try_wait().unwrap().is_none() {
-        if pool.join("cluster.json").exists() {
-            tend(drill.id());
-        }
-        sleep(Duration::from_millis(100));
-    }
-    assert!(drill.wait().unwrap().success(), "{}", fs::read_to_string(said).unwrap());
+    let ended = drill.arg("--report").arg(&report).arg("--dir").arg(&pool).output().unwrap();
+    let said = [ended.stdout, ended.stderr].concat();
+    assert!(ended.status.success(), "{}", String::from_utf8_lossy(&said));
     (read_json(&report), read_json(&pool.join("record.json")))
 }
 
@@ -142,18 +129,7 @@ fn colluders_who_behave_in_exact_are_stopped_without_blame() {
     assert_eq!(report["also_promised"]["colluders"], true);
 }
 
-/// Lets the drill's users run on all of this test's cores. Its first thread stays on the pool's, whose use it watches.
-fn free_the_users(drill: u32) {
-    let cores = sched_getaffinity(None).unwrap();
-    let threads = fs::read_dir(format!("/proc/{drill}/task")).into_iter().flatten().flatten();
-    let threads = threads.filter_map(|it| it.file_name().to_str()?.parse::<i32>().ok());
-    for thread in threads.filter(|it| *it as u32 != drill) {
-        // It may just have ended.
-        _ = sched_setaffinity(Pid::from_raw(thread), &cores);
-    }
-}
-
-/// The whole pool has one core, which has room for a third of this traffic at most.
+/// One core has room for about a third of this traffic.
 #[test]
 fn an_overloaded_pool_refuses_what_is_too_much_and_audits_the_rest() {
     let mut on_one_core = Command::new("taskset");
@@ -168,7 +144,6 @@ fn an_overloaded_pool_refuses_what_is_too_much_and_audits_the_rest() {
         traffic = { rate = 2000 }
         cheater = [{ volunteer = "s3-0", share = 0.5, from_s = 4 }]
         "#,
-        free_the_users,
     );
     assert_eq!(report["also_promised"]["stays_audited"], true);
     assert_eq!(report["promises"]["detection"], true);
