@@ -790,13 +790,10 @@ The workload's `hard` schemas favour tokens by their characters' codes, which ar
 | 4 | 3d5f314d | `--seed 7804 --duration 140 --faults nodes,disks,keys,machines,stalls --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming` | 964 | 30 |
 | 5 | 3d5f314d | `--seed 7804 --duration 140 --faults nodes,disks,keys,machines,stalls --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming` | 971 | 32 |
 
-## Latest results
-
-The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
-The last table names the tests that hold what no client can see.
+## From 303525fb to 8c604f72, with the new scheduler and floor
 
 Runs 1, 4, 7 and 8 are of a pool that takes only `exact`, runs 2, 5 and 9 of a mixed one, and runs 3, 6 and 10 of two cells. Each seed was run once, on three cores that builds and other tests shared, which were 2 to 19% idle.
-Runs 1 to 3 are from before the new scheduler; the programs of 2 and 3 also had the fix of bug 3380. Runs 8 to 10, on 8c604f72, had only 70 s of faults each. Later commits were not recorded.
+Runs 1 to 3 are from before the new scheduler; the programs of 2 and 3 also had the fix of bug 3380. Runs 8 to 10, on 8c604f72, had only 70 s of faults each.
 
 **Runs 6, 8 and 10 held whole. No mixed pool did.** None lost data, gave a wrong answer from an honest route, flagged anybody honest, or called a warned-of answer good.
 Under `hearthmesh:checked` or `token --check`, 501 answers left, and none differed from the quiet pool's. These checks broke:
@@ -818,8 +815,6 @@ The first version of that called one flag in run 1 unfounded, and was mended.
 
 **Not recorded:** the stand-in, a real model, `named.py`, a machine that cheats at only one of its stages, regions together with cells, and an overload by the number of requests: overloads here are busy loops and floods. In run 1 a machine's second stage kept its hops through a power cut, by a slip in the rig.
 
-<!-- table.py writes what follows -->
-
 | run | commit | `python tests/promises/record.py` | requests | faults |
 | --- | --- | --- | --- | --- |
 | 1 | 303525fb | `--seed 7901 --duration 100 --faults nodes,power,stalls,regions --rate 4.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming,wary,far,pairs,canaries,prefixes` | 778 | 20 |
@@ -833,32 +828,56 @@ The first version of that called one flag in run 1 unfounded, and was mended.
 | 9 | 8c604f72 | `--seed 7909 --duration 70 --faults nodes,overloads,disks --rate 3.0 --pace 1.5 --more errands,customers,roaming,wary,far,pairs,canaries` | 409 | 9 |
 | 10 | 8c604f72 | `--seed 7910 --duration 70 --faults cells,regions,keys --rate 3.0 --pace 1.5 --more errands,exact,cells,roaming,wary,pairs,canaries` | 402 | 11 |
 
+## Latest results
+
+The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
+The last table names the tests that hold what no client can see.
+
+Run 1 is of a mixed pool with hiding cheaters and overloads, run 2 of a pool that takes only `exact`, and run 3 of two cells. They were made independently, with 300 s of faults each. Each seed was new and was run once, its load was chosen beforehand, and no check was changed.
+They had four cores, which other tests shared. Those were 36%, 12% and 37% idle, and the whole machine's load was 9 to 75, 26 to 64 and 50 to 215, on 32 cores.
+
+**Runs 1 and 3 held whole, with 95 and 96 checks. Run 2 held 103 and broke one.** None lost data, gave a wrong answer from an honest route, flagged anybody honest, or called a warned-of answer good. All 24 cheating stages were flagged.
+
+**Run 2: one stream in 983 had only keep-alives for 79 s** (F13; the check counts for F4 too, but the answer came whole and right). It asked for `hearthmesh:checked`, so its 313 tokens were held until the last had been checked, as the manual says.
+Its gateway was paused for 21 s of that time, and its disk hung for 9 s. It changed routes while half of the volunteers were cut off, killed or without power. Other streams then got 12 tokens a second, at which its own take 27 s.
+That rests on the record and the gateway's log; its single steps were not traced. It is the known issue of first tokens that take over 30 s. The client cannot see a held stream's first step, which is what F13 times, and the check still counts such a stream.
+
+**Not recorded:** the stand-in, a real model, `named.py`, `--plant`, guests, hostile volunteers, regions' delays together with cells, and an overload by the number of requests. No pair was stopped, since all were flagged, so C5 was not tested.
+
+<!-- table.py writes what follows -->
+
+| run | commit | `python tests/promises/record.py` | requests | faults |
+| --- | --- | --- | --- | --- |
+| 1 | b741435b | `--seed 8001 --duration 300 --faults nodes,power,partial,overloads,links,disks --rate 3.0 --pace 1.5 --cheaters hiding --more customers,errands,roaming,wary,far,pairs,guesses` | 1,324 | 64 |
+| 2 | b741435b | `--seed 8002 --duration 300 --faults nodes,disks,keys,power,stalls,floods,regions --rate 3.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming,wary,far,pairs,canaries,prefixes` | 1,529 | 83 |
+| 3 | b741435b | `--seed 8003 --duration 300 --faults cells,regions,keys,machines,drains,stalls --rate 3.0 --pace 1.5 --more errands,agents,exact,cells,roaming,wary,pairs,prefixes,threads` | 1,465 | 76 |
+
 | promise | latest result | commit | tested in runs | broke in runs |
 | --- | --- | --- | --- | --- |
-| F1 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| F2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| F3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| F4 | **broken** | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `a_stream_begins_or_is_refused_within_30_s` in 1, 9 |
-| F5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| F6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| F7 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| F8 | held | 8c604f72 | 4, 7, 9 |  |
-| F9 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| F10 | held | 09df25d1 | 4 |  |
-| F11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F1 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| F2 | held | b741435b | 1, 2, 3 |  |
+| F3 | held | b741435b | 1, 2, 3 |  |
+| F4 | **broken** | b741435b | 1, 2, 3 | `a_stream_begins_or_is_refused_within_30_s` in 2 |
+| F5 | held | b741435b | 1, 2, 3 |  |
+| F6 | held | b741435b | 1, 2, 3 |  |
+| F7 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| F8 | held | b741435b | 1, 2 |  |
+| F9 | held | b741435b | 1, 2, 3 |  |
+| F10 | held | b741435b | 1 |  |
+| F11 | held | b741435b | 1, 2, 3 |  |
 | F12 | see below |  |  |  |
-| F13 | **broken** | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `a_stream_begins_or_is_refused_within_30_s` in 1, 9 |
-| F14 | held | 8c604f72 | 3, 4, 5, 6, 7, 8, 10 |  |
+| F13 | **broken** | b741435b | 1, 2, 3 | `a_stream_begins_or_is_refused_within_30_s` in 2 |
+| F14 | held | b741435b | 1, 2, 3 |  |
 | F15 | see below |  |  |  |
 | F16 | see below |  |  |  |
 | F17 | see below |  |  |  |
 | F18 | see below |  |  |  |
-| F19 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `a_stream_is_never_silent_for_15_s` in 1 |
-| F20 | held | 633c42cc | 1, 2, 5, 7 |  |
-| F21 | held | 09df25d1 | 3, 6 |  |
-| F22 | held | 8c604f72 | 3, 6, 10 |  |
-| H1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| H2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| F19 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| F20 | held | b741435b | 1, 2 |  |
+| F21 | not tested |  |  |  |
+| F22 | held | b741435b | 3 |  |
+| H1 | held | b741435b | 1, 2, 3 |  |
+| H2 | held | b741435b | 1, 2, 3 |  |
 | H3 | not tested |  |  |  |
 | H4 | see below |  |  |  |
 | H5 | not tested |  |  |  |
@@ -867,149 +886,149 @@ The first version of that called one flag in run 1 unfounded, and was mended.
 | H8 | see below |  |  |  |
 | H9 | see below |  |  |  |
 | H10 | not tested |  |  |  |
-| H11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| H11 | held | b741435b | 1, 2, 3 |  |
 | H12 | see below |  |  |  |
 | H13 | see below |  |  |  |
 | H14 | see below |  |  |  |
 | H15 | see below |  |  |  |
-| C1 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| C2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| C1 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| C2 | held | b741435b | 1, 2, 3 |  |
 | C3 | see below |  |  |  |
-| C4 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| C5 | **broken** | 303525fb | 2 | `the_stop_of_a_withholding_pair_is_published` in 2 |
-| C6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| C7 | held | 8c604f72 | 2, 7, 8, 9, 10 |  |
+| C4 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| C5 | not tested |  |  |  |
+| C6 | held | b741435b | 1, 2, 3 |  |
+| C7 | held | b741435b | 2 |  |
 | C8 | see below |  |  |  |
-| C9 | held | 8c604f72 | 2, 3, 4, 5, 6, 7, 8 |  |
+| C9 | held | b741435b | 1, 3 |  |
 | C10 | see below |  |  |  |
-| C11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| C11 | held | b741435b | 1, 2, 3 |  |
 | C12 | see below |  |  |  |
 | C13 | see below |  |  |  |
 | C14 | see below |  |  |  |
 | C15 | see below |  |  |  |
 | C16 | not tested |  |  |  |
 | C17 | see below |  |  |  |
-| L1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| L2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| L3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| L4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| L5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| L6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| L7 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| L8 | held | 09df25d1 | 4 |  |
-| L9 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L1 | held | b741435b | 1, 2, 3 |  |
+| L2 | held | b741435b | 1, 2, 3 |  |
+| L3 | held | b741435b | 1, 2, 3 |  |
+| L4 | held | b741435b | 1, 2, 3 |  |
+| L5 | held | b741435b | 1, 2, 3 |  |
+| L6 | held | b741435b | 1, 2, 3 |  |
+| L7 | held | b741435b | 1, 2, 3 |  |
+| L8 | held | b741435b | 1, 2 |  |
+| L9 | held | b741435b | 1, 2, 3 |  |
 | L10 | see below |  |  |  |
-| L11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| L11 | held | b741435b | 1, 2, 3 |  |
 | L12 | see below |  |  |  |
 | L13 | see below |  |  |  |
 | L14 | see below |  |  |  |
 | L15 | see below |  |  |  |
 | L16 | see below |  |  |  |
 | L17 | not tested |  |  |  |
-| O1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| O2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| O3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| O4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| O5 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| O6 | held | 8c604f72 | 1, 3, 4, 5, 7, 8, 10 | `nothing_is_audited_5_s_after_all_auditors_hang` in 4 |
-| O7 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| O8 | held | 8c604f72 | 1, 3, 4, 5, 7, 8, 10 |  |
-| A1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A4 | held | 303525fb | 2 |  |
-| A5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 8, 9, 10 |  |
-| A6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A7 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A8 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A9 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A10 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A12 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A13 | held | 8c604f72 | 1, 3, 4, 5, 6, 7, 8, 10 |  |
-| A14 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| O1 | held | b741435b | 1, 2, 3 |  |
+| O2 | held | b741435b | 1, 2, 3 |  |
+| O3 | held | b741435b | 1, 2, 3 |  |
+| O4 | held | b741435b | 1, 2, 3 |  |
+| O5 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| O6 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| O7 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| O8 | held | b741435b | 1, 2, 3 |  |
+| A1 | held | b741435b | 1, 2, 3 |  |
+| A2 | held | b741435b | 1, 2, 3 |  |
+| A3 | held | b741435b | 1, 2, 3 |  |
+| A4 | held | b741435b | 1 |  |
+| A5 | held | b741435b | 1, 2, 3 |  |
+| A6 | held | b741435b | 1, 2, 3 |  |
+| A7 | held | b741435b | 1, 2, 3 |  |
+| A8 | held | b741435b | 1, 2, 3 |  |
+| A9 | held | b741435b | 1, 2, 3 |  |
+| A10 | held | b741435b | 1, 2, 3 |  |
+| A11 | held | b741435b | 1, 2, 3 |  |
+| A12 | held | b741435b | 1, 2 |  |
+| A13 | held | b741435b | 1, 2, 3 |  |
+| A14 | held | b741435b | 1, 2, 3 |  |
 | A15 | see below |  |  |  |
-| A16 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A17 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| A18 | held, but for a known issue | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A16 | held | b741435b | 1, 2, 3 |  |
+| A17 | held | b741435b | 1, 2, 3 |  |
+| A18 | held, but for a known issue | b741435b | 1, 2, 3 |  |
 | A19 | see below |  |  |  |
 | A20 | not tested |  |  |  |
-| A21 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| A21 | held | b741435b | 1, 2, 3 |  |
 | A22 | see below |  |  |  |
 | A23 | see below |  |  |  |
-| A24 | held | 8c604f72 | 1, 2, 5, 9 |  |
+| A24 | held | b741435b | 1, 2 |  |
 | A25 | see below |  |  |  |
-| A26 | held | 8c604f72 | 1, 3, 4, 6, 7, 8 |  |
-| A27 | held | 633c42cc | 1, 7 |  |
+| A26 | held | b741435b | 2, 3 |  |
+| A27 | held | b741435b | 2 |  |
 | A28 | see below |  |  |  |
-| R1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R7 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R8 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R9 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R10 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R11 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R12 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R13 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R14 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R15 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R16 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| R17 | held | 8c604f72 | 1, 2, 5, 9 |  |
+| R1 | held | b741435b | 1, 2, 3 |  |
+| R2 | held | b741435b | 1, 2, 3 |  |
+| R3 | held | b741435b | 1, 2, 3 |  |
+| R4 | held | b741435b | 1, 2, 3 |  |
+| R5 | held | b741435b | 1, 2, 3 |  |
+| R6 | held | b741435b | 1, 2, 3 |  |
+| R7 | held | b741435b | 1, 2, 3 |  |
+| R8 | held | b741435b | 1, 2, 3 |  |
+| R9 | held | b741435b | 2, 3 |  |
+| R10 | held | b741435b | 1, 2, 3 |  |
+| R11 | held | b741435b | 1, 2, 3 |  |
+| R12 | held | b741435b | 1, 2, 3 |  |
+| R13 | held | b741435b | 1, 2, 3 |  |
+| R14 | held | b741435b | 1, 2, 3 |  |
+| R15 | held | b741435b | 1, 2, 3 |  |
+| R16 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| R17 | held | b741435b | 1, 2 |  |
 | R18 | see below |  |  |  |
 | R19 | see below |  |  |  |
-| S1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| S2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| S3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| S4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| S1 | held | b741435b | 1, 2, 3 |  |
+| S2 | held | b741435b | 1, 2, 3 |  |
+| S3 | held | b741435b | 1, 2, 3 |  |
+| S4 | held | b741435b | 1, 2, 3 |  |
 | S5 | see below |  |  |  |
 | S6 | see below |  |  |  |
-| S7 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| S7 | held | b741435b | 1, 2, 3 |  |
 | S8 | see below |  |  |  |
 | S9 | see below |  |  |  |
-| S10 | held | 8c604f72 | 3, 4, 6, 8 |  |
+| S10 | held | b741435b | 1, 2, 3 |  |
 | S11 | see below |  |  |  |
 | S12 | not tested |  |  |  |
-| S13 | held | 8c604f72 | 1, 2, 5, 9 |  |
-| S14 | held | 8c604f72 | 1, 2, 5, 9 |  |
-| T1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| T2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| T3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9 |  |
-| T4 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| T5 | held | 8c604f72 | 2, 3, 4, 5, 6, 7, 9, 10 | `one_users_many_conversations_push_out_nobody_elses` in 5 |
-| T6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| T7 | held | 8c604f72 | 1, 4, 6, 7, 8 |  |
+| S13 | held | b741435b | 1, 2 |  |
+| S14 | held | b741435b | 1, 2 |  |
+| T1 | held | b741435b | 1, 2, 3 |  |
+| T2 | held | b741435b | 1, 2, 3 |  |
+| T3 | held | b741435b | 1, 2, 3 |  |
+| T4 | held | b741435b | 1, 2, 3 |  |
+| T5 | held | b741435b | 1, 2, 3 |  |
+| T6 | held | b741435b | 1, 2, 3 |  |
+| T7 | held | b741435b | 2, 3 |  |
 | T8 | not tested |  |  |  |
-| G1 | held | 633c42cc | 5, 7 |  |
-| G2 | held | 633c42cc | 7 |  |
-| K1 | held | 09df25d1 | 3, 6 |  |
-| K2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| K3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| G1 | held | b741435b | 1 |  |
+| G2 | see below |  |  |  |
+| K1 | held | b741435b | 2, 3 |  |
+| K2 | held | b741435b | 1, 2, 3 |  |
+| K3 | held | b741435b | 1, 2, 3 |  |
 | K4 | not tested |  |  |  |
-| K5 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
-| K6 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| K5 | held | b741435b | 1, 2, 3 |  |
+| K6 | held | b741435b | 1, 2, 3 |  |
 | K7 | see below |  |  |  |
 | K8 | see below |  |  |  |
 | K9 | see below |  |  |  |
 | K10 | see below |  |  |  |
 | K11 | see below |  |  |  |
-| K12 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| K12 | held | b741435b | 1, 2, 3 |  |
 | K13 | see below |  |  |  |
 | K14 | see below |  |  |  |
 | K15 | see below |  |  |  |
 | U1 | see below |  |  |  |
 | U2 | see below |  |  |  |
-| U3 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 |  |
+| U3 | held | b741435b | 1, 2, 3 |  |
 | U4 | see below |  |  |  |
 | U5 | see below |  |  |  |
 | U6 | see below |  |  |  |
 | U7 | see below |  |  |  |
 | U8 | see below |  |  |  |
 | U9 | not tested |  |  |  |
-| U10 | not tested |  |  |  |
+| U10 | held | b741435b | 3 |  |
 | U11 | see below |  |  |  |
 | V1 | not tested |  |  |  |
 | V2 | see below |  |  |  |
@@ -1020,8 +1039,8 @@ The first version of that called one flag in run 1 unfounded, and was mended.
 | V7 | see below |  |  |  |
 | V8 | not tested |  |  |  |
 | V9 | see below |  |  |  |
-| E1 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `evidence_is_fetched_into_an_empty_folder_and_fails_once_changed` in 2, 3, 4, 7 |
-| E2 | held | 8c604f72 | 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 | `evidence_is_fetched_into_an_empty_folder_and_fails_once_changed` in 2, 3, 4, 7 |
+| E1 | held | b741435b | 1, 2, 3 |  |
+| E2 | held | b741435b | 1, 2, 3 |  |
 | E3 | not tested |  |  |  |
 
 | promise | test or command | latest result | commit |
