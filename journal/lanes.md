@@ -17,6 +17,12 @@ Leases on cores, shared by both runners, would even the two sides out. They were
 
 The lanes, the order and running side by side came together, so their gains are not known apart. The longest test takes 198 s, and the Python tests' sum over 20 workers is what limits the run.
 
+**Eight cores for the busiest drills.** Nine drills use 1.4 to 3.5 cores and must answer every request, and three of them failed on a busy host. They now run first, in lanes of eight, which takes 136 s.
+With more Python tests on cores of their own too, a run takes 698 s after the build.
+
+**Finding rare failures.** One clean run shows little: of four on a quiet machine, three had failed, mostly in different tests. So we ran the Python tests over and over at loads of 100 to 290, some with five or ten times the canaries, and kept each failure's folders.
+We also noted how much of its limit each `eventually` used, and read every test for what chance could do to it. Reading found more than running did. [The causes](tests-that-failed-now-and-then.md) were mostly the tests' own.
+
 ## What those runs found
 
 | test | cause | what was done |

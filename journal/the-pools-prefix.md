@@ -10,6 +10,7 @@ Each figure is one run on three cores of a busy machine. In the first two the co
 | before | 82.8% | 5.2 s, 0.49 | 54 of 452 | 14 and 333 |
 | with 1 to 3 below | 93.9% | 3.6 s, 0.43 | 21 of 452 | 72 and 185 |
 | with 4, and the new floor; four stages and two thirds of the rate | 95.7% | 0.58 s, 0.37 | 0 of 211 | 23 and 80, of which the least was killed |
+| with all, and the scheduler; the scenario as committed | 93.7% | 0.75 s, 0.43 | 1 of 452 | |
 
 ## What was wrong
 
