@@ -79,6 +79,9 @@ def test_volunteers_take_a_longer_context(tmp_path: Path) -> None:
         volunteers = staff(pool)
         pool.command("change-model", "tiny", "--max-rows", 1000)
         await_new_model(pool.url)
+        # The weights are the same, so the gateway uses the only auditor until that restarts too.
+        auditor = pool.log("auditor:0")
+        eventually(lambda: "serving HTTP" in auditor.read_text().partition("afresh")[2], "the auditor follows", 60)
         for volunteer in volunteers:
             volunteer.says(r"(?s)Joined as.*Joined as", 30)
         checked_answer(pool)
