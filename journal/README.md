@@ -281,6 +281,7 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [checking-displaced-answers](checking-displaced-answers.md) | A check computes a displaced answer again, and takes no longer for that. |
 | [calls-under-a-check](calls-under-a-check.md) | An answer with tools is held whole, and made again if it fails. Codex CLI through a cheater. |
 | [checked-by-name](checked-by-name.md) | A model's name or a token asks for checked answers. Which fields of other servers are taken. |
+| [private-answers](private-answers.md) | Auditors compute a private answer as a displaced one, but with no deadline. |
 | [proof-of-an-exchange](proof-of-an-exchange.md) | A response's second signature ties a receipt to its texts, and the pool keeps nothing. |
 | [a-clients-text-stays-text](a-clients-text-stays-text.md) | A client's marks are veiled on their way through the template. |
 | [shared-tokens](shared-tokens.md) | A request that names nobody shows an answer to reuse a conversation. |

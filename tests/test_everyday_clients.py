@@ -57,7 +57,7 @@ def test_the_checked_name_is_listed_and_gives_exact_checked_answers_in_each_api(
     for path in BODIES:
         for answer in ask(pool, path, model=f"{name}:checked", stream=True), ask(pool, path, token, model=name):
             assert (answer["hearthmesh"]["integrity"], answer["hearthmesh"]["exact"]) == ("checked", True)
-    for other in "hearthmesh:private", "other:checked", "hearthmesh:Checked":
+    for other in "hearthmesh:checked:private", "other:checked", "hearthmesh:Checked":
         assert post(pool, CHAT, messages=SAID, model=other).json()["error"]["code"] == "model_not_found"
 
 

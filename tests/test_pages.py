@@ -155,6 +155,27 @@ def test_a_chat_can_take_only_checked_answers_and_still_does_after_a_reload(chat
     expect(reply).not_to_contain_text("tokens a second")
 
 
+def test_volunteers_are_sent_no_private_turn_whatever_the_tick_says_later(chat: Chat, page: Page, pool: Pool) -> None:
+    tick = page.get_by_label("Private", exact=True)
+    tick.check()
+    refused = chat.ask("A secret")
+    expect(refused).to_contain_text("may not ask for private answers")
+    tick.uncheck()
+    page.evaluate("(it) => sessionStorage.setItem('user', it)", pool.command("token", "ada", "--private"))
+    page.reload()
+    button(refused, "Try again").click()
+    shows(chat.replies.first, "audited")
+    expect(button(chat.replies.first, "Check this answer")).to_have_count(0)
+    assert [it["model"] for it in chat.sent] == ["hearthmesh:private"] * 2
+    expect(chat.ask("In the open")).to_contain_text("was not shown an earlier private question")
+    assert (chat.sent[-1]["model"], chat.last_sent()) == ("hearthmesh", ["In the open"])
+    tick.check()
+    page.get_by_label("Only recomputed answers").check()
+    page.reload()
+    shows(chat.ask("Another secret"), "checked")
+    assert chat.sent[-1]["model"] == "hearthmesh:private:checked"
+
+
 def test_a_chat_that_was_cleared_can_be_brought_back_and_a_copy_says_so(chat: Chat, page: Page) -> None:
     chat.ask("Who are you?", "A model.")
     button(page, "Clear the chat").click()

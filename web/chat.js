@@ -24,6 +24,7 @@ const thread = h("div", { class: "thread" });
 const words = h("textarea", { placeholder: "Ask something", "aria-label": "Your question", rows: 1 });
 const unsaved = h("p", { class: "alert warn", hidden: "" }, "This chat is too long for the browser to keep, so a reload would lose its latest part.");
 const onlyChecked = h("input", { type: "checkbox" });
+const onlyPrivate = h("input", { type: "checkbox" });
 // As in conversation.js. Each also has `first`: the earliest turn that still fitted the model when it was answered.
 let turns = [];
 let clearing = new AbortController();
@@ -72,7 +73,7 @@ export function follow(node) {
 
 function save() {
   try {
-    sessionStorage.setItem("chat", JSON.stringify({ turns, draft: words.value, onlyChecked: onlyChecked.checked }));
+    sessionStorage.setItem("chat", JSON.stringify({ turns, draft: words.value, onlyChecked: onlyChecked.checked, onlyPrivate: onlyPrivate.checked }));
     unsaved.hidden = true;
   } catch {
     unsaved.hidden = false;
@@ -93,6 +94,7 @@ function restore() {
   const saved = JSON.parse(sessionStorage.getItem("chat")) ?? { turns: [], draft: "" };
   words.value = saved.draft;
   onlyChecked.checked = Boolean(saved.onlyChecked);
+  onlyPrivate.checked = Boolean(saved.onlyPrivate);
   draw(saved.turns);
   // The browser is about to hang up, which would else look like the gateway's failure.
   addEventListener("beforeunload", () => running?.abort(new Refusal(LEFT)));
@@ -112,7 +114,7 @@ function equip(reply, turn) {
     if (reply !== turn.replies.at(-1) || reply.state === "live") return [];
     if (reply.state !== "whole") return [{ label: "Try again", title: "Asks the same question.", onclick: again(turn.isExact) }];
     const why = "Slower, but every machine gets the same bits, so a check leaves no room at all to sway a word.";
-    return !(turn.isExact || reply.isExact) || reply.status === "tainted" ? [{ label: "Ask again in exact", title: why, onclick: again(true) }] : [];
+    return !(turn.isExact || turn.isPrivate || reply.isExact) || reply.status === "tainted" ? [{ label: "Ask again in exact", title: why, onclick: again(true) }] : [];
   };
   reply.show();
 }
@@ -121,11 +123,11 @@ function equip(reply, turn) {
 async function* fitted(turn, reply, signal) {
   const earlier = turns.slice(0, turns.indexOf(turn));
   for (let first = earlier.at(-1)?.first ?? 0; ; first = Math.ceil((first + earlier.length) / 2)) {
-    const request = { messages: messagesFor(earlier.slice(first), turn.asked), max_tokens: setup.maxTokens };
-    if (onlyChecked.checked) request.model = "hearthmesh:checked";
+    const request = { messages: messagesFor(earlier.slice(first), turn), max_tokens: setup.maxTokens };
+    request.model = `hearthmesh${turn.isPrivate ? ":private" : ""}${onlyChecked.checked ? ":checked" : ""}`;
     try {
       for await (const chunk of chunks({ ...request, ...(turn.isExact && { hearthmesh: { exact: true } }) }, signal)) {
-        if (!reply.status) reply.show({ caveat: caveatFor(earlier, (turn.first = first)) });
+        if (!reply.status) reply.show({ caveat: caveatFor(earlier, (turn.first = first), turn) });
         yield chunk;
       }
       return;
@@ -140,6 +142,9 @@ async function answer(turn, isExact, signal) {
   const before = turn.replies.at(-1);
   const reply = newReply(isExact ? "Asked again, in exact arithmetic" : undefined);
   turn.isExact = isExact;
+  // A question that was once private stays so, whatever the tick says later.
+  turn.isPrivate ||= onlyPrivate.checked;
+  reply.show({ isPrivate: turn.isPrivate });
   turn.replies.push(reply);
   equip(reply, turn);
   if (before) before.node.after(reply.node);
@@ -149,7 +154,7 @@ async function answer(turn, isExact, signal) {
   else before?.show();
   reveal(reply.node);
   const isWhole = await reply.play(fitted(turn, reply, signal), () => follow(reply.node));
-  if (isWhole && isExact && reply.status !== "checked") reply.check();
+  if (isWhole && isExact && !turn.isPrivate && reply.status !== "checked") reply.check();
   follow(reply.node);
 }
 
@@ -211,8 +216,11 @@ function options() {
   });
   const undo = link("undo", "Bring the chat back", () => draw(JSON.parse(JSON.stringify(cleared))));
   undo.hidden = true;
-  const title = "Nothing is shown until trusted machines have redone all of it.";
-  return h("div", { class: "options" }, model.verification && h("label", { class: "note", title }, onlyChecked, "Only recomputed answers"), clear, undo);
+  const tick = (box, label, title) => model.verification && h("label", { class: "note", title }, box, label);
+  return h("div", { class: "options" },
+    tick(onlyChecked, "Only recomputed answers", "Nothing is shown until trusted machines have redone all of it."),
+    setup.asksForToken && tick(onlyPrivate, "Private", "Trusted machines answer, and no volunteer sees it. Your token has to allow that."),
+    clear, undo);
 }
 
 // A click moves things on this page, so the second of a double click would land on some other control.
@@ -251,7 +259,7 @@ function meanings() {
     h("details", { class: "note" }, h("summary", {}, "What is exact?"),
       "Honest machines round differently, and a cheater can hide a nudge in that, enough to tip a close choice of words. " +
       "Exact is a slower arithmetic in which all get the same bits, so nothing can hide."),
-    note("The first volunteer on a route can read your chat."));
+    note("The first volunteer on a route can read your chat, but for its private turns."));
 }
 
 export function chat() {

@@ -109,7 +109,7 @@ export class Receipt {
     }
     if (status === "unknown") return `${MARKS.unknown[2]} Its receipt cannot be looked up: ${this.#doubt}.`;
     if (!GOOD.includes(status)) return undefined;
-    if (known.served_by && !this.route.length) return "The gateway computed this answer itself, while volunteers worked on a secret test in its place.";
+    if (known.served_by && !this.route.length) return "The gateway computed this answer itself. It was private, or else volunteers worked on a secret test in its place.";
     if (status === "checked" && known.exact) return "Trusted machines redid all of it in exact arithmetic, and got the same bits. No volunteer can have swayed a word.";
   }
 

@@ -67,7 +67,7 @@ export class Reply {
     actions: h("div", { class: "actions" }),
   };
   // All that a reload keeps. `state` is "live", "whole", "stopped" or "failed", and then `failure` says why.
-  // `caveat` says what the model was not shown.
+  // `caveat` says what the model was not shown. No volunteer works on one that `isPrivate`.
   #facts = { state: "live", text: "", thinking: "" };
   #remarks;
   // The label of the button that has just copied something.
@@ -191,7 +191,7 @@ export class Reply {
     const receipt = isLive ? undefined : this.#receipt;
     const button = ({ label, title, onclick, isBusy }) =>
       h("button", { class: "quiet", "data-key": title, title, onclick, "aria-disabled": isBusy }, label);
-    const check = receipt?.canBeChecked && this.state === "whole" && {
+    const check = receipt?.canBeChecked && !this.#facts.isPrivate && this.state === "whole" && {
       label: receipt.isChecking ? "Recomputing…" : "Check this answer",
       title: "Trusted machines redo all of it.",
       onclick: () => this.check(),
@@ -211,7 +211,7 @@ export class Reply {
     this.node.dataset.status = receipt?.status ?? "";
     update(this.#parts.route, this.#stages());
     update(this.#parts.trust,
-      isLive && note("Volunteers are working on it…"),
+      isLive && note(`${this.#facts.isPrivate ? "Trusted machines" : "Volunteers"} are working on it…`),
       receipt && [mark(receipt.status), p(receipt.describe().words)],
       receipt?.checkTrouble && h("p", { class: "alert warn" }, `It could not be checked: ${receipt.checkTrouble}.`),
     );
@@ -242,7 +242,7 @@ export class Reply {
       const tone = verdictOn(name) || this.labels[name] ? "bad" : place < all.length - 1 ? "plain" : "";
       return h("a", { class: `stop ${tone}`, href: `#/volunteers/${name}` }, name, label && h("small", {}, label));
     };
-    if (!this.route.length && this.state !== "live") return [];
+    if (!this.route.length && (this.state !== "live" || this.#facts.isPrivate)) return [];
     return Array.from({ length: pool.status?.stages ?? Math.max(0, ...this.route.map(stageOf)) }, (_, i) => {
       const names = [...new Set(this.route.filter((name) => stageOf(name) === i + 1))];
       const item = h("li", {}, names.length ? names.map(stop) : h("span", { class: "stop plain" }, "···"));

@@ -469,7 +469,9 @@ impl Handler for LinkHandler {
             }
             (ToAuditor::Step(step), true) if auditor.holds(&step.stages) => {
                 let Some(displaced) = auditor.displaced.clone() else { return link.close() };
-                auditor.reply_later(reply, displaced.compute(link.peer(), step));
+                let (this, gateway) = (auditor.clone(), link.peer());
+                let output = async move { displaced.serve(&this.cores, gateway, step).await };
+                auditor.reply_later(reply, output);
             }
             (ToAuditor::RollCall(call), true) => {
                 // With no roll, a gateway takes its caches here for lost, and brings no later turn.

@@ -17,6 +17,7 @@ mod harmless;
 mod long_integers;
 mod messages;
 mod model;
+mod names;
 mod parts;
 mod plain;
 pub mod reach;
@@ -40,8 +41,9 @@ pub use self::{
     form::Form,
     given::Given,
     model::{TextModel, common_start},
-    request::{Assurance, CHECKED, Declared, Fitted, Manner, ONE_PERSON, Request, now_s},
-    responses::{Recall, Shelf},
+    names::{CHECKED, Name, PRIVATE},
+    request::{Assurance, Declared, Fitted, Manner, ONE_PERSON, Request, now_s},
+    responses::{PRIVATE_MARK, Recall, Shelf},
     session::{Finish, Piece, Settings},
     signs::{History, Listener},
 };

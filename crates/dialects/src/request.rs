@@ -11,7 +11,7 @@ use super::{
     Endpoint, conversation::Conversation, fields::Fields, form::Form, plain::Plain, shown_schema,
     signs::History, wishes::Wishes,
 };
-use crate::{Given, Settings, common_start, reach::digest};
+use crate::{Given, Name, Settings, common_start, reach::digest};
 
 const STOPS_MAX: usize = 16;
 const STOP_BYTES_MAX: usize = 256;
@@ -29,14 +29,11 @@ const NOBODY: u128 = 0;
 /// That of all requests with a token for one person.
 pub const ONE_PERSON: u128 = 1;
 
-/// After the model's name, this asks for nothing but what has passed a full check.
-pub const CHECKED: &str = ":checked";
-
 /// A request that is well formed, though perhaps not for this model.
 #[derive(Debug)]
 pub struct Request {
     pub(crate) endpoint: Endpoint,
-    /// The model that it names, without [`CHECKED`].
+    /// The model that it names, without the endings of a [`Name`].
     pub model: Option<String>,
     pub(crate) prompts: Prompts,
     /// With the prompt, the sampling, what is allowed and `max_tokens` yet to be filled in.
@@ -58,6 +55,8 @@ pub struct Manner {
     pub streams: bool,
     /// How sure its user wants to be.
     pub assurance: Assurance,
+    /// Nothing of it may reach a volunteer.
+    pub is_private: bool,
     /// Seconds since 1970. A template that writes the date is given this.
     pub created: u64,
     /// A hash of its `prompt_cache_key`, or else of whom an application says that it asks for. Without either,
@@ -163,6 +162,7 @@ impl Request {
         let mut manner = Manner {
             streams: fields.take("stream")?.unwrap_or(false),
             assurance: fields.take("hearthmesh")?.unwrap_or_default(),
+            is_private: false,
             created: now_s(),
             has_cache_key: given_key.is_some(),
             cache_key: given_key.or(end_user).map_or(NOBODY, |it| digest(it.as_bytes())),
@@ -172,14 +172,15 @@ impl Request {
             asks_to_cache: false,
             declared: None,
         };
-        let mut model = fields.take::<String>("model")?;
-        if let Some(name) = model.as_ref().and_then(|it| it.strip_suffix(CHECKED)) {
+        let asked = fields.take::<String>("model")?;
+        let name = asked.as_deref().map(Name::of);
+        if name.is_some_and(|it| it.is_checked) {
             manner.assurance.insist();
-            model = Some(name.into());
         }
+        manner.is_private = name.is_some_and(|it| it.is_private);
         Ok(Self {
             endpoint,
-            model,
+            model: name.map(|it| it.model.into()),
             prompts,
             settings,
             max_tokens: None,

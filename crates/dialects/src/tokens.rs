@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 use super::{
     completions,
     fields::Fields,
-    request::{CHECKED, COUNTED_TOKENS_MIN, check_ids},
+    names::Name,
+    request::{COUNTED_TOKENS_MIN, check_ids},
 };
 
 /// One of those that have a body.
@@ -31,7 +32,7 @@ impl Call {
         let body = literals::replace_half_characters(body);
         let mut fields = Fields::of(&body)?;
         let model = fields.take::<String>("model")?;
-        let model = model.map(|it| it.strip_suffix(CHECKED).unwrap_or(&it).to_owned());
+        let model = model.map(|it| Name::of(&it).model.to_owned());
         let response = match self {
             Self::Tokenize => tokenize(&mut fields, text, context),
             Self::Detokenize => detokenize(&mut fields, text),

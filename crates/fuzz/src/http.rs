@@ -57,6 +57,7 @@ fn words() -> Decoder {
         rights,
         is_one_person: true,
         is_checked: true,
+        may_be_private: true,
     };
     let token = grant.sign(&SECRET.signer()).expect("the name is plain");
     let pass = Pass::new(invitation(), &SECRET.signer()).to_string();

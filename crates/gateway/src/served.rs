@@ -25,6 +25,8 @@ pub struct Caller {
     pub streams: bool,
     /// The user waits for a full check, and is to be told its result.
     pub check: bool,
+    /// Auditors compute it, and no volunteer hears of it.
+    pub is_private: bool,
     /// Only requests with the same take over each other's caches, and so their routes.
     pub cache_key: u128,
     /// What it has declared as a prefix of its own.

@@ -1,4 +1,4 @@
-//! What a gateway asks of an auditor for the answers whose place a canary took.
+//! What a gateway asks of an auditor for the answers whose place a canary took, and for private ones.
 //!
 //! A gateway numbers its answers upwards from a random start, and a later turn keeps its conversation's number.
 
@@ -6,6 +6,9 @@ use std::{ops::Range, time::Duration};
 
 use hearthmesh_model::Tensor;
 use serde::{Deserialize, Serialize};
+
+/// The [`AnswerStep::due_in`] of a private answer, which no canary waits for.
+pub const NEVER_DUE: Duration = Duration::MAX;
 
 /// Some rows of one answer, for some adjacent stages.
 #[derive(Clone, Debug, Serialize, Deserialize)]

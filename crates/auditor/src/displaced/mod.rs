@@ -1,6 +1,10 @@
 //! Computes the answers whose place a canary took, step by step as their gateways ask, and ahead of audits.
 //!
-//! Invariant: a step is computed on exactly the rows that its gateway sent before it, or else refused.
+//! Private answers come the same way, but rank with the checks that users ask for.
+//!
+//! Invariants:
+//! - A step is computed on exactly the rows that its gateway sent before it, or else refused.
+//! - A private answer has no deadline, no place in displaced answers' batches, and no room on their shelf.
 
 mod batches;
 mod shelf;
@@ -16,7 +20,7 @@ use hearthmesh_dispatch::floor::Costs;
 use hearthmesh_model::{ExactSession, ExactStage, Model, Tensor};
 use hearthmesh_protocol::{
     PublicKey,
-    displaced::{AnswerStep, Roll, RollCall, Source, Speed, StepInput},
+    displaced::{AnswerStep, NEVER_DUE, Roll, RollCall, Source, Speed, StepInput},
 };
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -26,18 +30,24 @@ use self::{
     shelf::Shelf,
     timing::Timing,
 };
-use crate::hangs::{Arithmetic, Hangs};
+use crate::{
+    cores::{Cores, Lane},
+    hangs::{Arithmetic, Hangs},
+};
 
 /// A later deadline counts as this one.
 const DUE_MAX: Duration = Duration::from_secs(3600);
 /// Answers and their conversations may take one part in so many of the spare memory, or so many whole contexts.
 const MEMORY_PART: usize = 4;
 const CONTEXTS_MIN: usize = 8;
+/// Private answers may take so many times less, or as many contexts. They are dropped as they end.
+const PRIVATE_PART: usize = 4;
 
 pub(super) struct Displaced {
     model: Model,
     max_rows: usize,
     shelf: Mutex<Shelf<Arc<Mutex<Answer>>>>,
+    private: Mutex<Shelf<Arc<Mutex<Answer>>>>,
     timing: Arc<Timing>,
     batches: Batches,
     hangs: Hangs,
@@ -72,6 +82,7 @@ impl Displaced {
             model: model.clone(),
             max_rows,
             shelf: Shelf::new(room.max(CONTEXTS_MIN * max_rows)).into(),
+            private: Shelf::new((room / PRIVATE_PART).max(CONTEXTS_MIN * max_rows)).into(),
             timing: Timing::measure(held.into(), model.width()).into(),
             batches: Batches::new(),
             hangs,
@@ -85,21 +96,34 @@ impl Displaced {
 
     /// Frees what `gateway` no longer needs.
     pub(super) fn call_roll(&self, gateway: PublicKey, call: &RollCall) -> Roll {
+        // A private answer that has given way finds out at its next step. A loss in the roll would raise floors.
+        self.private.lock().call_roll(gateway, call);
         let lost = self.shelf.lock().call_roll(gateway, call);
         Roll { lost, speed: self.timing.speed() }
     }
 
-    /// The output of a `step`, whose stages are held here.
-    pub(super) async fn compute(
+    /// The output of a `step`, whose stages are held here. A private answer's waits for these `cores`.
+    pub(super) async fn serve(
         self: Arc<Self>,
+        cores: &Cores,
         gateway: PublicKey,
         step: AnswerStep,
     ) -> Option<Tensor> {
+        if step.due_in != NEVER_DUE {
+            return self.compute(gateway, step).await;
+        }
+        let (arithmetic, lane) = (Arithmetic::of_exact(&self.model, 0), Lane::Of(Some(step.user)));
+        let compute = move || self.compute_now(gateway, step, None);
+        cores.run_as(arithmetic, (u64::MAX, lane), compute).await?
+    }
+
+    /// That of a displaced answer's.
+    async fn compute(self: Arc<Self>, gateway: PublicKey, step: AnswerStep) -> Option<Tensor> {
         let deadline = Instant::now() + step.due_in.min(DUE_MAX);
         let this = self.clone();
         // A step is one chunk at most.
         let arithmetic = Arithmetic::of_exact(&self.model, 0);
-        let compute = move || this.compute_now(gateway, step, deadline);
+        let compute = move || this.compute_now(gateway, step, Some(deadline));
         spawn_blocking(self.hangs.watch(arithmetic, compute)).await.ok()?
     }
 
@@ -107,7 +131,7 @@ impl Displaced {
         &self,
         gateway: PublicKey,
         step: AnswerStep,
-        deadline: Instant,
+        deadline: Option<Instant>,
     ) -> Option<Tensor> {
         let input = self.input(&step.input)?;
         let rows = step.position.checked_add(input.rows()).filter(|it| *it <= self.max_rows)?;
@@ -116,7 +140,8 @@ impl Displaced {
             None if step.position == 0 => Some(self.begin(&step)?),
             None => None,
         };
-        let answer = self.shelf.lock().grow((gateway, step.answer), step.user, rows)?;
+        let shelf = if deadline.is_some() { &self.shelf } else { &self.private };
+        let answer = shelf.lock().grow((gateway, step.answer), step.user, rows)?;
         let answer = &mut *answer.lock();
         (answer.sequence < step.sequence).then_some(())?;
         if let Some(begun) = begun {
@@ -128,7 +153,7 @@ impl Displaced {
         (answer.rows, answer.sequence) = (rows, step.sequence);
         for cache in &mut answer.caches {
             cache.truncate(step.position);
-            cache.set_deadline(Some(deadline));
+            cache.set_deadline(deadline);
         }
         let output = self.pass_stages(answer, input, (step.position..rows, deadline));
         let count = output.rows();
@@ -140,12 +165,12 @@ impl Displaced {
         &self,
         answer: &mut Answer,
         input: Tensor,
-        (rows, deadline): (Range<usize>, Instant),
+        (rows, deadline): (Range<usize>, Option<Instant>),
     ) -> Tensor {
-        // Floats share no batch, so each answer takes a thread.
-        if !self.model.is_converted() {
+        // Floats share no batch, so each answer takes a thread. A private one goes into the engine as an audit does.
+        let Some(deadline) = deadline.filter(|_| self.model.is_converted()) else {
             return answer.caches.iter_mut().fold(input, |x, cache| cache.step(&x));
-        }
+        };
         let Speed { row, lone_row, attention } = self.timing.speed();
         let (stages, costs) =
             (answer.caches.len() as f64, Costs { row, attention, ..Costs::default() });
@@ -265,6 +290,40 @@ mod tests {
         for (answer, together) in (40..).zip(futures::future::join_all((0..40).map(write)).await) {
             assert_eq!(write(answer).await, together);
         }
+    }
+
+    #[tokio::test]
+    async fn private_answers_have_the_same_bits_and_push_out_no_displaced_one() {
+        let model = Form::open(None, "tiny".as_ref(), 2).unwrap().0;
+        let held = [0, 1].map(|at| model.exact(at).unwrap());
+        let displaced = Displaced::new(&model, &held, 100, Default::default()).unwrap();
+        let (gateway, cores) = (Identity::generate().public_key(), Cores::new());
+        let compute = |answer, rows: Range<usize>, due_in| {
+            let step = AnswerStep {
+                answer,
+                sequence: rows.end as _,
+                user: 1,
+                secret: 0,
+                fork_of: None,
+                position: rows.start,
+                stages: 0..2,
+                input: StepInput::Tokens(vec![7; rows.len()]),
+                due_in,
+                wants_all_rows: false,
+            };
+            displaced.clone().serve(&cores, gateway, step)
+        };
+        let (first, last) = (compute(0, 0..99, Duration::ZERO).await, 2 * CONTEXTS_MIN as u64);
+        for answer in 1..=last {
+            assert_eq!(compute(answer, 0..99, NEVER_DUE).await, first);
+        }
+        let call = RollCall { wanted: (0..=last).collect(), next: last + 1 };
+        assert!(displaced.call_roll(gateway, &call).lost.is_empty());
+        assert_eq!(compute(1, 99..100, NEVER_DUE).await, None, "they push each other out");
+        let next = compute(0, 99..100, Duration::ZERO).await.unwrap();
+        assert_eq!(compute(last, 99..100, NEVER_DUE).await, Some(next));
+        displaced.call_roll(gateway, &RollCall { wanted: Vec::new(), ..call });
+        assert!(displaced.private.lock().find(last).is_none(), "nothing is kept afterwards");
     }
 
     #[tokio::test]

@@ -13,6 +13,10 @@ pub(crate) use self::{
     write::Items,
 };
 
+/// The `type` of an item that a [`Shelf`] adds to every list that it keeps of a private response. A gateway that does
+/// not know it refuses the list.
+pub const PRIVATE_MARK: &str = "hearthmesh_private";
+
 /// Where a user's responses are kept.
 pub trait Shelf: Send + 'static {
     /// Keeps a response under its `id`, with its `input` as a JSON list, and each item of its `output`. Says whether

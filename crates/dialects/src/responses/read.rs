@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use hearthmesh_host::http::Problem;
 use serde_json::{Value, json};
 
-use super::{Form, Recall};
+use super::{Form, PRIVATE_MARK, Recall};
 use crate::{
     BODY_BYTES, Endpoint,
     conversation::{Choice, Conversation, full_name},
@@ -33,7 +33,8 @@ pub fn read(fields: &mut Fields, recall: Recall) -> Result<Request, Problem> {
     if let Some(words) = fields.take::<String>("instructions")?.filter(|it| !it.is_empty()) {
         chat.say("system", &words).expect("it is a role");
     }
-    let items = read_input(fields, &mut chat, Memory { recall, recalled: Extent::default() })?;
+    let mut memory = Memory { recall, recalled: Extent::default(), is_private: false };
+    let items = read_input(fields, &mut chat, &mut memory)?;
     let mut namespaces = HashMap::new();
     each("tools", &fields.tools()?, |it| tool(&mut chat, &mut namespaces, it))?;
     let choice = Choice::of_openai(&fields.take("tool_choice")?.unwrap_or_default())?;
@@ -60,6 +61,11 @@ pub fn read(fields: &mut Fields, recall: Recall) -> Result<Request, Problem> {
     });
     let prompts = Prompts::Chat(chat.finish(fields, "input")?.into());
     let mut request = Request::new(Endpoint::Responses, fields, prompts, form)?;
+    if memory.is_private && !request.manner.is_private {
+        let why = "this request refers to a private response, which volunteers must not see; name \
+                   `hearthmesh:private`";
+        return Err(Problem::invalid("model", why));
+    }
     request.settings.hides_thought = reasoning.is_hidden;
     request.max_tokens = fields.max_tokens("max_output_tokens")?;
     Ok(request)
@@ -92,6 +98,8 @@ fn repeated(fields: &Fields) -> String {
 struct Memory<'a> {
     recall: Recall<'a>,
     recalled: Extent,
+    /// Some are of a private response.
+    is_private: bool,
 }
 
 impl Memory<'_> {
@@ -107,7 +115,9 @@ impl Memory<'_> {
         if self.recalled.bytes > BODY_BYTES {
             return Err(format!("the earlier items may have {BODY_BYTES} bytes"));
         }
-        serde_json::from_str(&json).map_err(|why| why.to_string())
+        let mut items: Vec<Value> = serde_json::from_str(&json).map_err(|why| why.to_string())?;
+        self.is_private |= items.pop_if(|it| it["type"] == PRIVATE_MARK).is_some();
+        Ok(items)
     }
 }
 
@@ -115,7 +125,7 @@ impl Memory<'_> {
 fn read_input(
     fields: &mut Fields,
     chat: &mut Conversation,
-    mut memory: Memory,
+    memory: &mut Memory,
 ) -> Result<Vec<Value>, Problem> {
     let mut all = Vec::new();
     let mut add = |items: Vec<Value>| {

@@ -181,6 +181,12 @@ pub struct Wants {
     pub sessions: Option<(usize, Needs)>,
 }
 
+impl Wants {
+    pub(super) fn is_private(&self) -> bool {
+        self.whole.iter().any(|(what, _)| *what == Resource::PrivateAnswers)
+    }
+}
+
 /// What is known of the room in a pool, and in the gateway's machine.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Room {

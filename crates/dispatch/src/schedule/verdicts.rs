@@ -15,7 +15,7 @@ use super::{
     Account, Number, Request, SEVERAL_REQUESTS, Scheduler,
     books::Amounts,
     patience::{Patience, Rate, Usual},
-    resources::{Lack, Needs, Refusal, Resource},
+    resources::{Lack, Needs, Refusal, Resource, Wants},
 };
 use crate::limits::{
     BATCH_WAIT_MAX_MS, BURST_MS, DUE_MS, HEAD_WAIT_MAX_MS, OWN_WAIT_MAX_MS, STAND_IN_WAIT_MAX_MS,
@@ -132,7 +132,10 @@ impl Scheduler {
             return Ok(());
         }
         let (why, is_heavy) = (account.refusal, self.is_heavy(account));
-        let is_own = is_heavy || why == Some(Refusal::OverShare(Lack::Auditors));
+        // A line for private answers says nothing of the volunteers' load.
+        let first = account.line.front().and_then(|it| self.requests[it].wants.as_ref());
+        let is_private = first.is_some_and(Wants::is_private);
+        let is_own = is_heavy || is_private || why == Some(Refusal::OverShare(Lack::Auditors));
         let lack = why.map_or(Lack::Turn, Refusal::lack);
         let per_s = self.turns_per_s(now_ms, lack);
         let Verdicts { promised, stands_since_ms, patience, arrivals, .. } = self.verdicts;

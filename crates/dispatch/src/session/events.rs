@@ -69,6 +69,9 @@ pub enum SessionError {
     /// Some stage has nobody to serve it.
     #[error("some stage has no volunteer at present; try again shortly")]
     NoRoute,
+    /// It is for auditors alone, and they have failed.
+    #[error("no auditor can compute this private answer, and no volunteer may; try again shortly")]
+    NoAuditor,
     /// Every attempt failed or was overdue.
     #[error("the request failed on every route that was tried; try again")]
     Failed,

@@ -61,6 +61,8 @@ pub struct Slot {
     pub user: UserId,
     /// See [`Grant::is_one_person`].
     pub is_one_person: bool,
+    /// See [`Grant::may_be_private`].
+    pub may_be_private: bool,
     admission: Arc<Admission>,
     number: Number,
     tokens: Rate,
@@ -97,6 +99,7 @@ impl Admission {
             number: number.map_err(|why| self.explain(why))?,
             user,
             is_one_person: grant.is_one_person,
+            may_be_private: grant.may_be_private,
             admission: self.clone(),
             tokens: Rate::of_tokens(grant.tokens_per_min),
             tab: Mutex::new(self.usage.open(grant)),

@@ -10,6 +10,7 @@
 //!   gets nothing more stored, but can go on from its [latest](unstored).
 //! - A row that was on the disk at the start is given only after its other keeper has been heard: it may be deleted.
 //! - Nobody recalls what was another user's.
+//! - Every row of a private response says so, and only a private request may recall it.
 //! - A row shows nothing without the gateways' secret. Once the ledger has saved a new one, each is sealed anew.
 
 mod format3;
@@ -26,6 +27,7 @@ use std::{
 
 use anyhow::Result;
 use futures::future::BoxFuture;
+use hearthmesh_dialects::PRIVATE_MARK;
 use hearthmesh_host::{
     Trusted,
     copies::{Keeper, Key, Kind, Row, Table},
@@ -75,6 +77,8 @@ pub struct Store {
 pub struct Shelf {
     store: Arc<Store>,
     pub user: UserId,
+    /// The request is.
+    is_private: bool,
     /// What the request refers to.
     fetched: Arc<Mutex<HashMap<String, Arc<str>>>>,
 }
@@ -115,7 +119,7 @@ impl Store {
     }
 
     pub fn shelf(self: &Arc<Self>, user: UserId) -> Shelf {
-        Shelf { store: self.clone(), user, fetched: Arc::default() }
+        Shelf { store: self.clone(), user, is_private: false, fetched: Arc::default() }
     }
 
     /// Begins to save, to seal anew, and to drop what is old.
@@ -296,19 +300,28 @@ impl hearthmesh_dialects::Shelf for Shelf {
 }
 
 impl Shelf {
+    /// For the response to a request that `is_private`, or is not.
+    pub fn for_response(self, is_private: bool) -> Self {
+        Self { is_private, ..self }
+    }
+
     /// Keeps a response under its `id`, with its `input` as a JSON list, and each item of its `output`. Says whether
     /// it may be called stored. If only a disk or a gateway was lacking, it is kept all the same.
     pub async fn store(self, id: String, input: String, output: Vec<Value>) -> bool {
         let store = self.store.clone();
+        let end = match self.is_private {
+            true => format!(",{}]", json!({ "type": PRIVATE_MARK })),
+            false => "]".into(),
+        };
         let seal = move || {
             let (receipt, mut rows) = (store.book.key.decrypt(&id)?, Vec::new());
             let mut all = input.strip_suffix(']').expect("it is a list").to_owned();
             for item in &output {
                 all += if all == "[" { "" } else { "," };
                 all += &item.to_string();
-                rows.push(store.row(&receipt, item["id"].as_str()?, &json!([item]).to_string()));
+                rows.push(store.row(&receipt, item["id"].as_str()?, &format!("[{item}{end}")));
             }
-            rows.push(store.row(&receipt, &id, &(all + "]")));
+            rows.push(store.row(&receipt, &id, &(all + &end)));
             Some(rows)
         };
         let Self { store, user, .. } = self;

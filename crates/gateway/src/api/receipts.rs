@@ -138,9 +138,11 @@ async fn check_in_full(
 }
 
 /// Checks an answer that this gateway has just given, and gives its receipt's `check`. The
-/// caller charges for that.
-pub(super) async fn await_check(api: &Arc<Api>, receipt: Receipt) -> Value {
-    _ = api.core.check_in_full(receipt.id.number);
+/// caller charges for that. One that `is_private` was checked as it was made.
+pub(super) async fn await_check(api: &Arc<Api>, receipt: Receipt, is_private: bool) -> Value {
+    if !is_private {
+        _ = api.core.check_in_full(receipt.id.number);
+    }
     let check = || api.book.with(|book, _| book.row(receipt.id).check);
     while check().is_some_and(|it| it.failure.is_none()) {
         sleep(CHECK_POLL).await;

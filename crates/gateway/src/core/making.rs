@@ -25,6 +25,10 @@ impl Gateway {
         generators: &mut [Completion],
         at_once: usize,
     ) -> Result<Served, SessionError> {
+        if caller.is_private {
+            // Boxed, or every answer would have room for it.
+            return Box::pin(self.generate_privately(caller, prompts, generators)).await;
+        }
         let keep = |it: &Crew| it.presences.keep_for_choices(&it.dispatcher);
         let kept = (generators.len() > 1).then(|| keep(&self.members.lock()));
         let _kept = kept.map(|it| it.ok_or(SessionError::NoRoute)).transpose()?;

@@ -9,6 +9,7 @@ mod driver;
 mod held;
 mod load;
 mod making;
+mod private;
 mod state;
 mod stopping;
 
@@ -37,6 +38,7 @@ use parking_lot::Mutex;
 use self::{
     canaries::Canaries,
     driver::{Output, Request},
+    private::Private,
     state::{Core, State},
 };
 use super::{
@@ -65,6 +67,7 @@ pub(super) struct Gateway {
     pub(super) members: Members,
     core: Arc<Core>,
     canaries: Canaries,
+    private: Private,
     moves: Arc<Moves>,
     prefixes: Arc<Prefixes>,
     recent: Mutex<RecentInputs>,
@@ -105,6 +108,7 @@ impl Gateway {
             ledger: Ledger::new(for_ledger, (index, incarnation), &endpoint)?,
             members,
             prefixes: Prefixes::new(for_caches.clone(), completions),
+            private: Private::new(&core, canaries.reference.clone()),
             canaries,
             moves: Moves::new(
                 for_caches,

@@ -15,6 +15,7 @@ impl Gateway {
     pub(crate) fn stop_sessions(&self) {
         self.core.lock().crew.dispatcher.stop_sessions();
         self.core.room.notify_waiters();
+        self.private.stop();
     }
 
     /// Waits until every attempt has settled and the ledger has all that came of it. False in an outage.

@@ -12,7 +12,7 @@ use std::{
 
 use futures::future::join_all;
 use hearthmesh_model::Tensor;
-use hearthmesh_protocol::displaced::{AnswerStep, Source, StepInput};
+use hearthmesh_protocol::displaced::{AnswerStep, NEVER_DUE, Source, StepInput};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -24,6 +24,8 @@ use super::{COUNTED, Reference, Trace, is_near};
 
 /// A step that is so late is given up. A dead auditor is noticed sooner, by its pings.
 const LATE_MAX: Duration = Duration::from_secs(5);
+/// So is one with no deadline that takes so long. It may have waited behind audits.
+const UNHURRIED_MAX: Duration = Duration::from_secs(60);
 
 /// Caches that have gone to another gateway are counted on there for so long. They are kept for three times that.
 pub(crate) const MOVED_FOR: Duration = Duration::from_secs(10);
@@ -68,7 +70,8 @@ pub(super) struct Rows<'a> {
     pub(super) position: usize,
     /// Has the rows before `position`, if this is the first step after a shared prefix.
     pub(super) fork_of: Option<&'a Kept>,
-    pub(super) due: Instant,
+    /// None for a private answer.
+    pub(super) due: Option<Instant>,
     pub(super) wants_all: bool,
 }
 
@@ -217,7 +220,7 @@ impl Kept {
             input: output
                 .take()
                 .map_or_else(|| StepInput::Tokens(rows.tokens.into()), StepInput::Rows),
-            due_in: rows.due - Instant::now(),
+            due_in: rows.due.map_or(NEVER_DUE, |it| it - Instant::now()),
             wants_all_rows: rows.wants_all || stages.end < self.reference.stages,
         };
         (*legs, *output) = (*legs + 1, Some(self.call(*seat, step).await?));
@@ -226,6 +229,9 @@ impl Kept {
 
     async fn call(&self, seat: usize, step: AnswerStep) -> Option<Tensor> {
         let (Reference { auditors, known, .. }, due_in) = (&*self.reference, step.due_in);
+        if due_in == NEVER_DUE {
+            return auditors.step(seat, step, UNHURRIED_MAX).await;
+        }
         let mut call = auditors.step(seat, step, due_in + LATE_MAX);
         if let Ok(output) = timeout(due_in, &mut call).await {
             return output;

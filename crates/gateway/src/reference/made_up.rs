@@ -56,7 +56,7 @@ impl Reference {
         let first_s = floors.now_s();
         // These are due at once, so they show the auditor's speed and not its queue.
         for _ in 0..TOKENS {
-            seat.step(0, first_s).await?;
+            seat.step(0, Some(first_s)).await?;
         }
         let (last_s, mut tokens) = (floors.now_s(), terms.costs.tokens(PROMPT.len(), TOKENS));
         tokens.work += NOISE_S;

@@ -1,4 +1,4 @@
-//! The reference, for the answers whose place a canary took. Auditors run its stages, and the gateway its head.
+//! The reference, for the answers whose place a canary took, and for private ones. Auditors run its stages, and the gateway its head.
 //!
 //! Invariants:
 //! - The floors hear of auditors' best speed, and of the trip to them, only from roll calls. Those are
@@ -189,7 +189,7 @@ impl Reference {
             position: chunk.start,
             tokens: &prefix[chunk],
             fork_of: None,
-            due: Instant::now() + PREFIX_DUE_IN,
+            due: Some(Instant::now() + PREFIX_DUE_IN),
             wants_all: false,
         });
         kept.compute(steps).await?;
@@ -206,6 +206,11 @@ impl Reference {
                 self.floors.steer();
             }
         };
+        tokio::join!(self.keep_calling(), keep_steering, self.keep_making_up());
+    }
+
+    /// Only the roll calls of that.
+    pub(super) async fn keep_calling(&self) {
         let keep_calling = async |seat| {
             loop {
                 let began = Instant::now();
@@ -213,8 +218,7 @@ impl Reference {
                 sleep_until(began + ROLL_EVERY).await;
             }
         };
-        let rolls = join_all((0..self.auditors.held().len()).map(keep_calling));
-        tokio::join!(rolls, keep_steering, self.keep_making_up());
+        join_all((0..self.auditors.held().len()).map(keep_calling)).await;
     }
 
     /// Gives the speed of the auditor at `seat`, and the seconds that it took to answer.

@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use futures::FutureExt;
 use hearthmesh_audit::Calibrated;
 use hearthmesh_model::Model;
-use hearthmesh_protocol::displaced::StepInput;
+use hearthmesh_protocol::displaced::{NEVER_DUE, StepInput};
 use tokio::time::timeout;
 
 use super::*;
@@ -290,4 +290,18 @@ async fn known_issue_k79_an_auditor_that_suddenly_slows_makes_a_canary_late() {
     let real = floor.wait_for_token(2).map(|()| Instant::now());
     let (real, canary) = tokio::join!(real, displaced.go_on(5).map(|_| Instant::now()));
     assert!(canary <= real, "the canary is later than a real session");
+}
+
+#[tokio::test(start_paused = true)]
+async fn private_answers_take_no_room_of_canaries_and_are_never_due() {
+    let (reference, echo) = open(400, 1.0);
+    let mut seats = Vec::from_iter((0..ANSWERS_MAX).map(|_| Seat::private(&reference, 1)));
+    assert!(reference.has_room(1) && reference.seats.lock().is_empty());
+    *echo.step_time.lock() = Duration::from_secs(20);
+    seats[0].begin(&[5; 200], 0, false).await.unwrap();
+    seats[0].go_on(7).await.unwrap();
+    let steps = echo.steps.lock();
+    assert!(steps.len() > 2 && steps.iter().all(|it| it.due_in == NEVER_DUE));
+    seats.clear();
+    assert!(reference.wanted.lock().numbers.is_empty());
 }

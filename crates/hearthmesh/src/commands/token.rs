@@ -37,6 +37,11 @@ pub struct Args {
     // streams until they have. Turn it on for a program that shows no labels. See journal/checked-by-name.md.
     #[arg(long, conflicts_with = "metrics")]
     check: bool,
+    /// Let it name the model `hearthmesh:private`, whose prompts no volunteer sees; volunteers still serve its other requests
+    // Off, since auditors then do all the work of those answers, and have less time for audits. Turn it on for a user
+    // whose prompts must stay on your own machines. See journal/private-answers.md.
+    #[arg(long, conflicts_with = "metrics")]
+    private: bool,
     /// Let it see open cases, metrics, usage, evidence and backups
     // Off, since evidence can show users' conversations, and open cases would warn a cheater. Turn
     // it on only for the operator's own tools. There is no gain to measure, and no journal entry;
@@ -77,6 +82,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         rights,
         is_one_person: args.one_person,
         is_checked: args.check,
+        may_be_private: args.private,
     };
     let token = grant.sign(&issuer.key)?;
     issuer.note(

@@ -1,4 +1,4 @@
-//! Bearer tokens: `hm1.<rights>[_one][-<expiry>].<user>.<serial>.<limits>[_check].<signature>`. The rights are `user`,
+//! Bearer tokens: `hm1.<rights>[_private][_one][-<expiry>].<user>.<serial>.<limits>[_check].<signature>`. The rights are `user`,
 //! `operator` or `metrics`, and the limits are `<requests a second>[-<tokens a minute>[-<budget>]]`.
 //!
 //! A token carries all that a gateway needs, under the issuer's signature, so gateways keep no list
@@ -9,6 +9,7 @@ use hearthmesh_protocol::{Identity, PublicKey, Signature, digest_of};
 use serde::{Deserialize, Serialize};
 
 const CONTEXT: &str = "hearthmesh token";
+const PRIVATE: &str = "_private";
 const ONE_PERSON: &str = "_one";
 /// It follows the limits, where a gateway that does not know it refuses the token, and cannot pass over it.
 const CHECK: &str = "_check";
@@ -46,6 +47,8 @@ pub struct Grant<'a> {
     pub is_one_person: bool,
     /// It gets only answers that have passed a full check, whatever its requests say.
     pub is_checked: bool,
+    /// It may ask for answers that trusted machines compute alone.
+    pub may_be_private: bool,
 }
 
 /// A user's name, in fixed size.
@@ -92,6 +95,7 @@ impl<'a> Grant<'a> {
             rights: Rights::User,
             is_one_person: false,
             is_checked: false,
+            may_be_private: false,
         }
     }
 
@@ -119,12 +123,13 @@ impl<'a> Grant<'a> {
             Rights::Operator => "operator",
             Rights::Metrics => "metrics",
         };
+        let private = if self.may_be_private { PRIVATE } else { "" };
         let one = if self.is_one_person { ONE_PERSON } else { "" };
         let check = if self.is_checked { CHECK } else { "" };
         let [until, budget] =
             [expires_s, budget].map(|it| it.map(|it| format!("-{it}")).unwrap_or_default());
         let claims = format!(
-            "hm1.{rights}{one}{until}.{user}.{serial}.{requests_per_s}-{tokens_per_min}{budget}{check}"
+            "hm1.{rights}{private}{one}{until}.{user}.{serial}.{requests_per_s}-{tokens_per_min}{budget}{check}"
         );
         let Signature(halves) = issuer.sign(&digest_of(CONTEXT, &claims));
         Ok(format!("{claims}.{}", BASE64_URL_SAFE_NO_PAD.encode(halves.as_flattened())))
@@ -159,7 +164,8 @@ impl<'a> Grant<'a> {
                 expires_s: expires_s.map(str::parse).transpose().ok()?,
                 is_one_person: rights.ends_with(ONE_PERSON),
                 is_checked: limits.ends_with(CHECK),
-                rights: match rights.trim_end_matches(ONE_PERSON) {
+                may_be_private: rights.trim_end_matches(ONE_PERSON).ends_with(PRIVATE),
+                rights: match rights.trim_end_matches(ONE_PERSON).trim_end_matches(PRIVATE) {
                     "operator" => Rights::Operator,
                     "metrics" => Rights::Metrics,
                     _ => Rights::User,
@@ -189,6 +195,7 @@ mod tests {
         rights: Rights::User,
         is_one_person: false,
         is_checked: false,
+        may_be_private: false,
     };
 
     #[test]
@@ -211,12 +218,16 @@ mod tests {
         assert_eq!(Grant::check(&token, key), Ok(ADA));
         let alone = Grant { rights: Rights::Operator, is_one_person: true, ..ADA };
         assert_eq!(Grant::check(&alone.sign(&issuer).unwrap(), key), Ok(alone));
+        for private in [ADA, alone].map(|it| Grant { may_be_private: true, ..it }) {
+            assert_eq!(Grant::check(&private.sign(&issuer).unwrap(), key), Ok(private));
+        }
         let checked = Grant { is_checked: true, ..ADA }.sign(&issuer).unwrap();
         assert_eq!(Grant::check(&checked, key), Ok(Grant { is_checked: true, ..ADA }));
         assert_eq!(Grant::check(&checked.replacen(CHECK, "", 1), key), Err(BadToken::Foreign));
         for (from, to) in [
             (".user-", ".operator-"),
             (".user-", ".user_one-"),
+            (".user-", ".user_private-"),
             ("-1234.", "."),
             ("-5000.", "."),
             (".20-", ".0-"),

@@ -233,6 +233,20 @@ fn private_answers_are_shared_and_none_begins_while_audits_lag() {
 }
 
 #[test]
+fn private_answers_that_are_refused_are_no_overload_for_anybody_else() {
+    let mut desk = Desk::new(ROOM);
+    let private = Wants { whole: vec![(Resource::PrivateAnswers, 1)], sessions: None };
+    let all = Vec::from_iter((0..30).map(|user| desk.send(user, private.clone()).unwrap()));
+    while desk.scheduler.waiting > 0 {
+        desk.pass(TICK_MS);
+        assert!(desk.scheduler.verdicts.is_calm(desk.now_ms));
+        assert_eq!(desk.scheduler.verdicts.promised, 0);
+    }
+    let refusal = Some(Err(Refusal::Full(Lack::Auditors)));
+    assert_eq!(all.iter().filter(|it| desk.outcome(**it) == refusal).count(), 20);
+}
+
+#[test]
 fn a_window_that_has_shrunk_below_what_busy_users_hold_still_takes_first_sessions_but_not_without_end()
  {
     let mut desk = Desk::new(Room { sessions: 10_000, ..ROOM });

@@ -76,6 +76,7 @@ async fn infer(api: &Api, request: Request) -> Result<Response, Problem> {
     let needs = Needs { work, rows: None, input_bytes: bytes };
     slot.start(&slot.turn(bytes).await?, &answer, (1, needs)).await?;
     let caller = Caller {
+        is_private: false,
         user: slot.user,
         exact,
         streams: false,

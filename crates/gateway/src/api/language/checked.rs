@@ -48,7 +48,7 @@ pub(super) async fn generate(
         if choices.iter().any(Completion::was_cancelled) {
             return Ok((served, None));
         }
-        let check = await_check(api, served.entry.receipt).await;
+        let check = await_check(api, served.entry.receipt, caller.is_private).await;
         let has_failed = api.book.peek(&served.entry.receipt) == Label::Tainted;
         let is_spoilt =
             has_failed || making < MAKINGS_MAX && api.core.has_spoilt_canary(served.entry.number());

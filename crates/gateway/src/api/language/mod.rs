@@ -22,11 +22,11 @@ use std::{sync::Arc, time::Instant};
 use axum::{
     Json, Router,
     extract::{Request, State},
-    http::HeaderMap,
+    http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
     routing::{any, delete, get, post},
 };
-use hearthmesh_dialects::{BODY_BYTES, CHECKED, Endpoint, TextModel, now_s};
+use hearthmesh_dialects::{BODY_BYTES, CHECKED, Endpoint, Name, PRIVATE, TextModel, now_s};
 use hearthmesh_host::http::{Path, Problem};
 use serde_json::{Value, json};
 
@@ -104,7 +104,8 @@ pub fn routes(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
     }
     let list = async |this: State<Service>, headers: HeaderMap| {
         let listed = |all: Value| Json(json!({ "object": "list", "data": all, "has_more": false }));
-        let all = this.names().into_iter().map(|name| this.describe(&headers, &name));
+        let may_be_private = this.api.caller(&headers).is_ok_and(|it| it.may_be_private);
+        let all = this.names(may_be_private).into_iter().map(|name| this.describe(&headers, &name));
         reply(MODELS, all.collect::<Result<_, _>>().map(listed))
     };
     let one = async |this: State<Service>, Path(id): Path<String>, headers: HeaderMap| {
@@ -154,19 +155,21 @@ fn reply(path: &str, outcome: Result<impl IntoResponse, Problem>) -> Response {
 }
 
 impl Service {
-    /// One for each way in which its model can be asked.
-    fn names(&self) -> Vec<String> {
-        let checked = self.api.node.pool.verification.then(|| format!("{MODEL}{CHECKED}"));
-        [self.completions.model.name().into()].into_iter().chain(checked).collect()
+    /// One for each way in which its model can be asked, with a token that `may_be_private` or may not.
+    fn names(&self, may_be_private: bool) -> Vec<String> {
+        let endings = [CHECKED].into_iter().chain(may_be_private.then_some(PRIVATE));
+        let endings = endings.filter(|_| self.api.node.pool.verification);
+        let own = [self.completions.model.name().into()];
+        own.into_iter().chain(endings.map(|it| format!("{MODEL}{it}"))).collect()
     }
 
     /// With the fields of both OpenAI's API and Anthropic's.
     fn describe(&self, headers: &HeaderMap, id: &str) -> Result<Value, Problem> {
         let Completions { model, context, .. } = &*self.completions;
-        self.api.caller(headers)?;
-        let plain = id.strip_suffix(CHECKED);
-        check_model(model, plain.unwrap_or(id))?;
-        let name = if plain.is_some() { id } else { model.name() };
+        let (grant, asked) = (self.api.caller(headers)?, Name::of(id));
+        check_model(model, asked.model)?;
+        check_privacy(asked.is_private, grant.may_be_private)?;
+        let name = if asked.model == id { model.name() } else { id };
         Ok(json!({
             "id": name,
             "object": "model",
@@ -261,6 +264,15 @@ impl Service {
             }))
         };
         self.in_turn(self.receive(request).await?, compare).await
+    }
+}
+
+fn check_privacy(is_asked_for: bool, is_granted: bool) -> Result<(), Problem> {
+    let why = "this token may not ask for private answers; the pool's operator can make one that \
+               may, with `token --private`";
+    match is_asked_for && !is_granted {
+        true => Err(Problem::new(StatusCode::FORBIDDEN, why).of("model", "private_not_allowed")),
+        false => Ok(()),
     }
 }
 

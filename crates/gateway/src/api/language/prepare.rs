@@ -13,8 +13,8 @@ use hearthmesh_model::Tensor;
 use hearthmesh_protocol::STEP_ROWS_MAX;
 
 use super::{
-    BODY_BYTES_A_TOKEN, Service, check_model, earlier_responses, further_routes::FurtherRoutes,
-    streams::Streams,
+    BODY_BYTES_A_TOKEN, Service, check_model, check_privacy, earlier_responses,
+    further_routes::FurtherRoutes, streams::Streams,
 };
 use crate::api::{
     admission::{Growth, Needs, Resource, Slot, Turn},
@@ -22,7 +22,8 @@ use crate::api::{
     state::MODEL,
 };
 
-/// Each token of an answer that is checked costs so many more, since an auditor runs it again.
+/// Each token of an answer that is checked costs so many more, since an auditor runs it again. That is
+/// also the price of a private one.
 pub(super) const CHECK_PRICE: usize = 3;
 /// So much of a processor's time for a grammar counts as a token, which takes the head about as long.
 const CPU_A_TOKEN: Duration = Duration::from_millis(2);
@@ -119,9 +120,10 @@ impl Service {
             earlier_responses::fetch((&self.api, completions), &shelf, body.clone(), BODY_BYTES)
                 .await?;
         }
-        let is_one_person = slot.is_one_person;
+        let Slot { is_one_person, may_be_private, .. } = *slot;
         let fitted = completions.aside(move |model| -> Result<_, Problem> {
             let (mut request, tree_bytes) = read(endpoint, &body, (model, context), &shelf)?;
+            check_privacy(request.manner.is_private, may_be_private)?;
             if is_one_person {
                 request.manner.cache_key = ONE_PERSON;
             }
@@ -170,8 +172,8 @@ impl Service {
                 kept.and(booked)?;
             }
         }
-        let (gateways, further) =
-            (usize::from(self.api.peers.gateways()), if compares { 0 } else { choices - 1 });
+        let gateways = usize::from(self.api.peers.gateways());
+        let further = if compares || fitted.manner.is_private { 0 } else { choices - 1 };
         let routes = FurtherRoutes::charge(&self.api.admission, gateways, slot.user, further)
             .inspect_err(|_| slot.settle(prepaid, fine))?;
         Ok(Prepared {
@@ -207,6 +209,11 @@ impl Service {
         if fitted.answer.is_some() {
             whole.push((Resource::InputBytes, input_bytes));
             return slot.wait_for(turn, &whole).await.map(|()| 0);
+        }
+        if fitted.manner.is_private {
+            // Its choices take turns.
+            whole.extend([(Resource::InputBytes, input_bytes), (Resource::PrivateAnswers, 1)]);
+            return slot.wait_for(turn, &whole).await.map(|()| 1);
         }
         // The rows of a list are all there from the start, however few of its sessions run at once.
         if inputs.len() > 1 {

@@ -92,12 +92,13 @@ impl Running {
         choices.iter_mut().zip(grammars).for_each(|(it, grammar)| it.grammar = Some(grammar));
         let (api, held, started) = (service.api.clone(), slot.clone(), Instant::now());
         let run = async move {
-            let exact = manner.assurance.is_exact();
+            let (exact, is_private) = (manner.assurance.is_exact(), manner.is_private);
             let caller = Caller {
                 user: held.user,
                 exact,
                 streams: manner.streams && !awaits_check,
                 check,
+                is_private,
                 cache_key: manner.cache_key,
                 declared: manner.declared,
                 asked: Some(asked),
@@ -120,7 +121,11 @@ impl Running {
             let is_read = picked > 0 || was_cancelled;
             let read = if is_read { prompts.iter().map(|it| it.tokens.len()).sum() } else { 0 };
             let checks = check && served.is_ok() && kept.is_ok() && !was_cancelled;
-            let price = if exact { EXACT_PRICE } else { 1 };
+            let price = match exact {
+                _ if is_private => CHECK_PRICE,
+                true => EXACT_PRICE,
+                false => 1,
+            };
             let reused = served.as_ref().map_or(0, |(it, _)| read.min(it.cached_tokens as usize));
             let charged = read - reused + reused.div_ceil(REUSED_A_TOKEN) + picked;
             held.settle(prepaid, price * charged + grammars_cost);
@@ -156,7 +161,7 @@ impl Running {
             if checks {
                 more["check"] = match found {
                     Some(found) => found,
-                    None => Box::pin(await_check(&api, served.entry.receipt)).await,
+                    None => Box::pin(await_check(&api, served.entry.receipt, is_private)).await,
                 };
                 if more["check"] != failure(CheckError::Unable) {
                     // Auditors keep what they have computed only in `exact`.
@@ -172,7 +177,7 @@ impl Running {
         Self {
             prefilling: (0..answer.choices.len()).collect(),
             answer,
-            writer: form.writer(service.store.shelf(slot.user)),
+            writer: form.writer(service.store.shelf(slot.user).for_response(manner.is_private)),
             streams: manner.streams,
             slot,
             service,
