@@ -25,6 +25,7 @@ pub struct Engine {
     next_session: AtomicU64,
     width: usize,
     pages: usize,
+    spare_lanes: usize,
 }
 
 struct State {
@@ -41,6 +42,7 @@ impl Engine {
         let (width, kernel) = (stage.shape.width, device.load_stage(stage, pages)?);
         let pages = kernel.fewer_pages().unwrap_or(pages);
         Ok(Self {
+            spare_lanes: kernel.spare_lanes(),
             state: Mutex::new(State {
                 scheduler: Scheduler::new(width, pages).with_positions_max(kernel.positions_max()),
                 advancing: Vec::new(),
@@ -145,15 +147,18 @@ impl Engine {
         let (began, has_deadline) = (Instant::now(), state.scheduler.has_deadline());
         let may_begin = if has_deadline {
             RIGHT_OF_WAY.lock().claim(began, Duration::ZERO);
-            Ok(())
+            Ok(None)
         } else {
-            RIGHT_OF_WAY.lock().begin_other(began)
+            RIGHT_OF_WAY.lock().begin_other(began, self.spare_lanes).map(Some)
         };
-        if let Err(later) = may_begin {
-            state.kernel = Some(kernel);
-            self.batch_ended.wait_until(state, later);
-            return;
-        }
+        let lane = match may_begin {
+            Ok(lane) => lane,
+            Err(later) => {
+                state.kernel = Some(kernel);
+                self.batch_ended.wait_until(state, later);
+                return;
+            }
+        };
         if let Some(batch) = state.scheduler.poll_batch() {
             let run = || kernel.run_guarding(&batch.chunks(), &batch.are_guarded(), &batch.input);
             let output = MutexGuard::unlocked(state, run);
@@ -162,9 +167,9 @@ impl Engine {
             }
             state.scheduler.handle_output(batch, output);
         }
-        match has_deadline {
-            true => _ = RIGHT_OF_WAY.lock().claim(Instant::now(), began.elapsed()),
-            false => RIGHT_OF_WAY.lock().end_other(Instant::now(), began.elapsed()),
+        match lane {
+            None => _ = RIGHT_OF_WAY.lock().claim(Instant::now(), began.elapsed()),
+            Some(lane) => RIGHT_OF_WAY.lock().end_other(Instant::now(), lane, began.elapsed()),
         }
         state.kernel = Some(kernel);
         self.batch_ended.notify_all();

@@ -142,6 +142,10 @@ impl StageKernel for Guarded<Box<dyn StageKernel>> {
     fn positions_max(&self) -> usize {
         self.kernel.positions_max()
     }
+
+    fn spare_lanes(&self) -> usize {
+        self.kernel.spare_lanes()
+    }
 }
 
 impl HeadKernel for Guarded<Box<dyn HeadKernel>> {

@@ -257,6 +257,10 @@ impl StageKernel for Shrunk {
         self.0.positions_max()
     }
 
+    fn spare_lanes(&self) -> usize {
+        self.0.spare_lanes()
+    }
+
     fn pages_differ(&mut self, pages: [u32; 2]) -> bool {
         self.0.pages_differ(pages)
     }

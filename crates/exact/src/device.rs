@@ -77,6 +77,11 @@ pub trait StageKernel: Send {
         usize::MAX
     }
 
+    /// How many batches of other stages its device can run beside a token's, without slowing that.
+    fn spare_lanes(&self) -> usize {
+        0
+    }
+
     /// Whether two full pages are known to hold different keys or values. A GPU does not look, since either
     /// its memory corrects errors or the guard computes every step on a second cache too.
     fn pages_differ(&mut self, _pages: [u32; 2]) -> bool {

@@ -4,7 +4,8 @@ use std::hash::{Hash, Hasher};
 
 use super::{
     attention::Attention, cache::Cache, isa::Isa, memory::Buffer, processor::Processor,
-    product::Inputs, recurrence::Recurring, shared::Shared, states::States, weights::Weights,
+    product::Inputs, recurrence::Recurring, shared::Shared, states::States, team::Effort,
+    weights::Weights,
 };
 use crate::{
     Chunk, Device, DeviceError, FeedForward, Head, HeadKernel, HeadNorms, Recurrence, Rotary,
@@ -170,6 +171,15 @@ impl<I: Isa> Processor<I> {
 impl<I: Isa> StageKernel for PackedStage<I> {
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
         self.processor.team.clone().lead(|| self.run_layers(chunks, input))
+    }
+
+    fn spare_lanes(&self) -> usize {
+        let is_small = |it: &Weights| Effort::of(size_of_val(&it.lines[..])) == Effort::Small;
+        let needs_no_helper = |layer: &PackedLayer| {
+            is_small(&layer.query_key_value)
+                && layer.feed_forwards.iter().all(|it| is_small(&it.gate_up))
+        };
+        if self.layers.iter().all(needs_no_helper) { self.processor.team.threads() - 1 } else { 0 }
     }
 
     fn pages_differ(&mut self, [a, b]: [u32; 2]) -> bool {
