@@ -237,9 +237,11 @@ pub(crate) fn fingerprint(bytes: &[u8]) -> u64 {
 impl Record {
     /// Writes it into `dir`, as JSON.
     pub fn save(&self, dir: &Path) -> io::Result<()> {
-        let mut file = BufWriter::new(File::create(dir.join(FILE_NAME))?);
+        let partial = dir.join(FILE_NAME).with_extension("partial");
+        let mut file = BufWriter::new(File::create(&partial)?);
         serde_json::to_writer(&mut file, self)?;
-        file.flush()
+        file.flush()?;
+        std::fs::rename(partial, dir.join(FILE_NAME))
     }
 
     /// The requests that were answered.

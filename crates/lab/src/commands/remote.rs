@@ -67,7 +67,7 @@ pub enum Step {
         #[arg(long)]
         whole_pipelines: bool,
     },
-    /// Send the scenario's traffic, write DIR/record.json, and check what holds whatever the faults
+    /// Send the scenario's traffic, write DIR/record.json and DIR/metrics.jsonl, and check what holds whatever the faults
     Load {
         #[command(flatten)]
         site: SiteArgs,
@@ -146,7 +146,9 @@ async fn load(site: &Site, part: (usize, usize), zero_unix_s: Option<f64>) -> Re
     say(format!("The traffic starts at {:.3} s since 1970", clock.zero_unix_s));
     clock.reach(0.0).await;
 
-    let (session, mut drained_s) = (Session::new(client, clock), 0.0);
+    let (mut session, mut drained_s) = (Session::new(client, clock).among(part.1), 0.0);
+    let diary = (part.0 == 0).then(|| fs::File::create(site.dir.0.join("metrics.jsonl")));
+    session.counters.diary = diary.transpose()?;
     let traffic = async {
         tokio::select! {
             checker = load.run(supply, clock) => Ok((checker?, Record::default())),
@@ -154,7 +156,12 @@ async fn load(site: &Site, part: (usize, usize), zero_unix_s: Option<f64>) -> Re
         }
     };
     let pause = if part.0 == 0 { READ_PAUSE_UNDER_FAULTS } else { SELDOM };
-    let mut record = session.record(site, pause, traffic, || drained_s = clock.now_s()).await?;
+    let mut record = session.watch(site, pause, traffic, || drained_s = clock.now_s()).await?;
+    // The rest takes minutes, and the machines may be gone by then.
+    record.save(&site.dir.0)?;
+    say("The record is saved, so far without receipts and checks");
+    session.complete(site, &mut record).await?;
+    say("The pool is no longer needed");
     tokio::task::block_in_place(|| load.check_streams(&mut record))?;
     record.save(&site.dir.0)?;
     let mut report = checks::judge_blind(scenario, &record);

@@ -1,11 +1,12 @@
 //! The gateways' own counts of their work, which are only reported, and their lists of who is in
 //! quarantine, which no client could see.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs::File, io::Write};
 
 use futures::future::join_all;
 use hearthmesh_protocol::Name;
 use parking_lot::Mutex;
+use serde_json::json;
 
 use crate::{client::Client, report::Report, scenario::Node};
 
@@ -17,6 +18,8 @@ pub struct Counters {
     counters: Mutex<BTreeMap<(Node, String), Counter>>,
     /// As a [`Record`](crate::record::Record) has them.
     pub quarantines: Mutex<BTreeMap<Name, Vec<(f64, f64)>>>,
+    /// Gets a line of JSON for each answer: the time, the node and its metrics.
+    pub diary: Option<File>,
 }
 
 struct Counter {
@@ -36,6 +39,9 @@ impl Counters {
                 if let Some(name) = name.and_then(|name| name.parse().ok()) {
                     self.quarantines.lock().entry(name).or_default().push((now_s, *speed));
                 }
+            }
+            if let Some(mut diary) = self.diary.as_ref() {
+                _ = diary.write_all(format!("{}\n", json!([now_s, node, metrics])).as_bytes());
             }
             let mut counters = self.counters.lock();
             for (name, now) in metrics.iter().filter(|(name, _)| name.ends_with("_total")) {

@@ -61,7 +61,8 @@ pub async fn run(cluster: &Cluster, stop: impl Future) -> Result<(Report, Record
     };
     let faulty = !scenario.faults.is_empty() || scenario.chaos.is_some();
     let pause = if faulty { READ_PAUSE_UNDER_FAULTS } else { READ_PAUSE };
-    let mut record = session.record(site, pause, traffic, || usage = cluster.usage()).await?;
+    let mut record = session.watch(site, pause, traffic, || usage = cluster.usage()).await?;
+    session.complete(site, &mut record).await?;
     (record.crashes, record.replacers) = (cluster.crashes(), cluster.replacers());
     let own_mib = cluster.volunteers_own_mib();
     cluster.stop().await;

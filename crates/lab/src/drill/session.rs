@@ -38,18 +38,25 @@ pub struct Session {
     pub counters: Counters,
     client: Client,
     clock: Clock,
+    /// How many machines share the traffic, and so the look-ups.
+    parts: usize,
 }
 
 impl Session {
     /// Does nothing until it records.
     pub fn new(client: Client, clock: Clock) -> Self {
         let readers = Readers::new(client.clone(), clock);
-        Self { readers, counters: Counters::default(), client, clock }
+        Self { readers, counters: Counters::default(), client, clock, parts: 1 }
     }
 
-    /// Watches the pool while `traffic` lasts and until its audits have drained, calls `drained`, and
-    /// completes the record. `traffic` has put in what it did to the pool.
-    pub async fn record(
+    /// The same on one of so many machines.
+    pub fn among(self, parts: usize) -> Self {
+        Self { parts, ..self }
+    }
+
+    /// Watches the pool while `traffic` lasts and until its audits have drained, and calls `drained`. `traffic` has put
+    /// in what it did to the pool.
+    pub async fn watch(
         &self,
         site: &Site,
         read_pause: Duration,
@@ -83,10 +90,14 @@ impl Session {
         record.quarantines = self.counters.quarantines.lock().clone();
         (record.zero_unix_s, record.width) = (self.clock.zero_unix_s, site.pool.width);
         record.exchanges = tokio::task::spawn_blocking(|| checker.finish()).await?;
+        Ok(record)
+    }
 
+    /// Adds the receipts and the evidence.
+    pub async fn complete(&self, site: &Site, record: &mut Record) -> Result<()> {
         let live = |node: &Node| self.readers.has_read_since(*node, record.end_s - SPREAD_S);
         let live: Vec<_> = self.client.ledger_nodes().filter(live).collect();
-        self.look_up_receipts(&mut record, &site.scenario, &live).await;
+        self.look_up_receipts(record, &site.scenario, &live).await;
         // A verdict that came meanwhile may have tainted some of those.
         join_all(live.iter().map(|node| self.readers.read(*node))).await;
         record.reads = self.readers.reads();
@@ -97,7 +108,7 @@ impl Session {
                 record.evidence_faults.extend(fault.map(|why| (verdict.index, why)));
             }
         }
-        Ok(record)
+        Ok(())
     }
 
     /// Waits for the last audits, if the pool is due to have recovered at `recovered_s`. Gives how
@@ -125,7 +136,7 @@ impl Session {
     async fn look_up_receipts(&self, record: &mut Record, scenario: &Scenario, live: &[Node]) {
         let cheaters = scenario.cheaters.iter().map(|cheater| cheater.volunteer);
         let suspects: BTreeSet<_> = cheaters.chain(record.flagged().into_keys()).collect();
-        let stride = record.exchanges.len().div_ceil(HONEST_RECEIPTS).max(1);
+        let stride = (self.parts * record.exchanges.len()).div_ceil(HONEST_RECEIPTS).max(1);
         let pauses = record.faults.iter().filter(|applied| applied.fault.harm == Harm::Pause);
         let meets_pause = |at_s: f64| pauses.clone().any(|it| (it.start_s() - at_s).abs() < 1.0);
         let wanted = record.exchanges.iter_mut().enumerate().filter_map(|(place, exchange)| {
