@@ -1,5 +1,8 @@
 # Where the time goes at full size
 
+**The question for the third round of runs.** Auditors gave way because their audits rested beside displaced answers, which one machine shows and which is mended.
+Does a cell now keep up once its answers end, on real machines with stolen time, and what gives way next? One cell answers that. Only the whole pool can show whether it holds 240,000 tokens a second and bears the loss of the leader's region, a random fifth, and real-sized chat.
+
 **The question for the second run.** Since the first, the pool has a scheduler, a new floor, regional pipelines and convoys, and none has met a network, unequal hosts or 4,000 volunteers.
 Does it now hold 240,000 tokens a second and bear the loss of a region, and if not, what gives way first? One cell is the smallest pool that has a gateway in each region at full load, so it goes first.
 
