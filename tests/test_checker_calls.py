@@ -45,3 +45,24 @@ def test_only_a_call_that_no_auditor_can_check_or_that_a_cheater_served_may_fail
 )
 def test_a_stored_response_may_be_lost_only_with_two_disks_at_once(second: dict[str, Any], is_excused: bool) -> None:
     assert agent_checks.may_have_lost_both_copies(history(fault("empty", "gateway:0"), second), 0, 99) == is_excused
+
+
+@pytest.mark.parametrize(
+    ("faults", "changes", "is_excused"),
+    [
+        ([BOTH_AWAY], {}, True),
+        ([BOTH_AWAY], {"end": "broke", "status": 200}, True),
+        ([], {}, False),
+        ([fault("kill", "auditor:0")], {}, False),
+        ([fault("kill", *checks.VERIFIERS)], {}, False),
+        ([BOTH_AWAY], {"private": False}, False),
+        ([BOTH_AWAY], {"status": 500}, False),
+        ([BOTH_AWAY], {"error": "the pool is busy"}, False),
+    ],
+)
+def test_a_private_answer_may_fail_only_with_all_auditors(
+    faults: list[dict[str, Any]], changes: dict[str, Any], is_excused: bool
+) -> None:
+    error = "no auditor can compute this private answer"
+    request = dict(gateway="gateway:0", private=True, began=10, ended=11, end="refused", status=503, error=error)
+    assert bool(checks.may_fail_in_private(history(*faults, more=[]), request | changes)) == is_excused

@@ -11,6 +11,7 @@ from customers import KEYS as CUSTOMER_KEYS
 from errands import KEYS
 from guests import ALTERING
 from mishaps import KEYS as MISHAP_KEYS
+from private_errands import KEYS as PRIVATE_KEYS
 from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, cell_of, in_cell, use_cells
 from wary_errands import KEYS as WARY_KEYS
 from workload import is_hard
@@ -41,7 +42,7 @@ class History:
     machines = ()
 
     def __init__(self, record):
-        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", "roster", "sights", *WARY_KEYS, *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS, *AGENT_KEYS)} | {"diaries": {}} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", "shared_prefix", "roster", "sights", *WARY_KEYS, *PRIVATE_KEYS, *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS, *AGENT_KEYS)} | {"diaries": {}} | record
         use_cells(2 if "cells" in self.more else 1)
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
@@ -182,7 +183,7 @@ class History:
         return [f"{it['do']} {it.get('how') or ''} {','.join(it['targets'][:3])}".replace("  ", " ") for it in self.faults if it["began"] <= ended and began - 5 <= it["undone"]]
 
     def tell(self, request):
-        wishes = "".join(f" {key}" for key in ("stream", "exact", "check") if request[key]) + f" by {request.get('by')}" * bool(request.get("by"))
+        wishes = "".join(f" {key}" for key in ("stream", "exact", "check", "private") if request.get(key)) + f" by {request.get('by')}" * bool(request.get("by"))
         return (f"request {request['id']} ({request['gateway']}{wishes}, {request['began']:.2f} to {request['ended']:.2f} s, {request['end']}, "
                 f"{request['integrity']}, at last {request['last']}, cheaters {request['cheaters']}, faults {self.around(request['began'], request['ended'])})")
 
@@ -246,15 +247,24 @@ def must_pass(h, request):
     return request.get("by") or request["check"] and "tools" in h.catalogue[request["entry"]]["body"]
 
 
-def may_fail_its_check(h, it):
-    """It ends with `check_failed` and its receipt if no auditor may have been able to check it, or if a cheater served it."""
+def may_lack_auditors(h, it):
     auditors = in_cell(AUDITORS, cell_of(it["gateway"]))
     def is_cut(a, b): return any(b in (f["apart"] or [b]) for f in h.hurt([a], it["began"] - 5, it["ended"], ("cut",)))
     def is_away(name): return h.hurt([name], it["began"] - 5, it["ended"], (*RESTARTS, "pause", "stall", "stolen")) or is_cut(name, it["gateway"]) or is_cut(it["gateway"], name)
+    return (any if "parts" in h.more else all)(map(is_away, auditors))
+
+
+def may_fail_its_check(h, it):
+    """It ends with `check_failed` and its receipt if no auditor may have been able to check it, or if a cheater served it."""
     if it.get("end") == "refused" and it["status"] != 503:
         return False
-    is_unchecked = (any if "parts" in h.more else all)(map(is_away, auditors))
-    return must_pass(h, it) and all(word in (it["error"] or "") for word in ("check_failed", '"receipt"')) and (is_unchecked or it["cheaters"])
+    return must_pass(h, it) and all(word in (it["error"] or "") for word in ("check_failed", '"receipt"')) and (may_lack_auditors(h, it) or it["cheaters"])
+
+
+def may_fail_in_private(h, it):
+    """Auditors are a private answer's only stage. It may fail with all of them, and has to say so."""
+    is_told = "no auditor can compute this private answer" in (it["error"] or "") and (it["end"] == "broke" or it["status"] == 503)
+    return it.get("private") and is_told and may_lack_auditors(h, it)
 
 
 def failures(h, requests):
@@ -265,9 +275,9 @@ def failures(h, requests):
         stages = [[name for name in in_cell(h.volunteers, cell_of(it["gateway"])) if name.startswith(f"s{stage}-") and name not in h.cheats_from] for stage in range(1, STAGES + 1)]
         # An answer that a cheater or a rounding has led to break a hard schema has to end in an error.
         is_astray = is_hard(h.catalogue[it["entry"]]["body"]) and it["status"] not in (429, 503)
-        if not own and not is_astray and not any(all(h.hurt([name], began, ended) for name in stage) for stage in stages):
+        if not own and not is_astray and (it.get("private") or not any(all(h.hurt([name], began, ended) for name in stage) for stage in stages)):
             is_shed = it["end"] == "refused" and h.hurt(h.everybody, it["began"] - 5, it["began"], ("crowd",))
-            yield it["end"] in ("refused", "broke") and not is_shed and not may_fail_its_check(h, it) and not h.may_refuse(it["gateway"], began, ended) and f"{h.tell(it)}: {it['error']}"
+            yield it["end"] in ("refused", "broke") and not is_shed and not may_fail_its_check(h, it) and not may_fail_in_private(h, it) and not h.may_refuse(it["gateway"], began, ended) and f"{h.tell(it)}: {it['error']}"
 
 
 @check("F1 F5 F7 O2")

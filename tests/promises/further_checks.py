@@ -3,12 +3,12 @@ import json, math
 from collections import defaultdict
 from itertools import pairwise
 
-import agent_checks, answer_checks, cell_checks, cheater_checks, customer_checks, wary_checks
+import agent_checks, answer_checks, cell_checks, cheater_checks, customer_checks, private_checks, wary_checks
 from checks import LOSSES, RESTARTS, SLACK_S, check, judge, may_go_unpublished
 from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
-__all__ = ["agent_checks", "answer_checks", "cell_checks", "cheater_checks", "customer_checks", "wary_checks", "judge"]
+__all__ = ["agent_checks", "answer_checks", "cell_checks", "cheater_checks", "customer_checks", "private_checks", "wary_checks", "judge"]
 
 
 # ---- Users

@@ -9,6 +9,8 @@ from checks import *
 from customer_checks import customer_plants
 from further_plants import further_plants
 from rig import held, unproved
+from private_checks import private_plants
+from private_errands import KEYS as PRIVATE_KEYS
 from wary_checks import wary_plants
 
 
@@ -67,7 +69,7 @@ def plants(h):
     def called(it): return first(it)["ends"] == ["tool_calls"]
     def stray(choice): choice.update(excess=1.01) if "excess" in choice else choice["logprobs"].__setitem__(0, -9)
     def alter(choice): lengthen(choice["tokens"], "0" if h.model == "stand-in" else 1)
-    return further_plants(h, pick, honest, late, say, alter) | customer_plants(h) | cheater_plants(h) | answer_plants(h) | cell_plants(h) | agent_plants(h) | wary_plants(h) | {
+    return further_plants(h, pick, honest, late, say, alter) | customer_plants(h) | cheater_plants(h) | answer_plants(h) | cell_plants(h) | agent_plants(h) | wary_plants(h) | private_plants(h) | {
         nothing_vouches_for_an_answer_of_a_stolen_key: lambda r: [fault(r, "stolen", GATEWAYS, h.closing + 93, h.closing + 94, routine=False), say(r, pick(r, late), "audited")],
         a_gateway_answers_while_its_disk_is_full_or_hangs: lambda r: beside(r, "hang", None).update(end="refused"),
         a_gateways_full_or_hung_disk_does_not_hold_up_both: lambda r: [fault(r, "hang", GATEWAYS[:1], h.last_sent - 6, h.closing + 9), *(it.update(end="refused") for it in r["requests"] if it["began"] > h.last_sent - 6)],
@@ -138,7 +140,7 @@ def prove(record, history, results):
     missed = [test.__name__ for _, test in CHECKS if test not in planted]
     for test, plant in planted.items():
         spoilt = record | {key: copy.deepcopy(record[key]) for key in ("requests", "chains", "cheaters", "faults", "lists", "evidence", "reads")}
-        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", "streams", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS, *AGENT_KEYS, *WARY_KEYS)}
+        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", "streams", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS, *AGENT_KEYS, *WARY_KEYS, *PRIVATE_KEYS)}
         spoilt |= {key: list(record[key]) for key in ("lookups", "crashes", "strangers", "probes", "doors")}
         try:
             plant(spoilt)

@@ -18,6 +18,7 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     partial  the first auditor or gateway loses only some of its links, the auditor for longer than a silent volunteer is waited for
     power    half of the volunteers lose power and their hops, or are only away
     overloads the gateways, the volunteers or the other nodes share one core with busy loops
+    rushes   the users send 15 times as many requests
     drains   a gateway, an auditor or the leader gets SIGTERM, and is started again once it has ended
     turns    the same, but far enough apart for each to be judged alone
     cells    with `--more cells`: a whole cell, or all of one role in it, is lost, or it is cut off from the other
@@ -29,6 +30,7 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     customers with errands: streams of taints, signed receipts, tokens that expire or have a budget, and Responses and Messages
     agents   with a language model: checked calls, stored responses, recent lists, schemas with no coercion, pasted marks and guesses at a message
     wary     with a language model: `hearthmesh:checked` and `token --check`, many receipts at once, proofs of exchanges, and tokenizing
+    private  with the tiny model: a sixth of the prompts and some later turns hold a secret, and name `hearthmesh:private`; the first stage is tapped
     far      the nodes are in two regions, 10 ms apart; not with cells
     pairs    half of the volunteers' machines serve two stages, and fail whole; a machine's stages both cheat, or neither
     guests   stock volunteers that join, leave, crash, are revoked, keep hours, are invited back, or have no right to join

@@ -14,6 +14,7 @@ from errands import KEYS, Errands
 from guests import Guests
 from mishaps import KEYS as MISHAP_KEYS, Mishaps
 from oddities import Oddities
+from private_errands import KEYS as PRIVATE_KEYS, PRIVATE_MODEL, Private, is_private, tap_first_stage
 from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run, unproved, use_cells
 from rows import Rows
 from wary_errands import CHECKED_MODEL, KEYS as WARY_KEYS, Wary
@@ -30,17 +31,19 @@ while not time.sleep(.1):
 
 
 class Recorder:
-    CALM_S, PATIENCE_S, USERS = 35, 120, 12
+    CALM_S, PATIENCE_S, USERS, RUSH = 35, 120, 12, 15
 
     def __init__(self, rig, zero, rng, catalogue, rate, rows, more):
         self.rig, self.zero, self.rng, self.catalogue, self.rate = rig, zero, rng, catalogue, rate
         self.unix_zero = time.time() - time.monotonic() + zero
         self.rows, self.flooder, self.floods, self.free_bytes = rows, rig.new_token("flooder"), floods(), 1 << 62
-        self.tokens = [[rig.new_token(f"user{user}") for _ in range(2)] for user in range(self.USERS)]
+        self.rights = ["--private"] * ("private" in more)
+        self.tokens = [[rig.new_token(f"user{user}", *self.rights) for _ in range(2)] for user in range(self.USERS)]
         self.operator = rig.new_token("watcher", "--operator")
-        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits cheaters".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS + AGENT_KEYS + WARY_KEYS} | {"diaries": {}}
+        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits cheaters".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS + AGENT_KEYS + WARY_KEYS + PRIVATE_KEYS} | {"diaries": {}}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
         self.wary = Wary(self, random.Random(rng.random())) if "wary" in more else None
+        self.private = Private(self, random.Random(rng.random())) if "private" in more else None
         # The stand-in has no /v1/models, and says so to any token.
         self.needs_token = "/v1/tainted" if rows else "/v1/models"
         # Every other key of a gateway is replaced as a routine. No dice are thrown, so a seed keeps its faults.
@@ -93,11 +96,13 @@ class Recorder:
         by = self.wary.rng.choice(["name", "token", None]) if self.wary and check and (exact or unsaid) else None
         if by:
             body |= {"hearthmesh": coercing(body)} | ({"model": CHECKED_MODEL} if by == "name" else {})
+        if private := bool(self.private) and is_private(body):
+            body["model"] = body["model"].replace("hearthmesh", PRIVATE_MODEL)
         if stream:
             body["stream_options"] = {"include_usage": True}
         if self.rows:
             body, stream, check = self.rows.bodies[entry] | {"parameters": {"exact": exact}}, False, False
-        seen = blank() | dict(id=len(self.record["requests"]), entry=entry, user=user, gateway=gateway, stream=stream, exact=exact, check=check, unsaid=unsaid, by=by,
+        seen = blank() | dict(id=len(self.record["requests"]), entry=entry, user=user, gateway=gateway, stream=stream, exact=exact, check=check, unsaid=unsaid, by=by, private=private,
                               began=self.now(), first=None, pauses=[], status=None, error=None, end="hang", receipt=None)
         self.record["requests"].append(seen)
         token, got = self.wary.tokens[user] if by == "token" else self.tokens[user][0], bytearray()
@@ -162,11 +167,11 @@ class Recorder:
                 return reply.close()
         seen["end"] = ends[0] if len(ends) == 1 else "garbled"
 
-    async def traffic(self, rng, until):
+    async def traffic(self, rng, until, times=1):
         openers = [index for index, it in enumerate(self.catalogue) if it["turn"] == 0]
         openers.sort(key=lambda index: self.catalogue[index]["body"]["seed"])
         due = self.now()
-        while (due := due + rng.expovariate(self.rate)) < until:
+        while (due := due + rng.expovariate(self.rate * times)) < until:
             await asyncio.sleep(due - self.now())
             stream = rng.random() < .65
             wishes = dict(gateway=rng.choice(GATEWAYS), stream=stream, exact=rng.random() < .6, check=rng.random() < .15, plain=rng.random() < .15,
@@ -397,7 +402,9 @@ class Recorder:
         self.rig.switch(name, what, 0)
 
     async def crowd(self, names, loops, for_s):
-        """The nodes share one core with so many busy loops."""
+        """The nodes share one core with so many busy loops. In a `rush` the users send more instead."""
+        if loops == "rush":
+            return await self.traffic(random.Random(self.rng.random()), self.now() + for_s, self.RUSH)
         cores = os.sched_getaffinity(0)
         busy = [self.rig.spawn(["taskset", "-c", str(max(cores)), "sh", "-c", "while :; do :; done"], "crowd") for _ in range(loops)]
         self.rig.pin(names, {max(cores)})
@@ -510,6 +517,7 @@ class Recorder:
             self.agents = Agents(self, random.Random(self.rng.random())) if "agents" in self.more else None
             loops += self.agents.loops() if self.agents else []
             loops += self.wary.loops() if self.wary else []
+            loops += [(2, self.private.trespass)] if self.private else []
             for loop in loops + (self.errands.loops() if self.errands else []):
                 self.spawn(self.every(*loop))
             injuries = [self.spawn(self.injure(**it | {"at_s": start + it["at_s"]})) for it in faults + copies if it["at_s"] > 0]
@@ -566,7 +574,7 @@ class Recorder:
                 self.record["rechecks"].append([verdict["index"], checked.returncode, checked.stderr[-200:]])
         if self.mishaps:
             await self.mishaps.back_up("backup")
-        for more in filter(None, (self.agents, self.errands, self.mishaps)):
+        for more in filter(None, (self.private, self.agents, self.errands, self.mishaps)):
             await more.close()
 
 
@@ -596,7 +604,7 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
     calm = f'seed = {seed}\npool = {{ {model_key(model)}stages = {STAGES}, pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = {{ exact = 1 }} }}'
     with Rig(calm) as quiet:
         rows = Rows(quiet, seed, count) if model == "stand-in" else None
-        catalogue = rows.catalogue if rows else asyncio.run(ask_quiet_pool(quiet, rngs[0], count, scale, "prefixes" in more, "rivals" in more))
+        catalogue = rows.catalogue if rows else asyncio.run(ask_quiet_pool(quiet, rngs[0], count, scale, "prefixes" in more, "rivals" in more, "private" in more))
         with Rig(scenario(seed, model, per_stage, cheaters, classes, more)) as rig:
             if any(len({name in {it["volunteer"] for it in cheaters} for name in machine}) > 1 for machine in rig.machines):
                 unproved("a machine would cheat at only one of its stages, which the checks do not allow for")
@@ -610,6 +618,8 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
                 rig.nodes[gateway]["command"] += ["--shared-prefix", str(rig.folder / "prefix.txt")] * ("prefixes" in more)
             for auditor, stages in zip(AUDITORS, ("1,2", "3,4")):
                 rig.nodes[auditor]["command"] += ["--stages", stages] * ("parts" in more)
+            if "private" in more:
+                tap_first_stage(rig.folder)
             rig.wire()
             if "strict" in more:
                 rig.take_only_exact()

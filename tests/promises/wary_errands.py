@@ -16,7 +16,7 @@ Json = dict[str, Any]
 class Wary:
     def __init__(self, recorder: Any, rng: random.Random) -> None:
         self.it, self.rig, self.rng, self.record = recorder, recorder.rig, rng, recorder.record
-        self.tokens = [self.rig.new_token(f"user{user}", "--check") for user in range(recorder.USERS)]
+        self.tokens = [self.rig.new_token(f"user{user}", "--check", *recorder.rights) for user in range(recorder.USERS)]
         self.counter = self.rig.new_token("counter")
         # What the latest answers' users sent and got, by the number of the request.
         self.exchanges: dict[int, tuple[Json, bytearray]] = {}

@@ -4,6 +4,7 @@ import asyncio, gzip, json, math, time, zlib
 import aiohttp
 from gguf import GGUFReader
 
+from private_errands import SECRET, with_secret
 from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS, cell_count, in_cell, unproved
 
 # ---- What is asked
@@ -118,7 +119,7 @@ def blank():
     return {"ids": [], "about": None, "prompt_ids": None, "cached": None, "choices": {}}
 
 
-async def ask_quiet_pool(quiet, rng, count, scale, prefixes=False, rivals=False):
+async def ask_quiet_pool(quiet, rng, count, scale, prefixes=False, rivals=False, secrets=False):
     """Draws the requests, and gets each one's right answer: `exact` and `checked`, from a pool with no cheater and no fault."""
     catalogue, room = [], asyncio.Semaphore(4)
 
@@ -139,13 +140,14 @@ async def ask_quiet_pool(quiet, rng, count, scale, prefixes=False, rivals=False)
                 catalogue[before]["next"] = len(catalogue) - 1
             before = len(catalogue) - 1
             if turn + 1 < turns:
-                said = [{"role": "assistant", "content": right["choices"]["0"]["text"]}, {"role": "user", "content": "And then?"}]
+                said = [{"role": "assistant", "content": right["choices"]["0"]["text"]}, {"role": "user", "content": "And then?" + SECRET * (secrets and body["seed"] % 5 == 0)}]
                 body = body | {"messages": body["messages"] + said, "seed": body["seed"] + 1}
 
     bodies = [draw_body(rng, scale) for _ in range(count)]
     turns = [rng.choice([1, 1, 3, 5]) if "messages" in it and it["max_tokens"] < 80 * scale and len(str(it)) < 700 else 1 for it in bodies]
     bodies = [with_prefix(it, rng) for it in bodies] if prefixes else bodies
     bodies = [it | ({"top_logprobs": 5} if "messages" in it else {"logprobs": 5}) for it in bodies] if rivals else bodies
+    bodies = [with_secret(it, rng) for it in bodies] if secrets else bodies
     async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {quiet.token}"}) as http:
         await asyncio.gather(*map(conversation, bodies, turns))
     return catalogue
@@ -295,6 +297,7 @@ def draw_faults(rng, duration, per_stage, decks):
     power = [lambda do=do: [f(do, half(), 28, 34)] for do in ("power", "kill")] + [lambda: [f("power", neighbours(), 2, 6)]]
     power += [lambda: [f("power", half(), 8, 12), f("kill", gateway() + three(), 5, 8)]]
     overloads = [lambda: [f("crowd", it, 15, 19, 25 * at, how=loops) for at, (it, loops) in enumerate([(GATEWAYS, 12), (volunteers, 1), (AUDITORS + VERIFIERS, 12)])]]
+    rushes = [lambda: [f("crowd", GATEWAYS, 15, 19, how="rush")]]
     drains = [lambda pick=pick: [f("kill", pick(), 4, 8, how="drain")] for pick in (gateway, gateway, lambda: one(AUDITORS), lambda: ["leader"])]
     turns = [lambda: [f("kill", [name], 2, 2, at, how="drain") for name, at in zip(["leader", one(AUDITORS)[0], *both()], (0, 20, 40, 110))]]
     def parted(): return [f("cut", side := cell(GATEWAYS, AUDITORS, volunteers), 14, 18, apart=[it for it in GATEWAYS + AUDITORS + volunteers if it not in side])]
@@ -306,7 +309,7 @@ def draw_faults(rng, duration, per_stage, decks):
     # One after another, and at last all that was saved has to reach an empty disk.
     in_turn = [*VERIFIERS, *GATEWAYS, *AUDITORS, *(f"s{stage}-2" for stage in range(1, STAGES + 1))]
     roll = [lambda: [*(f("kill", [name], 1, 1, 10 * at) for at, name in enumerate(in_turn)), f("empty", VERIFIERS[2:3], 1, 1, 10 * len(in_turn))]]
-    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, roll=roll, drains=drains, turns=turns, cells=cells, regions=regions, stalls=stalls)[name]]
+    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power, overloads=overloads, rushes=rushes, roll=roll, drains=drains, turns=turns, cells=cells, regions=regions, stalls=stalls)[name]]
     faults, at, hand = [], 8, []
     while at < duration - 8 and (hand or not faults or duration < math.inf):
         hand = hand or rng.sample(deck, len(deck))
