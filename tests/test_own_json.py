@@ -572,6 +572,28 @@ def test_a_model_is_led_as_far_as_its_keys_and_names_them_itself(led: Pool, want
     assert compared(led, asked, answer["token_ids"]) == "matches"
 
 
+@pytest.mark.parametrize(
+    ("listed", "required", "wanted"),
+    [
+        ("min max", "max min", "min max"),
+        ("winner loser", "winner loser", "winner loser"),
+        ("mix more all max", "mix all max", "mix all max"),
+    ],
+)
+def test_a_coerced_model_whose_own_key_is_banned_is_led_in_the_schemas_order(
+    pool: Pool, listed: str, required: str, wanted: str
+) -> None:
+    # Its own is always `~`. Of the others, it likes those of the later keys best.
+    likes = {ord(it): 45 - at for at, it in enumerate('~,}":4alm')}
+    asked = closed(asking("Z", **{it: {"const": 4} for it in listed.split()})) | {"logit_bias": likes} | COERCE
+    asked["response_format"]["json_schema"]["schema"]["required"] = required.split()
+    answer = chat(pool, asked).json()
+    [choice] = answer["choices"]
+    assert list(json.loads(choice["message"]["content"])) == wanted.split()
+    assert answer["hearthmesh"]["coerced"] == [f"/{it}" for it in wanted.split()]
+    assert compared(pool, asked, choice["token_ids"]) == "matches"
+
+
 INDENTING = {
     "n": ['{"a": [\n   ', " {"],
     "o": ['{"a":[\n', "   ", " {"],

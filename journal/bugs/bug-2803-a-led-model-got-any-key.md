@@ -16,7 +16,7 @@
 
 One of the 19 wrong answers has its keys out of order. The others have wrong values under keys in order.
 
-**Test.** `test_a_model_whose_own_key_is_banned_is_led_in_the_schemas_order`.
+**Test.** `test_a_coerced_model_whose_own_key_is_banned_is_led_in_the_schemas_order`. [A mask now chooses a key](../wrong-values-labels-and-leaks.md) only under `coerce`. The test had gone with the old default, and is back with its three cases. In the third, the optional key is no longer added at the end, which was bug 2806.
 
 **Cost.** A second mask for each token of a key, while a required one is missing. A model that itself writes `answer` before `reasoning` still does: SmolLM2-360M in 2 of 4 answers, where 20ced15e made it reason first.
 
