@@ -31,6 +31,8 @@ const RESUMES_WITHIN_MS: u64 = 5_000;
 const EXPIRES_LATE_MS: u64 = 5_500;
 /// Time for every hit to be repaired, even by a gateway that first waits for another to do it.
 const DRAIN_WITHIN: Duration = Duration::from_secs(30);
+/// Time for a record to wait for company, and to be committed over the slowest links.
+const COMMIT_WITHIN: Duration = Duration::from_secs(1);
 
 pub fn run(seed: u64, bug: Option<Bug>, narrates: bool) -> History {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
@@ -90,10 +92,14 @@ async fn play(pool: &'static Pool) {
     // An answer is marked as settled only with the report after its last audit.
     let stays_idle =
         async || undone(pool).is_empty() && sleep_ms(300).map(|()| undone(pool).is_empty()).await;
-    within(DRAIN_WITHIN, stays_idle).await;
+    let has_drained = within(DRAIN_WITHIN, &stays_idle).await.is_some();
     if world.plan.retention_ms < world.observer.now_ms() {
         // A gateway does not settle an answer that has expired, and the ledger's time is so far behind its own.
         sleep_ms(EXPIRES_LATE_MS).await;
+        if has_drained && !undone(pool).is_empty() {
+            // A tainted answer that has just expired leaves the list of reopened ones, which takes one more record.
+            within(COMMIT_WITHIN, &stays_idle).await;
+        }
     }
 }
 
