@@ -79,9 +79,11 @@ def test_one_that_hides_its_input_together_with_the_cheater_before_it_is_stopped
 
 
 @pytest.mark.no_canaries("the stream is to be the cheater's first request")
-def test_a_power_cut_behind_a_cheater_gets_no_honest_volunteer_published(tmp_path: Path) -> None:
+@pytest.mark.parametrize("cheater", ["withholds", "is switched off"])
+def test_a_power_cut_behind_a_cheater_gets_no_honest_volunteer_published(tmp_path: Path, cheater: str) -> None:
     scenario = (POOL % 4).replace("pipelines = 1", "pipelines = 2").replace("[1, 1]", "[10, 10]")
-    with Pool.up(tmp_path, scenario + CHEATER % ("s2-0", ["withhold"])) as pool:
+    withholds = cheater == "withholds"
+    with Pool.up(tmp_path, scenario + CHEATER % ("s2-0", ["withhold"] if withholds else [])) as pool:
         pool.kill("s2-0")
         # Beside these the stream is long, and so it is always drawn.
         undrawn(pool, 10)
@@ -90,10 +92,15 @@ def test_a_power_cut_behind_a_cheater_gets_no_honest_volunteer_published(tmp_pat
         pool.kill("s2-1")
         with stream(pool, prompt=[5] * 200) as answer:
             [honest] = [it for it in route(pool, answer) if it.startswith("s3-")]
-            pool.kill(honest)
-            lose_hops(pool, honest)
+            dark = [honest] if withholds else [honest, "s2-0"]
+            pool.kill(*dark)
+            lose_hops(pool, *dark)
         eventually(lambda: honest in cases(pool), "nobody shows its input", 60)
         pool.start(honest)
+        if not withholds:
+            # The recheck waits ten minutes for one that is away.
+            eventually(lambda: pool.get("/v1/status")["reachable"][2] == 2, "the honest one is back")
+            pool.start("s2-0")
         await_rechecks(pool, [2, 2])
         assert honest not in pool.verdicts()
 
