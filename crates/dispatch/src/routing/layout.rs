@@ -16,7 +16,10 @@ const ROOM_FOR_BORROWERS: f64 = 0.25;
 #[derive(Debug, Default)]
 pub(crate) struct Layout {
     dealer: Dealer,
-    pub(super) lending: Lending,
+    lending: Lending,
+    /// How many attempts the gateway had begun when that was worked out, and the same for the very next one. It
+    /// goes by earlier attempts too, which would mislead a burst.
+    for_next: (u64, Lending),
     followers: Followers,
     dealt: OnceLock<Vec<Pipeline>>,
     mended: OnceLock<Pipelines>,
@@ -71,9 +74,17 @@ impl Layout {
             (self.dealer.regions, self.dealer.near) = (count, near);
             self.deal_again();
         }
-        let (own, others) = nearness.loads(now_ms, regions);
-        self.lending = Lending::new(count, own, &others);
+        let lending = |with_earlier| {
+            let (own, others) = nearness.loads(now_ms, regions, with_earlier);
+            Lending::new(count, own, &others)
+        };
+        (self.lending, self.for_next) = (lending(false), (nearness.attempts(), lending(true)));
         self.parts.take();
+    }
+
+    /// For the attempt that follows so many `attempts`.
+    pub(super) fn lending(&self, attempts: u64) -> &Lending {
+        if attempts == self.for_next.0 { &self.for_next.1 } else { &self.lending }
     }
 
     /// Those of the ledger's `seats` that can work, in whole pipelines as far as they go.

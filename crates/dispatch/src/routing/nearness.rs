@@ -24,6 +24,8 @@ pub(super) type Load = (Option<Region>, f64);
 pub const NEAR: Duration = Duration::from_millis(80);
 /// A gateway's load is the attempts that it has begun, each of which counts for about so long.
 const LOAD_MS: f64 = 10_000.0;
+/// A cell with less load than this makes it up from earlier attempts, since a few say nothing of where users are.
+const REMEMBERED: f64 = 50.0;
 /// One that has not been heard for so long has none.
 const SILENT_MS: u64 = 2_500;
 
@@ -44,6 +46,8 @@ pub struct Nearness {
     measured: FxHashMap<VolunteerId, Duration>,
     /// Each gateway's latest, and when that was.
     loads: BTreeMap<u16, (f64, u64)>,
+    /// What has faded from each of those, as far as it is [`REMEMBERED`].
+    earlier: BTreeMap<u16, f64>,
     attempts: u64,
 }
 
@@ -64,6 +68,7 @@ impl Nearness {
         let fading = (-(now_ms.saturating_sub(*at_ms) as f64) / LOAD_MS).exp();
         let begun = attempts - std::mem::replace(&mut self.attempts, attempts);
         (*load, *at_ms) = (*load * fading + begun as f64, now_ms);
+        self.remember(now_ms, 1.0 - fading);
 
         let own = self.surveys.entry(self.gateway).or_default();
         let mut round_trips = own.round_trips.clone();
@@ -75,6 +80,25 @@ impl Nearness {
         if round_trips != own.round_trips {
             *own = Survey { version: own.version + 1, round_trips };
         }
+    }
+
+    /// Keeps that `faded` part of each gateway's load, in place of the oldest.
+    fn remember(&mut self, now_ms: u64, faded: f64) {
+        let mut room = REMEMBERED;
+        for gateway in self.loads.keys() {
+            let (load, earlier) = (self.heard(now_ms, *gateway), self.earlier.entry(*gateway));
+            let earlier = earlier.or_default();
+            *earlier = load.map_or(0.0, |it| *earlier + it * faded);
+            room -= load.unwrap_or(0.0);
+        }
+        let all: f64 = self.earlier.values().sum();
+        let kept = (room / all.max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
+        self.earlier.values_mut().for_each(|it| *it *= kept);
+    }
+
+    /// The load of a `gateway` that has lately been heard.
+    fn heard(&self, now_ms: u64, gateway: u16) -> Option<f64> {
+        self.loads.get(&gateway).filter(|(_, at_ms)| now_ms < at_ms + SILENT_MS).map(|it| it.0)
     }
 
     /// The versions of the surveys that it has.
@@ -114,14 +138,25 @@ impl Nearness {
     }
 
     /// Its own region and load, and those of the other gateways that have lately been heard.
-    pub(super) fn loads(&self, now_ms: u64, regions: &[Option<Region>]) -> (Load, Vec<Load>) {
+    pub(super) fn loads(
+        &self,
+        now_ms: u64,
+        regions: &[Option<Region>],
+        with_earlier: bool,
+    ) -> (Load, Vec<Load>) {
         let load = |gateway: &u16| {
-            let heard = self.loads.get(gateway).filter(|(_, at_ms)| now_ms < at_ms + SILENT_MS);
-            (regions.get(usize::from(*gateway)).copied().flatten(), heard.map_or(0.0, |it| it.0))
+            let earlier = self.earlier.get(gateway).filter(|_| with_earlier).unwrap_or(&0.0);
+            let load = self.heard(now_ms, *gateway).map_or(0.0, |it| it + earlier);
+            (regions.get(usize::from(*gateway)).copied().flatten(), load)
         };
         (
             load(&self.gateway),
             self.loads.keys().filter(|it| **it != self.gateway).map(load).collect(),
         )
+    }
+
+    /// How many attempts its gateway had begun at the latest review.
+    pub(super) fn attempts(&self) -> u64 {
+        self.attempts
     }
 }

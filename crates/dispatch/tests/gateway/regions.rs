@@ -7,6 +7,7 @@ use std::{
 
 use hearthmesh_dispatch::{Nearness, Region};
 use hearthmesh_protocol::{Change, Route, VolunteerId};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{Pool, REAL};
 
@@ -79,6 +80,15 @@ impl Cell {
         routes
     }
 
+    /// So many requests that come 20 s apart, each to the `gateway` of its number.
+    fn trickle(&mut self, count: u64, gateway: impl Fn(u64) -> usize) -> Vec<(usize, Route)> {
+        let lone = |gateway| {
+            (0..20).for_each(|_| self.talk());
+            (gateway, self.route(gateway))
+        };
+        (0..count).map(gateway).map(lone).collect()
+    }
+
     fn pipelines(&self, gateway: usize) -> BTreeSet<Vec<VolunteerId>> {
         self.pool.gateways[gateway].volunteers().routes().map(|it| it.to_vec()).collect()
     }
@@ -134,6 +144,31 @@ fn everybody_keeps_a_share_wherever_the_users_are() {
         assert!(least > 0.8 && most < 1.2, "from {least} to {most} of the mean");
         assert!((share_at_home(&routes) - at_home).abs() < 0.03);
         assert!(routes.iter().all(|it| is_in_one_region(&it.1)));
+    }
+}
+
+fn anywhere(request: u64) -> usize {
+    StdRng::seed_from_u64(request).random_range(0..REGIONS)
+}
+
+#[test]
+fn lone_requests_stay_at_home_if_users_are_in_all_regions() {
+    let routes = Cell::new(5, honestly).trickle(500, anywhere);
+    let ((least, most), at_home) = (spread(&routes, 40), share_at_home(&routes));
+    assert!(at_home > 0.8, "{at_home}");
+    assert!(least > 0.75 && most < 1.25, "from {least} to {most} of the mean");
+}
+
+#[test]
+fn a_quiet_cell_shares_out_one_gateways_requests_and_at_once_its_burst() {
+    let mut cell = Cell::new(5, honestly);
+    cell.trickle(200, anywhere);
+    let burst = Vec::from_iter((0..60).map(|_| (0, cell.route(0))));
+    assert!(share_at_home(&burst) < 0.4);
+    // The region that all users have just left is the last to be sent any.
+    for gateway in 1..REGIONS {
+        let (least, most) = spread(&cell.trickle(1_000, |_| gateway), 40);
+        assert!(least > 0.7 && most < 1.5, "from {least} to {most} of the mean");
     }
 }
 
