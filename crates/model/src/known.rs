@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Element, Matrix, Model, ModelError, Tensor, progress::Progress};
+use crate::{Element, Matrix, Model, ModelError, Tensor, language::ExactStage, progress::Progress};
 
 /// Goes up with any change to the bits of any reference.
 const VERSION: u32 = 1;
@@ -25,14 +25,15 @@ pub struct KnownAnswers {
 }
 
 impl KnownAnswers {
-    /// This program's, on this machine.
+    /// This program's, on this machine. It holds one stage at a time, since all may not fit.
     pub fn of(model: &Model) -> Result<Self, ModelError> {
         let progress = Progress::new("Computing the known answers", model.stages() as u64);
         let stages = (0..model.stages()).map(|position| {
             progress.reach(position, format!("stage {}", position + 1));
-            answer(model, position)
+            let in_passing = model.language().map(|it| it.exact_in_passing(position));
+            Ok(answer(model, &in_passing.unwrap_or_else(|| model.exact(position))?))
         });
-        Ok(Self { version: VERSION, answers: stages.collect::<Result<_, _>>()? })
+        Ok(Self { version: VERSION, answers: stages.collect::<Result<_, ModelError>>()? })
     }
 
     /// Loads the stage at `position`, and sees that it gives the same answer here.
@@ -43,7 +44,7 @@ impl KnownAnswers {
                 "the pool uses version {} of the reference, and this program {VERSION}",
                 self.version
             )
-        } else if self.answers.get(position) != Some(&answer(model, position)?) {
+        } else if self.answers.get(position) != Some(&answer(model, &model.exact(position)?)) {
             format!("this machine does not compute stage {}'s known answer", position + 1)
         } else {
             return Ok(());
@@ -52,11 +53,11 @@ impl KnownAnswers {
     }
 }
 
-fn answer(model: &Model, position: usize) -> Result<String, ModelError> {
-    let mut y = model.exact(position)?.reference(&model.known_input());
+fn answer(model: &Model, stage: &ExactStage) -> String {
+    let mut y = stage.reference(&model.known_input());
     // Zero, unless some library has told the processor to flush denormals.
     y.values_mut()[0] += f32::from(black_box(black_box(f32::MIN_POSITIVE) / 2.0) * 2.0 == 0.0);
-    Ok(blake3::hash(Tensor::round(&y, Element::F32).bytes()).to_string())
+    blake3::hash(Tensor::round(&y, Element::F32).bytes()).to_string()
 }
 
 impl Model {

@@ -9,7 +9,10 @@ use std::{
 
 use hearthmesh_audit::{Block, Calibrated, Transformer};
 use hearthmesh_engine::{Checked, Computed, OpenError, Options, open, open_exact, test_stage};
-use hearthmesh_model::{KnownAnswers, Rewind, Rewinds, language::Ends};
+use hearthmesh_model::{
+    KnownAnswers, Rewind, Rewinds,
+    language::{Ends, convert::Weights},
+};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{
@@ -135,6 +138,18 @@ fn another_version_or_another_answer_is_refused() {
         assert!(later.check(&model, 1).unwrap_err().to_string().contains("version"));
         let swapped = KnownAnswers { answers: known.answers.into_iter().rev().collect(), ..known };
         assert!(swapped.check(&model, 1).unwrap_err().to_string().contains("known answer"));
+    }
+}
+
+#[test]
+fn the_known_answers_leave_no_stage_in_memory() {
+    let (converted, _) = Model::convert("tiny".as_ref(), 2, Weights::W8).unwrap();
+    for model in [Model::tiny(2), converted] {
+        let known = KnownAnswers::of(&model).unwrap();
+        for position in 0..2 {
+            assert!(!model.language().unwrap().has_loaded(position, Class::Exact));
+            known.check(&model, position).unwrap();
+        }
     }
 }
 

@@ -259,6 +259,18 @@ impl Language {
         Ok(ExactStage::Integers(load(&self.integer_stages[position], make)?.clone()))
     }
 
+    /// The same, but it takes memory only while the caller holds it.
+    pub(crate) fn exact_in_passing(&self, position: usize) -> Result<ExactStage, ModelError> {
+        if self.has_loaded(position, Class::Exact) {
+            return self.exact(position);
+        }
+        let file = self.file(&self.manifest.stages[position])?;
+        Ok(match self.manifest.weights {
+            Some(_) => ExactStage::Integers(IntegerStage::load(file, self.compute())?.into()),
+            None => ExactStage::Floats(Layers::new(&file)?.into()),
+        })
+    }
+
     /// The stage at `position` in `f32`. Positions count from 0. Panics past the last.
     pub fn layers(&self, position: usize) -> Result<&Arc<Layers>, ModelError> {
         let file = || self.float_file(&self.manifest.stages[position]);
