@@ -45,6 +45,16 @@ def test_a_long_context_asks_for_no_more_than_half_again_of_what_is_used(tmp_pat
         assert mib / 1.5 < peak_mib(machine) < mib
 
 
+def test_a_first_stage_is_asked_for_what_a_large_vocabulary_takes(tmp_path: Path) -> None:
+    vocabulary = small.byte_vocabulary([f"w{it}" for it in range(128_000)])
+    model = small.write(tmp_path / "wordy.gguf", vocabulary=vocabulary, width=1024, tied=True)
+    with Pool.by_hand(tmp_path, options=["--model", model, "--stages", 2], coarse=False) as pool:
+        mib = int(by_word(pool, "tiny", 1, "--memory-mib", 1).says(r"with the smallest (\d+)"))
+        machine = by_word(pool, "enough", 1, "--memory-mib", mib)
+        machine.says(JOINED)
+        assert mib / 1.5 < peak_mib(machine) < mib
+
+
 @pytest.mark.parametrize("others_mib", [None, 300], ids=["driver-tells-nothing", "driver-tells-a-budget"])
 def test_under_a_large_cap_a_stage_stays_on_a_small_card(pool: Pool, tmp_path: Path, others_mib: int | None) -> None:
     cards = Cards(tmp_path, 500, others_mib=others_mib)

@@ -20,7 +20,7 @@ const BASE_BYTES: usize = 36 << 20;
 /// While it loads, the libraries of GPUs' drivers and what the self-tests left are in memory too.
 const LOADING_BYTES_MAX: usize = 68 << 20;
 /// A session's input and output are read, joined and encoded, when it is opened or its next turn takes it over.
-const COPIES_OF_A_ROW: usize = 2 * 3;
+pub const COPIES_OF_A_ROW: usize = 2 * 3;
 /// The rows for which the processor keeps room between its kernels, and a card.
 const BATCH_ROWS: usize = 320;
 const CARD_BATCH_ROWS: usize = 512;
@@ -179,7 +179,10 @@ impl Footprint {
             }
             false => 0,
         };
-        let passing_bytes = unpacking_bytes.max(self.ends_bytes + self.ends_bytes / 2);
+        // The embedding is a little over half of its file, and its scales are copied twice.
+        let embedding_bytes =
+            self.ends_bytes * 25 / 16 + LOADING_BYTES_MAX.min(self.ends_bytes / 4);
+        let passing_bytes = unpacking_bytes.max(embedding_bytes);
         let kept_bytes = self.kept_bytes(setup) - self.ends_bytes / 2;
         (kept_bytes + passing_bytes / setup.stages).max(self.kept_bytes(setup)) >> 20
     }
