@@ -196,3 +196,14 @@ def test_the_hub_is_not_asked_while_its_client_is_offline(hub: Hub, monkeypatch:
     hub.asked.clear()
     monkeypatch.setenv("HF_HUB_OFFLINE", "1")
     assert hub.init("offline") == hub.files and not hub.asked
+
+
+def test_without_the_hub_its_clients_copy_is_pointed_out(hub: Hub, monkeypatch: pytest.MonkeyPatch) -> None:
+    folder = hub.folder / "huggingface/hub/models--org--name"
+    snapshot = {f"snapshots/c0ffee/{name}": it for name, it in hub.files.items()}
+    for name, it in (snapshot | {"refs/main": b"c0ffee"}).items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_bytes(it)
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    hub.say(hub.say(expect=2).partition("name its copy in ")[2].strip())
+    assert not hub.asked

@@ -21,13 +21,25 @@ pub fn is_offline() -> bool {
 
 /// Its copy of a `repository`'s `file` at `commit`, if it has a whole one.
 pub fn copy_of(repository: &str, commit: &str, file: &Listed) -> Option<PathBuf> {
-    let cache = variable("HF_HUB_CACHE").map(PathBuf::from).or(Some(home()?.join("hub")))?;
-    let folder = cache.join(format!("models--{}", repository.replace('/', "--")));
+    let folder = folder_of(repository)?;
     let hash = file.lfs.as_ref().map_or(&file.oid, |it| &it.oid);
     // Where it cannot make links, as on Windows, it has no blobs.
     let places = [format!("blobs/{hash}"), format!("snapshots/{commit}/{}", file.path)];
     let places = places.iter().filter(|it| super::is_plain(it));
     places.filter_map(|it| folder.join(it).canonicalize().ok()).find(|it| file.is_at(it))
+}
+
+/// What it last fetched of a `repository`'s `revision`. Without the hub, nothing shows whether that is all.
+pub fn snapshot_of(repository: &str, revision: &str) -> Option<PathBuf> {
+    let folder = folder_of(repository)?;
+    let commit = fs::read_to_string(folder.join("refs").join(revision)).unwrap_or(revision.into());
+    let snapshot = folder.join("snapshots").join(commit.trim());
+    (super::is_plain(commit.trim()) && snapshot.is_dir()).then_some(snapshot)
+}
+
+fn folder_of(repository: &str) -> Option<PathBuf> {
+    let cache = variable("HF_HUB_CACHE").map(PathBuf::from).or(Some(home()?.join("hub")))?;
+    Some(cache.join(format!("models--{}", repository.replace('/', "--"))))
 }
 
 fn home() -> Option<PathBuf> {

@@ -144,7 +144,16 @@ impl Hub<'_> {
                 (&*latest.0, &latest.1)
             }
             (Err(error), _) if is_forbidden(&error) => return Err(error.context(ACCESS)),
-            (Err(error), None) => return Err(error),
+            (Err(error), None) => {
+                // A setting that is missing there, such as the chat template, would change answers unseen.
+                let Some(copy) = client::snapshot_of(&name.repository, &name.revision) else {
+                    return Err(error);
+                };
+                bail!(
+                    "{error:#}; if `hf download` has fetched all of it, name its copy in {}",
+                    copy.display()
+                );
+            }
             (Err(error), Some(earlier)) => {
                 let is_missing = |it: &&Listed| !folder.join(&it.path).exists();
                 if let Some(Listed { path, .. }) =
