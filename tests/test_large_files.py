@@ -127,6 +127,20 @@ def test_init_first_says_what_each_role_will_need(tmp_path, weights):
     assert int(disk_mb["a gateway"]) == pytest.approx(sum(files_mb.values()), rel=0.1)
 
 
+def test_init_counts_the_rows_of_a_long_request_and_says_with_how_little_one_can_join(tmp_path):
+    said = init(ggufs.write(tmp_path / "m.gguf", ["F16"], context=131072), tmp_path / "pool").stdout
+    [whole_mb], [least_mb] = re.findall(r"a volunteer +(\d+) MB", said), re.findall(r"join with (\d+) MB", said)
+    assert int(whole_mb) - int(least_mb) > 131072 * 6 * 256 / 1e6
+
+
+def test_a_command_whose_output_is_not_read_ends_quietly(tmp_path):
+    unread, output = os.pipe()
+    os.close(unread)
+    done = subprocess.run([BINARY, "init", tmp_path], stdout=output, stderr=subprocess.PIPE, text=True)
+    os.close(output)
+    assert (done.returncode, done.stderr) == (141, "")
+
+
 @pytest.mark.parametrize("change", ["none", "damage", "source"])
 def test_a_conversion_that_was_stopped_goes_on_to_the_same_bytes(tmp_path, change):
     shape = dict(layers=4, hidden=1024)

@@ -28,7 +28,7 @@ pub use backend::{Backend, BackendError, Computed, Step};
 pub use booking::Booking;
 pub use checked::Checked;
 pub use devices::{DEVICES, DeviceChoice, DeviceKind, Guard, NoDevice, cards_held_by_others};
-pub use footprint::{CACHE_PARTS, CardNeed, Footprint, Setup};
+pub use footprint::{CACHE_PARTS, COPIES_OF_A_ROW, CardNeed, Footprint, Setup};
 pub use guarded::Guarded;
 pub use hearthmesh_exact::{Device, DeviceError, PAGE_ROWS};
 pub use open::{References, classes, default_class, open, open_exact};

@@ -44,6 +44,9 @@ pub use crate::{
 /// For a device that is lost again and again.
 const RESTART_GAP_MIN: Duration = Duration::from_secs(10);
 
+/// What a shell gives for a program whose output has lost its reader.
+const UNREAD_EXIT_CODE: i32 = 141;
+
 /// Ends each program's help.
 pub const EXIT_CODES: &str = "Exit codes: 0 fine, 1 a promise or a check failed, 2 bad input.";
 
@@ -61,6 +64,11 @@ pub fn run(logs: LogArgs, command: impl FnOnce() -> anyhow::Result<Outcome>) -> 
     let began = Instant::now();
     // The usual hook waits for the output, and the process would then neither work nor end.
     panic::set_hook(Box::new(move |what| {
+        // As after `| head`. No node prints in the way that gives this.
+        let unread = |it: &str| it.starts_with("failed printing to stdout: Broken pipe");
+        if what.payload_as_str().is_some_and(unread) {
+            std::process::exit(UNREAD_EXIT_CODE);
+        }
         let trace =
             Some(Backtrace::capture()).filter(|it| it.status() == BacktraceStatus::Captured);
         let trace = trace.map(|it| it.to_string()).unwrap_or_default();

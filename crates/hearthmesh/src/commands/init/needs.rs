@@ -5,9 +5,13 @@
 use std::{fmt, path::Path};
 
 use hearthmesh_audit::Form;
-use hearthmesh_model::language::{
-    Architecture, Gguf,
-    convert::{Weights, is_hub_folder, open_hub_folder},
+use hearthmesh_engine::COPIES_OF_A_ROW;
+use hearthmesh_model::{
+    Element,
+    language::{
+        Architecture, Gguf,
+        convert::{Weights, is_hub_folder, open_hub_folder},
+    },
 };
 
 /// The layers that `w4` leaves at 8 bits.
@@ -29,6 +33,8 @@ pub struct Needs {
     ends: f64,
     /// For one request of `rows`, in all layers and in the largest stage.
     caches: [f64; 2],
+    /// What a volunteer sets aside for that request's inputs and outputs.
+    copies: f64,
 }
 
 impl Needs {
@@ -67,6 +73,7 @@ impl Needs {
         let rows = max_rows.unwrap_or(shape.context_length).min(shape.context_length);
         let value_bytes = if is_converted { 1 } else { size_of::<f32>() };
         let cache = (rows * value_bytes * shape.cached_row_bytes(shape.layers.clone())) as f64;
+        let element = if is_converted { Element::Int8 } else { Element::F32 };
         let most = count.div_ceil(stages);
         (stages <= count).then(|| Self {
             stages,
@@ -77,6 +84,7 @@ impl Needs {
             largest_stage: layers.windows(most).map(|it| it.iter().sum()).fold(0.0, f64::max),
             ends,
             caches: [cache, cache * most as f64 / count as f64],
+            copies: (rows * COPIES_OF_A_ROW * element.row_bytes(shape.width)) as f64,
         })
     }
 }
@@ -94,17 +102,18 @@ impl fmt::Display for Needs {
             false => (folder, "as long as a copy takes".into()),
         };
         let pipeline = fetching(folder);
+        let (loading, serving) = (2.0 * stage, stage + cache + self.copies);
         let roles = [
             ("this command", 3.0 * (stage + ends), own_disk, own_time),
             (
                 "a volunteer",
-                (2.0 * stage).max(stage + cache),
+                loading.max(serving),
                 stage,
                 format!("{} to fetch at 100 Mbit/s", fetching(stage)),
             ),
             (
                 "  in stage 1",
-                (2.0 * stage).max(stage + cache) + ends,
+                (loading.max(serving) + ends / 2.0).max(stage + 1.5 * ends),
                 stage + ends,
                 fetching(stage + ends),
             ),
@@ -134,6 +143,10 @@ impl fmt::Display for Needs {
                 size(memory + PROGRAM_BYTES),
                 size(disk)
             )?;
+        }
+        if serving > loading + PROGRAM_BYTES {
+            let least = size(loading + PROGRAM_BYTES);
+            writeln!(f, "A volunteer can join with {least}, and is then given shorter requests.")?;
         }
         let [volunteer, auditor] = [stage + 2.0 * cache, all_stages + 2.0 * all_caches].map(size);
         write!(
