@@ -7,6 +7,9 @@
 #
 # Docker starts no container that asks for a card which the host lacks. So on a machine with cards, name auditor-nvidia or
 # auditor-vulkan in the place of auditor, and likewise for the gateway.
+#
+# In a pool made with `init --acme`, the gateway needs port 443, which its user may not open. Allow that on the host with
+# `sysctl net.ipv4.ip_unprivileged_port_start=443`.
 
 x-node: &node
   build: { context: .., dockerfile: deploy/Dockerfile }
