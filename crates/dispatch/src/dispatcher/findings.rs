@@ -17,6 +17,9 @@ impl Dispatcher {
         mut findings: Option<Findings>,
     ) -> Conclusion {
         self.queue.end(order);
+        if order.kind() == Kind::Due && findings.is_some() {
+            self.meter.audited_ms = now_ms;
+        }
         self.new_recheck = None;
         self.long_for_others.retain(|serial| *serial != order.serial || !order.is_due());
         self.is_auditing(now_ms);

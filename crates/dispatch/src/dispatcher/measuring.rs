@@ -8,6 +8,7 @@ use super::Dispatcher;
 use crate::{
     audits::Kind,
     schedule::{Audits, Pulse, Room},
+    settlement::STUCK_AFTER_MS,
 };
 
 /// Of the attempts that may be unsettled, one part in so many may wait for auditors. New ones find no route from a half on.
@@ -53,7 +54,10 @@ impl Dispatcher {
         let is_slow = 2 * due.iter().filter(is_old).count() >= due.len();
         let most = (self.quota() * self.volunteers.seats().pipelines() / BACKLOG_PART).max(1);
         let before = std::mem::replace(&mut self.meter.audited_below, ended - waiting);
-        (self.is_auditing(now_ms) && !self.is_held_up(now_ms)).then_some(Audits {
+        // Auditors that have too much also hold settlement up, if they end audits out of order. That is no outage.
+        let has_stalled =
+            self.is_held_up(now_ms) && now_ms > self.meter.audited_ms + STUCK_AFTER_MS;
+        (self.is_auditing(now_ms) && !has_stalled).then_some(Audits {
             passed: ((ended - waiting) as i64 - before as i64) as f32,
             backlog: if is_slow { waiting as f32 / most as f32 } else { 0.0 },
         })

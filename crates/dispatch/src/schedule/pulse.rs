@@ -41,7 +41,7 @@ pub struct Pulse {
     pub tokens: Option<Tokens>,
     /// The rows of prompts that came back, or that caches saved.
     pub prompt_rows: u64,
-    /// None while nothing is being audited.
+    /// None in an outage.
     pub audits: Option<Audits>,
 }
 
@@ -89,6 +89,8 @@ pub(crate) struct Meter {
     has_late_route: bool,
     /// The attempts that auditors were done with as the period began.
     pub(crate) audited_below: u64,
+    /// When they last ended a due audit.
+    pub(crate) audited_ms: u64,
 }
 
 /// The least that was seen of one volunteer, in this epoch and the last.

@@ -42,8 +42,9 @@ const PEAK_OVER_MS: f32 = 60_000.0;
 const GAIN_AT_CAP: f32 = 0.9;
 /// Auditors limit the sessions from when their backlog is so full, until it has not been for so long.
 const BEHIND: (f32, u64) = (0.5, 60_000);
-/// They are then given so many times what they get through: with a full backlog or more, and with none.
-const AUDITED_GAINS: [f32; 2] = [0.75, 1.25];
+/// They are then given so many times what they get through: at least, and with no backlog. A full one gives 1, and
+/// one that is several times that has to be worked off within a session's time.
+const AUDITED_GAINS: [f32; 2] = [0.1, 1.25];
 /// What that is, is a mean over about so long. Few sessions are drawn, so it takes time to show.
 const AUDITED_OVER_MS: f32 = 10_000.0;
 /// The fewest sessions for each pipeline, and in all. With so few, a busy machine is a likelier cause of lateness.

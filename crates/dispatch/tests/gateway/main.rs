@@ -7,6 +7,7 @@ mod excuses;
 mod full_checks;
 mod gathering;
 mod keeping;
+mod lagging;
 mod long_audits;
 mod look_backs;
 mod machines;
