@@ -100,7 +100,8 @@ pub struct Answer {
     /// All who served it. Empty if the gateway did, or if it was cancelled and its receipt could not be
     /// looked up.
     pub route: Vec<Name>,
-    /// Whether it says that the gateway computed it, while a canary took its place.
+    /// Whether it says that the gateway computed it, while a canary took its place. If it has a route too, those
+    /// volunteers took over from an auditor that failed.
     #[serde(default)]
     pub by_gateway: bool,
     /// Its receipt's id.
@@ -137,6 +138,22 @@ pub struct Stream {
     pub replays: Vec<u64>,
     /// None if it was not checked.
     pub miss: Option<Miss>,
+    /// The other streams of its request, at gateways that failed or fell silent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub broken: Vec<BrokenStream>,
+}
+
+/// One that began and came to nothing. Its volunteers were given work all the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BrokenStream {
+    /// Who sent it.
+    pub gateway: usize,
+    /// The id in its chunks.
+    pub receipt: String,
+    /// When its first token came.
+    pub first_s: f64,
+    /// By that receipt. Empty if the look-up failed, or no volunteer served it.
+    pub route: Vec<Name>,
 }
 
 /// How far below its own choices the reference rates a stream's worst tokens.
@@ -249,7 +266,13 @@ impl Record {
         self.exchanges.iter().filter_map(|it| Some((it, it.outcome.as_ref().ok()?)))
     }
 
-    /// Those of them that were read to the end, where a gateway marks them.
+    /// What those began with elsewhere, as far as its volunteers are known.
+    pub fn broken_streams(&self) -> impl Iterator<Item = &BrokenStream> {
+        let streams = self.answers().filter_map(|(_, answer)| answer.stream.as_ref());
+        streams.flat_map(|it| &it.broken).filter(|it| !it.route.is_empty())
+    }
+
+    /// The answers that were read to the end, where a gateway marks them.
     pub fn marked_answers(&self) -> impl Iterator<Item = (&Exchange, &Answer)> {
         self.answers().filter(|(_, answer)| !answer.is_cancelled())
     }

@@ -49,6 +49,7 @@ fn shares(history: &History) -> Vec<Share> {
     });
     let mean_rows = rows.sum::<usize>() as f64 / routed.clone().count() as f64;
     let mut all: Vec<_> = routed.map(|(exchange, answer)| routed_s(exchange, answer)).collect();
+    all.extend(record.broken_streams().map(|it| it.first_s));
     all.sort_by(f64::total_cmp);
     let due = |span| count(&all, span) / f64::from(pool.per_stage());
     let overlap = |a: (f64, f64), b: (f64, f64)| (a.0.max(b.0), a.1.min(b.1));

@@ -43,6 +43,11 @@ impl<'a> History<'a> {
                 given.entry(*name).or_default().push(at_s);
             }
         }
+        for broken in record.broken_streams() {
+            for name in broken.route.iter().take(scenario.pool.stages) {
+                given.entry(*name).or_default().push(broken.first_s);
+            }
+        }
         served.values_mut().chain(given.values_mut()).for_each(|it| it.sort_by(f64::total_cmp));
         let (health, quarantines) =
             (Health::new(scenario, record), record.quarantines.iter().map(terms).collect());

@@ -103,9 +103,19 @@ fn few_fail<'a>(history: &History, due: impl Iterator<Item = &'a Exchange>) -> R
 }
 
 /// That another gateway stepped in does not excuse one that was well.
-pub fn failure<'a>(history: &History, exchange: &'a Exchange) -> Option<&'a String> {
+pub fn failure<'a>(history: &History, exchange: &'a Exchange) -> Option<&'a str> {
     let refusal = exchange.refusals.iter().find(|it| is_well(history, it.0, exchange));
-    exchange.outcome.as_ref().err().or(refusal.map(|it| &it.1))
+    let error = exchange.outcome.as_ref().err().or(refusal.map(|it| &it.1));
+    let is_mixed = exchange.outcome.as_ref().is_ok_and(|it| it.by_gateway && !it.route.is_empty());
+    let has_auditor_failed = || {
+        let pool = &history.scenario.pool;
+        let is_own = |it: &Node| pool.cell_of(*it) == pool.cell_of(Node::Gateway(exchange.gateway));
+        let mut auditors = (0..pool.auditors).map(Node::Auditor).filter(is_own);
+        auditors.any(|it| history.health.harmed(it).touch(exchange.due_s, exchange.done_s))
+    };
+    let mixed = (is_mixed && !has_auditor_failed())
+        .then_some("volunteers took over from an auditor that was well");
+    error.map(String::as_str).or(mixed)
 }
 
 fn is_well(history: &History, gateway: usize, exchange: &Exchange) -> bool {

@@ -7,8 +7,8 @@ use hearthmesh_protocol::{Name, Stage};
 use super::judge;
 use crate::{
     record::{
-        Answer, AppliedFault, Exchange, LoggedHop, Miss, Read, ReceiptStatus, Record, Stream,
-        Verdict,
+        Answer, AppliedFault, BrokenStream, Exchange, LoggedHop, Miss, Read, ReceiptStatus, Record,
+        Stream, Verdict,
     },
     report::Report,
     scenario::{Attack, CheaterPlan, Fault, Harm, ModelSource, Node, Scenario},
@@ -675,6 +675,36 @@ fn a_share_of_long_answers_is_counted_as_they_begin() {
     };
     // From 35 s on it is due half of its share in each 15 s.
     assert_eq!([25.0, 42.0, 43.0].map(holds_if_idle_until), [Some(true), Some(true), Some(false)]);
+}
+
+#[test]
+fn a_stream_that_broke_off_counts_for_those_whom_its_receipt_names_and_for_everybodys_due() {
+    // In mid-run `s6-0` is on no answer's route. Each of those requests had begun once before.
+    let holds = |first_route: fn(&Answer) -> Vec<Name>| {
+        let mut record = history(5.0);
+        for exchange in record.exchanges.iter_mut().filter(|it| (26.0..54.0).contains(&it.due_s)) {
+            let (first_s, answer) = (exchange.due_s, exchange.outcome.as_mut().unwrap());
+            let (route, receipt) = (first_route(answer), String::new());
+            let broken = vec![BrokenStream { gateway: 1, receipt, first_s, route }];
+            answer.stream = Some(Stream { broken, ..Stream::default() });
+            answer.route[5].index = 1;
+        }
+        report(&record).promises.no_false_blame.unwrap()
+    };
+    assert!(holds(|it| it.route.clone()));
+    assert!(!holds(|_| Vec::new()), "a route that is not known excuses nothing");
+    assert!(!holds(|_| Stage::all(8).map(|stage| Name { stage, index: 1 }).collect()));
+}
+
+#[test]
+fn volunteers_may_finish_the_gateways_own_answer_only_if_an_auditor_was_hit() {
+    let failed = |hit_s| {
+        let mut record = history(5.0);
+        apply(&mut record, &[Node::Auditor(0)], Harm::Kill, hit_s, 2.0);
+        change_answers(&mut record, 61.0..61.001, |it| it.by_gateway = true);
+        report(&record).figures["failed_by_healthy_gateways"]
+    };
+    assert_eq!([60.0, 70.0].map(failed), [0.0, 1.0]);
 }
 
 #[test]

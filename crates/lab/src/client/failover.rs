@@ -127,7 +127,11 @@ impl Failover {
             };
             exchange.done_s = self.clock.now_s();
             moves_on = match reply {
-                Some((gateway, sent_s, Ok((answer, values)))) => {
+                Some((gateway, sent_s, Ok((mut answer, values)))) => {
+                    if let Some(stream) = &mut answer.stream {
+                        stream.broken = std::mem::take(&mut question.begun.lock());
+                        stream.broken.retain(|it| it.gateway != gateway);
+                    }
                     (exchange.gateway, exchange.sent_s, exchange.outcome) =
                         (gateway, sent_s, Ok(answer));
                     *self.gateways[gateway].lock() =

@@ -187,12 +187,13 @@ impl Load {
             // Only taps and cheaters' logs are matched with what a session may have begun with.
             let is_watched =
                 self.truth.is_some() || !self.scenario.is_honest(&answer.route, f64::INFINITY);
-            let Some(stream) = answer.stream.as_mut().filter(|_| is_watched && !answer.by_gateway)
+            let is_gateways_own = answer.by_gateway && answer.route.is_empty();
+            let Some(stream) = answer.stream.as_mut().filter(|_| is_watched && !is_gateways_own)
             else {
                 continue;
             };
             let has_paused = stream.times_s.windows(2).any(|it| it[1] - it[0] >= REPLAY_PAUSE_S);
-            if has_paused || answer.route.len() != self.model.stages() {
+            if has_paused || answer.by_gateway || answer.route.len() != self.model.stages() {
                 stream.replays = self.note_replays(&stream.prompt, &stream.tokens)?;
             }
             stream.replays.extend(self.short_chunks(&stream.prompt).map(|it| self.fingerprint(it)));

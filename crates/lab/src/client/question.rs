@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::api::Client;
 use crate::{
     inputs::Prompt,
-    record::{Answer, ReceiptStatus, Stream},
+    record::{Answer, BrokenStream, ReceiptStatus, Stream},
     scenario::Node,
 };
 
@@ -27,6 +27,8 @@ pub struct Question {
     pub kind: Kind,
     /// The tokens that each gateway has sent, whatever became of its stream.
     pub shown: Mutex<BTreeMap<usize, Vec<u32>>>,
+    /// All those streams, as they began.
+    pub begun: Mutex<Vec<BrokenStream>>,
 }
 
 pub enum Kind {
@@ -86,6 +88,7 @@ impl Question {
             kind: Kind::Rows(body.slice(head.len()..)),
             body,
             shown: Mutex::default(),
+            begun: Mutex::default(),
         }
     }
 
@@ -114,7 +117,8 @@ impl Question {
         }
         let ends = ending.map(|it| it.0.into()).unwrap_or_default();
         let kind = Kind::Text { prompt: prompt.tokens, max_tokens, cancel_after, ends };
-        Self { user, exact, body: body.to_string().into(), kind, shown: Mutex::default() }
+        let (shown, begun) = Default::default();
+        Self { user, exact, body: body.to_string().into(), kind, shown, begun }
     }
 
     /// The answer, not yet checked, and the values that went in and came out if it is the stand-in's.
@@ -187,7 +191,13 @@ impl Question {
                     .extend(chunk.choices.into_iter().filter_map(|it| it.token_ids).flatten());
                 let new = &stream.tokens[stream.times_s.len()..];
                 self.shown.lock().entry(gateway).or_default().extend(new);
+                let is_first = stream.times_s.is_empty() && !new.is_empty();
                 stream.times_s.resize_with(stream.tokens.len(), &heard);
+                if is_first {
+                    let (receipt, first_s) = (chunk.id.clone(), stream.times_s[0]);
+                    let begun = BrokenStream { gateway, receipt, first_s, route: Vec::new() };
+                    self.begun.lock().push(begun);
+                }
                 (receipt, provenance) = (chunk.id, chunk.hearthmesh.or(provenance));
             }
             if cancel_after.is_some_and(|count| stream.tokens.len() >= count)
@@ -206,11 +216,9 @@ impl Question {
     ) -> Result<Answer> {
         ensure!(exact || !self.exact, "it was asked for in `exact`, and does not say so");
         let by_gateway = served_by.is_some_and(|it| it == "gateway");
-        ensure!(
-            !by_gateway || route.is_empty() && exact,
-            "the gateway's own is exact, and has no route"
-        );
-        let names = route.split(',').filter(|_| !by_gateway);
+        let is_all_its_own = by_gateway && route.is_empty();
+        ensure!(!is_all_its_own || exact, "the gateway's own is exact");
+        let names = route.split(',').filter(|_| !is_all_its_own);
         let names: Option<_> = names.map(|name| name.parse().ok()).collect();
         let (route, audited) =
             (names.context("its route is garbled")?, integrity != ReceiptStatus::Unverified);

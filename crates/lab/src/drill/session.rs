@@ -98,6 +98,7 @@ impl Session {
         let live = |node: &Node| self.readers.has_read_since(*node, record.end_s - SPREAD_S);
         let live: Vec<_> = self.client.ledger_nodes().filter(live).collect();
         self.look_up_receipts(record, &site.scenario, &live).await;
+        self.look_up_broken_streams(record, &live).await;
         // A verdict that came meanwhile may have tainted some of those.
         join_all(live.iter().map(|node| self.readers.read(*node))).await;
         record.reads = self.readers.reads();
@@ -164,6 +165,19 @@ impl Session {
         });
         let errors = look_ups.buffer_unordered(LOOK_UPS_AT_ONCE).filter_map(std::future::ready);
         record.refused_receipts = errors.collect().await;
+    }
+
+    async fn look_up_broken_streams(&self, record: &mut Record, live: &[Node]) {
+        let streams = record.exchanges.iter_mut().filter_map(|exchange| {
+            Some((exchange.user, exchange.outcome.as_mut().ok()?.stream.as_mut()?))
+        });
+        let broken = streams.flat_map(|(user, it)| it.broken.iter_mut().map(move |it| (user, it)));
+        let broken = broken.filter(|(_, it)| live.contains(&Node::Gateway(it.gateway)));
+        let look_ups = stream::iter(Vec::from_iter(broken)).map(async |(user, broken)| {
+            let page = self.client.receipt(broken.gateway, user, &broken.receipt).await;
+            broken.route = page.map(|it| it.route).unwrap_or_default();
+        });
+        look_ups.buffer_unordered(LOOK_UPS_AT_ONCE).count().await;
     }
 
     /// Why the evidence does not stand, if so. It is checked as anybody would: with the file, the model and the
