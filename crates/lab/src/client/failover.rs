@@ -1,7 +1,7 @@
 //! Gets an answer from one gateway or another, as a sensible client would.
 //!
 //! Invariant: no gateway is asked twice for one request, so a retry hides none of its failures.
-//! A stream that breaks off is such a failure, and is asked for again from its start.
+//! A stream that breaks off is such a failure, and is asked for again from its start, unless it already has been.
 
 use std::{
     collections::VecDeque,
@@ -142,10 +142,14 @@ impl Failover {
                     let why = format!("{why:#}");
                     self.tally.refusals.fetch_add(1, Relaxed);
                     exchange.refusals.push((gateway, why.clone()));
-                    (exchange.gateway, exchange.sent_s, exchange.outcome) =
-                        (gateway, sent_s, Err(why));
                     self.gateways[gateway].lock().shunned_until_s = Some(exchange.done_s + SHUN_S);
-                    true
+                    // One that had fallen silent has been made up for already.
+                    let was_relied_on = gateway == exchange.gateway || waiting.is_empty();
+                    if was_relied_on {
+                        (exchange.gateway, exchange.sent_s, exchange.outcome) =
+                            (gateway, sent_s, Err(why));
+                    }
+                    was_relied_on
                 }
                 None if exchange.done_s > gives_up_s() => {
                     exchange.outcome = Err(format!("{} in {GIVE_UP_S} s", Exchange::NO_WORD));
