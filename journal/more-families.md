@@ -25,6 +25,10 @@ Through a pool, the real Granite 3.3 2B had `transformers`' prompt and all 40 to
 
 The four earlier folders and `tiny` convert to the same bytes as under f0800d93.
 
+**Bits.** Each family's small model, from its folder and from its GGUF file, in W8 and W4, gives the definition's bits with AVX-512 VNNI, AVX2 and the portable kernel. Its sessions of up to 150 rows are cut, batched and rewound at random. NEON was not run.
+
+**Cheaters.** One that keeps its cache in 8 bits is flagged in each kind of layer of each family, and its evidence holds: 16 pools of real processes, in `tests/test_families.py`.
+
 ## What the real SmolLM3 showed
 
 Its prompts are `transformers`' to the token in five chats, two of them with tools. Random weights had hidden three faults:
@@ -33,4 +37,12 @@ Its prompts are `transformers`' to the token in five chats, two of them with too
 - Its template lists tools but writes no calls, so it was taken to know nothing of tools and was told our plain format. The model then explained the call in prose. Such a template now lists the tools itself, and earlier calls go in as words, with their thinking.
 - After a tool's result it may begin with `</think>` alone, which reached the user as text.
 
-`tests/manual/tool_loops.py` runs its loop on the three chat APIs.
+Run again at 7847f772, once, in W8 and four stages, on four shared cores:
+
+| what | how | result |
+| --- | --- | --- |
+| KL divergence from the source | `init`, on 1,693 held-out positions | 0.0015, and the same likeliest token at 98.3% |
+| prompts | `tests/manual/published_prompts.py`, against `transformers` 5.27.1 | 24 of 24 are the same, with and without tools and thinking |
+| a tool loop with thinking | `tests/manual/tool_loops.py` | right on all three chat APIs |
+
+Those prompts hold no earlier call. The template has no way to write one, so there is nothing to compare it with.

@@ -38,7 +38,33 @@ FEW = {"logit_bias": {str(token): 50 for token in (70, 71, 72)}, "temperature": 
 def test_a_cheater_in_each_kind_of_layer_is_flagged_and_its_evidence_holds(
     tmp_path: Path, model: str, cheater: str
 ) -> None:
-    with Pool.up(tmp_path, POOL % (FAMILIES / model) + CHEATER % cheater) as pool:
+    assert_is_flagged(tmp_path, POOL % (FAMILIES / model), cheater)
+
+
+# SmolLM3's fourth layer turns nothing, and Gemma 3's third has no window.
+@pytest.mark.parametrize(
+    ("model", "layers", "cheater"),
+    [
+        ("qwen3.5.gguf", 4, "s2-0"),
+        ("qwen3.5.gguf", 4, "s4-0"),
+        ("gemma4", 4, "s1-0"),
+        ("gemma4", 4, "s2-0"),
+        ("smollm3", 4, "s3-0"),
+        ("smollm3", 4, "s4-0"),
+        ("gemma3", 3, "s2-0"),
+        ("gemma3", 3, "s3-0"),
+        ("granite.gguf", 2, "s2-0"),
+        ("glm4", 2, "s2-0"),
+        ("phi3.gguf", 2, "s2-0"),
+        ("fp8", 2, "s2-0"),
+    ],
+)
+def test_so_is_one_in_each_dense_family(tmp_path: Path, model: str, layers: int, cheater: str) -> None:
+    assert_is_flagged(tmp_path, POOL.replace("stages = 4", f"stages = {layers}") % (FAMILIES / model), cheater)
+
+
+def assert_is_flagged(tmp_path: Path, scenario: str, cheater: str) -> None:
+    with Pool.up(tmp_path, scenario + CHEATER % cheater) as pool:
 
         def is_anybody_blamed() -> bool:
             asked = {"prompt": "a river", "max_tokens": 2, "stream": True}

@@ -6,7 +6,11 @@ use std::{
 };
 
 use hearthmesh_audit::Calibrated;
-use hearthmesh_exact::{Rows, definition};
+use hearthmesh_exact::{
+    Device, Rows, conformance,
+    cpu::{Cpu, CpuOptions, Instructions},
+    definition,
+};
 use hearthmesh_model::{
     Matrix, Model,
     language::{
@@ -169,6 +173,40 @@ fn the_integers_lie_near_transformers() {
             // Its three recurrences multiply any error, and some rows then go to other experts.
             let times = if name == "qwen3.5-moe" { 2.0 } else { 1.0 };
             assert!(median < times * most, "{name}, {weights}");
+        }
+    }
+}
+
+/// `conformance` cuts each session into chunks at random, batches them, and rewinds wrong guesses.
+#[test]
+fn each_familys_bits_are_the_same_on_every_kernel_and_for_any_chunking() {
+    let start = |(instructions, threads)| Cpu::new(CpuOptions { threads, instructions }).unwrap();
+    let cpus = Vec::from_iter(Instructions::available().into_iter().zip(1..).map(start));
+    for name in MIXTURES.into_iter().chain(OTHERS) {
+        let (folder, recorded) = open(name);
+        let sources = Vec::from_iter([folder].into_iter().chain(from_llama_cpp(name)));
+        let each = sources.iter().flat_map(|it| [(it, Weights::W8), (it, Weights::W4)]);
+        for ((source, weights), seed) in each.zip(0..) {
+            let (files, _) = converted(source, &to(weights)).unwrap();
+            let (ends, stages) = files.split_last().unwrap();
+            let (embedding, head) = (read_embedding(ends).unwrap(), read_head(ends).unwrap());
+            // Longer than two pages, and than any window.
+            let mut rows = Rows::new(embedding.width);
+            for token in recorded.tokens.iter().cycle().take(150).map(|it| *it as usize) {
+                rows.append(&embedding.slice(token..token + 1));
+            }
+            for stage in stages.iter().map(|it| read_stage(it).unwrap()) {
+                let sessions = [rows.slice(0..1), rows.slice(0..40), rows.clone()];
+                for cpu in &cpus {
+                    let checked = conformance::check_stage(cpu, &stage, &sessions, seed);
+                    assert!(checked.is_ok(), "{name}, {weights}, {}: {checked:?}", cpu.name());
+                }
+                rows = definition::run_stage(&stage, &rows);
+            }
+            for cpu in &cpus {
+                let checked = conformance::check_head(cpu, &head, &rows);
+                assert!(checked.is_ok(), "{name}, {weights}, {}: {checked:?}", cpu.name());
+            }
         }
     }
 }
