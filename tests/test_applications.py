@@ -300,6 +300,28 @@ def test_a_hostile_schema_fails_its_own_request_only(pool, name):
         assert isinstance(hostile.exception(), openai.BadRequestError) and hostile.exception().code == "invalid_schema"
 
 
+def test_a_costly_schema_is_charged(pool):
+    # It is short enough to be shown to the model, and each pattern takes megabytes.
+    costly = {"type": "string", "allOf": [{"pattern": rf"\p{{L}}{{{count}}}"} for count in range(60, 160)]}
+    limited, other = (client(pool, pool.command("token", it, "--rate", 0, "--tokens-per-min", 1000)) for it in ("costly", "cheap"))
+    # Its bytes alone cost less than that.
+    with pytest.raises(openai.BadRequestError, match="no valid schema"):
+        chat(pool, other, response_format=in_format(costly | {"type": "none"}), max_tokens=1)
+    chat(pool, other, max_tokens=1)
+    with pytest.raises(openai.BadRequestError, match="too much time or memory"):
+        chat(pool, limited, response_format=in_format(costly), max_tokens=1)
+    with pytest.raises(openai.RateLimitError):
+        chat(pool, limited, max_tokens=1)
+
+
+def test_a_schema_that_is_too_long_to_be_shown_fails_its_own_request_only(pool):
+    deep = {"$defs": {f"d{at}": {"$ref": f"#/$defs/d{at + 1}"} for at in range(20_000)} | {"d20000": {"type": "integer"}}, "$ref": "#/$defs/d0"}
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        hostile = threads.submit(chat, pool, client(pool, pool.new_token("deep")), response_format=in_format(deep), max_tokens=20)
+        Trip.model_validate_json(chat(pool, response_format=in_format(TRIP)).choices[0].message.content)
+        assert isinstance(hostile.exception(), openai.BadRequestError) and hostile.exception().code == "context_length_exceeded"
+
+
 def test_schemas_leave_no_process_behind_and_their_parent_is_started_again(pool):
     def children(pid):
         stats = (stat for path in Path("/proc").glob("[0-9]*/stat") if (stat := read(path)))

@@ -122,6 +122,12 @@ def refusal(pool: Pool, asked: dict[str, Any]) -> tuple[str, Any]:
     return whole["path"], whole["value"]
 
 
+def coerced_answer(pool: Pool, asked: dict[str, Any]) -> tuple[str, list[str]]:
+    """Its text, and the paths at which a mask chose."""
+    answer = chat(pool, asked | COERCE).json()
+    return answer["choices"][0]["message"]["content"], answer["hearthmesh"]["coerced"]
+
+
 def compared(pool: Pool, asked: dict[str, Any], tokens: list[int]) -> Any:
     given = asked | {"answer": {"token_ids": tokens, "exact": True}}
     return pool.gateways[0].call("POST", "/v1/chat/comparisons", json=given).json()["status"]
@@ -142,10 +148,28 @@ def closed(asked: dict[str, Any]) -> dict[str, Any]:
     ],
 )
 def test_what_fits_is_kept(pool: Pool, script: str, required: dict[str, Any], wanted: str) -> None:
+    assert_always_gives(pool, script, required, wanted, {})
+
+
+@pytest.mark.parametrize(
+    ("script", "required", "wanted"),
+    [
+        ("A", {"a": {"type": "number", "maximum": 10}}, '{"a": 9.51 }'),
+        ("A", {"a": {"type": "number", "maximum": 5}}, '{"a": 4}'),
+        ("E", {"age": INTEGER}, '{"age":4}'),
+    ],
+)
+def test_what_a_coercing_mask_bans_leaves_no_trace(
+    pool: Pool, script: str, required: dict[str, Any], wanted: str
+) -> None:
+    assert_always_gives(pool, script, required, wanted, {"coerce": True})
+
+
+def assert_always_gives(pool: Pool, script: str, required: dict[str, Any], wanted: str, how: dict[str, bool]) -> None:
     # Some of these sessions are canaries, and the longer ones leave their caches to the next.
     for padding in range(0, 240, 30):
-        asked = asking(str(padding)[-2:] * padding + script, **required)
-        answer = chat(pool, asked | {"n": 2, "hearthmesh": {"check": True}}).json()
+        asked = asking(str(padding)[-2:] * padding + script, **required) | {"hearthmesh": how}
+        answer = chat(pool, asked | {"n": 2, "hearthmesh": how | {"check": True}}).json()
         assert [(it["message"]["content"], it["finish_reason"]) for it in answer["choices"]] == [(wanted, "stop")] * 2
         tokens = answer["choices"][0]["token_ids"]
         assert (answer["hearthmesh"]["integrity"], answer["usage"]["completion_tokens"]) == ("checked", 2 * len(tokens))
@@ -200,6 +224,20 @@ def test_a_coerced_answer_fits_and_says_where_a_mask_chose(pool: Pool, api: str,
         asked |= {"temperature": 0, "stream": streams, "logit_bias": OTHERWISE} | COERCE
         reply = pool.gateways[0].call("POST", f"/v1/{api}", json=asked)
         assert reply.ok and f'"coerced":{json.dumps(coerced)}' in reply.text, reply.text
+
+
+@pytest.mark.parametrize(
+    ("script", "required", "wanted"),
+    [
+        ("B", {"b": {"type": "number", "maximum": 1}}, {"b": 25e-08}),
+        ("C", {"c": {"type": "array", "items": INTEGER}}, {"c": [1550, 70]}),
+        ("D", {"age": INTEGER}, {"id": 7, "age": 31}),
+        ("K", {"to": {"type": "string", "format": "duration"}}, {"to": "PT1H30S"}),
+    ],
+)
+def test_a_mask_that_bans_a_valid_spelling_says_so(pool: Pool, script: str, required: Any, wanted: Any) -> None:
+    said, coerced = coerced_answer(pool, asking(script, **required))
+    assert any(path.startswith(f"/{key}") for path in coerced for key in required) or json.loads(said) == wanted
 
 
 def test_a_coerced_answer_is_the_same_as_a_canary_and_matches_the_reference(pool: Pool) -> None:
@@ -279,6 +317,40 @@ def test_a_time_is_given_no_zone(pool: Pool) -> None:
 def test_a_string_is_not_cut_to_its_pattern_or_its_length(slipping: Pool) -> None:
     assert refusal(slipping, asking("P", to={"type": "string", "pattern": "^[A-Za-z ]*$"})) == ("/to", "Hello!!")
     assert refusal(slipping, asking("Q", to={"type": "string", "maxLength": 11})) == ("/to", "Price 1.500, or less")
+
+
+def test_a_pattern_that_could_spell_a_time_zone_is_not_led_to_one(slipping: Pool) -> None:
+    asked = asking("P", to={"type": "string", "pattern": "^[A-Za-z0-9 .,:+-]*$"})
+    assert refusal(slipping, asked) == ("/to", "Hello!!")
+    assert coerced_answer(slipping, asked) == ('{"to": "Hello"}', ["/to"])
+
+
+def test_a_number_in_a_string_counts_in_full_towards_its_length(slipping: Pool) -> None:
+    asked = asking("Q", to={"type": "string", "maxLength": 11})
+    assert coerced_answer(slipping, asked) == ('{"to": "Price 1.500"}', ["/to"])
+
+
+@pytest.mark.parametrize("schema", [{"type": "string", "maxLength": 9}, {"enum": ["read", "read-write"]}])
+def test_a_coerced_string_keeps_its_value_though_the_next_key_is_banned(pool: Pool, schema: Any) -> None:
+    asked = closed(asking("J", to=schema)) | {"logit_bias": {ord("-"): 30, ord("}"): 25, ID[',"']: 20}}
+    assert coerced_answer(pool, asked)[0] == '{"to": "read"}'
+
+
+@pytest.mark.parametrize(
+    ("script", "parameters", "more", "arguments"),
+    [
+        ("F", {"type": "object"}, {}, {"to": 1}),
+        ("F", {"type": "object"}, COERCE, {"to": 1}),
+        ("G", {"type": "object", "properties": {}}, COERCE, {}),
+    ],
+)
+def test_a_tool_that_lists_nothing_gets_the_models_arguments_or_none_if_it_takes_none(
+    pool: Pool, script: str, parameters: Any, more: dict[str, Any], arguments: Any
+) -> None:
+    forced = {"tools": offering("go", parameters=parameters), "tool_choice": "required", "parallel_tool_calls": False}
+    asked = asking(script) | forced | more | {"logit_bias": {ord('"'): 30}}
+    [call] = chat(pool, asked).json()["choices"][0]["message"]["tool_calls"]
+    assert json.loads(call["function"]["arguments"]) == arguments
 
 
 def test_a_forced_call_that_lacks_the_templates_blanks_has_the_models_own_tokens(slipping: Pool) -> None:

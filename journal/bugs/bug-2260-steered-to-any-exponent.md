@@ -8,6 +8,6 @@
 
 **Fix.** A first fix gave the least exponent that fits, which turned 9.5 under a maximum of 5 into 0.95. Now a mask allows only plain numbers within bounds. Any other is [on trial](../json-spellings.md#trials), and is taken back if its value does not fit.
 
-**Test.** `test_what_fits_is_kept_and_what_does_not_leaves_no_trace`.
+**Test.** `test_what_a_coercing_mask_bans_leaves_no_trace`.
 
 **Cost.** A further session for each number that is taken back.

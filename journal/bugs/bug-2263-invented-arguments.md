@@ -8,7 +8,7 @@
 
 **Fix.** It gets arguments only from a model that wrote the call of its own accord. One that had to be led to it gives `{}`. With `additionalProperties` in the schema, either may give any.
 
-**Test.** `test_a_tool_that_lists_nothing_gets_arguments_only_from_a_model_that_meant_to_call`.
+**Test.** `test_a_tool_that_lists_nothing_gets_the_models_arguments_or_none_if_it_takes_none`. Since [a call is the model's own](../schemas-and-values.md), one that was led to such a tool writes its own arguments again.
 
 **Cost.** A model that would have answered in words, and is forced to call such a tool, gives it no arguments, as in version 2.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The object is [on trial](../json-spellings.md#trials) until it has its required keys. A model that had to be led to its JSON gets no trial of keys: up to four unlisted ones may then come first if the prompt has an example with the required ones.
 
-**Test.** `test_what_fits_is_kept_and_what_does_not_leaves_no_trace`, and `no_model_is_led_into_what_only_its_own_choice_makes_right`.
+**Test.** `test_a_key_that_is_missing_is_named`, and `test_what_a_coercing_mask_bans_leaves_no_trace`.
 
 **Cost.** A stream pauses while an object is on trial.
