@@ -53,6 +53,45 @@ Three of the loud ones are tasks whose true value the schema forbids. What stays
 
 The tools, and now the schema too, make the prompt thousands of tokens longer, and that cost was not told apart from the grammar's. The process's reply is now waited for after each pick, where a mask used to be made while volunteers worked. The small schema bounds that wait at about 0.1 ms.
 
+## Measured again
+
+At 7847f772, which leads a model to no key, since [a led key can get another's value](schemas-tried-independently.md). One run each, on four shared cores, with no change to any prompt.
+
+| | right | loud | silently wrong | wrong with no schema too | other | the goal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 360M, the sixty tasks | 28 | 16 | 3 | 12 | 1 loose call that does not fit | 28 right and 4 silent: met, with no right answer to spare |
+| 1.7B, the same | 44 | 4 | 2 | 10 | | 42 and 2: met |
+| 360M, twelve nested schemas | 3 | 8 | 0 | 1 | | the prototype had 6, and f0800d93 had 8 |
+| 1.7B, the same | 7 | 3 | 1 | 1 | | 10, and 8 |
+
+No strict answer broke its schema, and the three unfit tasks were errors on both models. The prototype led keys, which is probably why it kept the nesting better: the 1.7B's three loud answers all put a key in the wrong object.
+The 1.7B also made a call in both tasks that need none.
+
+**The SDKs,** by `tests/manual/sdks_on_the_demo.py`, at their default temperature and with up to 200 tokens. A loop insists on its first call. A cell counts the runs that ended well, and does not judge their values.
+
+| | the demo's 135M, of 10 | with `coerce` | 1.7B, of 4 | with `coerce` |
+| --- | --- | --- | --- | --- |
+| the guide's example of JSON and tools | 0 | 10 | 2 | 4 |
+| OpenAI's Agents SDK: a loop; typed output | 1; 0 | 7; 10 | 4; 3 | 4; 4 |
+| pydantic-ai | 0; 1 | 10; 10 | 4; 4 | 3; 4 |
+| Anthropic's SDK | 0; 0 | 10; 10 | 4; 2 | 4; 4 |
+| Vercel's AI SDK: both, whole and streamed | 0 | 10 | 2 | 4 |
+
+The guide's other two examples ran every time. The 7 is the limit of 200 tokens; without it, 10 of 10 ran. Twice the 1.7B went on calling until the SDK gave up: in the 3 above, and in the Agents SDK's one run at a temperature of 0.
+
+**So on the demo's model the SDKs run only with `coerce`.** It mostly copies the schema where the arguments are due. Three other prompts were tried on it, with six new tasks and the call begun as far as its brace:
+
+| prompt | arguments that fit: greedy, of 6 | sampled, of 30 |
+| --- | --- | --- |
+| as it is | 1 | 2 |
+| the example names the keys | 4 | 9 |
+| that, and "Begin the arguments with" the first key | 3 | 8 |
+| a signature in place of the JSON Schema | 1 | 9 |
+
+None was taken. The best still fails two calls in three, and one that then fits rolls 20 dice of 2 sides for 3 of 20. It was not tried on the larger models.
+
+**`coerce` is not f0800d93's grammar.** The stock one knows one order of keys and few spellings, so it changes valid answers that the old one kept. A scripted `{"id": 7, "age": 31}` becomes `{"age":4}`, and `25e-08` and `PT1H30S` change too. `coerced` lists each.
+
 ## The prompt for tools
 
 Where a template knows no tools, the model got one example with `its name` in it. These are 19 tasks written for the purpose, with model-labelled answers, at a temperature of 0 and one run each.

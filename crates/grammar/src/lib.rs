@@ -10,7 +10,7 @@
 //!
 //! Invariants:
 //! - Unless it is coerced, an answer has the keys and values that the model picked, or fails.
-//! - A document that fits its schema keeps its tokens.
+//! - Unless it is coerced, a document that fits its schema keeps its tokens.
 //! - No answer ends well that breaks its schema, or that of a strict tool.
 //! - The schema of a tool that is not strict fails no answer, and changes none that is not coerced.
 
