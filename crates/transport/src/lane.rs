@@ -11,6 +11,7 @@
 //! - Within a lane, the *parties* that have work get equal time (deficit round robin), and one
 //!   party's tasks run in the order in which they woke.
 //! - A task is queued at most once, so a lane holds no more than there are connections.
+//! - A party with many tasks can wait for as long as others keep coming, unless its lane [passes them on](Lane::passing_on).
 //!
 //! A task may wait long for its turn, so it must not hold a lock that other parties need.
 
@@ -32,6 +33,8 @@ use tokio::{
 const QUANTUM_US: i64 = 200;
 /// A poll that seems to take longer was most likely interrupted, which is not its party's doing.
 const CHARGE_MAX: Duration = Duration::from_millis(20);
+/// Overdue tasks are looked for so many times in the longest wait.
+const SWEEPS: u32 = 32;
 
 /// Whom a task works for: a user, or an address.
 pub type Party = u64;
@@ -43,9 +46,18 @@ pub struct Lane(Arc<[UnboundedSender<(Party, Runnable)>]>);
 impl Lane {
     /// Starts a lane on the present runtime. It ends when it is dropped and its tasks have ended.
     pub fn new(slice: Duration) -> Self {
+        Self::start(slice, None)
+    }
+
+    /// The same, but a task that has waited `after` so long gets that turn in the `other` lane instead.
+    pub fn passing_on(slice: Duration, after: Duration, other: Self) -> Self {
+        Self::start(slice, Some((after, other)))
+    }
+
+    fn start(slice: Duration, overflow: Option<(Duration, Self)>) -> Self {
         let one_thread = |_| {
             let (queue, woken) = unbounded_channel();
-            tokio::spawn(run(woken, slice.as_micros() as i64));
+            tokio::spawn(run(woken, slice.as_micros() as i64, overflow.clone()));
             queue
         };
         Self((0..Handle::current().metrics().num_workers()).map(one_thread).collect())
@@ -59,20 +71,33 @@ impl Lane {
     }
 }
 
-async fn run(mut woken: UnboundedReceiver<(Party, Runnable)>, slice_us: i64) {
-    let (mut turns, mut credit_us) = (Turns::new(), slice_us);
+async fn run(
+    mut woken: UnboundedReceiver<(Party, Runnable)>,
+    slice_us: i64,
+    overflow: Option<(Duration, Lane)>,
+) {
+    let (mut turns, mut credit_us, mut swept) = (Turns::new(), slice_us, Instant::now());
     loop {
         while credit_us <= 0 || !has_budget_remaining() {
             yield_now().await;
             credit_us = slice_us.min(credit_us + slice_us);
         }
+        let now = Instant::now();
         while let Ok((party, task)) = woken.try_recv() {
-            turns.push(party, task);
+            turns.push(party, (now, task));
         }
-        match turns.serve_next(timed) {
+        if let Some((after, other)) = overflow.as_ref().filter(|it| now > swept + it.0 / SWEEPS) {
+            swept = now;
+            for (party, Account { ready, .. }) in &mut turns.accounts {
+                while let Some((_, task)) = ready.pop_front_if(|(woke, _)| now > *woke + *after) {
+                    other.push(*party, task);
+                }
+            }
+        }
+        match turns.serve_next(|(_, task)| timed(task)) {
             Some(took_us) => credit_us -= took_us,
             None => match woken.recv().await {
-                Some((party, task)) => turns.push(party, task),
+                Some((party, task)) => turns.push(party, (Instant::now(), task)),
                 None => return,
             },
         }
@@ -174,5 +199,29 @@ mod tests {
             }
         };
         tokio::spawn(link).await.unwrap();
+    }
+
+    /// With equal turns and no more, the others would have some 30,000 before the last of those.
+    #[tokio::test]
+    async fn a_partys_long_line_is_passed_on_though_a_hundred_others_never_rest() {
+        let ms = Duration::from_millis(1);
+        let lane = Lane::passing_on(2 * ms, 100 * ms, Lane::new(8 * ms));
+        let spawn = |party: Party, turns: usize, had: Arc<AtomicUsize>| {
+            let lane = lane.clone();
+            let work = async move {
+                for _ in 0..turns {
+                    std::thread::sleep(ms / 5);
+                    had.fetch_add(1, Relaxed);
+                    yield_now().await;
+                }
+            };
+            let (runnable, task) = async_task::spawn(work, move |it| lane.push(party, it));
+            runnable.schedule();
+            task
+        };
+        let had = Arc::new(AtomicUsize::new(0));
+        let _others = Vec::from_iter((1..=100).map(|party| spawn(party, usize::MAX, had.clone())));
+        futures::future::join_all((0..300).map(|_| spawn(0, 1, Arc::default()))).await;
+        assert!(had.load(Relaxed) < 10_000, "{had:?}");
     }
 }

@@ -4,7 +4,7 @@
 //! charged to whoever it works for. Which lane depends on what is known of it, see [`Site`].
 //!
 //! Invariant: no request is refused for another party's flood. Only one that has itself waited
-//! too long for its turn, in an [`Overload`], is marked as [`Excess`].
+//! too long for its turn, in an [`Overload`] or beyond [`OVERDUE_AFTER`], is marked as [`Excess`].
 
 mod overload;
 mod patience;
@@ -62,6 +62,9 @@ const MAX_LINGER: Duration = Duration::from_secs(2);
 const TLS_HANDSHAKE: u8 = 22;
 /// Of those that have waited too long. The rest are served, or refusals could take all the time.
 const REFUSED_SHARE: f64 = 0.75;
+/// A request that has had no turn by then is refused, in time that is set aside for that. Each connection can
+/// have one such in that long, which bounds the cost.
+const OVERDUE_AFTER: Duration = Duration::from_secs(10);
 
 /// Marks a request for which there is no time. A handler that would bring much work refuses it;
 /// others answer as ever, so that an overloaded node can still be watched.
@@ -81,7 +84,9 @@ struct Site {
     public: Lane,
     /// That of users' requests, until they wait for the pool. Each user is a party.
     requests: Lane,
-    /// The same from then on. Finishing work goes before beginning more.
+    /// That of those which have waited there for too long.
+    overdue: Lane,
+    /// That of users' requests from then on. Finishing work goes before beginning more.
     answers: Lane,
     /// That of streams that have begun. Each is a party, since admission has decided how many a user may have.
     streams: Lane,
@@ -124,14 +129,16 @@ pub(super) async fn serve_site(
     let router = router.fallback(no_such_path).method_not_allowed_fallback(no_such_method);
     let router = router.with_state(());
     // The slices say how a thread with too much to do is shared.
-    let [new, public, requests, answers, streams] =
-        [1_000, 250, 2_000, 8_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
+    let [new, public, overdue, answers, streams] =
+        [1_000, 250, 8_000, 8_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
+    let requests = Lane::passing_on(Duration::from_micros(2_000), OVERDUE_AFTER, overdue.clone());
     let site = Arc::new(Site {
         router,
         certificate,
         keyring,
         public,
         requests,
+        overdue,
         answers,
         streams,
         overload: Mutex::default(),
@@ -243,14 +250,20 @@ impl Connection {
         mut request: Request<Incoming>,
         is_plain: bool,
     ) -> Result<Response, Infallible> {
-        let Site { router, keyring, public, requests, overload, .. } = &*self.site;
+        let Site { router, keyring, public, requests, overdue, overload, .. } = &*self.site;
         self.is_streaming.store(false, Relaxed);
         self.is_answer.store(false, Relaxed);
         // A bad token is its handler's to refuse. Here it only says whom to charge.
         let user = bearer(request.headers(), keyring).ok().map(|it| it.user_id().0);
         let (lane, at) = (if user.is_some() { requests } else { public }, Instant::now());
         self.seat.queue_in(lane, user.unwrap_or(self.address), user).await;
-        if overload.lock().handle_turn(at, Instant::now()) && rand::random_bool(REFUSED_SHARE) {
+        let now = Instant::now();
+        let (is_late, is_overdue) =
+            (overload.lock().handle_turn(at, now), user.is_some() && now > at + OVERDUE_AFTER);
+        if is_overdue {
+            self.seat.set_served(false, overdue);
+        }
+        if is_overdue || is_late && rand::random_bool(REFUSED_SHARE) {
             request.extensions_mut().insert(Excess);
         }
         if is_plain {
