@@ -51,3 +51,29 @@ SmolLM2-135M in two stages. The pool and a Python client shared three cores of a
 | a whole chat, three runs, plain and checked | 16 tokens: 0.70 to 0.84 s, and 0.68 to 0.80 s | 128: 3.1 to 4.3 s, and 3.0 to 3.4 s |
 
 At this size the check is lost in the noise. What a user gives up is the stream: the first word comes with the last. An answer that took 77 s had a sign of life after 14 s, and then every 10 s.
+
+## Shown again
+
+One run each, on three cores of a machine whose load was about 100.
+
+On 7847f772, the same script and the same versions of the clients, with one pool each:
+
+| client, 200 requests | `hearthmesh:checked` | `hearthmesh` |
+| --- | --- | --- |
+| Codex CLI | 200 right | 192 right, 3 altered, 5 never made |
+| LiteLLM's proxy | 200 right | 189 right, 11 altered |
+
+On 575cf027, with SmolLM2-135M:
+
+- **lm-eval 0.4.13,** with `tokenizer_backend=remote` and without `transformers`, ran multiple choice, generation and perplexity on eight made-up lines. The checked name and [the private one](private-answers.md) gave the same scores.
+- **`receipt check`** took 8 to 10 ms. It passed an exchange under the plain name and under the private one, and failed each with another word in the response, or in the prompt.
+
+| call, median of seven | small | large |
+| --- | --- | --- |
+| `/tokenize` | 10 tokens: 1.5 ms | 232,283: 49 ms. 3.5 MB is refused in 117 ms. |
+| `/detokenize` | 1.7 ms | 75 ms |
+| `/tokenizer_info`, `/v1/usage`, `/v1/models` | 1.4, 1.3 and 1.1 ms | |
+| `POST /v1/receipts` | 1: 1.7 ms | 1,000: 42 ms |
+| `DELETE /v1/responses/{id}` | 5 ms | of 1 MB: 12 ms |
+
+A first timing of `/tokenize` gave 69 ms for the small text. The client was copying megabytes inside the timed call.

@@ -19,4 +19,36 @@ Auditors already [compute the answers that canaries displace](auditors-compute-d
 | The chat page leaves private turns out of a request that is not private, and says so. | Fix the tick for a whole chat. | One may want to ask a single question in private. Asking it again stays private. |
 | `token --private` allows the name, and does not imply it. | As `--check`, which implies its name. | Auditors' time is scarce, so one token should be able to spend it on some requests only. The manual says so first, since a client that resends a history under the plain name sends it to volunteers. |
 
-The other ways were reasoned about, and none was built. No cache outlives a private answer, so each turn computes its whole prompt.
+The other ways were reasoned about, and none was built. Its caches end with a private answer, so each turn computes its whole prompt. Only a second computing stays for a while, in the auditor's cache of what it has audited.
+
+## What a flood of them costs others
+
+`tests/manual/private_load.py` with SmolLM2-135M, 50 s and three pairs, on the programs of 575cf027. The whole pool and its client shared three cores of a machine whose load was 80 to 100. Two users ask volunteers, with 30% of canaries, and in every other period twelve more ask in private without a pause. Each cell has the three periods in turn.
+
+| private prompts | late canaries | longest lag of audits, s | highest K | others' median answer, s | private answers |
+| --- | --- | --- | --- | --- | --- |
+| none | 0 of 65, 0 of 51, 0 of 47 | 0.8, 0.6, 0.7 | 4.2, 4.1, 3.1 | 0.49, 0.55, 0.53 | |
+| 20 to 300 tokens | 1 of 44, 0 of 36, 0 of 47 | 1.1, 1.2, 0.9 | 5.0, 4.8, 5.6 | 0.64, 0.62, 0.67 | 415, 495, 426 |
+| none | 2 of 61, 0 of 42, 0 of 59 | 1.0, 0.8, 0.7 | 4.6, 3.1, 3.6 | 0.45, 0.62, 0.56 | |
+| 20 to 6,000 | 2 of 43, 0 of 40, 2 of 43 | 2.0, 1.9, 3.2 | 5.9, 6.4, 8.9 | 0.64, 0.59, 0.72 | 49, 89, 59 |
+
+Audits were not starved: all 2,016 other answers were `audited`, and nobody was refused. Of 40 private answers that were asked again under the plain name, all had the same tokens.
+
+**"It cannot make a canary late" is not shown.** 5 of 253 were late beside a flood, and 2 of 325 without one, which is too few to tell apart. K did rise. A displaced token still waits for a batch that is under way, and private answers keep an auditor in one all the time, where audits leave gaps.
+Here they also took the cores of the gateway and the volunteers, which a real pool's would not. In a pool that is not converted, floats have no order at all, and each private answer takes a thread as a user's check does; that was not measured.
+
+## What one takes
+
+The same pool with no other load, medians of three.
+
+| tokens of prompt and answer | `hearthmesh` | `:checked` | `:private` | `:private:checked` |
+| --- | --- | --- | --- | --- |
+| 20 and 16 | 0.35 s | 0.38 s | 0.10 s | 0.13 s |
+| 2,000 and 128 | 4.5 s (2.9 to 4.6) | 4.2 s (4.0 to 6.1) | 2.0 s (1.9 to 2.3) | 2.7 s (2.5 to 2.7) |
+
+It is the quickest because it keeps no floor.
+
+## A tap that could go blind
+
+The first tests watched a coarse first stage through `--backend`. In one run of twelve that saw nothing even of the open request that served as its control. The cause was not traced, but a volunteer that is told to serve in `exact` does not call its backend. Nor would it have seen a prefix, which only routes in `exact` hold.
+Now the volunteers are in `exact`, and the first one's own count of rows has to equal those of the open requests. [The record](promise-record.md) taps the rows themselves.
