@@ -47,3 +47,16 @@ Each stage used to take a use of the link. Taken unasked, three large cards woul
 | **The same on shared links only** | Chosen. Their holders can take many names already, serve only in `exact`, and begin on probation. The ledger allows one such name in a stage, and no new one while any is marked. |
 
 All of this ran on lavapipe behind `tests/card.c`. `cuMemGetInfo` and several NVIDIA cards have not run at all.
+
+## A busy moment
+
+Eight machines were bound to stage 2, and seven equal ones then started together on four cores, with a shared link. In 3 of 8 runs, one or two of the seven were sent to stage 2.
+The processor's speed was the best of three passes in a row, some 10 ms in all, and placement goes by it for as long as the program runs.
+
+| option | why not, or why |
+| --- | --- |
+| Count the thread's own time | It overrates a device with many threads, whose serial parts then cost too little. |
+| Take machines that say nothing to be of the mean size, not the median | It would hide this case and leave the noise, and one liar would move the mean. |
+| **Ten passes, 40 ms apart** | Chosen. In 10 of 10 runs all seven went to stage 1, and in each their speeds were within a fifth of each other. A start takes 0.4 s longer. |
+
+The two sets of runs were minutes apart, on cores that builds shared. Load that lasts for the whole half second still counts, until the next start. Cards are timed as before.

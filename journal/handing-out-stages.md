@@ -41,3 +41,21 @@ The factors come from two real-sized layers of Llama 3.3 70B: 8.4 GiB and 70 s a
 ## Resuming a conversion
 
 Each stage is rounded by the rows that the stages before it give, so those rows are saved beside its file. Both are hashed under a key made of the whole source and the options. Sizes and dates would be quicker than reading the source, but a wrong guess would mix two models. The noise bound's calibration is repeated, and so is the last copy into the pool's folder.
+
+## With a slow line for each volunteer
+
+`tests/manual/model_change.py` has 32 volunteers on lines of 1 to 8 Mbit/s, and stages of 12.3 MB. Each gateway, and the mirror, sends 40 Mbit/s. These are single runs of 7847f772 on four busy cores, the last two at the same time.
+
+| | no answer for | all had changed after | the gateways sent | the mirror sent |
+| --- | --- | --- | --- | --- |
+| one gateway, since the drill failed to start the second | 9.0 s | 179 s | 477 MB | |
+| two gateways | 9.3 s | 147 s | 397 and 62 MB | |
+| two, and a mirror | 10.1 s | 226 s | 10.9 and 3.7 MB | 607 MB |
+
+With the mirror each gateway's whole traffic was less than one stage, and no volunteer said that it asked a gateway. All answers were `audited`, and were the old model's and then the new one's. Why two gateways shared the work so unevenly was not found out.
+
+**The gap grows with the stages.** A change to three layers of a 70B's width, with quick lines, stopped answers for 31 s. Gateways load first, which took 13 s. Volunteers learn of the change only from a gateway that is back, and then load in their turn. A whole 70B would take minutes. Letting both load at once would about halve that, and was not built.
+
+## The rescue, again
+
+With six spares and a download of 60 s, two machines fetched, and the outage was 84 s. Two more tries on that code proved nothing, since [equal machines were placed as unequal](fitting-a-stage.md#a-busy-moment).
