@@ -828,10 +828,7 @@ The first version of that called one flag in run 1 unfounded, and was mended.
 | 9 | 8c604f72 | `--seed 7909 --duration 70 --faults nodes,overloads,disks --rate 3.0 --pace 1.5 --more errands,customers,roaming,wary,far,pairs,canaries` | 409 | 9 |
 | 10 | 8c604f72 | `--seed 7910 --duration 70 --faults cells,regions,keys --rate 3.0 --pace 1.5 --more errands,exact,cells,roaming,wary,pairs,canaries` | 402 | 11 |
 
-## Latest results
-
-The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
-The last table names the tests that hold what no client can see.
+## At b741435b
 
 Run 1 is of a mixed pool with hiding cheaters and overloads, run 2 of a pool that takes only `exact`, and run 3 of two cells. They were made independently, with 300 s of faults each. Each seed was new and was run once, its load was chosen beforehand, and no check was changed.
 They had four cores, which other tests shared. Those were 36%, 12% and 37% idle, and the whole machine's load was 9 to 75, 26 to 64 and 50 to 215, on 32 cores.
@@ -840,9 +837,80 @@ They had four cores, which other tests shared. Those were 36%, 12% and 37% idle,
 
 **Run 2: one stream in 983 had only keep-alives for 79 s** (F13; the check counts for F4 too, but the answer came whole and right). It asked for `hearthmesh:checked`, so its 313 tokens were held until the last had been checked, as the manual says.
 Its gateway was paused for 21 s of that time, and its disk hung for 9 s. It changed routes while half of the volunteers were cut off, killed or without power. Other streams then got 12 tokens a second, at which its own take 27 s.
-That rests on the record and the gateway's log; its single steps were not traced. It is the known issue of first tokens that take over 30 s. The client cannot see a held stream's first step, which is what F13 times, and the check still counts such a stream.
+It is the known issue of first tokens that take over 30 s. The client cannot see a held stream's first step, which is what F13 times, and the check still counts such a stream.
 
 **Not recorded:** the stand-in, a real model, `named.py`, `--plant`, guests, hostile volunteers, regions' delays together with cells, and an overload by the number of requests. No pair was stopped, since all were flagged, so C5 was not tested.
+
+| run | commit | `python tests/promises/record.py` | requests | faults |
+| --- | --- | --- | --- | --- |
+| 1 | b741435b | `--seed 8001 --duration 300 --faults nodes,power,partial,overloads,links,disks --rate 3.0 --pace 1.5 --cheaters hiding --more customers,errands,roaming,wary,far,pairs,guesses` | 1,324 | 64 |
+| 2 | b741435b | `--seed 8002 --duration 300 --faults nodes,disks,keys,power,stalls,floods,regions --rate 3.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming,wary,far,pairs,canaries,prefixes` | 1,529 | 83 |
+| 3 | b741435b | `--seed 8003 --duration 300 --faults cells,regions,keys,machines,drains,stalls --rate 3.0 --pace 1.5 --more errands,agents,exact,cells,roaming,wary,pairs,prefixes,threads` | 1,465 | 76 |
+
+### The held stream, traced
+
+Seed 8002 was played twice more at 7847f772, on four cores that builds kept 0 to 2% idle. The whole run broke the same check and no other, with a checked stream of 393 tokens that took 30.4 s.
+The second run had only the faults from 140 to 230 s, three more such streams of 313 tokens, and a gateway that logged each step of a checked answer. That logging was not kept. One of the three waited 51.4 s:
+
+| what | seconds |
+| --- | --- |
+| until its first step came back | 0.2 |
+| its first 66 tokens | 5.7 |
+| its gateway paused | 21.1 |
+| the other 247 tokens, with half of the volunteers dead and then another half without power | 23.0 |
+| its check | 1.3 |
+
+It was made once, and apart from the pause no token took over 2 s. So nothing was stuck, and F13 held as worded. A held stream takes as long as its whole answer, and the check gives that 30 s.
+The check is unchanged all the same: a client cannot see that first step, and to pass over held streams would hide one that is stuck.
+
+## Private answers, rushes, and the stand-in again
+
+`--more private` puts a marker into a sixth of the prompts and into some later turns of open conversations, and asks for those as `hearthmesh:private`. Every volunteer of the first stage writes down a hash of each row that it computes.
+At the end the marker is sent in the open. The taps have to show it then, and never before. A tap loses its last quarter of a second in a kill, and sees only rows, not other messages.
+
+**Newly allowed:** a private request may fail, with its own error, if all auditors of its cell may be away. That was added after run 1, where three did so, and it was read independently. A lost stage of volunteers no longer excuses such a request.
+
+All runs were of the programs of 575cf027 or just before, on four shared cores, once each.
+
+| run | `python tests/promises/record.py` | requests | faults | result |
+| --- | --- | --- | --- | --- |
+| 1 | `--seed 8101 --duration 130 --faults nodes,stalls,partial,drains --rate 3.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming,wary,private,pairs,canaries,prefixes,guesses` | 797 | 27 | held, with that allowance |
+| 2 | `--seed 8102 --duration 130 --faults cells,regions,keys,machines,drains,stalls --rate 3.0 --pace 1.5 --more errands,agents,exact,cells,roaming,wary,private,pairs,prefixes,threads` | 718 | 30 | held |
+| 3 | `--seed 8103 --duration 110 --faults rushes,overloads,power,links --rate 3.0 --pace 1.2 --cheaters hiding --more customers,errands,roaming,wary,private,far,pairs,guesses` | 533 | 9 | held; it drew no rush |
+| 4 | `--seed 8104 --duration 70 --faults rushes --rate 3.0 --more errands,customers,exact,strict,roaming,wary,private,pairs` | 4,101 | 4 | **four checks broke** |
+| 5 | `--seed 8105 --duration 120 --model stand-in --faults nodes,disks,keys --rate 20.0 --rarer 5.0 --pace 1.5 --more errands,guests,hostile,canaries` | 2,934 | 39 | held |
+
+No tap showed the marker early, and every private answer was the quiet pool's, bit for bit.
+
+**Run 4 is the first overload by the number of requests.** For a minute users sent 16 to 31 times their usual rate, and 1,684 requests were refused. No answer or label was wrong. These broke, and the checks are unchanged:
+
+- Nine streams that were held for their check waited 32 to 55 s (F13), as above.
+- Three requests with bad parameters got a 429 and not a 400 (A7), one request of a volley was refused for its user's share and not its rate (S4), and one that compares the APIs got a 503 (A24). Those three checks know of no overload. That is bug 3840.
+
+**By hand,** with a draft model, a shared prefix and 20% canaries, the taps did not grow by a byte for any private request: lists of prompts, `echo`, several choices, declared prefixes, checks, comparisons, Messages and Responses.
+A stored private response was refused under every open name, at both gateways and after a kill. Seven near misses of the name got a 404.
+Then 26 users kept 120 private requests open for 30 s. All 161 requests of four other users were answered and `audited`, in 0.45 s at the median against 0.26 s before, and displaced answers took no longer than the others.
+In a first try those four users flooded too, and their open requests waited up to 26 s behind their own private ones.
+
+## The cases of bugs that were fixed before
+
+There are 98 scripts, kept outside the repository, and three drills. Sixteen scripts need an option that `init` has gained since: `--coarse` or `--plain-http`.
+With that, 92 held at 7847f772, and so did the drills at 575cf027. The other six cannot reach their triggers as written:
+
+| bug | why it proves nothing | its port |
+| --- | --- | --- |
+| K2 | A settled answer's check [waits for the ledger](reopening-settled-answers.md), so one that is ordered in an outage gives no warning. | The check is ordered just before the outage. Held. |
+| K4, K8 | The same. | The answer is made in the outage. Both held. |
+| K11 | A volunteer with a cap on its upload now serves in `exact`. | It has no cap. Held, after 606 s. |
+| K16 | A request that names no user no longer reuses another's prompt. | The token is made with `--one-person`. Held. |
+| K36 | The twin is refused before it can begin. | `tests/test_admission.py` |
+
+Nobody else has read those five ports.
+
+## Latest results
+
+The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
+The last table names the tests that hold what no client can see.
 
 <!-- table.py writes what follows -->
 

@@ -26,3 +26,10 @@ def test_a_whole_pool_on_one_core_keeps_its_promises_while_nodes_fail(options: s
 def test_look_ups_are_answered_while_the_leaders_links_are_slow() -> None:
     options = f"--seed 7006 {FAULTS},cells --rate 6 --more errands,customers,roaming,cells"
     assert subprocess.run([sys.executable, str(RECORD), *options.split()], check=False).returncode == 0
+
+
+@pytest.mark.xfail(run=False, reason="in a rush, held streams take over 30 s, and bad requests get a 429 (bug 3840)")
+def test_a_rush_of_requests_breaks_no_promise() -> None:
+    more = "errands,customers,exact,strict,roaming,wary,private,pairs"
+    options = f"--seed 8104 --duration 70 --faults rushes --rate 3 --more {more}"
+    assert subprocess.run([sys.executable, str(RECORD), *options.split()], check=False).returncode == 0
