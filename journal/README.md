@@ -288,6 +288,8 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [fitting-a-stage](fitting-a-stage.md) | What a volunteer is asked for, how stages are dealt to cards, and why a machine's stages take one use of a link. |
 | [the-owner-comes-first](the-owner-comes-first.md) | `pause` in a download, `--when-idle`, short absences, and one rescuer. |
 | [one-scheduler](one-scheduler.md) | Two windows and a verdict within a second replace the gates, and ten ways in which that went wrong first. |
+| [lagging-auditors](lagging-auditors.md) | Auditors that are only slow no longer pass for an outage, and the order of audits matters more. |
+| [overdue-requests](overdue-requests.md) | A request that has had no turn in 10 s is refused in a lane of its own. |
 | [two-relays](two-relays.md) | Gateways watch the relay, and a second machine runs it with the same key. |
 | [trying-the-fixes-for-clients](trying-the-fixes-for-clients.md) | An independent trial of held calls, stored responses, lists and safe defaults, and its six finds. |
 | [wrong-values-labels-and-leaks](wrong-values-labels-and-leaks.md) | No mask chooses a key, only the ledger taints a checked turn, and nodes show a scraper their own keys. |

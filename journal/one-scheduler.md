@@ -96,7 +96,8 @@ The heaviest were refused less often in each pair, which may be the change's pri
 
 ## What is left
 
-- Auditors hear of a session only as it ends, so the first wave of an overload overfills them. If one user sends it to one gateway, the other gateways refused 20 to 30% of their users in the model, and up to 7.5% with other limits. That is bug 3200.
+- Auditors hear of a session only as it ends, so the first wave of an overload overfills them. If one user sends it to one gateway, the other gateways refused 20 to 30% of their users in the model, and up to 7.5% with other limits. That is bug 3200. At baace9ba it is 29 to 34%, and up to 5.7%.
+- With sessions of minutes, [slow auditors still cost labels](lagging-auditors.md#what-is-left).
 - A pool that becomes over 1.5 times slower, with no sign in its pongs, refuses for about a minute.
 - A gateway that has never seen the pool idle takes a part of the queue for the trip.
 - A request's later choices no longer wait for room at the auditors.

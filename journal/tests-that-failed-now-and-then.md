@@ -108,7 +108,7 @@ A request of the stand-in got a 503 in `test_outage.py`, at a load of 259. The v
 The drill's own users shared it with the pool, and took a quarter of it. That and the verifiers' heartbeats do not shrink on a slow core, so answers fall off much faster than its speed does.
 With two drills on one core, the worst 3 s had 0 and 10 answers. With their users on other cores they had 97 and 105, and 9add8be7 moved them there.
 **That was taken back.** It gave the pool a third more of the processor for the same load, and an independent reader found it weaker. So the test can still fail on a slow core.
-Nor did only the users starve. Four pools on one core, with their users elsewhere, ended 8 to 30 answers in each of those 3 s. Each left 8,000 requests with no word for 30 s, and refused under 500 times. That is bug 3542, which is open.
+Nor did only the users starve. Four pools on one core, with their users elsewhere, ended 8 to 30 answers in each of those 3 s. Each left 8,000 requests with no word for 30 s, and refused under 500 times. That is bug 3542, which has [since been mended](overdue-requests.md).
 One of the four also broke `tainted_receipts`. Its reason was not kept, and eight more such runs passed. With five pools on the core all five broke it, each by 34 to 62 look-ups of receipts that got no reply in the drill's 2.5 s. No label that came back was wrong.
 Most of that load is never sent: the drill keeps at most 8,192 requests open. On a whole core over 4,000 of those get no word in 30 s, which this test has never judged, since no processor is spare.
 
