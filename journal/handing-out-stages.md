@@ -58,4 +58,4 @@ With the mirror each gateway's whole traffic was less than one stage, and no vol
 
 ## The rescue, again
 
-With six spares and a download of 60 s, two machines fetched, and the outage was 84 s. Two more tries on that code proved nothing, since [equal machines were placed as unequal](fitting-a-stage.md#a-busy-moment).
+With six spares and a download of 60 s, two machines fetched, and the outage was 84 s. Two more tries on that code proved nothing, since [equal machines were placed as unequal](fitting-a-stage.md#a-busy-moment). With that mended, one run had three fetch, and took 82 s.
