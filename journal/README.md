@@ -155,6 +155,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [guesses](guesses.md) | Rows are guessed from the session's own text, if the operator asks. Wrong ones stay signed and audited. |
 | [short-routes](short-routes.md) | Pipelines are not sorted by distance: what that gains, colluders gain too. |
 | [regions](regions.md) | Gateways find out where volunteers are, deal each pipeline within one region, and mend it once for all streams. |
+| [promises-with-one-stream](promises-with-one-stream.md) | The drills of a flood, of drafts, of flipped bits and of a cheater with two stages, each run once by a plan. |
 | [fewer-lines](fewer-lines.md) | A machine with several stages is one node, with no line between them. Why drafts do not follow a step. |
 | [convoys](convoys.md) | A pipeline's steps travel in one frame under one signature. What that saves, and what it adds to a trip. |
 | [direct-or-relayed](direct-or-relayed.md) | Activations go straight from volunteer to volunteer. |

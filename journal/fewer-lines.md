@@ -17,7 +17,7 @@ Each figure is a run's median, of ten streams or five prompts. No answer failed 
 | the slowest and the fastest of 30 streams | 2.4 to 3.6 | 4.7 to 9.4 | | |
 | first token after 1,000 rows, s | 12.5; 14.5; 15.9 | 7.2; 6.6; 6.4 | 0.45 | **2.5** |
 
-`pass_ms` is only the least that a pass takes. These processors really compute the 1.7B, and kept ten cores busy on average in the new runs. How much of either miss is that arithmetic, which a card would do faster, was not measured.
+`pass_ms` is only the least that a pass takes. These processors really compute the 1.7B, and kept ten cores busy on average in the new runs. [Below](#where-the-time-goes) is how much of either miss that is.
 
 The steps on the way are single runs with the 360M in W4 and the 135M as its drafter, on three cores of a machine with a load near 100, of 4 to 7 streams each.
 
@@ -29,6 +29,39 @@ The steps on the way are single runs with the 360M in W4 and the 135M as its dra
 | five regions again, a guard of one pass, the nearest auditors, and the drafter from its 4-bit file | 6.5 (5.0 to 9.3) | 4.0 s |
 
 The second row has both changes, so it does not say what either gains by itself. It had two auditors for five regions, and the floor then allowed each token a trip to the farthest: 75 ms before any work. Displaced answers now go to the nearest.
+
+## Where the time goes
+
+The same command on 32 quiet cores, for 7847f772 and for that with [lone requests at home](#lone-requests-stay-at-home), in turn. Each cell has one figure for each run. f0800d93 was not run again.
+
+| | 7847f772 | at home |
+| --- | --- | --- |
+| streams whose route lay in their gateway's region, of 10 | 6; 4 | 9; 7 |
+| tokens a second, with seeds 1 and 2 | 6.52; 6.18 | **7.22; 7.35** |
+| the same with no canaries, seed 3 | 6.16 (7 at home) | 7.01 (9) |
+| first token, s | 5.3; 6.1 | 7.4; 6.7 |
+| the same with no canaries | 5.0 | 5.1 |
+| the 135M in W8 with no drafts, five streams at once: tokens a second | 3.62 | 3.77 |
+| its first token, of ten | 2.44 (1.9 to 2.8) | 2.60 (1.9 to 4.5) |
+
+**A first token's excess is the 1.7B's arithmetic.** The 135M has the same rows on the wire, chunks and passes, and takes about 2.5 s. The median route's slowest uplink alone needs 2.0 s, by calculation. So chunks are not to blame, and even cards would only just meet the goal.
+A prompt of the 1.7B cost the volunteers about 100 s of processor time, with its twins, and a route has some 21 threads. That is the 5 s. It is eight times what [VNNI](exact-on-processors.md#against-llamacpp) needs; the next machine of this kind had AVX2 alone.
+Canaries added 0.2 to 2.3 s, although K stayed under 2.3. We did not part the floor's share of that from the auditors' use of the same cores. The new runs' first tokens were the later ones, and five prompts a run cannot say whether that is chance.
+
+**A stream is held by its trip, and not by the floor:** it is no faster without canaries. A trip at home should take 227 ms: 133 on the lines of 5.3 machines, 88 in passes and 6 on the wire. One abroad takes 60 more. The 135M's median was 265, of which up to 2 ms for each delay is the lab's.
+At the simulator's 2.5 tokens a trip, 7.2 a second is a trip of 345 ms. The further 80 would be the drafts: writing them, their rows on each uplink, and passes that outlast `pass_ms`. Those parts were not timed.
+Even 265 ms would give only 9.4. So **10 needs more tokens a trip,** which means the chain or the tree below, or a better drafter. Our wrong guess was the floor, for both figures.
+
+The scenario's own drafter, the 135M from the hub, could not be fetched on that machine.
+
+## Lone requests stay at home
+
+A gateway keeps to its region as far as that is due the work, and loads were remembered for 10 s. So in a quiet cell each request looked like all of the load, and [went abroad four times in five](regions.md#the-choices), even with users in every region.
+A cell now makes its load up to 50 attempts from earlier ones, which each gateway adds up from what it already hears. That gained **17%** at the median of the three pairs above, and nothing else changed between them. Their requests go to each gateway in turn, which is the best case; a test with random gateways keeps over 80% at home.
+
+- Only the first attempt after each review goes by that memory. Otherwise a burst at one gateway would all go to one region. Shares of room do not go by it at all.
+- We began with 100 attempts, which is what the table ran with; its 15 requests fill neither. But when all users move, the region that they left goes short for about as many, and one had 0.63 of its share of the next 500.
+- With all users at one gateway four in five still go abroad, since promise 1 owes everybody a share.
 
 ## A machine is one node
 

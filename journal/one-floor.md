@@ -100,7 +100,7 @@ The last is the one to build on: a least K that rises with the load which the co
 
 Each is one run, on three cores of a machine whose load was 60 to 200 on 32.
 
-**`flood` is undecided.** It scored 0.516 (0.506 to 0.526) for the first stage, and 0.514 (0.504 to 0.524) for a tenth of the pool, with 6,412 canaries scored. Both intervals are above 0.5, so there may be a faint leak. Of 7,954 canaries 110 were late, or 1.4%. No request failed, and none was replayed.
+**`flood` is undecided.** It scored 0.516 (0.506 to 0.526) for the first stage, and 0.514 (0.504 to 0.524) for a tenth of the pool, with 6,412 canaries scored. Both intervals are above 0.5, so there may be a faint leak. Of 7,954 canaries 110 were late, or 1.4%. No request failed, and none was replayed. [A longer run](promises-with-one-stream.md) has since kept the promise.
 
 **The cost missed both goals,** which are 2% of tokens and 5% of the first token. This is `home` cut to 80 s at 20 requests a second, with the same traffic in two pools that ran side by side. It is far smaller than the target's crowd, and a busy machine raises K.
 

@@ -14,7 +14,7 @@ We had [weighed dealing by distance](short-routes.md) and left it, since collude
 | Who gets a seat? | In order of their lots | One who leaves would shift half of a stage. Not built. |
 | | **Each takes the free seat that it ranks highest** | One who leaves changes at most 10 of 125 pipelines, in 11 tries. Dealing and mending are the same function. |
 | Whose pipelines does a gateway draw? | Its own region's, until they are full | With all users at one gateway, four regions would be idle, which breaks promise 1. |
-| | **Its own, as far as they are due the work** | Every pipeline is drawn equally often. The price: a lone user gets a foreign pipeline four times in five, which costs two borders. |
+| | **Its own, as far as they are due the work** | Every pipeline is drawn equally often. The price: a lone user gets a foreign pipeline four times in five, which costs two borders. That has since [changed](fewer-lines.md#lone-requests-stay-at-home) for a cell with users in all regions. |
 | How near is near? | **80 ms there and back** | The target's slowest lines take 70 ms. So one with a line of under 10 ms can pass for being in the next region, and then gains what true neighbours do. |
 | A single empty seat | Mend nothing, and take stand-ins from a few pipelines in turn | Kept. One lasting stand-in would have twice the load. |
 
