@@ -59,6 +59,28 @@ On cores of its own, **`processors twice --short` missed two limits in each of t
 Nothing hung, broke off or was wrong, and refusals came within 2 s. But the overload lasted only 27.5 s, and work above 100% shows that the short form finds too low a best, so the load was less than twice the capacity.
 Late in the two runs that refused least, the median first token of all who were admitted was about 10 s. The full form has not run on quiet cores, and `fivefold` was cut off by a time limit before it gave a figure.
 
+## The full form, with uplinks, caches and auditors as the limit
+
+Each is one run of `hearthmesh-lab overload`, with the changes for [lagging auditors](lagging-auditors.md) and [overdue requests](overdue-requests.md), on a machine whose load was about 90 on 32 cores. A pool had one core and its users another.
+The best work was 940 tokens a second on uplinks that allow 1,063, and 316 with caches that allow 480.
+
+| | uplinks, twice | fivefold | caches, twice | fivefold | limit |
+| --- | --- | --- | --- | --- | --- |
+| work, % of the best | 99 | 102 | 101 | 96 | 90 |
+| refusals within 2 s, % | 99.4 | 99.5 | 100 | 99.2 | 95 |
+| refused of the heaviest users' requests; of the lightest, % | 58; 41 | 89; 63 | 69; 26 | 94; 66 | three quarters |
+| median first token, s later than idle | 1.1 | 1.0 | 1.5 | 1.4 | 2 |
+| median gap, times the idle one | 1.21 | **1.28** | 1.16 | 1.22 | 1.25 |
+| the last refusal, s after the end | 2.4 | 0 | 1.3 | 0.5 | 5 |
+| idle waits were back, s after it | 25 | 29 | 27 | 29 | 300 |
+
+Nothing hung, broke off, or was wrong or unverified. With both limits, `cold` and `bursts` refused nobody, and `greedy` none of the others' requests. That user asks at all gateways. `batch` and `processors` were not run.
+
+**With auditors as the limit it misses.** `auditors twice --best 4500`, with two cores for the pool, did 79% of that work, by its timeline. It still refused half of the requests 5 to 15 s after the overload, and was stopped two minutes later, before idle waits were back.
+After the first wave it did a third of the work for 40 s. That auditor gains much from batches, so it probably seems slower the less it is given.
+The 4,500 is a choice: the search on 7847f772 reached 5,046 for one step and then held 1,947. At twice the latter that build refused nobody, and its idle waits were not back in five minutes.
+Side by side on crowded cores, 7847f772 did 1,942 tokens a second and the new code 1,702. With their auditors' cores swapped they did 1,700 and 1,950, so the changes are not the cause. The other trials were not run with auditors.
+
 ## Users who starved after a loss
 
 In `tests/test_overload.py` 40 users ask far too much of one core, and after 25 s a fifth of the volunteers die. Now and then some user got nothing in the last 20 s, and with answers twice as long that was usual (bug 3201). The gateway's log of each period showed three things.

@@ -13,7 +13,7 @@ This is the scenario of the lab's `an_overloaded_pool_refuses_…`, with its use
 | | runs | no word from any gateway | gave up at the second | fewest answers in 3 s, from 3 to 15 s |
 | --- | --- | --- | --- | --- |
 | one pool on the core, 7847f772 | 2 | 2,496 in the one that was counted | 1,108 in that one | 192 to 208 |
-| with the change | 7 | 0 | 0 to 13 | 248 to 297 |
+| with the change | 7 | 0 | 0 to 13 | 248 to 321 |
 | two pools, 7847f772 | 2 | 5,458 and 5,689 | 1,517 and 1,852 | 0 and 18 |
 | with the change | 4 | 1 to 4 | 4,284 to 5,253 | 17 to 49 |
 
