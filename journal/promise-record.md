@@ -907,45 +907,65 @@ With that, 92 held at 7847f772, and so did the drills at 575cf027. The other six
 
 Nobody else has read those five ports.
 
+At ca99e36e those ran again, but for K11, six or seven at a time on four busy cores. 95 held, and **one broke:** in an overload 348 of 11,440 short prompts waited over 31 s for their first token, and 33.3 s at most.
+That script asks for six cores. With no other script on the four it held, at 17.3 s. So the bound of 30 s is lost on a starved machine, which is a known issue.
+
 ## Latest results
 
 The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
 The last table names the tests that hold what no client can see.
 
+Run 1 is of a mixed pool with hiding cheaters, run 2 of a pool that takes only `exact`, run 3 of two cells, and run 4 of an `exact` pool under a rush, busy cores and lost regions.
+All had private and checked names and machines with two stages. They were made independently and side by side, each on four cores that were 50 to 64% idle. Each seed was new and was run once, its load was chosen beforehand, and no check was changed.
+
+**Runs 2 and 4 held whole, with 104 and 82 checks. Runs 1 and 3 each broke two.** None lost data, gave a wrong answer from an honest route, flagged anybody honest, or called a warned-of answer good.
+Cheaters spoilt 31 answers, and all of those ended `tainted`. All 1,820 private answers and all 527 under the checked name or token were right, and no tap showed a private row. These broke:
+
+1. **Run 1: a withholding pair's stop was not published** (C5). It altered one answer, which read `tainted` a second after its end. Both were in quarantine within 3 s, and still were when the run ended 120 s later.
+   For 6 s of that time they were only due there. Meanwhile a neighbour on that route had a full disk, and two neighbours and one of the pair lost power. Those may have kept the recheck from ending, but **it was not traced.** It is bug 3841.
+2. **Run 1: 17 of 207 reads got a 503 beside one ailing verifier** (F8, O7). The three that were looked at went to a verifier that had come back with an old disk, and took 9 s to catch up from a leader with slow links. It is the known issue of slow verifiers.
+3. **Run 3: four responses said `audited` over 5 s after both auditors of their cell had hung** (O6). The three that were looked at came at 5.8 to 6.0 s and were right. Two later read `unverified`, and one `checked`. It is known issue 3382.
+4. **Run 3: another user's look-up got a 503 and not a 404** (R1). That gateway's key had just been withdrawn, and it refused the owners' look-ups too. Nothing was shown. The check does not allow for that, and is unchanged.
+
+Run 4's one rush was carried with no refusal, so it does not mend [the earlier one](#private-answers-rushes-and-the-stand-in-again). Nor did any held stream take 30 s, on these less busy cores.
+
+**Not recorded at this commit:** the stand-in, a real model, `named.py`, guests, hostile volunteers, and regions' delays together with cells.
+
 <!-- table.py writes what follows -->
 
 | run | commit | `python tests/promises/record.py` | requests | faults |
 | --- | --- | --- | --- | --- |
-| 1 | b741435b | `--seed 8001 --duration 300 --faults nodes,power,partial,overloads,links,disks --rate 3.0 --pace 1.5 --cheaters hiding --more customers,errands,roaming,wary,far,pairs,guesses` | 1,324 | 64 |
-| 2 | b741435b | `--seed 8002 --duration 300 --faults nodes,disks,keys,power,stalls,floods,regions --rate 3.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming,wary,far,pairs,canaries,prefixes` | 1,529 | 83 |
-| 3 | b741435b | `--seed 8003 --duration 300 --faults cells,regions,keys,machines,drains,stalls --rate 3.0 --pace 1.5 --more errands,agents,exact,cells,roaming,wary,pairs,prefixes,threads` | 1,465 | 76 |
+| 1 | 4ae1bf21 | `--seed 8201 --duration 300 --faults nodes,power,partial,overloads,links,disks --rate 3.0 --pace 1.5 --cheaters hiding --more customers,errands,roaming,wary,private,far,pairs,guesses` | 1,420 | 83 |
+| 2 | 4ae1bf21 | `--seed 8202 --duration 300 --faults nodes,disks,keys,power,stalls,floods,regions --rate 3.0 --pace 1.5 --more errands,customers,agents,exact,strict,roaming,wary,private,far,pairs,canaries,prefixes` | 1,622 | 67 |
+| 3 | 4ae1bf21 | `--seed 8203 --duration 300 --faults cells,regions,keys,machines,drains,stalls --rate 3.0 --pace 1.5 --more errands,agents,exact,cells,roaming,wary,private,pairs,prefixes,threads` | 1,629 | 63 |
+| 4 | 4ae1bf21 | `--seed 8204 --duration 200 --faults rushes,overloads,regions --rate 3.0 --more errands,customers,exact,strict,roaming,wary,private,far,pairs` | 2,215 | 10 |
 
 | promise | latest result | commit | tested in runs | broke in runs |
 | --- | --- | --- | --- | --- |
-| F1 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| F2 | held | b741435b | 1, 2, 3 |  |
-| F3 | held | b741435b | 1, 2, 3 |  |
-| F4 | **broken** | b741435b | 1, 2, 3 | `a_stream_begins_or_is_refused_within_30_s` in 2 |
-| F5 | held | b741435b | 1, 2, 3 |  |
-| F6 | held | b741435b | 1, 2, 3 |  |
-| F7 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| F8 | held | b741435b | 1, 2 |  |
-| F9 | held | b741435b | 1, 2, 3 |  |
-| F10 | held | b741435b | 1 |  |
-| F11 | held | b741435b | 1, 2, 3 |  |
+| F1 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F3 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F4 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F5 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F6 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F7 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F8 | **broken** | 4ae1bf21 | 1, 2 | `reads_succeed_beside_one_ailing_verifier` in 1 |
+| F9 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F10 | held | 4ae1bf21 | 1, 2 |  |
+| F11 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | F12 | see below |  |  |  |
-| F13 | **broken** | b741435b | 1, 2, 3 | `a_stream_begins_or_is_refused_within_30_s` in 2 |
-| F14 | held | b741435b | 1, 2, 3 |  |
+| F13 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F14 | held | 4ae1bf21 | 1, 2, 3 |  |
 | F15 | see below |  |  |  |
 | F16 | see below |  |  |  |
 | F17 | see below |  |  |  |
 | F18 | see below |  |  |  |
-| F19 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| F20 | held | b741435b | 1, 2 |  |
-| F21 | not tested |  |  |  |
-| F22 | held | b741435b | 3 |  |
-| H1 | held | b741435b | 1, 2, 3 |  |
-| H2 | held | b741435b | 1, 2, 3 |  |
+| F19 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
+| F20 | held | 4ae1bf21 | 1, 2 |  |
+| F21 | held | 4ae1bf21 | 2, 3, 4 |  |
+| F22 | held | 4ae1bf21 | 3 |  |
+| H1 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| H2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | H3 | not tested |  |  |  |
 | H4 | see below |  |  |  |
 | H5 | not tested |  |  |  |
@@ -954,149 +974,150 @@ The last table names the tests that hold what no client can see.
 | H8 | see below |  |  |  |
 | H9 | see below |  |  |  |
 | H10 | not tested |  |  |  |
-| H11 | held | b741435b | 1, 2, 3 |  |
+| H11 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | H12 | see below |  |  |  |
 | H13 | see below |  |  |  |
 | H14 | see below |  |  |  |
 | H15 | see below |  |  |  |
-| C1 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| C2 | held | b741435b | 1, 2, 3 |  |
+| C1 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
+| C2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | C3 | see below |  |  |  |
-| C4 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| C5 | not tested |  |  |  |
-| C6 | held | b741435b | 1, 2, 3 |  |
-| C7 | held | b741435b | 2 |  |
+| C4 | held, but for a known issue | 4ae1bf21 | 1, 2, 4 |  |
+| C5 | **broken** | 4ae1bf21 | 1 | `the_stop_of_a_withholding_pair_is_published` in 1 |
+| C6 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| C7 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | C8 | see below |  |  |  |
-| C9 | held | b741435b | 1, 3 |  |
+| C9 | held | 4ae1bf21 | 1, 2 |  |
 | C10 | see below |  |  |  |
-| C11 | held | b741435b | 1, 2, 3 |  |
+| C11 | held | 4ae1bf21 | 1, 2, 3 |  |
 | C12 | see below |  |  |  |
 | C13 | see below |  |  |  |
 | C14 | see below |  |  |  |
 | C15 | see below |  |  |  |
 | C16 | not tested |  |  |  |
 | C17 | see below |  |  |  |
-| L1 | held | b741435b | 1, 2, 3 |  |
-| L2 | held | b741435b | 1, 2, 3 |  |
-| L3 | held | b741435b | 1, 2, 3 |  |
-| L4 | held | b741435b | 1, 2, 3 |  |
-| L5 | held | b741435b | 1, 2, 3 |  |
-| L6 | held | b741435b | 1, 2, 3 |  |
-| L7 | held | b741435b | 1, 2, 3 |  |
-| L8 | held | b741435b | 1, 2 |  |
-| L9 | held | b741435b | 1, 2, 3 |  |
+| L1 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| L2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| L3 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| L4 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| L5 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| L6 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| L7 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| L8 | held | 4ae1bf21 | 1 |  |
+| L9 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | L10 | see below |  |  |  |
-| L11 | held | b741435b | 1, 2, 3 |  |
+| L11 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | L12 | see below |  |  |  |
 | L13 | see below |  |  |  |
 | L14 | see below |  |  |  |
 | L15 | see below |  |  |  |
 | L16 | see below |  |  |  |
 | L17 | not tested |  |  |  |
-| O1 | held | b741435b | 1, 2, 3 |  |
-| O2 | held | b741435b | 1, 2, 3 |  |
-| O3 | held | b741435b | 1, 2, 3 |  |
-| O4 | held | b741435b | 1, 2, 3 |  |
-| O5 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| O6 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| O7 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| O8 | held | b741435b | 1, 2, 3 |  |
-| A1 | held | b741435b | 1, 2, 3 |  |
-| A2 | held | b741435b | 1, 2, 3 |  |
-| A3 | held | b741435b | 1, 2, 3 |  |
-| A4 | held | b741435b | 1 |  |
-| A5 | held | b741435b | 1, 2, 3 |  |
-| A6 | held | b741435b | 1, 2, 3 |  |
-| A7 | held | b741435b | 1, 2, 3 |  |
-| A8 | held | b741435b | 1, 2, 3 |  |
-| A9 | held | b741435b | 1, 2, 3 |  |
-| A10 | held | b741435b | 1, 2, 3 |  |
-| A11 | held | b741435b | 1, 2, 3 |  |
-| A12 | held | b741435b | 1, 2 |  |
-| A13 | held | b741435b | 1, 2, 3 |  |
-| A14 | held | b741435b | 1, 2, 3 |  |
+| O1 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| O2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| O3 | held | 4ae1bf21 | 1, 2, 3 |  |
+| O4 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| O5 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
+| O6 | **broken** | 4ae1bf21 | 1, 2, 3 | `nothing_is_audited_5_s_after_all_auditors_hang` in 3 |
+| O7 | **broken** | 4ae1bf21 | 1, 2, 3, 4 | `reads_succeed_beside_one_ailing_verifier` in 1 |
+| O8 | held | 4ae1bf21 | 1, 2, 3 |  |
+| A1 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A3 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A4 | held | 4ae1bf21 | 1 |  |
+| A5 | held | 4ae1bf21 | 1, 2, 3 |  |
+| A6 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A7 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A8 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A9 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A10 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A11 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A12 | held | 4ae1bf21 | 1, 4 |  |
+| A13 | held | 4ae1bf21 | 1, 2, 3 |  |
+| A14 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | A15 | see below |  |  |  |
-| A16 | held | b741435b | 1, 2, 3 |  |
-| A17 | held | b741435b | 1, 2, 3 |  |
-| A18 | held, but for a known issue | b741435b | 1, 2, 3 |  |
+| A16 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A17 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| A18 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
 | A19 | see below |  |  |  |
 | A20 | not tested |  |  |  |
-| A21 | held | b741435b | 1, 2, 3 |  |
+| A21 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | A22 | see below |  |  |  |
 | A23 | see below |  |  |  |
-| A24 | held | b741435b | 1, 2 |  |
+| A24 | held | 4ae1bf21 | 1, 2, 4 |  |
 | A25 | see below |  |  |  |
-| A26 | held | b741435b | 2, 3 |  |
-| A27 | held | b741435b | 2 |  |
+| A26 | held | 4ae1bf21 | 2, 3 |  |
+| A27 | see below |  |  |  |
 | A28 | see below |  |  |  |
-| R1 | held | b741435b | 1, 2, 3 |  |
-| R2 | held | b741435b | 1, 2, 3 |  |
-| R3 | held | b741435b | 1, 2, 3 |  |
-| R4 | held | b741435b | 1, 2, 3 |  |
-| R5 | held | b741435b | 1, 2, 3 |  |
-| R6 | held | b741435b | 1, 2, 3 |  |
-| R7 | held | b741435b | 1, 2, 3 |  |
-| R8 | held | b741435b | 1, 2, 3 |  |
-| R9 | held | b741435b | 2, 3 |  |
-| R10 | held | b741435b | 1, 2, 3 |  |
-| R11 | held | b741435b | 1, 2, 3 |  |
-| R12 | held | b741435b | 1, 2, 3 |  |
-| R13 | held | b741435b | 1, 2, 3 |  |
-| R14 | held | b741435b | 1, 2, 3 |  |
-| R15 | held | b741435b | 1, 2, 3 |  |
-| R16 | held, but for a known issue | b741435b | 1, 2, 3 |  |
-| R17 | held | b741435b | 1, 2 |  |
+| A29 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R1 | **broken** | 4ae1bf21 | 1, 2, 3, 4 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
+| R2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R3 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R4 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R5 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R6 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R7 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R8 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R9 | held | 4ae1bf21 | 2, 4 |  |
+| R10 | **broken** | 4ae1bf21 | 1, 2, 3, 4 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
+| R11 | **broken** | 4ae1bf21 | 1, 2, 3, 4 | `any_gateway_looks_up_a_receipt_for_its_user_alone` in 3 |
+| R12 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R13 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R14 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R15 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R16 | held, but for a known issue | 4ae1bf21 | 1, 2, 3, 4 |  |
+| R17 | held | 4ae1bf21 | 1, 2, 4 |  |
 | R18 | see below |  |  |  |
 | R19 | see below |  |  |  |
-| S1 | held | b741435b | 1, 2, 3 |  |
-| S2 | held | b741435b | 1, 2, 3 |  |
-| S3 | held | b741435b | 1, 2, 3 |  |
-| S4 | held | b741435b | 1, 2, 3 |  |
+| S1 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| S2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| S3 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| S4 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | S5 | see below |  |  |  |
 | S6 | see below |  |  |  |
-| S7 | held | b741435b | 1, 2, 3 |  |
+| S7 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | S8 | see below |  |  |  |
 | S9 | see below |  |  |  |
-| S10 | held | b741435b | 1, 2, 3 |  |
+| S10 | held | 4ae1bf21 | 1, 2, 3 |  |
 | S11 | see below |  |  |  |
 | S12 | not tested |  |  |  |
-| S13 | held | b741435b | 1, 2 |  |
-| S14 | held | b741435b | 1, 2 |  |
-| T1 | held | b741435b | 1, 2, 3 |  |
-| T2 | held | b741435b | 1, 2, 3 |  |
-| T3 | held | b741435b | 1, 2, 3 |  |
-| T4 | held | b741435b | 1, 2, 3 |  |
-| T5 | held | b741435b | 1, 2, 3 |  |
-| T6 | held | b741435b | 1, 2, 3 |  |
-| T7 | held | b741435b | 2, 3 |  |
+| S13 | held | 4ae1bf21 | 1, 2, 4 |  |
+| S14 | held | 4ae1bf21 | 1, 2, 4 |  |
+| T1 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| T2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| T3 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| T4 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| T5 | held | 4ae1bf21 | 2, 3, 4 |  |
+| T6 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| T7 | held | 4ae1bf21 | 2, 3 |  |
 | T8 | not tested |  |  |  |
-| G1 | held | b741435b | 1 |  |
-| G2 | see below |  |  |  |
-| K1 | held | b741435b | 2, 3 |  |
-| K2 | held | b741435b | 1, 2, 3 |  |
-| K3 | held | b741435b | 1, 2, 3 |  |
+| G1 | held | 4ae1bf21 | 1 |  |
+| G2 | held | 4ae1bf21 | 1 |  |
+| K1 | held | 4ae1bf21 | 2, 3 |  |
+| K2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| K3 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | K4 | not tested |  |  |  |
-| K5 | held | b741435b | 1, 2, 3 |  |
-| K6 | held | b741435b | 1, 2, 3 |  |
+| K5 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| K6 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | K7 | see below |  |  |  |
 | K8 | see below |  |  |  |
 | K9 | see below |  |  |  |
 | K10 | see below |  |  |  |
 | K11 | see below |  |  |  |
-| K12 | held | b741435b | 1, 2, 3 |  |
+| K12 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | K13 | see below |  |  |  |
 | K14 | see below |  |  |  |
 | K15 | see below |  |  |  |
 | U1 | see below |  |  |  |
 | U2 | see below |  |  |  |
-| U3 | held | b741435b | 1, 2, 3 |  |
+| U3 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | U4 | see below |  |  |  |
 | U5 | see below |  |  |  |
 | U6 | see below |  |  |  |
 | U7 | see below |  |  |  |
 | U8 | see below |  |  |  |
 | U9 | not tested |  |  |  |
-| U10 | held | b741435b | 3 |  |
+| U10 | not tested |  |  |  |
 | U11 | see below |  |  |  |
 | V1 | not tested |  |  |  |
 | V2 | see below |  |  |  |
@@ -1107,8 +1128,8 @@ The last table names the tests that hold what no client can see.
 | V7 | see below |  |  |  |
 | V8 | not tested |  |  |  |
 | V9 | see below |  |  |  |
-| E1 | held | b741435b | 1, 2, 3 |  |
-| E2 | held | b741435b | 1, 2, 3 |  |
+| E1 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
+| E2 | held | 4ae1bf21 | 1, 2, 3, 4 |  |
 | E3 | not tested |  |  |  |
 
 | promise | test or command | latest result | commit |

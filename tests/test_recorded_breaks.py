@@ -33,3 +33,10 @@ def test_a_rush_of_requests_breaks_no_promise() -> None:
     more = "errands,customers,exact,strict,roaming,wary,private,pairs"
     options = f"--seed 8104 --duration 70 --faults rushes --rate 3 --more {more}"
     assert subprocess.run([sys.executable, str(RECORD), *options.split()], check=False).returncode == 0
+
+
+@pytest.mark.xfail(run=False, reason="beside other faults, a withholding pair's stop may go unpublished (bug 3841)")
+def test_a_mixed_pool_publishes_the_stop_of_a_withholding_pair() -> None:
+    faults = "--duration 300 --faults nodes,power,partial,overloads,links,disks --rate 3 --pace 1.5 --cheaters hiding"
+    options = f"--seed 8201 {faults} --more customers,errands,roaming,wary,private,far,pairs,guesses"
+    assert subprocess.run([sys.executable, str(RECORD), *options.split()], check=False).returncode == 0
