@@ -91,6 +91,23 @@ fn known_issue_k27_a_popular_prompt_whose_answer_always_moves_earns_a_term() {
     assert!(!bench.orders(THIRD).exact, "the honest one serves a term");
 }
 
+/// As one does that pushes only on replays: `wary-only-replays` in `scripts/every-attack`.
+#[test]
+#[should_panic(expected = "it goes unnoticed")]
+fn known_issue_3700_a_push_on_every_third_request_earns_no_term() {
+    let [always, at_times] = [1, 3].map(|every| {
+        let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Q8, 1);
+        for request in 0..2_000 {
+            bench.request(THIRD, |bench, _| {
+                Outcome::Within(if request % every == 0 { STEADY } else { bench.reading(0.2) })
+            });
+        }
+        bench.judge.tally().terms
+    });
+    assert!(always > 0, "the push is one that the judge can see");
+    assert!(at_times > 0, "it goes unnoticed");
+}
+
 #[test]
 fn a_driver_update_costs_one_look_back_and_becomes_the_baseline() {
     let mut bench = Bench::new(Class::Fp32);
