@@ -293,6 +293,7 @@ Each bug has a file in [bugs/](bugs): how it showed, its cause, its fix and its 
 | [overdue-requests](overdue-requests.md) | A request that has had no turn in 10 s is refused in a lane of its own. |
 | [two-relays](two-relays.md) | Gateways watch the relay, and a second machine runs it with the same key. |
 | [trying-the-fixes-for-clients](trying-the-fixes-for-clients.md) | An independent trial of held calls, stored responses, lists and safe defaults, and its six finds. |
+| [the-last-check-of-labels](the-last-check-of-labels.md) | 100,000 schedules, every attack and the cases of the bugs. One attack inside a coarse bound goes unnoticed. |
 | [wrong-values-labels-and-leaks](wrong-values-labels-and-leaks.md) | No mask chooses a key, only the ledger taints a checked turn, and nodes show a scraper their own keys. |
 | [handing-out-stages](handing-out-stages.md) | Copies, mirrors and turns; the old model serves until half of each stage has the new one. |
 | [measuring-an-overload](measuring-an-overload.md) | The benchmark of admission, how it finds a pool's best work, and three bugs of the lab. |

@@ -30,6 +30,6 @@ sends on a row that makes it `echo altered`. A proxy adds `check`. Codex has a f
 | these, two runs | yes | 3 | **0** | 24 | 32 `checked` |
 
 The cheater was flagged in each run, after its third swap. Eight sessions took 12 to 17 s. In all but one of the four runs, that of f0800d93 included, the two honest volunteers were published as `stopped`.
-That was not traced. The pool is coarse and its prompts are all alike, which is the setting of K27.
+The pool is coarse and its prompts are all alike, and [it proved to be K27](the-last-check-of-labels.md#codex-cli).
 
 **Tests.** `tests/test_checked_calls.py`. All of it fails on f0800d93.
