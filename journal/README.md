@@ -221,7 +221,7 @@ The tables below have every decision by subject, and [bugs](#bugs) come last.
 | [what-rotate-cannot-undo](what-rotate-cannot-undo.md) | What a thief leaves behind, and the fixes that were considered. |
 | [full-scale](full-scale.md) | 4,000 volunteer processes on one machine. |
 | [goals-and-results](goals-and-results.md) | Each goal beside what f0800d93 and today's code reach, and what never ran on real hardware. |
-| [where-the-time-goes](where-the-time-goes.md) | The whole load on separate machines, before and after the scheduler, beside its limits: what machines do, what requests wait for, and which are last. |
+| [where-the-time-goes](where-the-time-goes.md) | The whole load on separate machines, in three rounds of runs, beside its limits: why auditors idled, what machines do, what requests wait for, and which are last. |
 | [the-whole-load](the-whole-load.md) | 4,000 volunteers in cells on 74 machines: seven bottlenecks, of which three are open. |
 | [full-scale-llm](full-scale-llm.md) | The same on a language model and 76 machines: what a token costs, and how badly a mass failure went. |
 

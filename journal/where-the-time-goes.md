@@ -9,8 +9,93 @@ Does it now hold 240,000 tokens a second and bear the loss of a region, and if n
 **The question that needed separate machines.** With 4,000 volunteers and 1,200 requests a second, are the machines computing, sending or waiting, and which are last?
 One machine of 32 cores holds a thirtieth of that load, and has no slow hosts and no network.
 
-**The target is still missed.** Finished answers got 191,000 tokens a second, where they had got 100,000, and 16.5% of requests failed, where 49% had.
-**But a quarter of the answers were `unverified`, where 0.3% had been.** Auditors give way first, with half of their machines idle.
+**The target is still missed, though one cell now meets it.** The whole pool finished 222,000 tokens a second, where it had finished 100,000 and then 191,000. 2.3% of requests failed, where 49% and 16.5% had, and 0.3% were `unverified`.
+Auditors no longer give way. A gateway whose host takes half of its time does, and so does admission's window of prompts.
+
+## The third round
+
+### Why auditors left their cores idle
+
+Displaced answers have [the right of way](auditors-compute-displaced-answers.md): while their steps are about, an audit's batches go one at a time, and each rests for three times its length. That took a batch to fill the device, and the steps to come now and then.
+At full size an auditor gets 600 such tokens a second, so the rule always held. A token of the tiny model needs one core, so audits had a quarter of the time and one batch at once, while the other cores slept.
+We had suspected a window of audits across the regions' links, a full thread and fetches. It was none of those, and reading the engine found it.
+
+7184dbf7 lets audits keep all cores but one if no product of a token is worth sharing among threads. Larger models and GPUs behave as before: their tokens do fill the device, and no such auditor has been run at this load.
+`beside_displaced tiny RATE`, an example of the auditor's crate, has four threads audit sessions of 250 rows. Old and new ran in turn on one virtual machine of four cores, which was slower the third time. The old libraries came from another build.
+
+| | 7847f772 | 7184dbf7 |
+| --- | --- | --- |
+| audits a second, alone | 156; 219; 110 | 221; 214; 84 |
+| beside up to 600 displaced tokens a second. The load needs about 38 | **33; 49; 17** | 193; 131; 69 |
+| such a token, at the median | 0.6; 0.5; 0.8 ms | **7; 10; 17 ms** |
+
+So the price is that a token meets audits' batches, when those fill every core. The example sends one token at a time, so the new code got fewer of them.
+ca99e36e then made admission count held-up audits as an overload while any of them end. Auditors kept up in all runs below, so only its test in virtual time shows that.
+
+### The runs
+
+These are all that we made, once each, in the ordinary release profile. The machines, the model and the tunnel were as [before](#the-first-run).
+
+| | one cell | the whole pool | the whole pool again |
+| --- | --- | --- | --- |
+| scenario | `whole-load-one-cell.toml` | `whole-load.toml` | the same |
+| code | 7847f772 with 7184dbf7 and c6080031 | the same | 8269947a |
+| cores: volunteers; gateways; auditors; verifiers; users | 120; 30; 8; 10; 12 | 480; 120; 32; 10; 56 | the same |
+| time stolen: volunteers'; gateways'; the worst gateway's | 8; 6% | 14; 15; 60% | 9; 7; 68% |
+| tokens a second in finished answers, from 140 s to the loss, of those offered | 58,000 of 60,000, up to 220 s | **201,000** of 240,000 | **222,000** of 240,000 |
+| requests that got no answer | 0 of 98,647 | **8.7%** of 551,951 | **2.3%** |
+| with those that one gateway refused and another answered; the goal is 0.1% | 0.025% | **19.9%** | **6.3%** |
+| no answer, of those due in the minute after the loss | 0 | 19% | 4.3% |
+| `unverified` in the end; the goal is 1% | 0.21% | 0.67% | 0.28% |
+| audits' lag at the median gateway | about 1 s | the same | the same |
+| first token; mean gap, at the median when full | 0.51; 0.49 s | 0.59; 0.57 s | 0.54; 0.52 s |
+| other gateways' streams that moved at the loss; the goal is 25% | not read | 18% | 10% |
+| their pauses: median; p99, whose goal is 5 s | 0.7; 2.1 s | 1.4; **12.3 s** | 1.0; **13.8 s** |
+| a finished token at a gateway; at a volunteer | 181; 96 µs | 234; 118 µs | 209; 108 µs |
+| cores used: gateways; auditors; verifiers | 10.4; 2.4; 0.3 | 47; 9.8; 0.8 | 46; 10.4; 0.7 |
+| the most memory of a gateway; of an auditor | 1.3; 1.7 GiB | 2.0; 1.8 GiB | 1.4; 1.7 GiB |
+| wrong answers, of those compared | 0 of 97,338 | 0 of 495,686 | 0 of 531,039 |
+| cheaters flagged; the most requests that one took; honest ones flagged | 5 of 5; 245; 0 | 20 of 20; 952; 0 | 20 of 20; 527; 0 |
+| checks that failed | `no_false_blame` | that, and `stays_audited` | `tainted_receipts`, `evidence_stands_alone` |
+
+- **The last run does not compare cleanly with the others.** Its users send no third copies (see below), its hosts were better, and volunteers had 80 machines of 6 cores for 60 of 8.
+  We also gave its gateways the 20 of 100 machines that did most in 8 s of spinning. That did not help: the two that fell ill were among them.
+- In the last run four look-ups of receipts took over 2.5 s, and one gateway answered a request for evidence with a 503. Those are its two failed checks. No label was wrong, and the other 19 verdicts' evidence stood. We did not trace either.
+- `stays_audited` failed for 627 of 394,435 answers. We did not trace them, but two gateways kept losing sight of their verifiers and auditors.
+- The users' machines now look up 20,000 honest receipts in all, where each did so many. Suspects' are still all looked up.
+
+### What gives way now
+
+1. **A gateway whose host takes about half of its time does not slow down, but collapses.** Each whole run had two, with 75% and 95% of all unanswered requests. With 35% stolen a gateway sent three quarters of its usual bytes, and with 50% from a half to a twentieth.
+   The worst replayed 26,000 streams, ten times as many as others, and kept dropping its auditors. We take it that it holds its own lateness against its volunteers, and did not show that.
+   Some tokens still flow, so users stay with it until they have heard nothing for 30 s. It has the fewest open requests, so the balancer sends it more. In the last run the other 18 gateways left no request unanswered before the loss, and 634 after it.
+2. **The lost gateways' 24,000 streams begin again within seconds.** The others refuse about 130 requests a second for 45 s, mostly for the window of prompts, and mostly to the busiest users. One cell, on better hosts, refused nobody.
+3. **Slow hosts lengthen the gap,** since a route crosses eight. It is 0.52 s where the lines take 0.41, so streams pile up and the rate only nears what is offered.
+
+### The lab's own faults
+
+An independent reader checked the three mends, and narrowed the second to the gateway's own cell.
+
+- **It said that 179 volunteers of one cell's lost region had starved, before the loss.** Their gateway's streams broke off and were answered elsewhere, and the record kept only the last route. Broken streams' receipts are now looked up, and count for whom they name.
+  The next whole run had the same fault, and its ill gateways' failed requests still count for nobody. The last run kept the promise.
+- **It took an answer that volunteers had finished for a lost auditor to be garbled.** Those are all 25 of the one cell's failures. It is now a failure only if no auditor of that cell was hit.
+- **Its users sent a third copy of each request at a frozen gateway,** when that was killed, though the second was streaming. In the first whole run that was some 25,000 more sessions, and refusals rose tenfold at that moment.
+  A small drill had 348 broken streams before the mend, and 166 after it, with one at most for a request. It has no test in the suite.
+
+A record is now saved as the traffic ends, with every node's metrics for each second, and the pool's machines can go before the answers are checked.
+
+### On one machine
+
+Once each, on 8269947a and five cores of a very busy machine.
+
+| | measured | the goal |
+| --- | --- | --- |
+| `regions/steady.toml`: median gap | 248 ms | 250 ms; three earlier runs had 252 to 271 |
+| `agents.toml`: prompt tokens reused | **94.5%** | 95% |
+| its median first token, over the lines' 0.43 s | 1.49 | 1.5 |
+| its least share of work; its failures, of 452 | 0.502; 0 | 0.5; 0 |
+
+`regions/losses.toml` and `wide.toml` need the whole machine, and were not run again. Nor was the rate doubled, since the target is not met.
 
 ## The second run
 
@@ -57,7 +142,7 @@ None of the 32,281 answers that were compared† was wrong. All 20 cheaters were
 ### What gives way, in order
 
 1. **Auditors, from 140 s on.** Nothing was refused before that, at 224,000 tokens a second. Then audits fell 30 to 115 s behind in three of four cells, each when one of its two auditors' hosts lost 40 to 55% of its time.
-   Those cells served 31 to 41% of their answers as `unverified`, and the fourth 2%. No auditor used over 1.5 of its 4 cores in any 40 s before the loss, not even the healthy one of a cell that was over a minute behind. We did not find why.
+   Those cells served 31 to 41% of their answers as `unverified`, and the fourth 2%. No auditor used over 1.5 of its 4 cores in any 40 s before the loss, not even the healthy one of a cell that was over a minute behind. [The third round](#why-auditors-left-their-cores-idle) found why.
    We first took one thread to be full, which was a misreading of `top`.
 2. **The scheduler does not hold a cell to what its auditors can do.** At 385 s two cells lagged by 80 to 100 s, with windows of some 10,000 sessions and no refusals for want of auditors.
    By the code, audits that are held up count as an outage, for which nobody is refused. We take that to be the cause, and have not shown it. Gateways also told their operator to restart auditors that were only slow.
@@ -84,13 +169,11 @@ A quarter of the pool and of the load, on 178 cores, with 200 s of traffic, on 0
 The window of sessions refused from 20 s on, and grew by only 17 to 70 sessions a second. At the loss of a region one gateway's fell from 9,124 to 950. 4455da9a and 6950fdba were meant for those two, and the whole pool refused nobody as its load built up.
 That run was stopped before it was judged, and too short to show the auditors' limit.
 
-### What to do next
+### What we then set out to do next
 
 1. Find why an auditor that is behind leaves its cores idle, and admit only what a cell can audit.
 2. Have the lab save its record as the traffic ends. It first looks up receipts, which across regions took over four minutes, and then checks answers, which took up to five.
 3. Give each machine less to do. A token still costs four to five times its limit.
-
-`scenarios/whole-load-chat.toml` and the loss of a random fifth have not run at this size.
 
 ## The first run
 
