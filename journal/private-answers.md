@@ -37,6 +37,9 @@ Audits were not starved: all 2,016 other answers were `audited`, and nobody was 
 **"It cannot make a canary late" is not shown.** 5 of 253 were late beside a flood, and 2 of 325 without one, which is too few to tell apart. K did rise. A displaced token still waits for a batch that is under way, and private answers keep an auditor in one all the time, where audits leave gaps.
 Here they also took the cores of the gateway and the volunteers, which a real pool's would not. In a pool that is not converted, floats have no order at all, and each private answer takes a thread as a user's check does; that was not measured.
 
+**With the auditor on two cores of its own** it came out alike, at 4ae1bf21, in four pairs of 100 s with prompts of up to 6,000 tokens. Beside the flood 6 of 424 canaries were late, and without it 2 of 407. The highest K was 5.5 to 7.4 against 3.5 to 5.8, and higher in every pair.
+Both trials together have 1.6% against 0.5%, so a flood probably does make canaries late, and shared cores are not the cause.
+
 ## What one takes
 
 The same pool with no other load, medians of three.
