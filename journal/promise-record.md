@@ -910,6 +910,9 @@ Nobody else has read those five ports.
 At ca99e36e those ran again, but for K11, six or seven at a time on four busy cores. 95 held, and **one broke:** in an overload 348 of 11,440 short prompts waited over 31 s for their first token, and 33.3 s at most.
 That script asks for six cores. With no other script on the four it held, at 17.3 s. So the bound of 30 s is lost on a starved machine, which is a known issue.
 
+**At 4ae1bf21 none broke.** Of the 97 scripts and ports, 96 held. That of the overload proved nothing, since four idle cores carried its load; on three it held, at 28.2 s.
+The three drills kept what they test. A limit of 290 s ended the slow cheater's after it had printed that, so it has no exit code.
+
 ## Latest results
 
 The ids are those of [the list](../tests/promises/README.md). "Held" means only that these runs saw no break, in the part of the promise that a client can see. A check that serves several promises counts for each, and each break is explained here.
