@@ -925,7 +925,12 @@ All had private and checked names and machines with two stages. They were made i
 Cheaters spoilt 31 answers, and all of those ended `tainted`. All 1,820 private answers and all 527 under the checked name or token were right, and no tap showed a private row. These broke:
 
 1. **Run 1: a withholding pair's stop was not published** (C5). It altered one answer, which read `tainted` a second after its end. Both were in quarantine within 3 s, and still were when the run ended 120 s later.
-   For 6 s of that time they were only due there. Meanwhile a neighbour on that route had a full disk, and two neighbours and one of the pair lost power. Those may have kept the recheck from ending, but **it was not traced.** It is bug 3841.
+   For 6 s of that time they were only due there. It is bug 3841, and no delay: the recheck ended within 3 s of the answer, before any later fault on its route, and **stopped only the first of the two.**
+   The labels show that. None of that one's earlier answers stayed `audited`, at either gateway, while 37 of its partner's did to the end. Neither had altered any of those.
+   **The cause is very likely an audit of the first one's hop alone.** The recheck asks only for the same hop, so it stops only that volunteer. Nobody has then passed the earlier hops, so a first stop is [not published](silence-is-no-proof.md), though the answer is wrong.
+   That is inferred from the labels and the code, and was not reproduced: the record holds neither an audit's scope nor why a hop was drawn. The test `nor_has_it_if_nobody_has_looked_at_the_earlier_hops` expects just this outcome.
+   Not publishing is [the auditor's documented rule](../crates/auditor/docs/audits.md#when-a-tensor-is-not-shown), for which C5 and its check make no exception. Sparing the partner's past falls short of that page and of promise 2, which doubt the past of both.
+   It misled nobody here. It could if the partner had also altered answers on routes without the first, since those would stay `audited`.
 2. **Run 1: 17 of 207 reads got a 503 beside one ailing verifier** (F8, O7). The three that were looked at went to a verifier that had come back with an old disk, and took 9 s to catch up from a leader with slow links. It is the known issue of slow verifiers.
 3. **Run 3: four responses said `audited` over 5 s after both auditors of their cell had hung** (O6). The three that were looked at came at 5.8 to 6.0 s and were right. Two later read `unverified`, and one `checked`. It is known issue 3382.
 4. **Run 3: another user's look-up got a 503 and not a 404** (R1). That gateway's key had just been withdrawn, and it refused the owners' look-ups too. Nothing was shown. The check does not allow for that, and is unchanged.
