@@ -9,8 +9,8 @@ Does it now hold 240,000 tokens a second and bear the loss of a region, and if n
 **The question that needed separate machines.** With 4,000 volunteers and 1,200 requests a second, are the machines computing, sending or waiting, and which are last?
 One machine of 32 cores holds a thirtieth of that load, and has no slow hosts and no network.
 
-**The target is still missed, though one cell now meets it.** The whole pool finished 222,000 tokens a second, where it had finished 100,000 and then 191,000. 2.3% of requests failed, where 49% and 16.5% had, and 0.3% were `unverified`.
-Auditors no longer give way. A gateway whose host takes half of its time does, and so does admission's window of prompts.
+**The target is still missed, though one cell carried its part and bore the loss of a region.** The whole pool finished 222,000 tokens a second, where it had finished 100,000 and then 191,000. 2.3% of requests failed, where 49% and 16.5% had, and 0.3% were `unverified`.
+Auditors no longer give way. A gateway whose host takes half of its time does, and so does admission's window of prompts. Real-sized chat and the loss of a random fifth both miss by far.
 
 ## The third round
 
@@ -34,7 +34,7 @@ ca99e36e then made admission count held-up audits as an overload while any of th
 
 ### The runs
 
-These are all that we made, once each, in the ordinary release profile. The machines, the model and the tunnel were as [before](#the-first-run).
+These and the two in [a later section](#chat-and-a-random-fifth) are all that we made, once each, in the ordinary release profile. The machines, the model and the tunnel were as [before](#the-first-run).
 
 | | one cell | the whole pool | the whole pool again |
 | --- | --- | --- | --- |
@@ -77,12 +77,42 @@ These are all that we made, once each, in the ordinary release profile. The mach
 An independent reader checked the three mends, and narrowed the second to the gateway's own cell.
 
 - **It said that 179 volunteers of one cell's lost region had starved, before the loss.** Their gateway's streams broke off and were answered elsewhere, and the record kept only the last route. Broken streams' receipts are now looked up, and count for whom they name.
-  The next whole run had the same fault, and its ill gateways' failed requests still count for nobody. The last run kept the promise.
+  That record was too large to bring back, so it was not judged again. The next whole run had the same scorer, and its ill gateways' failed requests still count for nobody. The last run kept the promise.
 - **It took an answer that volunteers had finished for a lost auditor to be garbled.** Those are all 25 of the one cell's failures. It is now a failure only if no auditor of that cell was hit.
 - **Its users sent a third copy of each request at a frozen gateway,** when that was killed, though the second was streaming. In the first whole run that was some 25,000 more sessions, and refusals rose tenfold at that moment.
   A small drill had 348 broken streams before the mend, and 166 after it, with one at most for a request. It has no test in the suite.
 
 A record is now saved as the traffic ends, with every node's metrics for each second, and the pool's machines can go before the answers are checked.
+
+### Chat, and a random fifth
+
+Both ran once, on 8269947a, and **both miss by far.** No answer was wrong, all cheaters were flagged, and nobody else was.
+
+| | `whole-load-chat.toml` | `whole-load-fifth.toml`, which is one cell |
+| --- | --- | --- |
+| cores: volunteers; gateways; auditors; verifiers; users | 320; 80; 48; 10; 112 | 88; 20; 6; 5; 9 |
+| idle before the end or the loss: volunteers; gateways; auditors | 45; 58; 61% | 24; 28; 64% |
+| requests that got no answer | **0.6%** of 89,987 | **31%** of 77,783 |
+| with those that one gateway refused and another answered | **51%** | **34%** |
+| `unverified` | none | **1.3%** |
+| first token: median; p99 | 3.2; 27 s | 0.55; 0.94 s before the loss |
+| pauses at the loss: median; p99 | | **12; 29 s,** of the streams that lived |
+| checks that failed | none | `no_false_blame`, `stays_audited` |
+
+**Chat never reached 300 requests a second.** A later turn waits for the answer before it, which takes five times as long as the scenario's reader allows. So about 240 a second ended at best, and the last came 756 s after the traffic's end.
+Nearly all refusals were for the window of prompts, with half of every machine idle. At 225 s seven gateways had refused 4,000 to 8,000 tries each, and all had a floor of K over 20. The other 13 had refused none, and all but one had K of 10 or less.
+By the code, a prompt holds its rows until its first token, which the floor delays, while the window allows only a trip and 0.7 s. So a high floor shuts it. We did not show that by a change.
+The balancer takes no notice of conversations or cells, and only 25% of prompts' tokens were reused.
+
+**The fifth** had smaller machines than the first cell, so that both runs fitted in 700 cores. They were three quarters busy or stolen, which is about the 70% that the goal names, but finished only 42,000 tokens a second of 60,000.
+The loss moved 80% of the streams. Volunteers' machines were then 98% busy, with 85 threads waiting on each, and 37,000 streams made 192,000 replays. So late replays are themselves taken for losses, we think, and that feeds itself.
+Two gateways then collapsed as above, with only a quarter to a third of their time stolen. `no_false_blame` failed for stretches before the loss, very likely because a third of the requests failed and count for nobody.
+
+### What to do next
+
+1. Have a gateway tell its own lateness, and the whole pool's, from a volunteer's, and pace its replays. That is both the ill gateways and the fifth.
+2. Leave the floor's wait out of the window of prompts.
+3. Give slow machines less work.
 
 ### On one machine
 
