@@ -97,6 +97,34 @@ Three layers of the 1.7B's shape in W8, on three busy cores, for a prompt of 1,0
 | one prefill, which drops the guard | | **1.08 to 1.60** |
 | as many rows with no rewind | 1.18 to 1.40 | |
 
+## Hundreds of requests, on quiet cores
+
+`python -m manual.trusted_cost MODEL FOLDER --streams 48 --turns T --seed N`, with SmolLM2-360M in W8 and no drafts, on 32 quiet cores with AVX2 alone. The 1.7B would have needed over half an hour for each size there.
+Odd seeds ran a97fa9fc and even ones ae19bdc4, which differ only for pools with regions. Users hung up after 180 s with seeds 1 and 2, and after 130 s with the others and with ten turns. Seeds 3 and 4 were added to pass 500 requests. Times are seconds of processor time.
+
+| turns drawn | seed | requests | failed | canaries | gateway | auditor | verifiers | alone | share | at the usual draw |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 178 | 0 | 4 | 67 | 463 | 4 | 1,564 | 0.34 | 0.39 |
+| 1 | 2 | 174 | 0 | 6 | 66 | 682 | 4 | 1,500 | 0.50 | 0.40 |
+| 1 | 3 | 122 | 0 | 3 | 47 | 397 | 4 | 1,255 | 0.36 | 0.35 |
+| 1 | 4 | 133 | 0 | 2 | 42 | 358 | 3 | 1,146 | 0.35 | 0.33 |
+| **1** | **all** | 607 | 0 | 15 | 222 | 1,899 | 15 | 5,465 | **0.39** | **0.372** |
+| 2.5 | 1 | 208 | 67 | 6 | 81 | 701 | 4 | 1,222 | 0.64 | 0.50 |
+| 2.5 | 2 | 191 | 231 | 3 | 77 | 716 | 4 | 1,395 | 0.57 | 0.40 |
+| 2.5 | 3 | 150 | 171 | 3 | 53 | 414 | 3 | 944 | 0.50 | 0.45 |
+| 2.5 | 4 | 154 | 0 | 3 | 47 | 384 | 3 | 943 | 0.46 | 0.48 |
+| **2.5** | **all** | 703 | 469 | 15 | 256 | 2,216 | 15 | 4,504 | **0.55** | **0.455** |
+| 10 | 1 | 222 | 0 | 0 | 70 | 285 | 4 | 658 | 0.55 | 0.58 |
+| 10 | 2 | 200 | 19 | 25 | 81 | 515 | 3 | 520 | 1.15 | 0.95 |
+| **10** | **all** | 422 | 19 | 25 | 151 | 800 | 7 | 1,178 | **0.81** | **0.741** |
+
+**Single turns miss the goal of 0.3, and 2.5 turns just miss their 0.45, with runs on both sides.** Ten turns have no goal, and under 500 requests.
+
+- Hanging up cuts conversations short. Those drawn with 2.5 turns had 1.6 served, and those with ten 3.2, so whole ones would cost more.
+- *Failed* requests were refused or came back short, while 48 users asked again as soon as they could. The script does not say why. No answer was `unverified`.
+- The draw is no longer the excess: 145 of 607 single turns were audited, where 136 were due. But the auditor spent 12.8 ms for each audited row, and serving alone 8.7 for each row. Its time includes displaced and made-up answers, whose lone rows read all the weights. We did not time those apart. The run with 25 canaries, which a conversation keeps once it has one, points to them.
+- **With drafts it was not measured,** since this pool has no lines. At [1.8 rows a token](drafts.md) the auditor's 0.33 would be 0.37 by calculation, against a goal of 0.45.
+
 ## What trust costs
 
 As of 0fd538d5.

@@ -45,7 +45,7 @@ The same command on 32 quiet cores, for 7847f772 and for that with [lone request
 | its first token, of ten | 2.44 (1.9 to 2.8) | 2.60 (1.9 to 4.5) |
 
 **A first token's excess is the 1.7B's arithmetic.** The 135M has the same rows on the wire, chunks and passes, and takes about 2.5 s. The median route's slowest uplink alone needs 2.0 s, by calculation. So chunks are not to blame, and even cards would only just meet the goal.
-A prompt of the 1.7B cost the volunteers about 100 s of processor time, with its twins, and a route has some 21 threads. That is the 5 s. It is eight times what [VNNI](exact-on-processors.md#against-llamacpp) needs; the next machine of this kind had AVX2 alone.
+A prompt of the 1.7B cost the volunteers about 100 s of processor time, with its twins, and a route has some 21 threads. That is the 5 s. It is eight times what [VNNI](exact-on-processors.md#against-llamacpp) needs. Later machines of this kind had AVX2 alone, and an idle one took 42 ms for a stage's 32 rows and their twins: 2.6 s for the prompt on a machine with two stages.
 Canaries added 0.2 to 2.3 s, although K stayed under 2.3. We did not part the floor's share of that from the auditors' use of the same cores. The new runs' first tokens were the later ones, and five prompts a run cannot say whether that is chance.
 
 **A stream is held by its trip, and not by the floor:** it is no faster without canaries. A trip at home should take 227 ms: 133 on the lines of 5.3 machines, 88 in passes and 6 on the wire. One abroad takes 60 more. The 135M's median was 265, of which up to 2 ms for each delay is the lab's.
@@ -60,7 +60,7 @@ A gateway keeps to its region as far as that is due the work, and loads were rem
 A cell now makes its load up to 50 attempts from earlier ones, which each gateway adds up from what it already hears. That gained **17%** at the median of the three pairs above, and nothing else changed between them. Their requests go to each gateway in turn, which is the best case; a test with random gateways keeps over 80% at home.
 
 - Only the first attempt after each review goes by that memory. Otherwise a burst at one gateway would all go to one region. Shares of room do not go by it at all.
-- We began with 100 attempts, which is what the table ran with; its 15 requests fill neither. But when all users move, the region that they left goes short for about as many, and one had 0.63 of its share of the next 500.
+- We began with 100 attempts, which is what the table ran with; its 15 requests fill neither. But when all users move to one gateway, other regions go short for about as many, and one had 0.63 of its share of the next 500.
 - With all users at one gateway four in five still go abroad, since promise 1 owes everybody a share.
 
 ## A machine is one node

@@ -47,6 +47,8 @@ A buffer gets further flips until one makes the device give up, so the last colu
 
 - **Calculated from the H200's figures:** twins add at most 10% to one stream's pass in W8 and 17% in W4, which is what 16 streams added. Forty further launches may add 5 to 10% [guessed].
   Passes are 91 ms of a trip of 604, so that would be 2 to 4% of it, and 6 to 10% of a trip of 250 ms.
+- **Timed on a processor in a card's place,** as two sessions in one pass against one: `cpu_speed 4 best 1.7b:3 w4`, twice, on quiet cores with AVX2. One row took 2.0 ms and with its twin 2.5 to 2.6; five rows 4.5 to 4.8 and 7.1 to 7.2; 32 rows 21 to 23 and 42 to 43.
+  Over eight stages that is 2% of [a trip](fewer-lines.md#where-the-time-goes) with no drafts, and 6% of one with four. It is a small model's stage, without a card's checksums, so it does not show the goal.
 - A batch that is bound by arithmetic still takes twice as long. Vulkan has no tensor cores, and gets there soonest: a step of five rows and their twins already takes its kernel for prompts.
 - A card holds the weights once, and the caches twice. Two stages of a 70B in W4 now leave about 14 GB of a 24 GB card for caches, and not 5.
 - On the processor the guard still takes 1.8 times as long ([measured](audits-from-tokens.md#audits-have-no-guard)).

@@ -26,3 +26,6 @@ No one drill has all of it on: `split` has no guard and no drafts, and `drafts` 
 
 **In `drafts` the first stage feels its own processor.** Of the same features, its own time from a prompt's arrival to its signature scored 0.557 by itself, which is 17 standard errors: 12.8 ms for a canary at the median, and 9.1 for others. The time to the first token's step, which includes that, scored 0.527. The number of steps, their gaps and the close were all within 0.51, and the classifier did as well without its features for drafts.
 The pool used 1.6 of its two cores, and an auditor begins a displaced prompt just as the canary's reaches the first stage. It is a known issue that an auditor must not share cores with a volunteer.
+
+**The control kept the promise, with 0.505 (0.498 to 0.512)** and 8,885 canaries scored. The first stage's own time fell to 0.506. The trusted nodes were still overloaded, and 999 requests failed. So shared cores are the likely cause, though the control also had four cores where the first run had two.
+Nothing in the product was changed, and a drill does not part its cores by itself: `drafts.toml` can fail again on few. `flood` shared its two cores likewise, but there that feature scored 0.499.
