@@ -6,6 +6,6 @@
 
 **Causes.** A gateway's threads block on the core's lock, the head's and the allocator's. After a mass failure routes stay scattered.
 
-**Fix.** Only [K53's](bug-k53-short-prompts-wait-over-30-s.md), which may have mended K50. The whole load has not run since.
+**Fix.** [K53's](bug-k53-short-prompts-wait-over-30-s.md), and then the scheduler, regions and convoys. [Later runs](../where-the-time-goes.md) came nearer, and still missed.
 
 **Test.** `scenarios/whole-load.toml` needs separate machines, so the suite has none.
