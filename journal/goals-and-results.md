@@ -35,14 +35,14 @@ Each figure is from the entry beside it, which has its method and its commit. Mo
 | **One stream** at a 70B's width | | | | | |
 | tokens a second | 10, and twice f0800d93 | 2.7 to 3.1 | 7.2 to 7.4 | only twice | [fewer-lines](fewer-lines.md) |
 | its first token | 2.5 s | 12.5 to 15.9 s | 6.7 to 7.4 s | no | the same |
-| the trusted nodes' share of the work, scaled: 1 turn; 2.5; 10 | 0.3; 0.45 | 0.34 to 0.67 | 0.37; 0.455; 0.74 | no | [trusted-cpu](trusted-cpu.md) |
+| the trusted nodes' share of the work, scaled: 1 turn; 2.5; 10 | 0.3; 0.45 | 0.34 to 0.67 | 0.37; 0.455; 0.74 | no | [audits-from-tokens](audits-from-tokens.md) |
 | the auditors' share with drafts; what the guard adds to a trip on a card | 0.45; 10% | | not measured | | |
 | telling canaries apart with drafts: on cores shared with the auditor; apart | promise 5 | | 0.553; 0.505 | no; yes | [promises-with-one-stream](promises-with-one-stream.md) |
 | **Founding** | | | | | |
 | a pool of a 70B's width, with 6 layers, answers 8,000 tokens | `checked` | cannot be founded | `checked`, in 244 s | yes | [founding](founding.md) |
 | memory asked of a volunteer, over its peak | 1.5 | | 1.01 | yes | the same |
-| `change-model` stops answers, with 32 slow lines: stages of 12 MB; of 0.9 GB | 30 s | | 9 to 10 s; 31 s | yes; no | the same |
-| commands to set up on one host | 8 | 23 | 7 | yes | the same |
+| `change-model` stops answers, with 32 slow lines: stages of 12 MB; of 0.9 GB | 30 s | | 9 to 10 s; 31 s | yes; no | [handing-out-stages](handing-out-stages.md) |
+| commands to set up on one host | 8 | 23 | 7 | yes | [founding](founding.md) |
 | **Clients** | | | | | |
 | Codex and LiteLLM through a cheater: answered; altered, of 200 each | 198; 0 | | 200; 0 | yes | [checked-by-name](checked-by-name.md) |
 | late canaries beside a flood of private answers; without one | the same | | 1.6%; 0.5% | no | [private-answers](private-answers.md) |
