@@ -103,7 +103,10 @@ pub async fn admit<C, F: Future<Output = ()> + Send + 'static>(
                 // Most likely the process is out of descriptors before it is out of seats.
                 Some(Err(error)) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    thin(&mut seated, None);
+                    // If the lines have most of them, the few with seats may all be other people's.
+                    if lines.waiting < Arc::strong_count(&open) {
+                        thin(&mut seated, None);
+                    }
                     lines.shorten();
                     tokio::time::sleep(Duration::from_millis(50)).await;
                     continue;
@@ -354,5 +357,32 @@ mod tests {
         done_before_a_user(&dial, Arc::default()).await;
         assert!(Arc::strong_count(&open) <= WAITING_MAX + 4 * SEATED_PER_TURN);
         assert_eq!(closed.try_recv(), Err(oneshot::error::TryRecvError::Empty));
+    }
+
+    #[tokio::test]
+    async fn a_line_that_has_taken_the_descriptors_gives_them_back_and_no_seat_does() {
+        // Gives how many of the user's 200 seats outlast a want of descriptors.
+        let kept_beside = async |flood: usize| {
+            let (held, done) = (Arc::new(()), Arc::new(AtomicUsize::new(0)));
+            let (tell, told) = oneshot::channel();
+            let (dial, mut dialled) = mpsc::unbounded_channel();
+            let arrivals = stream::poll_fn(move |cx| dialled.poll_recv(cx));
+            let lane = Lane::new(Duration::from_millis(1));
+            tokio::spawn(admit((8_192, lane), arrivals, |work: Work, _| work));
+            let call = |from, work: Work| _ = dial.send(Ok((Some(from), work)));
+            for held in vec![held.clone(); 200] {
+                call(USER, pending().map(move |()| drop(held)).boxed());
+            }
+            done_before_a_user(call, Arc::default()).await;
+            for done in vec![done; flood] {
+                call(FLOODER, async move { handshake(&done) }.boxed());
+            }
+            _ = dial.send(Err(io::Error::other("too many open files")));
+            call(USER, async move { _ = tell.send(()) }.boxed());
+            told.await.unwrap();
+            Arc::strong_count(&held) - 1
+        };
+        assert_eq!(kept_beside(2 * WAITING_MAX).await, 200);
+        assert!(kept_beside(0).await < 200);
     }
 }
