@@ -112,9 +112,12 @@ def test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nob
         eventually(lambda: gateway.get("/v1/status")["reachable"] == [2] * 4, "all are back")
         pool.await_audits()
         answers, cases = [], lambda: gateway.get("/v1/cases", pool.operator)["cases"]
-        eventually(lambda: answers.extend(pool.infer(normal(1))[1] for _ in range(10)) or cases(), "a pair is reported", 60)
+        # The switches have to go within the recheck's 20 s, and ten more answers can take that long.
+        is_reported = lambda: answers.append(pool.infer(normal(1))[1]) or cases()
+        eventually(lambda: any(is_reported() for _ in range(10)), "a pair is reported", 60)
         for switch in switches:
             switch.unlink()
+        answers.extend(pool.infer(normal(1))[1] for _ in range(-len(answers) % 10))
         assert checked(gateway, [it for it in with_routes(answers) if gateway.status(it) == "audited"][:6]) == {"checked"}
         eventually(lambda: pool.verdicts() or not cases(), "its recheck ends", 120)
         assert not pool.verdicts() and "tainted" not in map(gateway.status, answers)
