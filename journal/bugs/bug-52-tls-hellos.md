@@ -15,7 +15,7 @@ queue, which then dropped everybody's.
 
 That last rule came later. With a limit of 20,000 files, the seats and the lines together may take more than there are, and the test's flood runs into that about once a second. Each time a sixteenth of the seated were closed.
 But the flood's connections are dead when they get a seat, so few are seated, and one run of 49 lost one of the user's 152 requests. That cause is inferred from the gateway's log and the code; a unit test shows the closing, with 185 of a user's 200 seats left.
-The descriptors can still run out for a moment.
+The descriptors can still run out for a moment, and by the code the node's other port then closes a sixteenth of its seats.
 
 **The tests** are `tests/test_tls_flood.py`, and four in `queue.rs`.
 

@@ -15,3 +15,6 @@ The first audit still reports the pair, so it is in quarantine until its recheck
 In `crates/node/tests/auditor.rs`, `what_another_auditor_has_fetched_counts_only_if_it_is_what_was_signed`.
 
 **Checked independently.** With one auditor cut off from two stages, 8,362 answers to 128 clients gave no error, taint or verdict, and a cheater behind that link was flagged after 20 requests. It failed where each run of stages has one auditor, which is bug 980. The changed tests are as strict.
+
+**The first of those had a race of its own,** and failed once in some fifty runs. It looked for the report only after each tenth answer, and from the report on each answer takes 1.5 s, for a reason that we did not trace. So it restored the second auditor's link 8 to 22 s in.
+A sweep showed that the pair is cleared if that happens by 25 s. From 25.5 to 26.5 s the test fails just as it had: its checks pass, and the pair rightly serves its term. It now looks after each answer. An independent reader found that as strict.
